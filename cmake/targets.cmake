@@ -1,0 +1,21 @@
+# interlock_add_component(NAME SOURCES file... [LIBRARIES target...])
+# Defines the static library interlock_NAME.
+function(interlock_add_component name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
+  add_library(interlock_${name} STATIC ${argument_SOURCES})
+  target_include_directories(interlock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
+                             ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
+  target_link_libraries(interlock_${name} PUBLIC ${argument_LIBRARIES})
+endfunction()
+
+# interlock_add_test(NAME SOURCES file... [LIBRARIES target...])
+# Defines the GoogleTest program NAME_test and registers it with CTest.
+function(interlock_add_test name)
+  if(NOT INTERLOCK_BUILD_TESTS)
+    return()
+  endif()
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
+  add_executable(${name}_test ${argument_SOURCES})
+  target_link_libraries(${name}_test PRIVATE ${argument_LIBRARIES} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+endfunction()

@@ -1,0 +1,230 @@
+// The C++ API of Interlock.
+//
+// Thread safety: every method may be called from any thread, except that one handle must not be
+// moved or destroyed while another thread uses it, and one thread at a time polls a queue.
+// Ownership: handles are move-only, and may outlive their Node; their calls then return `fenced`.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <interlock/types.hpp>
+#include <memory>
+#include <span>
+#include <vector>
+
+namespace interlock {
+
+class CompletionQueue;
+
+enum class EventType : std::uint8_t {
+  queued,              // The request waits, and its position is now guaranteed.
+  granted,             // The lock is now held in `mode`.
+  failed,              // The request ended with `status`. A failed new lock's ID is void.
+  blocking,            // The lock blocks a request for `mode`.
+  released,            // An acknowledged release or transaction end is complete, with `status`.
+  abort_requested,     // An operator asks the transaction's owner to roll back.
+  located,             // The answer to locate(), in `location`.
+  disk_completed,      // A disk operation ended with `status`.
+  member_joined,       // `incarnation` joined.
+  member_left,         // `incarnation` left gracefully.
+  member_fenced,       // `incarnation` was evicted, and can no longer reach the disk.
+  rebuild_completed,   // This node grants on all its resources again.
+  recovery_requested,  // This node must recover `incarnation`, then call complete_recovery().
+  fenced,              // This node is no longer a member. Sent to every queue.
+};
+
+struct Event {
+  EventType type = EventType::failed;
+  StatusCode status = StatusCode::ok;
+  Mode mode = Mode::NL;
+  LockId lock = LockId::none;
+  void* context = nullptr;
+  Incarnation incarnation;
+  ResourceLocation location;
+};
+
+struct TransactionOptions {
+  // Shown to operators: session, user, statement. At most kMaxLabelSize bytes.
+  std::string_view label;
+  // Among otherwise equal candidates, the transaction with the lowest cost is the deadlock victim.
+  std::uint32_t victim_cost = 0;
+  // Receives `abort_requested`, and `blocking` for locks taken by the blocking calls.
+  CompletionQueue* notice_queue = nullptr;
+  void* notice_context = nullptr;
+};
+
+// What "hold at least this mode" found.
+struct HoldResult {
+  LockId lock = LockId::none;
+  std::optional<Mode> prior_mode;  // Empty if the transaction had no lock on the name.
+};
+
+// This node's part of a transaction. It owns its locks; the destructor releases them as
+// end({.invalidate_value = true}) does.
+class INTERLOCK_API Transaction {
+ public:
+  Transaction();
+  Transaction(Transaction&&) noexcept;
+  Transaction& operator=(Transaction&&) noexcept;
+  ~Transaction();
+
+  TransactionId get_id() const;
+  Status set_label(std::string_view label);
+  Status set_victim_cost(std::uint32_t cost);
+
+  // Blocks until a new lock is granted.
+  Result<LockId> acquire(std::string_view name, Mode mode, const RequestOptions& options = {});
+  // Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock.
+  Result<HoldResult> hold_at_least(std::string_view name, Mode mode,
+                                   const RequestOptions& options = {});
+
+  // Counts a lock taken outside any transaction as this one's in deadlock detection, until
+  // detach() or end(). A lock is attached to one transaction at a time.
+  Status attach(LockId lock);
+  Status detach(LockId lock);
+
+  // Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
+  // options.acknowledge.
+  Status end(const ReleaseOptions& options = {});
+};
+
+// A lock outside any transaction. The destructor releases it.
+class INTERLOCK_API Lock {
+ public:
+  Lock();
+  Lock(Lock&&) noexcept;
+  Lock& operator=(Lock&&) noexcept;
+  ~Lock();
+
+  LockId get_id() const;
+  Status release(const ReleaseOptions& options = {});
+};
+
+// While a batch exists, the messages of calls made on its thread may be held back, to travel
+// together when it is destroyed. Blocking calls and poll() send them first.
+class INTERLOCK_API SubmissionBatch {
+ public:
+  SubmissionBatch(const SubmissionBatch&) = delete;
+  SubmissionBatch& operator=(const SubmissionBatch&) = delete;
+  ~SubmissionBatch();
+};
+
+// Submits asynchronous operations and receives their events. A call that returns an error
+// produces no event. An accepted lock request ends in exactly one `granted` or `failed`, after at
+// most one `queued`. Events of one lock arrive in order.
+class INTERLOCK_API CompletionQueue {
+ public:
+  CompletionQueue(CompletionQueue&&) noexcept;
+  CompletionQueue& operator=(CompletionQueue&&) noexcept;
+  ~CompletionQueue();
+
+  // Requests a new lock. `transaction` may be null. Blocking notices come to this queue.
+  Result<LockId> request_lock(Transaction* transaction, std::string_view name, Mode mode,
+                              const RequestOptions& options, void* context);
+  Status request_conversion(LockId lock, Mode mode, const RequestOptions& options, void* context);
+  // The asynchronous Transaction::hold_at_least(). Produces `granted` even if nothing changes.
+  Result<HoldResult> request_at_least(Transaction& transaction, std::string_view name, Mode mode,
+                                      const RequestOptions& options, void* context);
+  // These produce `released` only with options.acknowledge.
+  Status release(LockId lock, const ReleaseOptions& options, void* context);
+  Status end_transaction(Transaction& transaction, const ReleaseOptions& options, void* context);
+
+  // For the recovery handler: takes over a lock of a fenced incarnation, ahead of every waiter.
+  // Fails with `conflict` if a member holds the name in an incompatible mode.
+  Result<LockId> adopt_lock(Transaction* transaction, std::string_view name, Mode mode,
+                            void* context);
+
+  Status locate(std::string_view name, void* context);
+
+  // Fenced disk I/O at any byte offset. Buffers must stay valid until `disk_completed`. When a
+  // write completes, with any status, it can no longer change the disk.
+  Status read_disk(std::uint64_t offset, std::span<std::byte> buffer, void* context);
+  // With is_durable, success means that the bytes survive a power loss.
+  Status write_disk(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
+                    void* context);
+  // Makes every completed write durable.
+  Status flush_disk(void* context);
+
+  // Delivers member_*, rebuild_completed and recovery_requested events to this queue, starting
+  // with those that the node has retained since it joined. One queue per node.
+  Status subscribe_membership(void* context);
+
+  // Stores up to events.size() events and returns their number, waiting up to `timeout` for the
+  // first. A grant is handed over only while the node's lease is valid.
+  std::size_t poll(std::span<Event> events, std::chrono::nanoseconds timeout);
+  // Makes the current or the next poll() return at once.
+  void wake();
+  // Readable while poll() has events. The queue owns the descriptor.
+  int get_file_descriptor();
+};
+
+struct NodeOptions {
+  // How long open() tries to join before it fails with `timeout`.
+  std::chrono::nanoseconds join_timeout = std::chrono::seconds(30);
+  // The application handles `recovery_requested`. The locks of a fenced incarnation then exclude
+  // everyone until complete_recovery().
+  bool has_recovery_handler = false;
+};
+
+struct Membership {
+  std::uint32_t epoch = 0;
+  std::vector<Incarnation> members;
+  std::vector<Incarnation> unrecovered;  // Evicted, with locks that are still in force.
+  bool is_rebuilding = false;
+};
+
+// One incarnation of a cluster member. After it is fenced, every call returns `fenced`; to rejoin,
+// destroy it and open another. So no write of an old transaction can reach the disk under a new
+// incarnation. The destructor calls leave().
+class INTERLOCK_API Node {
+ public:
+  // Joins the cluster that `config_path` describes, and blocks until this node is a member.
+  static Result<Node> open(const std::filesystem::path& config_path, NodeId id,
+                           const NodeOptions& options = {});
+  Node(Node&&) noexcept;
+  Node& operator=(Node&&) noexcept;
+  ~Node();
+
+  Result<CompletionQueue> create_queue();
+  SubmissionBatch begin_batch();
+  Result<Transaction> begin_transaction(const TransactionOptions& options = {});
+  // Takes part in a transaction that began on any node.
+  Result<Transaction> join_transaction(TransactionId id, const TransactionOptions& options = {});
+
+  // Blocks until a lock outside any transaction is granted. Its blocking notices go to
+  // `notice_queue`, if that is not null.
+  Result<Lock> acquire(std::string_view name, Mode mode, const RequestOptions& options = {},
+                       CompletionQueue* notice_queue = nullptr, void* notice_context = nullptr);
+  // Blocks until the conversion ends. After a failure the lock keeps its mode.
+  Status convert(LockId lock, Mode mode, const RequestOptions& options = {});
+  // Also cancels the lock's pending request. Blocks only with options.acknowledge.
+  Status release(LockId lock, const ReleaseOptions& options = {});
+  // Returns whether a request was pending. It then ends with `cancelled`.
+  Result<bool> cancel(LockId lock);
+
+  Result<ValueBlock> get_value(LockId lock);
+  // Needs PW or EX. The value is written when the lock is released or converted down.
+  Status set_value(LockId lock, std::string_view bytes);
+
+  Result<ResourceLocation> locate(std::string_view name);
+
+  // The blocking forms of the queue's disk operations.
+  Status read_disk(std::uint64_t offset, std::span<std::byte> buffer);
+  Status write_disk(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable = true);
+  Status flush_disk();
+  std::uint64_t get_disk_size() const;
+
+  // Reports that the data of `incarnation` is repaired or covered by adopted locks.
+  Status complete_recovery(Incarnation incarnation);
+
+  // Whether this node's locks are certainly still in force. One atomic load and one clock read.
+  bool is_lease_valid() const;
+  Incarnation get_incarnation() const;
+  Membership get_membership() const;
+  Statistics get_statistics() const;
+
+  // Drains disk writes, gives up every lock, and leaves the cluster without a lease wait.
+  Status leave();
+};
+
+}  // namespace interlock

@@ -1,0 +1,166 @@
+// Value types of the C++ API. They own no resources of a node and may be copied between threads.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#define INTERLOCK_API __attribute__((visibility("default")))
+
+namespace interlock {
+
+inline constexpr std::size_t kMaxNodeCount = 64;
+inline constexpr std::size_t kMaxNameSize = 255;
+inline constexpr std::size_t kMaxValueSize = 64;
+inline constexpr std::size_t kMaxLabelSize = 255;
+
+// From 0 to kMaxNodeCount - 1.
+using NodeId = std::uint32_t;
+
+// Null, concurrent read, concurrent write, protected read, protected write, exclusive.
+enum class Mode : std::uint8_t { NL, CR, CW, PR, PW, EX };
+
+// Returns "NL", "CR", "CW", "PR", "PW" or "EX".
+INTERLOCK_API std::string_view get_mode_name(Mode mode);
+// Accepts both spellings (CW or SX) in any letter case.
+INTERLOCK_API std::optional<Mode> parse_mode(std::string_view text);
+
+enum class StatusCode : std::uint8_t {
+  ok,
+  conflict,          // A try-lock would have had to wait.
+  timeout,           // The request's timeout expired.
+  cancelled,         // The owner or an operator cancelled the request.
+  deadlock,          // The request was the victim of a deadlock cycle.
+  retryable,         // A limit was reached, or a rebuild delayed the request too long.
+  fenced,            // This incarnation is no longer a member, and all its locks are lost.
+  invalid_argument,  // Bad input. Nothing was changed.
+  io_error,          // The disk or the operating system reported an error.
+};
+
+// Returns the enumerator's name, such as "deadlock".
+INTERLOCK_API std::string_view get_status_code_name(StatusCode code);
+
+class [[nodiscard]] Status {
+ public:
+  Status() = default;
+  Status(StatusCode code, std::string message) : code_(code), message_(std::move(message)) {}
+
+  bool is_ok() const { return code_ == StatusCode::ok; }
+  StatusCode get_code() const { return code_; }
+  const std::string& get_message() const { return message_; }
+
+ private:
+  StatusCode code_ = StatusCode::ok;
+  std::string message_;
+};
+
+// A value, or the Status that says why there is none. Reading the value of a failed result throws
+// std::bad_optional_access.
+template <typename Value>
+class [[nodiscard]] Result {
+ public:
+  Result(Value value) : value_(std::move(value)) {}
+  Result(Status status) : status_(std::move(status)) {}
+
+  bool is_ok() const { return value_.has_value(); }
+  const Status& get_status() const { return status_; }
+  Value& operator*() & { return value_.value(); }
+  const Value& operator*() const& { return value_.value(); }
+  Value&& operator*() && { return std::move(value_).value(); }
+  Value* operator->() { return &value_.value(); }
+  const Value* operator->() const { return &value_.value(); }
+
+ private:
+  Status status_;
+  std::optional<Value> value_;
+};
+
+// Names one lock on the node that issued it. Always positive as a signed 64-bit integer.
+enum class LockId : std::uint64_t { none = 0 };
+
+// Names one transaction in the whole cluster. Never reused, even after a cold start.
+struct TransactionId {
+  std::uint64_t origin = 0;
+  std::uint64_t sequence = 0;
+
+  auto operator<=>(const TransactionId&) const = default;
+};
+
+// The text form is 32 hexadecimal digits.
+INTERLOCK_API std::string format_transaction_id(TransactionId id);
+INTERLOCK_API std::optional<TransactionId> parse_transaction_id(std::string_view text);
+
+// A resource's value block, as read with a lock's latest grant.
+struct ValueBlock {
+  bool is_valid = true;  // False when the latest value may have been lost.
+  std::uint8_t size = 0;
+  std::array<char, kMaxValueSize> bytes{};
+
+  std::string_view get_bytes() const { return {bytes.data(), size}; }
+};
+
+struct RequestOptions {
+  // Fail with StatusCode::conflict instead of waiting.
+  bool no_wait = false;
+  // With no_wait: send blocking notices to the holders that cause the conflict.
+  bool notify_blockers = false;
+  // For a down-conversion: complete only when the new mode is visible to every later request.
+  bool acknowledge = false;
+  // Fail with StatusCode::timeout after this long. Must not be negative.
+  std::optional<std::chrono::nanoseconds> timeout;
+};
+
+struct ReleaseOptions {
+  // Complete only when the release is visible to every later try-lock.
+  bool acknowledge = false;
+  // Flag the value block of each PW or EX lock invalid instead of writing it.
+  bool invalidate_value = false;
+};
+
+// One run of a node, from its join to its eviction or leave.
+struct Incarnation {
+  NodeId node = 0;
+  std::uint32_t number = 0;
+
+  auto operator<=>(const Incarnation&) const = default;
+};
+
+struct ResourceLocation {
+  NodeId directory = 0;
+  std::optional<NodeId> master;
+};
+
+// Counters since the node joined, and current sizes.
+struct Statistics {
+  std::uint64_t request_count = 0;  // New locks and conversions.
+  std::uint64_t grant_count = 0;
+  std::uint64_t local_grant_count = 0;  // Grants that needed no answer from a master.
+  std::uint64_t queued_count = 0;
+  std::uint64_t conflict_count = 0;
+  std::uint64_t timeout_count = 0;
+  std::uint64_t cancelled_count = 0;
+  std::uint64_t deadlock_count = 0;
+  std::uint64_t retryable_count = 0;
+  std::uint64_t sent_message_count = 0;  // Protocol operations sent to other nodes.
+  std::uint64_t recall_count = 0;
+  std::uint64_t remastered_resource_count = 0;  // Masterships handed to a requester.
+  std::uint64_t rebuilt_resource_count = 0;
+  std::uint64_t rebuild_count = 0;
+
+  std::uint64_t lock_count = 0;  // This node's locks, held or pending.
+  std::uint64_t pending_request_count = 0;
+  std::uint64_t transaction_count = 0;
+  std::uint64_t delegation_count = 0;
+  std::uint64_t live_resource_count = 0;  // Mastered here, with at least one lock.
+  std::uint64_t idle_resource_count = 0;
+  std::uint64_t mastered_lock_count = 0;
+  std::uint64_t directory_entry_count = 0;  // Names of this node's shards mastered elsewhere.
+};
+
+}  // namespace interlock

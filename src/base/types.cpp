@@ -1,0 +1,58 @@
+// Text forms of the public value types.
+#include <fmt/core.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <charconv>
+#include <interlock/types.hpp>
+
+namespace interlock {
+namespace {
+
+constexpr std::array<std::string_view, 6> kModeNames{"NL", "CR", "CW", "PR", "PW", "EX"};
+constexpr std::array<std::string_view, 6> kAlternativeModeNames{"N", "SS", "SX", "S", "SSX", "X"};
+constexpr std::size_t kDigitsPerWord = 16;
+
+bool parse_hexadecimal(std::string_view text, std::uint64_t& value) {
+  const char* end = text.data() + text.size();
+  const auto result = std::from_chars(text.data(), end, value, 16);
+  return result.ec == std::errc{} && result.ptr == end;
+}
+
+}  // namespace
+
+std::string_view get_mode_name(Mode mode) { return kModeNames.at(static_cast<std::size_t>(mode)); }
+
+std::optional<Mode> parse_mode(std::string_view text) {
+  const auto matches = [text](std::string_view name) {
+    return text.size() == name.size() && boost::iequals(text, name, std::locale::classic());
+  };
+  for (std::size_t index = 0; index < kModeNames.size(); ++index) {
+    if (matches(kModeNames[index]) || matches(kAlternativeModeNames[index])) {
+      return static_cast<Mode>(index);
+    }
+  }
+  return std::nullopt;
+}
+
+std::string_view get_status_code_name(StatusCode code) {
+  constexpr std::array<std::string_view, 9> kNames{"ok",        "conflict",         "timeout",
+                                                   "cancelled", "deadlock",         "retryable",
+                                                   "fenced",    "invalid_argument", "io_error"};
+  return kNames.at(static_cast<std::size_t>(code));
+}
+
+std::string format_transaction_id(TransactionId id) {
+  return fmt::format("{:016x}{:016x}", id.origin, id.sequence);
+}
+
+std::optional<TransactionId> parse_transaction_id(std::string_view text) {
+  TransactionId id;
+  if (text.size() != 2 * kDigitsPerWord ||
+      !parse_hexadecimal(text.substr(0, kDigitsPerWord), id.origin) ||
+      !parse_hexadecimal(text.substr(kDigitsPerWord), id.sequence)) {
+    return std::nullopt;
+  }
+  return id;
+}
+
+}  // namespace interlock

@@ -1,0 +1,69 @@
+// The cluster's configuration file (TOML).
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "engine/engine_config.hpp"
+
+namespace interlock {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+Result<Address> parse_address(std::string_view text);
+std::string format_address(const Address& address);
+
+struct PresharedKey {
+  std::string identity;
+  std::string secret;  // Raw bytes.
+};
+
+// A connection is opened with the first key, and accepted with any of them.
+Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_file);
+
+struct DiskConfig {
+  Address address;
+  std::filesystem::path image_file;
+  std::uint64_t size = std::uint64_t{256} << 20;  // Bytes of user data.
+  std::filesystem::path pid_file;
+};
+
+struct NodeConfig {
+  NodeId id = 0;
+  Address address;          // Peer connections.
+  Address metrics_address;  // Prometheus endpoint; port 0 disables it.
+  std::filesystem::path socket_file;
+  std::filesystem::path pid_file;
+};
+
+// Paths are absolute once loaded; in the file they may be relative to its directory.
+struct ClusterConfig {
+  std::string cluster_id;
+  std::filesystem::path key_file;
+  DiskConfig disk;
+  std::vector<NodeConfig> nodes;
+  MembershipTiming timing;
+  RequesterLimits limits;
+  MasterPolicy policy;
+
+  // Returns null if the file has no such node.
+  const NodeConfig* find_node(NodeId id) const;
+};
+
+// An error names the file, key and value. Unknown keys are refused.
+Result<ClusterConfig> load_config(const std::filesystem::path& config_file);
+
+// Returns a configuration with a new cluster ID, free loopback ports, and every path in
+// `directory`.
+Result<ClusterConfig> make_local_config(const std::filesystem::path& directory,
+                                        std::size_t node_count);
+
+// Writes `config_file` and a new random key in config.key_file. Overwrites neither.
+Status create_config_files(const ClusterConfig& config, const std::filesystem::path& config_file);
+
+}  // namespace interlock

@@ -1,0 +1,54 @@
+// A node's client of the block-file service.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "config/cluster_config.hpp"
+#include "protocol/disk_control.hpp"
+
+namespace interlock {
+
+// Both clients are thread-safe and never block the caller. Each has its own thread and connection,
+// so lease renewals do not queue behind data I/O. They reconnect by themselves, and reread the key
+// file when they do. Callbacks run on the client's thread, and never after its destructor returns.
+
+class DiskControlClient {
+ public:
+  using ReplyCallback = std::function<void(ControlReply)>;
+
+  DiskControlClient(const ClusterConfig& config, ReplyCallback callback);
+  ~DiskControlClient();
+
+  // Heartbeat operations do not wait for a slow swap_record or fence.
+  void submit(ControlRequest request);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Operations wait through an outage of the service. When a write completes, with any status, it
+// can no longer change the disk. The status is ok, fenced or io_error.
+class DiskDataClient {
+ public:
+  using CompletionCallback = std::function<void(Status)>;
+
+  DiskDataClient(const ClusterConfig& config, MemberId member);
+  // Completes what is outstanding with `fenced`.
+  ~DiskDataClient();
+
+  // A range outside the disk returns invalid_argument, and the callback does not run.
+  Status read(std::uint64_t offset, std::span<std::byte> buffer, CompletionCallback callback);
+  Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
+               CompletionCallback callback);
+  Status flush(CompletionCallback callback);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace interlock

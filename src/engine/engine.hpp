@@ -1,0 +1,106 @@
+// One incarnation of a node, as a deterministic state machine with no I/O, threads or clocks.
+//
+// The driver (the runtime or the simulator) repeats: set_time(); any number of inputs and
+// operations; advance() if get_next_deadline() has come; then it takes the events, the control
+// requests and the outbox. Not thread-safe.
+//
+// The driver must deliver the bytes between two incarnations in order and exactly once, for as
+// long as both are members. It may delay them without bound.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "deadlock/deadlock_detector.hpp"
+#include "engine/engine_config.hpp"
+#include "membership/membership.hpp"
+#include "requester/request_types.hpp"
+
+namespace interlock {
+
+enum class RebuildPhase : std::uint8_t {
+  flushing,     // Waiting for each member's flush marker.
+  registering,  // Masters register their resources with the new owners of directory shards.
+  restoring,    // Requesters report the locks of departed masters.
+  fencing,      // Waiting for the fences and leases of departed incarnations.
+  recovering,   // Waiting for the recovery handler.
+  resuming,     // Purging departed incarnations' locks and granting again.
+  complete,
+};
+
+struct RebuildProgress {
+  RebuildPhase phase = RebuildPhase::flushing;
+  NodeMask awaited_nodes = 0;  // The members for which the phase waits.
+  MonotonicTime start_time;
+};
+
+class Engine {
+ public:
+  Engine(const EngineConfig& config, MonotonicTime now);
+  ~Engine();
+
+  // Sets the time of the calls that follow. `now` must not decrease.
+  void set_time(MonotonicTime now);
+  // Runs timers and one bounded slice of background work.
+  void advance();
+  // A time that has come means that advance() has work, and the driver should not sleep.
+  MonotonicTime get_next_deadline() const;
+
+  // `bytes` holds whole messages. `sender` need not be in the view yet: its first message
+  // announces its record. After an error the driver must pass nothing more from `sender`.
+  Status receive_messages(MemberId sender, std::string_view bytes);
+  void receive_control_reply(const ControlReply& reply);
+  void record_connection_refused(MemberId peer);
+
+  // The bytes for a node are meant for its incarnation in get_membership().get_view().
+  Outbox& get_outbox();
+  // The driver clears these two. It checks the lease again when it hands over a grant.
+  std::vector<EngineEvent>& get_events();
+  std::vector<ControlRequest>& get_control_requests();
+
+  // The operations of <interlock/interlock.hpp>. They return `retryable` before the join, and
+  // `fenced` once the node has begun to leave or has stopped. A stop fails every pending request
+  // and acknowledgement with `fenced`, and then emits EventType::fenced.
+  Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
+  Status set_label(TransactionHandle transaction, std::string_view label);
+  Status set_victim_cost(TransactionHandle transaction, std::uint32_t cost);
+  Status end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
+                         EventTarget target);
+  Result<LockId> request_lock(const LockRequest& request);
+  Result<HoldResult> request_at_least(const LockRequest& request);
+  Status request_conversion(LockId lock, Mode mode, const RequestOptions& options,
+                            EventTarget target);
+  Result<bool> cancel_request(LockId lock);
+  Status release_lock(LockId lock, const ReleaseOptions& options, EventTarget target);
+  Status attach_lock(TransactionHandle transaction, LockId lock);
+  Status detach_lock(TransactionHandle transaction, LockId lock);
+  Result<ValueBlock> get_value(LockId lock);
+  Status set_value(LockId lock, std::string_view bytes);
+  Status locate(std::string_view name, EventTarget target);
+  Status complete_recovery(MemberId member);
+  // The driver drains its disk writes first, and drives the engine until its state is final.
+  void leave();
+
+  // Cancels the pending requests of the local parts of `id`, and emits abort_requested for each
+  // part. Returns the number of parts.
+  std::size_t abort_transaction(TransactionId id);
+  // Visits the locks in up to `slot_count` slots from `cursor`, which starts at 0. Returns the next
+  // cursor, or nothing at the end.
+  std::optional<std::uint32_t> scan_locks(
+      std::uint32_t cursor, std::uint32_t slot_count,
+      const std::function<void(const LockDescription&)>& visit) const;
+
+  const MembershipAgent& get_membership() const;
+  RebuildProgress get_rebuild_progress() const;
+  Statistics get_statistics() const;
+  const std::deque<DeadlockReport>& get_recent_deadlocks() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace interlock

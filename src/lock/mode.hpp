@@ -1,0 +1,47 @@
+// The compatibility matrix and the partial order of the six modes.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <interlock/types.hpp>
+
+namespace interlock {
+
+inline constexpr std::size_t kModeCount = 6;
+inline constexpr std::array<Mode, kModeCount> kAllModes{Mode::NL, Mode::CR, Mode::CW,
+                                                        Mode::PR, Mode::PW, Mode::EX};
+
+// Bit i stands for the mode with value i.
+using ModeMask = std::uint8_t;
+
+constexpr std::size_t get_mode_index(Mode mode) { return static_cast<std::size_t>(mode); }
+constexpr ModeMask get_mode_bit(Mode mode) { return 1U << get_mode_index(mode); }
+
+// Returns the modes that conflict with `mode`.
+constexpr ModeMask get_conflict_mask(Mode mode) {
+  constexpr std::array<ModeMask, kModeCount> kMasks{0b000000, 0b100000, 0b111000,
+                                                    0b110100, 0b111100, 0b111110};
+  return kMasks[get_mode_index(mode)];
+}
+
+constexpr bool are_compatible(Mode first, Mode second) {
+  return (get_conflict_mask(first) & get_mode_bit(second)) == 0;
+}
+
+// Whether `mode` excludes everything that `other` excludes. CW and PR are incomparable.
+constexpr bool is_at_least(Mode mode, Mode other) {
+  return (get_conflict_mask(other) & ~get_conflict_mask(mode)) == 0;
+}
+
+// Returns the weakest mode that is at least both `first` and `second`.
+constexpr Mode combine_modes(Mode first, Mode second) {
+  if (is_at_least(first, second)) {
+    return first;
+  }
+  return is_at_least(second, first) ? second : Mode::PW;
+}
+
+// Whether a holder of `mode` may write the value block.
+constexpr bool can_write_value(Mode mode) { return mode == Mode::PW || mode == Mode::EX; }
+
+}  // namespace interlock

@@ -1,0 +1,31 @@
+// Message framing. A message is a 32-bit header (type in the low byte, payload size above it),
+// then the payload.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+
+namespace interlock {
+
+inline constexpr std::uint32_t kMinProtocolVersion = 1;
+inline constexpr std::uint32_t kMaxProtocolVersion = 1;
+
+inline constexpr std::size_t kMessageHeaderSize = 4;
+inline constexpr std::size_t kMaxPayloadSize = 256 * 1024;
+
+// Lock, directory and rebuild messages use 1 to 63, membership messages 64 to 95, and deadlock
+// messages 96 to 127. Each message struct names its value in `static constexpr MessageType kType`.
+using MessageType = std::uint8_t;
+
+inline constexpr MessageType kFirstMembershipMessageType = 64;
+inline constexpr MessageType kFirstDeadlockMessageType = 96;
+
+// Returns the size, header included, of the message that starts `bytes`. Needs a whole header.
+inline std::size_t get_message_size(std::string_view bytes) {
+  std::uint32_t header = 0;
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  return kMessageHeaderSize + (header >> 8);
+}
+
+}  // namespace interlock

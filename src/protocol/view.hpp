@@ -1,0 +1,46 @@
+// The membership as the lock protocol sees it.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/member_id.hpp"
+
+namespace interlock {
+
+// An incarnation that is no longer a member, and whose locks are still in force.
+struct Departure {
+  MemberId member = MemberId::none;
+  bool is_graceful = false;           // It left by itself, and stopped handing over grants first.
+  bool needs_recovery = false;        // It may have left writes unfinished.
+  bool had_recovery_handler = false;  // Only a member with a handler may recover it.
+};
+
+struct View {
+  // Rises with each change of `members`. `departures` also shrinks within an epoch.
+  std::uint32_t epoch = 0;
+  NodeMask nodes = 0;
+  NodeMask nodes_with_recovery_handler = 0;
+  std::array<MemberId, kMaxNodeCount> members{};     // MemberId::none outside `nodes`.
+  std::array<std::string, kMaxNodeCount> addresses;  // "host:port" of each member.
+  std::vector<Departure> departures;
+
+  bool contains(MemberId member) const {
+    return member != MemberId::none && members[get_node(member)] == member;
+  }
+
+  // Returns the member of `candidates` that joined first, or MemberId::none. A join never changes
+  // the result once there is one.
+  MemberId get_oldest_member(NodeMask candidates) const {
+    MemberId oldest = MemberId::none;
+    visit_nodes(candidates & nodes, [&](NodeId node) {
+      if (oldest == MemberId::none || members[node] < oldest) {
+        oldest = members[node];
+      }
+    });
+    return oldest;
+  }
+};
+
+}  // namespace interlock

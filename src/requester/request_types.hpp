@@ -1,0 +1,49 @@
+// Arguments and results of the requester's operations.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/time.hpp"
+#include "protocol/engine_event.hpp"
+
+namespace interlock {
+
+struct LockRequest {
+  TransactionHandle transaction = TransactionHandle::none;
+  std::string_view name;
+  Mode mode = Mode::NL;
+  RequestOptions options;
+  EventTarget target;         // Receives queued, granted and failed.
+  EventTarget notice_target;  // Receives blocking, for as long as the lock exists.
+  bool is_adoption = false;   // See CompletionQueue::adopt_lock().
+};
+
+struct TransactionRequest {
+  std::optional<TransactionId> joined_id;
+  std::string_view label;
+  std::uint32_t victim_cost = 0;
+  EventTarget notice_target;  // Receives abort_requested.
+};
+
+struct StartedTransaction {
+  TransactionHandle handle = TransactionHandle::none;
+  TransactionId id;
+};
+
+// One lock, for operators. Views are valid until the requester next changes.
+struct LockDescription {
+  LockId lock = LockId::none;
+  std::string_view name;
+  TransactionId transaction;
+  std::string_view label;
+  std::optional<NodeId> master;
+  std::optional<Mode> held_mode;
+  std::optional<Mode> requested_mode;
+  std::uint64_t sequence = 0;  // Orders queued requests; 0 if not queued.
+  Duration hold_age{};
+  Duration wait_age{};
+  bool has_blocked = false;  // It has had a blocking notice.
+};
+
+}  // namespace interlock
