@@ -10,11 +10,18 @@
 #include <interlock/types.hpp>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 namespace interlock {
 
 class CompletionQueue;
+
+namespace detail {
+class EventQueue;
+class Runtime;
+struct HandleAccess;
+}  // namespace detail
 
 enum class EventType : std::uint8_t {
   queued,              // The request waits, and its position is now guaranteed.
@@ -59,6 +66,12 @@ struct HoldResult {
   std::optional<Mode> prior_mode;  // Empty if the transaction had no lock on the name.
 };
 
+// One lock of a call that requests several.
+struct LockSpecification {
+  std::string_view name;
+  Mode mode = Mode::NL;
+};
+
 // This node's part of a transaction. It owns its locks; the destructor releases them as
 // end({.invalidate_value = true}) does.
 class INTERLOCK_API Transaction {
@@ -74,6 +87,11 @@ class INTERLOCK_API Transaction {
 
   // Blocks until a new lock is granted.
   Result<LockId> acquire(std::string_view name, Mode mode, const RequestOptions& options = {});
+  // Requests every lock at once, in one round trip, and stores their IDs in `locks`, which must
+  // have the same size. If one fails, releases the others and returns that failure. The locks are
+  // granted in any order, so two callers can deadlock even if both sort their names.
+  Status acquire_all(std::span<const LockSpecification> specifications, std::span<LockId> locks,
+                     const RequestOptions& options = {});
   // Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock.
   Result<HoldResult> hold_at_least(std::string_view name, Mode mode,
                                    const RequestOptions& options = {});
@@ -84,8 +102,19 @@ class INTERLOCK_API Transaction {
   Status detach(LockId lock);
 
   // Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
-  // options.acknowledge.
+  // options.acknowledge. Like every release, it does not wait for disk writes: the caller awaits
+  // the completion of each write that the locks cover. Afterwards the handle is empty.
   Status end(const ReleaseOptions& options = {});
+
+ private:
+  friend class CompletionQueue;
+  friend class Node;
+
+  std::shared_ptr<detail::Runtime> runtime_;  // Null in an empty handle.
+  std::uint64_t handle_ = 0;
+  TransactionId id_;
+  std::uint32_t notice_queue_ = 0;
+  void* notice_context_ = nullptr;
 };
 
 // A lock outside any transaction. The destructor releases it.
@@ -97,7 +126,14 @@ class INTERLOCK_API Lock {
   ~Lock();
 
   LockId get_id() const;
+  // Afterwards the handle is empty.
   Status release(const ReleaseOptions& options = {});
+
+ private:
+  friend class Node;
+
+  std::shared_ptr<detail::Runtime> runtime_;  // Null in an empty handle.
+  LockId id_ = LockId::none;
 };
 
 // While a batch exists, the messages of calls made on its thread may be held back, to travel
@@ -107,11 +143,22 @@ class INTERLOCK_API SubmissionBatch {
   SubmissionBatch(const SubmissionBatch&) = delete;
   SubmissionBatch& operator=(const SubmissionBatch&) = delete;
   ~SubmissionBatch();
+
+ private:
+  friend class Node;
+  explicit SubmissionBatch(std::shared_ptr<detail::Runtime> runtime);
+
+  std::shared_ptr<detail::Runtime> runtime_;
+  const detail::Runtime* outer_runtime_ = nullptr;  // Of the enclosing batch on this thread.
 };
+
+inline constexpr std::size_t kMaxQueueBacklog = std::size_t{1} << 20;
 
 // Submits asynchronous operations and receives their events. A call that returns an error
 // produces no event. An accepted lock request ends in exactly one `granted` or `failed`, after at
-// most one `queued`. Events of one lock arrive in order.
+// most one `queued`. Events of one lock arrive in order. While kMaxQueueBacklog events wait for
+// poll(), new requests get `retryable`. Destroying a queue cancels no request and releases no lock:
+// it waits for its disk operations, and later events are dropped.
 class INTERLOCK_API CompletionQueue {
  public:
   CompletionQueue(CompletionQueue&&) noexcept;
@@ -121,6 +168,10 @@ class INTERLOCK_API CompletionQueue {
   // Requests a new lock. `transaction` may be null. Blocking notices come to this queue.
   Result<LockId> request_lock(Transaction* transaction, std::string_view name, Mode mode,
                               const RequestOptions& options, void* context);
+  // Requests every lock at once, and stores their IDs in `locks`, which must have the same size.
+  // Accepts all the requests or none. Each then has its own events and outcome.
+  Status request_locks(Transaction* transaction, std::span<const LockSpecification> specifications,
+                       std::span<LockId> locks, const RequestOptions& options, void* context);
   Status request_conversion(LockId lock, Mode mode, const RequestOptions& options, void* context);
   // The asynchronous Transaction::hold_at_least(). Produces `granted` even if nothing changes.
   Result<HoldResult> request_at_least(Transaction& transaction, std::string_view name, Mode mode,
@@ -156,6 +207,13 @@ class INTERLOCK_API CompletionQueue {
   void wake();
   // Readable while poll() has events. The queue owns the descriptor.
   int get_file_descriptor();
+
+ private:
+  friend class Node;
+  CompletionQueue(std::shared_ptr<detail::Runtime> runtime, detail::EventQueue& queue);
+
+  std::shared_ptr<detail::Runtime> runtime_;  // Null after a move; no method may then be called.
+  detail::EventQueue* queue_ = nullptr;
 };
 
 struct NodeOptions {
@@ -164,6 +222,18 @@ struct NodeOptions {
   // The application handles `recovery_requested`. The locks of a fenced incarnation then exclude
   // everyone until complete_recovery().
   bool has_recovery_handler = false;
+};
+
+enum class NodeState : std::uint8_t {
+  member,
+  left,    // leave() was called.
+  fenced,  // Evicted. A new Node may rejoin.
+  failed,  // The disk is another cluster's, or older than one this process saw. Do not rejoin.
+};
+
+struct NodeStatus {
+  NodeState state = NodeState::member;
+  std::string reason;  // Why the node is no longer a member.
 };
 
 struct Membership {
@@ -179,6 +249,8 @@ struct Membership {
 class INTERLOCK_API Node {
  public:
   // Joins the cluster that `config_path` describes, and blocks until this node is a member.
+  // Fails with `timeout` after options.join_timeout, with `io_error` if the node's port is taken,
+  // and with `invalid_argument` if the configuration, key or disk is wrong, which no retry cures.
   static Result<Node> open(const std::filesystem::path& config_path, NodeId id,
                            const NodeOptions& options = {});
   Node(Node&&) noexcept;
@@ -219,12 +291,19 @@ class INTERLOCK_API Node {
 
   // Whether this node's locks are certainly still in force. One atomic load and one clock read.
   bool is_lease_valid() const;
+  NodeStatus get_status() const;
   Incarnation get_incarnation() const;
   Membership get_membership() const;
   Statistics get_statistics() const;
 
   // Drains disk writes, gives up every lock, and leaves the cluster without a lease wait.
   Status leave();
+
+ private:
+  friend struct detail::HandleAccess;
+  explicit Node(std::shared_ptr<detail::Runtime> runtime);
+
+  std::shared_ptr<detail::Runtime> runtime_;  // Null after a move; no method may then be called.
 };
 
 }  // namespace interlock

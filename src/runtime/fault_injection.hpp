@@ -1,0 +1,15 @@
+// Network faults for tests and benchmarks, with no privileges. Not part of the public API.
+#pragma once
+
+#include <interlock/interlock.hpp>
+
+#include "base/member_id.hpp"
+
+namespace interlock {
+
+// Makes `node` exchange nothing with `peers`, as in a silent partition: no peer sees a reset or a
+// refused connection. Replaces the previous set, so 0 heals. Disk traffic is not affected.
+// Thread-safe.
+void set_blocked_peers(Node& node, NodeMask peers);
+
+}  // namespace interlock
