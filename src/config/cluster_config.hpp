@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,11 @@ namespace interlock {
 struct Address {
   std::string host;
   std::uint16_t port = 0;
+
+  bool operator==(const Address&) const = default;
 };
 
+// The text form is "host:port", or "[host]:port" for an IPv6 address.
 Result<Address> parse_address(std::string_view text);
 std::string format_address(const Address& address);
 
@@ -23,8 +27,12 @@ struct PresharedKey {
   std::string secret;  // Raw bytes.
 };
 
-// A connection is opened with the first key, and accepted with any of them.
+// A connection is opened with the first key, and accepted with any of them. The file has one
+// "identity:hexadecimal secret" line per key, and only its owner may have access to it.
 Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_file);
+
+inline constexpr std::uint64_t kMinDiskSize = std::uint64_t{1} << 20;
+inline constexpr std::uint64_t kMaxDiskSize = std::uint64_t{1} << 50;
 
 struct DiskConfig {
   Address address;
@@ -50,13 +58,24 @@ struct ClusterConfig {
   MembershipTiming timing;
   RequesterLimits limits;
   MasterPolicy policy;
+  // While a copy of this pointer exists, no other local cluster selects this cluster's ports.
+  std::shared_ptr<const void> port_reservation;
 
   // Returns null if the file has no such node.
   const NodeConfig* find_node(NodeId id) const;
 };
 
-// An error names the file, key and value. Unknown keys are refused.
+// An error is invalid_argument, and names the file, key and value. Unknown keys are refused.
 Result<ClusterConfig> load_config(const std::filesystem::path& config_file);
+
+// Returns a configuration with a new cluster ID, one node per address, and every path in
+// `directory`.
+Result<ClusterConfig> make_config(const std::filesystem::path& directory,
+                                  const Address& disk_address,
+                                  const std::vector<Address>& node_addresses);
+
+// Sets config.port_reservation for a local cluster that was loaded from its file.
+Status reserve_local_ports(ClusterConfig& config);
 
 // Returns a configuration with a new cluster ID, free loopback ports, and every path in
 // `directory`.

@@ -1,0 +1,53 @@
+// The `interlock` command: parses the command line, and runs one subcommand (see command.hpp).
+#include <fmt/core.h>
+
+#include <exception>
+
+#include "base/text.hpp"
+#include "cli/command.hpp"
+
+namespace interlock::cli {
+namespace {
+
+int report_usage_error(const CLI::App& application, std::string_view message) {
+  const auto commands = application.get_subcommands();
+  const std::string name = commands.empty() ? "" : commands.front()->get_name() + " ";
+  return report_status(
+      {StatusCode::invalid_argument,
+       fmt::format("{}\nRun `interlock {}--help` for the usage.", escape_bytes(message), name)});
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App application("Distributed lock manager for database servers that share one disk",
+                       "interlock");
+  application.set_version_flag("--version", "interlock " INTERLOCK_VERSION);
+  application.require_subcommand(0, 1);
+  std::map<const CLI::App*, CommandRunner> runners;
+  for (const auto& [name, definition] : get_commands()) {
+    CLI::App* command = application.add_subcommand(name, definition.description);
+    runners[command] = definition.define(*command);
+  }
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    return application.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return report_usage_error(application, error.what());
+  }
+  if (application.get_subcommands().empty()) {
+    return report_usage_error(application, "a subcommand is required");
+  }
+  return runners.at(application.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace interlock::cli
+
+int main(int argument_count, char** arguments) {
+  try {
+    return interlock::cli::run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {
+    return interlock::cli::report_status(
+        {interlock::StatusCode::io_error, interlock::escape_bytes(error.what())});
+  }
+}

@@ -1,0 +1,111 @@
+#include "config/config_schema.hpp"
+
+#include <fmt/core.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/text.hpp"
+#include "config/identifier.hpp"
+
+namespace interlock {
+namespace {
+
+template <typename... Arguments>
+Status make_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {StatusCode::invalid_argument, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+Status validate_timing(const MembershipTiming& timing) {
+  using namespace std::chrono_literals;
+  if (timing.lease_period < 2 * timing.renewal_interval) {
+    return make_error(
+        "timing.lease_period_ms = {} must be at least twice timing.renewal_interval_ms = {}",
+        timing.lease_period / 1ms, timing.renewal_interval / 1ms);
+  }
+  if (timing.suspicion_timeout < 4 * timing.renewal_interval) {
+    return make_error(
+        "timing.suspicion_timeout_ms = {} must be at least 4 times timing.renewal_interval_ms = {}",
+        timing.suspicion_timeout / 1ms, timing.renewal_interval / 1ms);
+  }
+  return {};
+}
+
+// Addresses and IDs are unique in the cluster, and paths are unique on their host.
+Status validate_uniqueness(const ClusterConfig& config) {
+  Status status;
+  std::map<std::pair<std::string, std::string>, std::string> keys_by_value;
+  const auto add_value = [&](const std::string& key, const std::string& scope,
+                             const std::string& value) {
+    const auto [entry, is_new] = keys_by_value.try_emplace({scope, value}, key);
+    if (!is_new && status.is_ok()) {
+      status = make_error("{} = {} duplicates {}", key, escape_bytes(value), entry->second);
+    }
+  };
+  const auto add_address = [&](const std::string& key, const Address& address) {
+    add_value(key, "", format_address(address));
+  };
+  add_address("disk.address", config.disk.address);
+  add_value("key_file", config.disk.address.host, config.key_file);
+  add_value("disk.image_file", config.disk.address.host, config.disk.image_file);
+  add_value("disk.pid_file", config.disk.address.host, config.disk.pid_file);
+  for (std::size_t index = 0; index < config.nodes.size(); ++index) {
+    const NodeConfig& node = config.nodes[index];
+    const std::string prefix = fmt::format("node[{}].", index);
+    add_value(prefix + "id", "", std::to_string(node.id));
+    add_address(prefix + "address", node.address);
+    if (node.metrics_address.port != 0) {
+      // Nodes on different hosts may all use an address such as 127.0.0.1:9400.
+      const bool is_on_node_host = node.metrics_address.host == node.address.host;
+      add_value(prefix + "metrics_address", is_on_node_host ? "" : node.address.host,
+                format_address(node.metrics_address));
+    }
+    add_value(prefix + "socket_file", node.address.host, node.socket_file);
+    add_value(prefix + "pid_file", node.address.host, node.pid_file);
+  }
+  return status;
+}
+
+}  // namespace
+
+const NodeConfig* ClusterConfig::find_node(NodeId id) const {
+  const auto node = std::find_if(nodes.begin(), nodes.end(),
+                                 [id](const NodeConfig& candidate) { return candidate.id == id; });
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+NodeConfig make_default_node(const std::filesystem::path& directory, NodeId id) {
+  return {.id = id,
+          .socket_file = directory / fmt::format("node-{}.sock", id),
+          .pid_file = directory / fmt::format("node-{}.pid", id)};
+}
+
+ClusterConfig make_default_config(const std::filesystem::path& directory) {
+  return {.key_file = directory / "cluster.key",
+          .disk = {.image_file = directory / "disk.img", .pid_file = directory / "disk.pid"}};
+}
+
+Status validate_config(const ClusterConfig& config) {
+  if (!is_identifier(config.cluster_id)) {
+    return make_error("cluster_id = \"{}\" must be {}", escape_bytes(config.cluster_id),
+                      kIdentifierRule);
+  }
+  if (config.nodes.empty() || config.nodes.size() > kMaxNodeCount) {
+    return make_error("the number of [[node]] tables is {}, and must be from 1 to {}",
+                      config.nodes.size(), kMaxNodeCount);
+  }
+  constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
+  for (const NodeConfig& node : config.nodes) {
+    const std::string& path = node.socket_file.native();
+    if (path.size() > kMaxSocketPathSize) {
+      return make_error(
+          "socket_file = {} of node {} has {} bytes; a Unix socket path has at most {}",
+          escape_bytes(path), node.id, path.size(), kMaxSocketPathSize);
+    }
+  }
+  const Status status = validate_timing(config.timing);
+  return status.is_ok() ? validate_uniqueness(config) : status;
+}
+
+}  // namespace interlock

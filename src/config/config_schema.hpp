@@ -1,0 +1,74 @@
+// Every key of the configuration file, once, for both the reader and the writer.
+//
+// Each function calls visit(key, field) or visit(key, field, minimum, maximum) per key. To add a
+// key, add one line here and one row to docs/configuration.md.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <string_view>
+
+#include "config/cluster_config.hpp"
+
+namespace interlock {
+
+// Indexed by Placement.
+inline constexpr std::array<std::string_view, 3> kPlacementNames{"first_requester",
+                                                                 "directory_node", "adaptive"};
+
+// The values of a node's optional keys, for a configuration file in `directory`.
+NodeConfig make_default_node(const std::filesystem::path& directory, NodeId id);
+// The values of the other optional keys.
+ClusterConfig make_default_config(const std::filesystem::path& directory);
+
+void visit_keys(ClusterConfig& config, auto& visit) {
+  visit("cluster_id", config.cluster_id);
+  visit("key_file", config.key_file);
+}
+
+void visit_keys(DiskConfig& disk, auto& visit) {
+  visit("address", disk.address);
+  visit("image_file", disk.image_file);
+  visit("size", disk.size, kMinDiskSize, kMaxDiskSize);
+  visit("pid_file", disk.pid_file);
+}
+
+void visit_keys(NodeConfig& node, auto& visit) {
+  visit("id", node.id, 0, kMaxNodeCount - 1);
+  visit("address", node.address);
+  visit("metrics_address", node.metrics_address);
+  visit("socket_file", node.socket_file);
+  visit("pid_file", node.pid_file);
+}
+
+// The limits of a Duration are in milliseconds, as is its value in the file.
+void visit_keys(MembershipTiming& timing, auto& visit) {
+  visit("lease_period_ms", timing.lease_period, 20, 60'000);
+  visit("renewal_interval_ms", timing.renewal_interval, 5, 10'000);
+  visit("suspicion_timeout_ms", timing.suspicion_timeout, 50, 600'000);
+}
+
+void visit_keys(RequesterLimits& limits, auto& visit) {
+  visit("max_lock_count", limits.max_lock_count, 1, 1'000'000'000);
+  visit("max_transaction_count", limits.max_transaction_count, 1, 1'000'000'000);
+  visit("max_unanswered_request_count", limits.max_unanswered_request_count, 1, 16'000'000);
+}
+
+void visit_keys(MasterPolicy& policy, auto& visit) {
+  visit("placement", policy.placement);
+  visit("idle_resource_lifetime_ms", policy.idle_resource_lifetime, 0, 3'600'000);
+  visit("max_idle_resource_count", policy.max_idle_resource_count, 0, 100'000'000);
+}
+
+// Calls visit(name, section) for each table that appears at most once.
+void visit_sections(ClusterConfig& config, auto&& visit) {
+  visit("disk", config.disk);
+  visit("timing", config.timing);
+  visit("limits", config.limits);
+  visit("policy", config.policy);
+}
+
+// Checks what involves several keys, and the length of socket paths.
+Status validate_config(const ClusterConfig& config);
+
+}  // namespace interlock

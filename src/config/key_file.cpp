@@ -1,0 +1,106 @@
+// The key file. Its format is GnuTLS's, because nbdkit and libnbd read the same file directly.
+#include "config/key_file.hpp"
+
+#include <fmt/core.h>
+#include <openssl/rand.h>
+#include <sys/stat.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <sstream>
+
+#include "base/check.hpp"
+#include "base/text.hpp"
+#include "config/cluster_config.hpp"
+#include "config/identifier.hpp"
+#include "posix/files.hpp"
+
+namespace interlock {
+namespace {
+
+constexpr std::size_t kMaxKeyFileSize = 4096;
+constexpr std::size_t kSecretSize = 32;
+
+Status make_error(std::string message) {
+  return {StatusCode::invalid_argument, std::move(message)};
+}
+
+// An error never quotes `line`, which may hold a secret.
+Result<PresharedKey> parse_key_line(std::string_view line) {
+  if (line.ends_with('\r') || line.starts_with("\xEF\xBB\xBF")) {
+    return make_error("GnuTLS cannot read CRLF or a byte-order mark; save the file without them");
+  }
+  const std::size_t separator_index = line.find(':');
+  PresharedKey key{std::string(line.substr(0, separator_index)), {}};
+  if (separator_index == std::string_view::npos || !is_identifier(key.identity)) {
+    return make_error(fmt::format("expected IDENTITY:SECRET, the identity {}", kIdentifierRule));
+  }
+  const std::string_view digits = line.substr(separator_index + 1);
+  if (digits.size() != 2 * kSecretSize ||
+      digits.find_first_not_of("0123456789abcdefABCDEF") != std::string_view::npos) {
+    return make_error(fmt::format("the secret must be {} hexadecimal digits", 2 * kSecretSize));
+  }
+  boost::algorithm::unhex(digits, std::back_inserter(key.secret));
+  return key;
+}
+
+Result<std::vector<PresharedKey>> parse_keys(const std::string& content) {
+  std::vector<PresharedKey> keys;
+  std::istringstream lines(content);
+  std::string line;
+  for (int line_number = 1; std::getline(lines, line); ++line_number) {
+    if (line.empty()) {
+      continue;
+    }
+    Result<PresharedKey> key = parse_key_line(line);
+    if (!key.is_ok()) {
+      return make_error(fmt::format("line {}: {}", line_number, key.get_status().get_message()));
+    }
+    if (std::any_of(keys.begin(), keys.end(),
+                    [&key](const auto& other) { return other.identity == key->identity; })) {
+      return make_error(fmt::format("line {}: duplicate identity {}", line_number, key->identity));
+    }
+    keys.push_back(*std::move(key));
+  }
+  if (keys.empty()) {
+    return make_error("it contains no key");
+  }
+  return keys;
+}
+
+}  // namespace
+
+Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_file) {
+  const auto make_key_error = [&key_file](std::string_view cause) {
+    return make_error(fmt::format("key file {}: {}", escape_bytes(key_file.native()), cause));
+  };
+  const Result<std::string> content = posix::read_file(key_file, kMaxKeyFileSize);
+  if (!content.is_ok()) {
+    return make_error("key file: " + content.get_status().get_message());
+  }
+  struct stat attributes {};
+  if (::stat(key_file.c_str(), &attributes) != 0 || (attributes.st_mode & 077) != 0) {
+    return make_key_error(fmt::format("mode {:03o} gives access to other users; run chmod 600",
+                                      attributes.st_mode & 0777));
+  }
+  Result<std::vector<PresharedKey>> keys = parse_keys(*content);
+  if (!keys.is_ok()) {
+    return make_key_error(keys.get_status().get_message());
+  }
+  return keys;
+}
+
+std::string generate_random_hexadecimal(std::size_t byte_count) {
+  std::vector<unsigned char> bytes(byte_count);
+  INTERLOCK_CHECK(RAND_bytes(bytes.data(), static_cast<int>(byte_count)) == 1,
+                  "RAND_bytes failed: byte_count={}", byte_count);
+  std::string digits;
+  boost::algorithm::hex_lower(bytes, std::back_inserter(digits));
+  return digits;
+}
+
+std::string generate_key_line() {
+  return fmt::format("key-{}:{}\n", generate_random_hexadecimal(4),
+                     generate_random_hexadecimal(kSecretSize));
+}
+
+}  // namespace interlock

@@ -1,0 +1,91 @@
+#include "posix/files.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <array>
+#include <cstdio>
+#include <system_error>
+
+#include "base/text.hpp"
+#include "posix/file_descriptor.hpp"
+
+namespace interlock::posix {
+namespace {
+
+bool write_content(const FileDescriptor& file, std::string_view content) {
+  while (!content.empty()) {
+    const ssize_t written_size = ::write(file.get(), content.data(), content.size());
+    if (written_size < 0) {
+      return false;
+    }
+    content.remove_prefix(written_size);
+  }
+  return true;
+}
+
+}  // namespace
+
+Status make_file_error(std::string_view action, const std::filesystem::path& path,
+                       int error_number) {
+  return {StatusCode::io_error, fmt::format("cannot {} {}: {}", action, escape_bytes(path.native()),
+                                            std::generic_category().message(error_number))};
+}
+
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) {
+    return make_file_error("open", path);
+  }
+  std::string content;
+  std::array<char, 4096> buffer{};
+  while (content.size() <= max_size) {
+    const ssize_t read_size = ::read(file.get(), buffer.data(), buffer.size());
+    if (read_size < 0) {
+      return make_file_error("read", path);
+    }
+    if (read_size == 0) {
+      return content;
+    }
+    content.append(buffer.data(), read_size);
+  }
+  return Status(StatusCode::io_error, fmt::format("{} is larger than the limit of {} bytes",
+                                                  escape_bytes(path.native()), max_size));
+}
+
+Status create_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file.is_open()) {
+    return make_file_error("create", path);
+  }
+  if (!write_content(file, content) || ::fsync(file.get()) != 0) {
+    Status error = make_file_error("write", path);
+    ::unlink(path.c_str());
+    return error;
+  }
+  return sync_parent_directory(path);
+}
+
+Status write_pid_file(const std::filesystem::path& path, pid_t pid) {
+  const std::string temporary_path = fmt::format("{}.{}.tmp", path.native(), ::getpid());
+  const FileDescriptor file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0644));
+  if (!file.is_open() || !write_content(file, fmt::format("{}\n", pid)) ||
+      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    Status error = make_file_error("write", path);
+    ::unlink(temporary_path.c_str());
+    return error;
+  }
+  return {};
+}
+
+Status sync_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
+  const FileDescriptor directory(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || ::fsync(directory.get()) != 0) {
+    return make_file_error("synchronize the directory", parent);
+  }
+  return {};
+}
+
+}  // namespace interlock::posix

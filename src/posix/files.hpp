@@ -1,0 +1,30 @@
+// Whole-file operations. Every error names the path and the cause.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <interlock/types.hpp>
+#include <string>
+#include <string_view>
+
+namespace interlock::posix {
+
+// Returns io_error with the message "cannot ACTION PATH: CAUSE".
+Status make_file_error(std::string_view action, const std::filesystem::path& path,
+                       int error_number = errno);
+
+// Refuses a file that is larger than max_size bytes.
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size);
+
+// Durably creates `path`. Fails if it exists.
+Status create_file(const std::filesystem::path& path, std::string_view content, mode_t mode);
+
+// Replaces `path` atomically, so that a reader never sees an empty file.
+Status write_pid_file(const std::filesystem::path& path, pid_t pid);
+
+// Makes the creation or renaming of `path` durable.
+Status sync_parent_directory(const std::filesystem::path& path);
+
+}  // namespace interlock::posix
