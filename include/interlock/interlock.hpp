@@ -10,6 +10,7 @@
 #include <interlock/types.hpp>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,7 @@ enum class EventType : std::uint8_t {
   member_fenced,       // `incarnation` was evicted, and can no longer reach the disk.
   rebuild_completed,   // This node grants on all its resources again.
   recovery_requested,  // This node must recover `incarnation`, then call complete_recovery().
-  fenced,              // This node is no longer a member. Sent to every queue.
+  fenced,              // Sent to every queue. Node::get_status() tells why membership ended.
 };
 
 struct Event {
@@ -207,6 +208,10 @@ class INTERLOCK_API CompletionQueue {
   void wake();
   // Readable while poll() has events. The queue owns the descriptor.
   int get_file_descriptor();
+  // Makes poll() also return, possibly with no event, while `descriptor` is readable. An event loop
+  // that passes its epoll descriptor can then wait in poll(), which saves a thread wake-up per
+  // reply. One descriptor per queue; -1 removes it. The caller removes it before closing it.
+  Status watch_descriptor(int descriptor);
 
  private:
   friend class Node;
@@ -222,6 +227,8 @@ struct NodeOptions {
   // The application handles `recovery_requested`. The locks of a fenced incarnation then exclude
   // everyone until complete_recovery().
   bool has_recovery_handler = false;
+  // A stop request makes open() fail with `cancelled`.
+  std::stop_token stop_token;
 };
 
 enum class NodeState : std::uint8_t {
