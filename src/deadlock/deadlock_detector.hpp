@@ -1,37 +1,28 @@
 // One node's part of deadlock detection: it reports local waits, and on the oldest member it also
-// runs the resolver. Deterministic and free of I/O.
+// runs the resolver. Deterministic and free of I/O. Not thread-safe.
 #pragma once
 
 #include <deque>
-#include <string>
-#include <vector>
+#include <memory>
 
+#include "deadlock/deadlock_report.hpp"
 #include "deadlock/wait_source.hpp"
 #include "protocol/outbox.hpp"
 #include "protocol/view.hpp"
 
 namespace interlock {
 
-struct DeadlockParticipant {
-  NodeId node = 0;
-  TransactionId transaction;
-  std::string label;
-  std::string name;
-  std::optional<Mode> held_mode;
-  Mode requested_mode = Mode::NL;
-};
-
-// A cycle that was broken. Each participant waits for the next, and the first is the victim.
-struct DeadlockReport {
-  WallTime time;
-  std::vector<DeadlockParticipant> cycle;
-};
+namespace deadlock {
+class Resolver;
+class WaitReporter;
+}  // namespace deadlock
 
 class DeadlockDetector {
  public:
   // `view` is updated in place by its owner. Wall time is monotonic time plus wall_clock_offset.
   DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source,
                    Duration wall_clock_offset);
+  ~DeadlockDetector();
 
   // The epoch changed: abandons the round in progress. Nothing else is called before the first.
   void handle_epoch_change(MonotonicTime now, MemberId self);
@@ -48,6 +39,22 @@ class DeadlockDetector {
 
   // The latest cycles that this node resolved, oldest first.
   const std::deque<DeadlockReport>& get_recent_deadlocks() const;
+
+ private:
+  template <typename Query>
+  void receive_query(MonotonicTime now, NodeId sender, std::string_view payload);
+  template <typename Report>
+  void receive_report(MonotonicTime now, NodeId sender, std::string_view payload);
+
+  const View& view_;
+  Outbox& outbox_;
+  WaitSource& source_;
+  Duration wall_clock_offset_;
+  std::uint32_t epoch_ = 0;
+  NodeId resolver_node_ = 0;
+  std::deque<DeadlockReport> recent_deadlocks_;
+  std::unique_ptr<deadlock::WaitReporter> reporter_;
+  std::unique_ptr<deadlock::Resolver> resolver_;  // Only on the oldest member.
 };
 
 }  // namespace interlock

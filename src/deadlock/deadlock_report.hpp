@@ -1,0 +1,30 @@
+// The record of a resolved deadlock, for operators.
+#pragma once
+
+#include <interlock/types.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace interlock {
+
+inline constexpr std::size_t kMaxRecentDeadlockCount = 128;
+
+struct DeadlockParticipant {
+  NodeId node = 0;
+  TransactionId transaction;
+  std::string label;
+  std::string name;
+  std::optional<Mode> held_mode;
+  Mode requested_mode = Mode::NL;
+};
+
+// A cycle that was broken. Each participant waits for the next, and the first is the victim.
+struct DeadlockReport {
+  WallTime time;
+  std::vector<DeadlockParticipant> cycle;
+};
+
+}  // namespace interlock

@@ -1,0 +1,69 @@
+// Decides when rounds start and which members take part, on the oldest member, for one epoch.
+//
+// Conversion-only rounds and general rounds are scheduled independently, so a large general round
+// never delays a conversion deadlock. Each kind runs one round at a time, with a pause after it
+// that grows with its work. A round that is stalled by late members keeps waiting for them, and
+// further rounds run without them meanwhile.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "deadlock/detection_round.hpp"
+
+namespace interlock::deadlock {
+
+class Resolver {
+ public:
+  Resolver(RoundContext context, std::uint32_t epoch, NodeMask members)
+      : context_(std::move(context)), epoch_(epoch), members_(members) {}
+
+  void receive_request(MonotonicTime now, NodeId sender, const RoundRequest& request);
+
+  template <typename Report>
+  void receive_report(MonotonicTime now, NodeId sender, Report report) {
+    for (const ScheduledRound& scheduled : get_schedule(report.round).rounds) {
+      if (scheduled.round->get_number() == report.round.number) {
+        scheduled.round->receive_report(now, sender, std::move(report));
+        update_deadline(now);
+        return;
+      }
+    }
+  }
+
+  void advance_time(MonotonicTime now);
+  MonotonicTime get_next_deadline() const { return deadline_; }
+
+ private:
+  struct ScheduledRound {
+    std::unique_ptr<DetectionRound> round;
+    bool is_current = true;  // It started after the latest request.
+  };
+
+  struct Schedule {
+    bool is_conversion_only = false;
+    std::vector<ScheduledRound> rounds;  // Oldest first.
+    // The participants of each finished round that started after the latest request.
+    std::vector<NodeMask> examined_groups{~NodeMask{0}};
+    MonotonicTime earliest_start_time = MonotonicTime::min();
+  };
+
+  Schedule& get_schedule(RoundId round) { return schedules_[round.is_conversion_only ? 0 : 1]; }
+  static void request_round(Schedule& schedule);
+  // Returns the members for the round that is needed next, or 0 if none can start.
+  NodeMask select_participants(MonotonicTime now, const Schedule& schedule) const;
+  void start_round(Schedule& schedule, NodeMask participants);
+  void run_slice(MonotonicTime now, Schedule& schedule);
+  void finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index);
+  void update_deadline(MonotonicTime now);
+
+  RoundContext context_;
+  std::uint32_t epoch_;
+  NodeMask members_;
+  NodeMask nodes_in_epoch_ = 0;  // The members that have sent a request in this epoch.
+  std::array<Schedule, 2> schedules_{Schedule{true}, Schedule{false}};
+  MonotonicTime deadline_ = kNever;
+};
+
+}  // namespace interlock::deadlock

@@ -1,0 +1,131 @@
+// Coroutines that divide a long computation into slices of bounded work. Not thread-safe.
+#pragma once
+
+#include <algorithm>
+#include <coroutine>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+namespace interlock::deadlock {
+
+// A coroutine that starts when it is awaited. Destroying it destroys the tasks that it awaits.
+class [[nodiscard]] Task {
+ public:
+  struct promise_type {  // NOLINT(readability-identifier-naming): the language requires this name.
+    struct FinalAwaiter : std::suspend_always {
+      std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
+        return handle.promise().continuation;
+      }
+    };
+
+    Task get_return_object() {
+      return Task(std::coroutine_handle<promise_type>::from_promise(*this));
+    }
+    std::suspend_always initial_suspend() { return {}; }
+    FinalAwaiter final_suspend() noexcept { return {}; }
+    void return_void() {}
+    void unhandled_exception() { throw; }
+
+    std::coroutine_handle<> continuation = std::noop_coroutine();
+  };
+
+  Task() = default;
+  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Task& operator=(Task&& other) noexcept {
+    std::swap(handle_, other.handle_);
+    return *this;
+  }
+  ~Task() {
+    if (handle_) {
+      handle_.destroy();
+    }
+  }
+
+  bool await_ready() const { return false; }
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<> continuation) {
+    handle_.promise().continuation = continuation;
+    return handle_;
+  }
+  void await_resume() const {}
+
+ private:
+  friend class SliceRunner;
+  explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}
+
+  std::coroutine_handle<promise_type> handle_;
+};
+
+// Work is counted in steps, not in time, so that a run is deterministic. A step is about one
+// traversal of a graph edge.
+inline constexpr std::uint64_t kSliceStepCount = 8192;
+// The steps for one lock or transaction that is looked up, encoded or inserted in a hash table.
+inline constexpr std::uint64_t kRecordStepCount = 16;
+
+// Owns one task and runs it a slice at a time. Declare it after the data that the task uses.
+class SliceRunner {
+ public:
+  struct Awaiter {
+    bool await_ready() const { return runner->step_count_ < runner->slice_end_; }
+    void await_suspend(std::coroutine_handle<> handle) const { runner->suspended_ = handle; }
+    void await_resume() const {}
+
+    SliceRunner* runner;
+  };
+
+  SliceRunner() = default;
+  SliceRunner(const SliceRunner&) = delete;
+  SliceRunner& operator=(const SliceRunner&) = delete;
+
+  void start_task(Task task) {
+    task_ = std::move(task);
+    suspended_ = task_.handle_;
+  }
+  void run_slice() {
+    slice_end_ = step_count_ + kSliceStepCount;
+    suspended_.resume();
+  }
+  bool is_finished() const { return task_.handle_.done(); }
+  std::uint64_t get_step_count() const { return step_count_; }
+
+  // Awaiting the result suspends the task if the slice has no steps left.
+  Awaiter count_steps(std::uint64_t step_count = 1) {
+    step_count_ += step_count;
+    return {this};
+  }
+  // Awaiting the result always suspends the task.
+  Awaiter end_slice() {
+    slice_end_ = 0;
+    return {this};
+  }
+
+ private:
+  Task task_;
+  std::coroutine_handle<> suspended_;
+  std::uint64_t step_count_ = 0;
+  std::uint64_t slice_end_ = 0;
+};
+
+// Merge sort. Stable, and suspends between elements.
+template <typename Element, typename Less>
+Task sort_in_slices(SliceRunner& runner, std::vector<Element>& elements, Less less) {
+  const std::size_t size = elements.size();
+  std::vector<Element> merged;
+  for (std::size_t width = 1; width < size; width *= 2) {
+    merged.clear();
+    merged.reserve(size);
+    for (std::size_t begin = 0; begin < size; begin += 2 * width) {
+      const std::size_t middle = std::min(begin + width, size);
+      const std::size_t end = std::min(middle + width, size);
+      for (std::size_t left = begin, right = middle; left < middle || right < end;) {
+        const bool is_right_next =
+            left == middle || (right < end && less(elements[right], elements[left]));
+        merged.push_back(elements[is_right_next ? right++ : left++]);
+        co_await runner.count_steps();
+      }
+    }
+    elements.swap(merged);
+  }
+}
+
+}  // namespace interlock::deadlock

@@ -1,0 +1,167 @@
+#include "deadlock/wait_reporter.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace interlock::deadlock {
+namespace {
+
+template <typename Record>
+void append_if_unchanged(const std::optional<Record>& record, const LockCheck& check,
+                         std::vector<LockText>& texts) {
+  if (record && record->lock.version == check.lock.version) {
+    texts.push_back({check.member_index, record->name, record->transaction.label});
+  }
+}
+
+}  // namespace
+
+void WaitReporter::schedule_conversion_alert(MonotonicTime now) {
+  work_time_ = now;
+  is_alert_scheduled_ = true;
+}
+
+void WaitReporter::advance_time(MonotonicTime now) {
+  if (now >= get_request_time()) {
+    covered_change_count_ = context_.source.get_edge_change_count();
+    earliest_request_time_ = now + kWaitThreshold;
+    context_.outbox.send(context_.resolver, RoundRequest{{context_.epoch}});
+  }
+  if (std::exchange(is_alert_scheduled_, false)) {
+    context_.outbox.broadcast(context_.members, ConversionAlert{{context_.epoch, 0, true}});
+  }
+  for (JobQueue& jobs : job_queues_) {
+    if (!jobs.empty()) {
+      jobs.front().run_slice();
+      if (jobs.front().is_finished()) {
+        jobs.pop_front();
+      }
+    }
+  }
+}
+
+MonotonicTime WaitReporter::get_next_deadline() const {
+  const bool has_work = is_alert_scheduled_ || !job_queues_[0].empty() || !job_queues_[1].empty();
+  return has_work ? work_time_ : get_request_time();
+}
+
+MonotonicTime WaitReporter::get_request_time() const {
+  if (covered_change_count_ == context_.source.get_edge_change_count()) {
+    return kNever;
+  }
+  if (!covered_change_count_ || has_cluster_waits_) {
+    return earliest_request_time_;
+  }
+  const MonotonicTime oldest_wait_time = context_.source.get_oldest_wait_time();
+  return oldest_wait_time == kNever
+             ? kNever
+             : std::max(earliest_request_time_, oldest_wait_time + kWaitThreshold);
+}
+
+void WaitReporter::receive_message(MonotonicTime /*now*/, const ConversionAlert& alert) {
+  if (context_.source.get_oldest_wait_time() != kNever) {
+    context_.outbox.send(context_.resolver, RoundRequest{alert.round});
+  }
+}
+
+void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
+  if (query.is_complete) {
+    covered_change_count_ = context_.source.get_edge_change_count();
+    has_cluster_waits_ = false;
+  }
+  SliceRunner& runner = add_job(now, query.round);
+  runner.start_task(report_waits(runner, query.round));
+}
+
+void WaitReporter::receive_message(MonotonicTime now, HoldQuery query) {
+  has_cluster_waits_ = has_cluster_waits_ || !query.round.is_conversion_only;
+  SliceRunner& runner = add_job(now, query.round);
+  runner.start_task(report_holds(runner, std::move(query)));
+}
+
+void WaitReporter::receive_message(MonotonicTime /*now*/, const ConfirmationQuery& query) {
+  if (query.checks.size() > kMaxChunkSize) {
+    throw ProtocolError(fmt::format("a confirmation query has {} locks, and the limit is {}",
+                                    query.checks.size(), kMaxChunkSize));
+  }
+  ConfirmationReport report{query.round, query.cycle_index};
+  for (const LockCheck& check : query.checks) {
+    if (check.must_be_queued) {
+      append_if_unchanged(context_.source.find_wait(check.lock.lock), check,
+                          report.unchanged_locks);
+    } else {
+      append_if_unchanged(context_.source.find_hold(check.lock.lock), check,
+                          report.unchanged_locks);
+    }
+  }
+  context_.outbox.send(context_.resolver, report);
+}
+
+void WaitReporter::receive_message(MonotonicTime /*now*/, const CancelCommand& command) {
+  const bool is_cancelled = context_.source.cancel_victim(command.victim);
+  context_.outbox.send(context_.resolver,
+                       CancelReport{command.round, command.cycle_index, is_cancelled});
+}
+
+SliceRunner& WaitReporter::add_job(MonotonicTime now, RoundId round) {
+  work_time_ = now;
+  return job_queues_[round.is_conversion_only ? 0 : 1].emplace_back();
+}
+
+template <typename Record>
+LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
+  const TransactionSummary& transaction = record.transaction;
+  const WallTime first_request_time(transaction.first_request_time.time_since_epoch() +
+                                    context_.wall_clock_offset);
+  return {record.lock,
+          {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time},
+          XXH3_64bits_withSeed(record.name.data(), record.name.size(), round.number),
+          record.held_mode};
+}
+
+// Sends `report` if it is full or the last.
+template <typename Report>
+void WaitReporter::send_chunk(Report& report, bool is_last) {
+  if (is_last || report.entries.size() == kMaxChunkSize) {
+    report.is_last = is_last;
+    context_.outbox.send(context_.resolver, report);
+    report.entries.clear();
+  }
+}
+
+Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
+  std::vector<LockId> locks;
+  context_.source.list_waits(locks);
+  WaitReport report{round};
+  for (const LockId lock : locks) {
+    const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
+    if (wait && (wait->held_mode || !round.is_conversion_only)) {
+      report.entries.push_back({make_entry(round, *wait), wait->requested_mode, wait->sequence,
+                                wait->first_waiter_sequence});
+      send_chunk(report, false);
+    }
+    co_await runner.count_steps(kRecordStepCount);
+  }
+  send_chunk(report, true);
+}
+
+Task WaitReporter::report_holds(SliceRunner& runner, HoldQuery query) {
+  HoldReport report{query.round};
+  std::vector<LockId> locks;
+  for (const TransactionId transaction : query.transactions) {
+    locks.clear();
+    context_.source.list_blocking_locks(transaction, locks);
+    for (const LockId lock : locks) {
+      if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
+        report.entries.push_back(make_entry(query.round, *hold));
+        send_chunk(report, false);
+      }
+      co_await runner.count_steps(kRecordStepCount);
+    }
+    co_await runner.count_steps(kRecordStepCount);
+  }
+  send_chunk(report, true);
+}
+
+}  // namespace interlock::deadlock

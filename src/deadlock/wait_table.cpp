@@ -1,0 +1,65 @@
+#include "deadlock/wait_table.hpp"
+
+#include <algorithm>
+
+namespace interlock::deadlock {
+
+void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
+  if (!known_locks_.emplace(node, entry.lock.lock.lock).second) {
+    return;
+  }
+  const TransactionId id = entry.lock.transaction.id;
+  const auto [transaction, is_new_transaction] =
+      transaction_indexes_.try_emplace({id.origin, id.sequence}, transactions_.size());
+  if (is_new_transaction) {
+    transactions_.push_back({entry.lock.transaction, get_node_bit(node)});
+  }
+  const auto [resource, is_new_resource] =
+      resource_indexes_.try_emplace(entry.lock.name_hash, resources_.size());
+  if (is_new_resource) {
+    resources_.emplace_back();
+  }
+  ReportedLock& lock = append_lock(node, entry.lock, transaction->second, resource->second);
+  lock.requested_mode = entry.requested_mode;
+  lock.sequence = entry.sequence;
+  ++wait_count_;
+  ++transactions_[lock.transaction_index].wait_count;
+  if (lock.held_mode) {
+    std::uint64_t& sequence = resources_[lock.resource_index].first_waiter_sequence;
+    sequence = std::max(sequence, entry.first_waiter_sequence);
+  }
+}
+
+void WaitTable::add_hold(NodeId node, const LockEntry& entry) {
+  const auto resource = resource_indexes_.find(entry.name_hash);
+  if (resource == resource_indexes_.end() || !entry.held_mode) {
+    return;
+  }
+  const TransactionId id = entry.transaction.id;
+  const auto transaction = transaction_indexes_.find({id.origin, id.sequence});
+  if (transaction != transaction_indexes_.end() &&
+      known_locks_.emplace(node, entry.lock.lock).second) {
+    append_lock(node, entry, transaction->second, resource->second);
+  }
+}
+
+ReportedLock& WaitTable::append_lock(NodeId node, const LockEntry& entry,
+                                     std::uint32_t transaction_index,
+                                     std::uint32_t resource_index) {
+  ReportedTransaction& transaction = transactions_[transaction_index];
+  if ((transaction.reporting_nodes & get_node_bit(node)) == 0) {
+    transaction.reporting_nodes |= get_node_bit(node);
+    TransactionEntry& summary = transaction.summary;
+    summary.victim_cost = std::max(summary.victim_cost, entry.transaction.victim_cost);
+    summary.lock_count += entry.transaction.lock_count;
+    summary.first_request_time =
+        std::min(summary.first_request_time, entry.transaction.first_request_time);
+  }
+  const std::uint32_t next_index =
+      std::exchange(resources_[resource_index].first_lock_index, locks_.size());
+  locks_.push_back(
+      {node, entry.lock, transaction_index, resource_index, next_index, entry.held_mode});
+  return locks_.back();
+}
+
+}  // namespace interlock::deadlock

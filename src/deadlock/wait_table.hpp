@@ -1,0 +1,68 @@
+// The locks that the nodes reported in one round, grouped by transaction and by resource.
+//
+// Accepts any entries: the first report of a lock is kept and later ones are ignored. Every wait
+// must be added before the first hold. Each addition costs O(1).
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <vector>
+
+#include "base/member_id.hpp"
+#include "deadlock/messages.hpp"
+
+namespace interlock::deadlock {
+
+inline constexpr std::uint32_t kNoIndex = UINT32_MAX;
+
+struct ReportedLock {
+  NodeId node = 0;
+  LockVersion lock;
+  std::uint32_t transaction_index = 0;
+  std::uint32_t resource_index = 0;
+  std::uint32_t next_index = kNoIndex;  // The next lock of the same resource.
+  std::optional<Mode> held_mode;
+  Mode requested_mode = Mode::NL;  // Only for a wait.
+  std::uint64_t sequence = 0;      // Only for a wait.
+};
+
+// Combines the reported parts: the highest cost, the sum of locks and the earliest first request.
+struct ReportedTransaction {
+  TransactionEntry summary;
+  NodeMask reporting_nodes = 0;
+  std::uint32_t wait_count = 0;
+};
+
+struct ReportedResource {
+  std::uint32_t first_lock_index = kNoIndex;
+  // The highest value among its conversions. A new request with a lower sequence has been granted.
+  std::uint64_t first_waiter_sequence = 0;
+};
+
+class WaitTable {
+ public:
+  void add_wait(NodeId node, const WaitEntry& entry);
+  // Ignores a lock whose resource has no wait, or whose transaction has none.
+  void add_hold(NodeId node, const LockEntry& entry);
+
+  // The first get_wait_count() locks are the waits.
+  const std::vector<ReportedLock>& get_locks() const { return locks_; }
+  std::uint32_t get_wait_count() const { return wait_count_; }
+  const std::vector<ReportedTransaction>& get_transactions() const { return transactions_; }
+  const std::vector<ReportedResource>& get_resources() const { return resources_; }
+
+ private:
+  ReportedLock& append_lock(NodeId node, const LockEntry& entry, std::uint32_t transaction_index,
+                            std::uint32_t resource_index);
+
+  std::vector<ReportedLock> locks_;
+  std::uint32_t wait_count_ = 0;
+  std::vector<ReportedTransaction> transactions_;
+  std::vector<ReportedResource> resources_;
+  boost::unordered_flat_set<std::pair<NodeId, LockId>> known_locks_;
+  boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t>
+      transaction_indexes_;
+  boost::unordered_flat_map<std::uint64_t, std::uint32_t> resource_indexes_;
+};
+
+}  // namespace interlock::deadlock
