@@ -11,7 +11,7 @@
 
 namespace interlock {
 
-// Both clients are thread-safe and never block the caller. Each has its own thread and connection,
+// Both clients are thread-safe and never block the caller. Each has its own thread and connections,
 // so lease renewals do not queue behind data I/O. They reconnect by themselves, and reread the key
 // file when they do. Callbacks run on the client's thread, and never after its destructor returns.
 
@@ -22,7 +22,8 @@ class DiskControlClient {
   DiskControlClient(const ClusterConfig& config, ReplyCallback callback);
   ~DiskControlClient();
 
-  // Heartbeat operations do not wait for a slow swap_record or fence.
+  // Heartbeat operations do not wait for a slow swap_record or fence. An `unavailable` reply gives
+  // its cause in `bytes`; so does a request beyond 256 outstanding ones of its kind.
   void submit(ControlRequest request);
 
  private:
@@ -31,19 +32,26 @@ class DiskControlClient {
 };
 
 // Operations wait through an outage of the service. When a write completes, with any status, it
-// can no longer change the disk. The status is ok, fenced or io_error.
+// can no longer change the disk. The status is ok, fenced or io_error. Operations that are
+// outstanding together run in any order. An incarnation has one client at a time. An observer
+// (incarnation 0) can only read.
 class DiskDataClient {
  public:
   using CompletionCallback = std::function<void(Status)>;
 
   DiskDataClient(const ClusterConfig& config, MemberId member);
-  // Completes what is outstanding with `fenced`.
+  // Completes what is outstanding with `fenced`. Those writes alone may still reach the disk, until
+  // the incarnation's fence returns.
   ~DiskDataClient();
 
-  // A range outside the disk returns invalid_argument, and the callback does not run.
+  static constexpr std::size_t kMaxOperationCount = 65536;
+
+  // A range outside the disk returns invalid_argument, and an operation beyond kMaxOperationCount
+  // outstanding ones returns retryable. The callback then does not run.
   Status read(std::uint64_t offset, std::span<std::byte> buffer, CompletionCallback callback);
   Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
                CompletionCallback callback);
+  // Once the service's host has restarted with completed writes unflushed, every flush fails.
   Status flush(CompletionCallback callback);
 
  private:

@@ -88,4 +88,8 @@ Status sync_parent_directory(const std::filesystem::path& path) {
   return {};
 }
 
+std::filesystem::path get_executable_directory() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path();
+}
+
 }  // namespace interlock::posix

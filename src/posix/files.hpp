@@ -27,4 +27,7 @@ Status write_pid_file(const std::filesystem::path& path, pid_t pid);
 // Makes the creation or renaming of `path` durable.
 Status sync_parent_directory(const std::filesystem::path& path);
 
+// Returns the directory of the running program.
+std::filesystem::path get_executable_directory();
+
 }  // namespace interlock::posix

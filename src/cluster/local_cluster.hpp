@@ -1,0 +1,36 @@
+// The parts of a cluster on this host: its directory, its disk and its node processes.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "cluster/child_process.hpp"
+#include "config/cluster_config.hpp"
+
+namespace interlock {
+
+// The `interlock` program in the directory of the running program.
+std::filesystem::path get_interlock_program();
+
+// Returns directory/cluster.toml.
+std::filesystem::path get_config_file(const std::filesystem::path& directory);
+
+// Creates `directory`, its configuration and its key. If the configuration exists, loads it, and
+// fails unless it has node_count nodes. Keep the result while the cluster runs: it holds the
+// reservation of the ports.
+Result<ClusterConfig> prepare_local_cluster(const std::filesystem::path& directory,
+                                            std::size_t node_count);
+
+// Runs `interlock disk`, and returns once it serves. `log_file` is as in SpawnOptions.
+Result<ChildProcess> start_disk(const std::filesystem::path& config_file,
+                                const std::filesystem::path& log_file = {});
+
+// Runs `interlock node`, and returns without waiting for it to join.
+Result<ChildProcess> start_node(const std::filesystem::path& config_file, NodeId node,
+                                const std::filesystem::path& log_file = {});
+
+// Stops the processes concurrently, as ChildProcess::stop() does.
+void stop_processes(std::vector<ChildProcess>& processes,
+                    Duration timeout = ChildProcess::kDefaultStopTimeout);
+
+}  // namespace interlock
