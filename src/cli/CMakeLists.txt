@@ -6,3 +6,4 @@ target_compile_definitions(interlock_cli PRIVATE INTERLOCK_VERSION="${PROJECT_VE
 target_link_libraries(interlock_cli PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_link_libraries(interlock_cli PRIVATE interlock_config)
 target_link_libraries(interlock_cli PRIVATE interlock_cluster PkgConfig::hiredis)
+target_link_libraries(interlock_cli PRIVATE interlock_checker)

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <functional>
 #include <interlock/types.hpp>
 #include <string>
 #include <vector>
@@ -39,10 +40,29 @@ struct DurationSummary {
   Duration max{};
 };
 
+// A queued request was granted `delay` after the release call of its last blocker.
+struct HandoffSample {
+  std::string_view name;
+  Mode mode = Mode::NL;
+  bool is_conversion = false;
+  MonotonicTime request_time;
+  Duration delay{};
+};
+
+// A victim received its error `resolution` after the request that closed its cycle.
+struct DeadlockSample {
+  std::string_view name;
+  MonotonicTime request_time;
+  Duration resolution{};
+};
+
 struct CheckOptions {
-  // The two summaries cover the grants and errors received in this interval. Checks cover all.
-  MonotonicTime measurement_start;
-  MonotonicTime measurement_end = kNever;
+  // Some clients or names are missing from the directory, so no check may rely on the absence of a
+  // lock. Sampling by WriterOptions::sampled_fraction is detected, and does not need this.
+  bool is_partial = false;
+  // Optional. Called on the caller's thread; a sample's name is valid during the call.
+  std::function<void(const HandoffSample&)> on_handoff;
+  std::function<void(const DeadlockSample&)> on_deadlock;
 };
 
 struct CheckReport {
@@ -60,13 +80,11 @@ struct CheckReport {
   std::uint64_t unverified_deadlock_count = 0;
   std::uint64_t eviction_count = 0;
 
-  // From the last blocker's release call to the grant of a queued request.
   DurationSummary handoff;
-  // From the request that closes a cycle to the victim's error.
   DurationSummary deadlock_resolution;
 };
 
-// Checks the *.history files in `directory`, on all cores. Their writers must have stopped. Fails
+// Checks the *.history files in `directory`, in parallel. Their writers must have stopped. Fails
 // with invalid_argument if there is no client history, or if a file is unreadable or malformed.
 Result<CheckReport> check_history(const std::filesystem::path& directory,
                                   const CheckOptions& options = {});

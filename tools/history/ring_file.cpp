@@ -7,19 +7,13 @@
 
 #include <algorithm>
 #include <cstring>
-#include <system_error>
 
-#include "base/text.hpp"
+#include "posix/files.hpp"
 
 namespace interlock::history {
 namespace {
 
 constexpr Duration kCopyInterval = std::chrono::milliseconds(5);
-
-Status make_file_error(std::string_view path, int error_number) {
-  return {StatusCode::io_error, fmt::format("cannot write history file {}: {}", escape_bytes(path),
-                                            std::generic_category().message(error_number))};
-}
 
 // Returns an errno value, or 0.
 int map_new_file(int descriptor, const FileHeader& header, void*& mapping) {
@@ -46,13 +40,13 @@ Result<std::unique_ptr<RingFile>> RingFile::create(const std::filesystem::path& 
   std::string path = fmt::format("{}-XXXXXX{}", path_prefix.string(), kFileExtension);
   const int descriptor = mkostemps(path.data(), kFileExtension.size(), O_CLOEXEC);
   if (descriptor < 0) {
-    return make_file_error(path, errno);
+    return posix::make_file_error("write the history file", path, errno);
   }
   void* mapping = nullptr;
   if (const int error_number = map_new_file(descriptor, header, mapping)) {
     ::close(descriptor);
     unlink(path.c_str());
-    return make_file_error(path, error_number);
+    return posix::make_file_error("write the history file", path, error_number);
   }
   return std::unique_ptr<RingFile>(new RingFile(path, descriptor, static_cast<char*>(mapping)));
 }
@@ -92,7 +86,8 @@ void RingFile::append(std::string_view bytes) {
 }
 
 Status RingFile::get_status() const {
-  return is_truncated_ ? make_file_error(path_, write_error_) : Status();
+  return is_truncated_ ? posix::make_file_error("write the history file", path_, write_error_)
+                       : Status();
 }
 
 bool RingFile::wait_for_space(std::size_t size) {
