@@ -1,0 +1,4 @@
+interlock_add_component(transport
+  SOURCES acceptor.cpp connection.cpp hello.cpp peer.cpp poller.cpp session.cpp socket.cpp
+          tls_context.cpp tls_stream.cpp transport.cpp
+  LIBRARIES interlock_config interlock_posix OpenSSL::SSL spdlog::spdlog Threads::Threads)

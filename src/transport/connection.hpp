@@ -1,0 +1,86 @@
+// A TCP connection that carries segments under TLS.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "posix/file_descriptor.hpp"
+#include "transport/poller.hpp"
+#include "transport/segment.hpp"
+#include "transport/tls_stream.hpp"
+
+namespace interlock::transport {
+
+class Connection;
+
+class ConnectionOwner {
+ public:
+  // `connection` has connected, received, sent or failed. The owner may destroy it.
+  virtual void handle_progress(MonotonicTime now, Connection& connection) = 0;
+
+ protected:
+  ~ConnectionOwner() = default;
+};
+
+// Makes one recv() per readiness event and one send() per send_output(). An error is permanent:
+// later calls do nothing, and the owner destroys the connection. Not thread-safe.
+class Connection final : public PollHandler {
+ public:
+  // The connect() of a client's `socket` may be in progress. Throws std::system_error.
+  Connection(posix::FileDescriptor socket, ConnectionRole role, Poller& poller,
+             ConnectionOwner& owner, MonotonicTime now);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  void set_owner(ConnectionOwner& owner) { owner_ = &owner; }
+  MonotonicTime get_start_time() const { return start_time_; }
+
+  bool is_connected() const { return is_connected_; }
+  bool has_tls() const { return tls_.has_value(); }
+  bool is_authenticated() const { return tls_ && tls_->is_established(); }
+  bool has_failed() const { return !error_.empty(); }
+  bool is_refused() const { return is_refused_; }
+  // Whether any byte has arrived. A probe sends none.
+  bool has_received() const { return has_received_; }
+  const std::string& get_error() const { return error_; }
+
+  // Needs is_connected(), and precedes the first read.
+  void start_tls(TlsContext& context);
+  // Returns the next whole segment, which stays valid until the next read.
+  std::optional<Segment> read_segment();
+  // Encrypts `segment` into the output. Needs is_authenticated().
+  void write_segment(const Segment& segment);
+  std::size_t get_output_size() { return tls_->get_output().get_size(); }
+  // Sends as much output as the socket takes. If some remains, or with `has_more_output`, the
+  // owner is called again when the socket is writable.
+  void send_output(bool has_more_output = false);
+  // Whether send_output() waits for the socket to become writable.
+  bool is_congested() const { return is_congested_; }
+
+ private:
+  void handle_events(MonotonicTime now, std::uint32_t events) override;
+  void finish_connect();
+  void receive_input();
+  void watch_output(bool is_watched);
+  void record_status(const Status& status);
+  void record_errno(int error_number);
+
+  posix::FileDescriptor socket_;
+  ConnectionRole role_;
+  Poller& poller_;
+  ConnectionOwner* owner_;
+  MonotonicTime start_time_;
+  std::optional<TlsStream> tls_;
+  ByteQueue input_;
+  std::size_t last_segment_size_ = 0;  // Consumed from input_ by the next read.
+  ByteQueue segment_buffer_;
+  std::string error_;
+  bool is_connected_;
+  bool is_output_watched_;
+  bool is_congested_ = false;
+  bool is_refused_ = false;
+  bool has_received_ = false;
+};
+
+}  // namespace interlock::transport

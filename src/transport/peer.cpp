@@ -1,0 +1,253 @@
+#include "transport/peer.hpp"
+
+#include <system_error>
+
+namespace interlock::transport {
+namespace {
+
+// Bounds the encryption work for one peer in one loop iteration.
+constexpr std::size_t kMaxSendSize = 128 * 1024;
+
+}  // namespace
+
+Peer::Peer(Environment& environment, MemberId member)
+    : environment_(environment), member_(member), session_(environment.config.timing) {}
+
+void Peer::set_address(MonotonicTime now, const std::string& address) {
+  Result<Address> parsed = parse_address(address);
+  if (!parsed.is_ok()) {
+    end_session(parsed.get_status());
+    return;
+  }
+  address_ = *std::move(parsed);
+  // A server's first probe waits, because the client is about to connect.
+  const bool waits = !is_client() && connection_number_ == 0;
+  next_attempt_time_ = waits ? now + environment_.config.timing.max_retry_interval : now;
+  environment_.schedule_advance(next_attempt_time_);
+}
+
+void Peer::set_blocked(bool is_blocked) {
+  is_blocked_ = is_blocked;
+  if (is_blocked_) {
+    close_connections();
+  }
+}
+
+void Peer::send_messages(MonotonicTime now, std::string_view bytes) {
+  if (has_ended_) {
+    return;
+  }
+  const std::size_t limit = environment_.config.max_retained_size;
+  if (session_.get_retained_size() + bytes.size() > limit) [[unlikely]] {
+    end_session({StatusCode::io_error, fmt::format("over {} bytes are unacknowledged", limit)});
+    return;
+  }
+  session_.append(now, bytes);
+  send_segments(now);
+}
+
+Status Peer::adopt_connection(MonotonicTime now, std::unique_ptr<Connection>& connection,
+                              const Hello& hello, std::uint64_t peer_received_offset) {
+  if (has_ended_ || is_blocked_) {
+    return {StatusCode::io_error, has_ended_ ? "the session has ended" : "a fault is injected"};
+  }
+  if (hello.connection_number <= connection_number_) {
+    return {StatusCode::invalid_argument, fmt::format("connection_number={} is not above {}",
+                                                      hello.connection_number, connection_number_)};
+  }
+  connection_number_ = hello.connection_number;
+  close_connections();
+  connection_ = std::move(connection);
+  connection_->set_owner(*this);
+  environment_.write_hello(*connection_,
+                           {.receiver = member_, .connection_number = connection_number_},
+                           session_.get_received_offset());
+  resume_session(now, peer_received_offset);
+  return {};
+}
+
+void Peer::advance_time(MonotonicTime now) {
+  send_segments(now);
+  const bool needs_connection = !connection_ || (is_client() && session_.is_stalled(now));
+  if (!needs_connection || !address_ || has_ended_ || is_blocked_) {
+    attempts_.clear();
+    return;
+  }
+  if (!attempts_.empty() &&
+      now - attempts_.front()->get_start_time() >= environment_.config.timing.handshake_timeout) {
+    remove_attempt(*attempts_.front());
+  }
+  if (now >= next_attempt_time_) {
+    start_attempt(now);
+  }
+  environment_.schedule_advance(next_attempt_time_);
+}
+
+void Peer::handle_progress(MonotonicTime now, Connection& connection) {
+  if (&connection == connection_.get()) [[likely]] {
+    receive_segments(now);
+    send_segments(now);
+  } else {
+    advance_attempt(now, connection);
+  }
+}
+
+void Peer::receive_segments(MonotonicTime now) {
+  while (const std::optional<Segment> segment = connection_->read_segment()) {
+    Status status = session_.receive_segment(now, *segment);
+    if (status.is_ok() && !segment->payload.empty()) {
+      status = environment_.listener.receive_messages(member_, segment->payload);
+    }
+    if (!status.is_ok()) [[unlikely]] {
+      end_session(status);
+      return;
+    }
+  }
+}
+
+void Peer::send_segments(MonotonicTime now) {
+  if (!connection_) {
+    return;
+  }
+  if (!connection_->is_congested()) {
+    while (session_.has_output(now) && connection_->get_output_size() < kMaxSendSize) {
+      connection_->write_segment(session_.take_segment());
+    }
+    connection_->send_output(session_.has_output(now));
+  }
+  if (connection_->has_failed()) [[unlikely]] {
+    environment_.logger.info("lost the connection to {}: {}", format_member(member_),
+                             connection_->get_error());
+    connection_.reset();
+    next_attempt_time_ = now;
+    environment_.schedule_advance(now);
+  }
+}
+
+void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset) {
+  if (const Status status = session_.resume(now, peer_received_offset); !status.is_ok()) {
+    end_session(status);
+    return;
+  }
+  environment_.logger.log(connection_number_ == 1 ? spdlog::level::debug : spdlog::level::info,
+                          "connected to {}", format_member(member_));
+  retry_delay_ = kMinRetryDelay;
+  next_attempt_time_ = now;
+  logged_error_.clear();
+  handle_progress(now, *connection_);
+}
+
+void Peer::end_session(const Status& cause) {
+  environment_.logger.error("ended the session with {}: {}", format_member(member_),
+                            cause.get_message());
+  has_ended_ = true;
+  close_connections();
+}
+
+bool Peer::resolve_address(MonotonicTime now) {
+  if (!resolution_.valid()) {
+    resolution_ = begin_resolution(address_.value());
+  }
+  if (resolution_.wait_for(Duration::zero()) != std::future_status::ready) {
+    schedule_retry(now, {}, false);
+    return false;
+  }
+  const Result<SocketAddress> result = resolution_.get();
+  if (!result.is_ok()) {
+    schedule_retry(now, result.get_status().get_message(), false);
+    return false;
+  }
+  socket_address_ = *result;
+  return true;
+}
+
+void Peer::start_attempt(MonotonicTime now) {
+  next_attempt_time_ = now + environment_.config.timing.max_retry_interval;
+  if (attempts_.size() == kMaxAttemptCount) {
+    // The oldest attempt stays until its timeout, so that a slow handshake can complete.
+    remove_attempt(*attempts_[1]);
+  }
+  try {
+    if (socket_address_ || resolve_address(now)) {
+      attempts_.push_back(std::make_unique<Connection>(begin_connect(socket_address_.value()),
+                                                       ConnectionRole::client, environment_.poller,
+                                                       *this, now));
+    }
+  } catch (const std::system_error& error) {
+    schedule_retry(now, error.what(), error.code() == std::errc::connection_refused);
+  }
+}
+
+void Peer::advance_attempt(MonotonicTime now, Connection& attempt) {
+  if (is_client() && !attempt.has_failed()) {
+    next_attempt_time_ = now + environment_.config.timing.stall_timeout;
+    if (!attempt.has_tls()) {
+      attempt.start_tls(environment_.tls);
+    }
+    if (attempt.is_authenticated() && hello_attempt_ != &attempt) {
+      send_client_hello(attempt);
+    } else if (const std::optional<Segment> segment = attempt.read_segment()) {
+      receive_server_hello(now, attempt, *segment);
+      return;
+    }
+    attempt.send_output();
+  }
+  if (!is_client() || attempt.has_failed()) {
+    schedule_retry(now, attempt.get_error(), attempt.is_refused());
+    remove_attempt(attempt);
+  }
+}
+
+void Peer::send_client_hello(Connection& attempt) {
+  // No byte may arrive on another connection once the Hello has stated the received offset.
+  connection_.reset();
+  std::erase_if(attempts_, [&attempt](const auto& other) { return other.get() != &attempt; });
+  hello_attempt_ = &attempt;
+  environment_.write_hello(attempt,
+                           {.receiver = member_, .connection_number = ++connection_number_},
+                           session_.get_received_offset());
+}
+
+void Peer::receive_server_hello(MonotonicTime now, Connection& attempt, const Segment& segment) {
+  const Result<Hello> hello =
+      parse_hello(segment.payload, environment_.config.cluster_id, environment_.self);
+  if (!hello.is_ok() || hello->sender != member_) {
+    schedule_retry(now, hello.is_ok() ? "another node answered" : hello.get_status().get_message(),
+                   false);
+    remove_attempt(attempt);
+    return;
+  }
+  // send_client_hello() made this attempt the oldest.
+  std::unique_ptr<Connection> connection = std::move(attempts_.front());
+  close_connections();
+  connection_ = std::move(connection);
+  resume_session(now, segment.received_offset);
+}
+
+void Peer::schedule_retry(MonotonicTime now, const std::string& error, bool is_refused) {
+  if (!error.empty() && std::exchange(logged_error_, error) != error) {
+    environment_.logger.info("cannot connect to {} at {}: {}", format_member(member_),
+                             format_address(address_.value()), error);
+  }
+  next_attempt_time_ = std::min(next_attempt_time_, now + retry_delay_);
+  retry_delay_ = std::min(2 * retry_delay_, environment_.config.timing.max_retry_interval);
+  environment_.schedule_advance(next_attempt_time_);
+  if (is_refused) {
+    environment_.listener.handle_connection_refused(member_);
+  }
+}
+
+void Peer::remove_attempt(const Connection& attempt) {
+  if (hello_attempt_ == &attempt) {
+    hello_attempt_ = nullptr;
+  }
+  std::erase_if(attempts_, [&attempt](const auto& other) { return other.get() == &attempt; });
+}
+
+void Peer::close_connections() {
+  connection_.reset();
+  attempts_.clear();
+  hello_attempt_ = nullptr;
+}
+
+}  // namespace interlock::transport

@@ -1,0 +1,81 @@
+// The session with one other incarnation, and the connections that carry it.
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "transport/environment.hpp"
+#include "transport/session.hpp"
+#include "transport/socket.hpp"
+
+namespace interlock::transport {
+
+// The newer incarnation is the client, so connections never collide. While there is no connection,
+// the server side also connects, but only as a probe that detects a closed port.
+//
+// A connection that stalls stays in use until a new one has completed its TLS handshake. New SYNs
+// are sent meanwhile, so that traffic resumes without waiting for TCP's retransmission backoff.
+//
+// Not thread-safe.
+class Peer final : public ConnectionOwner {
+ public:
+  Peer(Environment& environment, MemberId member);
+
+  MemberId get_member() const { return member_; }
+  std::size_t get_retained_size() const { return session_.get_retained_size(); }
+
+  // Starts connecting or probing. A peer that is not in the view yet has no address.
+  void set_address(MonotonicTime now, const std::string& address);
+  // While it is blocked, the peer has no connection and makes no attempt.
+  void set_blocked(bool is_blocked);
+
+  // Sends `bytes`, or retains them until there is a connection.
+  void send_messages(MonotonicTime now, std::string_view bytes);
+  // Takes over `connection`, on which this peer sent `hello`, unless the result is an error.
+  Status adopt_connection(MonotonicTime now, std::unique_ptr<Connection>& connection,
+                          const Hello& hello, std::uint64_t peer_received_offset);
+  void advance_time(MonotonicTime now);
+
+ private:
+  static constexpr std::size_t kMaxAttemptCount = 4;
+  static constexpr Duration kMinRetryDelay = std::chrono::microseconds(250);
+
+  bool is_client() const { return environment_.self > member_; }
+
+  void handle_progress(MonotonicTime now, Connection& connection) override;
+  void receive_segments(MonotonicTime now);
+  void send_segments(MonotonicTime now);
+  void resume_session(MonotonicTime now, std::uint64_t peer_received_offset);
+  void end_session(const Status& cause);
+
+  bool resolve_address(MonotonicTime now);
+  void start_attempt(MonotonicTime now);
+  void advance_attempt(MonotonicTime now, Connection& attempt);
+  void send_client_hello(Connection& attempt);
+  void receive_server_hello(MonotonicTime now, Connection& attempt, const Segment& segment);
+  // Schedules the next attempt after a failure. An empty `error` is a probe that connected.
+  void schedule_retry(MonotonicTime now, const std::string& error, bool is_refused);
+  void remove_attempt(const Connection& attempt);
+  void close_connections();
+
+  Environment& environment_;
+  MemberId member_;
+  Session session_;
+  std::unique_ptr<Connection> connection_;  // Has exchanged hellos.
+  std::uint64_t connection_number_ = 0;
+  bool is_blocked_ = false;
+  bool has_ended_ = false;  // Bytes were lost or malformed, so the session can never resume.
+
+  std::optional<Address> address_;
+  std::future<Result<SocketAddress>> resolution_;
+  std::optional<SocketAddress> socket_address_;
+  std::vector<std::unique_ptr<Connection>> attempts_;  // Oldest first.
+  const Connection* hello_attempt_ = nullptr;          // The attempt that has sent the last Hello.
+  MonotonicTime next_attempt_time_;
+  Duration retry_delay_ = kMinRetryDelay;
+  std::string logged_error_;
+};
+
+}  // namespace interlock::transport

@@ -1,0 +1,41 @@
+#include "transport/poller.hpp"
+
+#include "base/check.hpp"
+#include "posix/system_call.hpp"
+
+namespace interlock::transport {
+
+Poller::Poller() : epoll_(posix::check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
+
+void Poller::add(int descriptor, std::uint32_t events, PollHandler& handler) {
+  epoll_event event{events, {&handler}};
+  posix::check_result(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+}
+
+void Poller::modify(int descriptor, std::uint32_t events, PollHandler& handler) {
+  epoll_event event{events, {&handler}};
+  const int result = epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event);
+  INTERLOCK_CHECK(result == 0, "EPOLL_CTL_MOD failed: descriptor={} errno={}", descriptor, errno);
+}
+
+void Poller::remove(int descriptor, const PollHandler& handler) {
+  // close() alone would leave the registration in place while a forked child shares the socket.
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  for (int index = 0; index < ready_count_; ++index) {
+    if (ready_events_[index].data.ptr == &handler) {
+      ready_events_[index].data.ptr = nullptr;
+    }
+  }
+}
+
+void Poller::dispatch(MonotonicTime now) {
+  ready_count_ = epoll_wait(epoll_.get(), ready_events_.data(), ready_events_.size(), 0);
+  for (int index = 0; index < ready_count_; ++index) {
+    if (auto* handler = static_cast<PollHandler*>(ready_events_[index].data.ptr)) {
+      handler->handle_events(now, ready_events_[index].events);
+    }
+  }
+  ready_count_ = 0;
+}
+
+}  // namespace interlock::transport

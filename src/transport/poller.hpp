@@ -1,0 +1,46 @@
+// Level-triggered readiness dispatch over one epoll instance.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstdint>
+
+#include "base/time.hpp"
+#include "posix/file_descriptor.hpp"
+
+namespace interlock::transport {
+
+class PollHandler {
+ public:
+  // `events` is a mask of EPOLL flags. The handler may destroy itself or any other handler.
+  virtual void handle_events(MonotonicTime now, std::uint32_t events) = 0;
+
+ protected:
+  ~PollHandler() = default;
+};
+
+// Not thread-safe, except that any thread may wait for get_descriptor() to become readable.
+class Poller {
+ public:
+  // Throws std::system_error.
+  Poller();
+
+  int get_descriptor() const { return epoll_.get(); }
+
+  // Throws std::system_error. Each handler has one descriptor.
+  void add(int descriptor, std::uint32_t events, PollHandler& handler);
+  void modify(int descriptor, std::uint32_t events, PollHandler& handler);
+  // `handler` is not called again, not even by a dispatch() in progress.
+  void remove(int descriptor, const PollHandler& handler);
+
+  // Calls the handler of each ready descriptor once. Never blocks.
+  void dispatch(MonotonicTime now);
+
+ private:
+  posix::FileDescriptor epoll_;
+  std::array<epoll_event, 128> ready_events_{};
+  int ready_count_ = 0;
+};
+
+}  // namespace interlock::transport

@@ -1,0 +1,49 @@
+// One end of a TLS connection, over memory buffers.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <memory>
+#include <string_view>
+
+#include "transport/byte_queue.hpp"
+#include "transport/tls_context.hpp"
+
+namespace interlock::transport {
+
+enum class ConnectionRole : std::uint8_t { client, server };
+
+// OpenSSL never sees the socket. So the owner makes one system call for any number of records, and
+// no write can raise SIGPIPE. After an error the stream must be destroyed. Not thread-safe.
+class TlsStream {
+ public:
+  TlsStream(TlsContext& context, ConnectionRole role);
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
+
+  static BIO_METHOD* create_buffer_method();
+
+  // Whether the peer has proved that it has the key.
+  bool is_established() const { return is_established_; }
+  // Consumes all of `ciphertext`: advances the handshake, and appends to `plaintext`. A client
+  // starts its handshake with empty `ciphertext`.
+  Status decrypt(std::string_view ciphertext, ByteQueue& plaintext);
+  // Needs is_established().
+  Status encrypt(std::string_view plaintext);
+  // The ciphertext that waits to be sent.
+  ByteQueue& get_output() { return output_; }
+
+ private:
+  static int read_input(BIO* bio, char* buffer, int size);
+  static int write_output(BIO* bio, const char* bytes, int size);
+  // Called after an OpenSSL call that did not succeed. Returns ok if it only needs more input.
+  Status take_error();
+
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  std::string_view input_;
+  ByteQueue output_;
+  std::uint32_t write_count_ = 0;
+  bool is_established_ = false;
+};
+
+}  // namespace interlock::transport

@@ -1,0 +1,88 @@
+#include "transport/transport.hpp"
+
+namespace interlock::transport {
+
+Transport::Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller,
+                     TransportListener& listener, spdlog::logger& logger)
+    : environment_{std::move(config), poller, listener, logger},
+      acceptor_(environment_, std::move(listening_socket),
+                std::bind_front(&Transport::receive_hello, this)) {}
+
+void Transport::set_view(MonotonicTime now, MemberId self, const View& view) {
+  environment_.self = self;
+  epoch_ = view.epoch;
+  for (NodeId node = 0; node < kMaxNodeCount; ++node) {
+    const MemberId member = view.members[node];
+    if (member == MemberId::none || member == self) {
+      members_[node] = nullptr;
+    } else if (members_[node] == nullptr || members_[node]->get_member() != member) {
+      members_[node] = &find_or_add_peer(member);
+      members_[node]->set_address(now, view.addresses[node]);
+    }
+  }
+  std::erase_if(peers_, [&view](const auto& entry) {
+    return !view.contains(entry.first) && get_incarnation_number(entry.first) <= view.epoch;
+  });
+}
+
+void Transport::send_messages(MonotonicTime now, NodeId node, std::string_view bytes) {
+  if (members_[node] != nullptr) {
+    members_[node]->send_messages(now, bytes);
+  }
+}
+
+void Transport::advance_time(MonotonicTime now) {
+  if (now < environment_.next_deadline) {
+    return;
+  }
+  environment_.next_deadline = now + environment_.config.timing.tick_interval;
+  acceptor_.advance_time(now);
+  for (auto& [member, peer] : peers_) {
+    peer.advance_time(now);
+  }
+}
+
+void Transport::set_blocked_nodes(NodeMask nodes) {
+  blocked_nodes_ = nodes;
+  for (auto& [member, peer] : peers_) {
+    peer.set_blocked((nodes & get_node_bit(get_node(member))) != 0);
+  }
+  environment_.schedule_advance({});
+}
+
+std::size_t Transport::get_retained_size() const {
+  std::size_t size = 0;
+  for (const auto& [member, peer] : peers_) {
+    size += peer.get_retained_size();
+  }
+  return size;
+}
+
+Peer& Transport::find_or_add_peer(MemberId member) {
+  Peer& peer = peers_.try_emplace(member, environment_, member).first->second;
+  peer.set_blocked((blocked_nodes_ & get_node_bit(get_node(member))) != 0);
+  return peer;
+}
+
+Status Transport::receive_hello(MonotonicTime now, std::unique_ptr<Connection>& connection,
+                                const Hello& hello, std::uint64_t peer_received_offset) {
+  const auto refuse = [&hello](std::string_view cause) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("{} {}", format_member(hello.sender), cause));
+  };
+  if (hello.sender <= environment_.self) {
+    return refuse("is not newer than the receiver");
+  }
+  if (!peers_.contains(hello.sender)) {
+    if (get_incarnation_number(hello.sender) <= epoch_) {
+      return refuse(fmt::format("is not a member in epoch {}", epoch_));
+    }
+    if (peers_.size() >= kMaxPeerCount) {
+      return refuse(fmt::format("exceeds the limit of {} sessions", kMaxPeerCount));
+    }
+  }
+  return find_or_add_peer(hello.sender)
+      .adopt_connection(now, connection, hello, peer_received_offset);
+}
+
+}  // namespace interlock::transport

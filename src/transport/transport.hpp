@@ -1,0 +1,53 @@
+// One incarnation's mesh of TLS connections to the other members.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "protocol/view.hpp"
+#include "transport/acceptor.hpp"
+#include "transport/peer.hpp"
+
+namespace interlock::transport {
+
+// Delivers the bytes between two incarnations in order and exactly once, across connection resets,
+// for as long as both are in the view. It has no thread and never blocks: the owner calls
+// Poller::dispatch() when the poller is readable, and advance_time() at get_next_deadline().
+// Not thread-safe.
+class Transport {
+ public:
+  // `listening_socket` comes from open_listener(). Throws std::system_error.
+  Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller,
+            TransportListener& listener, spdlog::logger& logger);
+
+  // Starts a session with each new member, and ends those of departed incarnations. Until the
+  // first call, every Hello is refused. `self` never changes.
+  void set_view(MonotonicTime now, MemberId self, const View& view);
+  // Sends whole messages to the incarnation of `node` in the view, with at most one system call.
+  void send_messages(MonotonicTime now, NodeId node, std::string_view bytes);
+
+  void advance_time(MonotonicTime now);
+  MonotonicTime get_next_deadline() const { return environment_.next_deadline; }
+
+  // Fault injection: exchanges nothing with `nodes`, but keeps the port open.
+  void set_blocked_nodes(NodeMask nodes);
+  // Returns the bytes that the peers have not acknowledged.
+  std::size_t get_retained_size() const;
+
+ private:
+  // The view's members, and incarnations that have connected ahead of their record.
+  static constexpr std::size_t kMaxPeerCount = 2 * kMaxNodeCount;
+
+  Peer& find_or_add_peer(MemberId member);
+  Status receive_hello(MonotonicTime now, std::unique_ptr<Connection>& connection,
+                       const Hello& hello, std::uint64_t peer_received_offset);
+
+  Environment environment_;
+  std::map<MemberId, Peer> peers_;
+  std::array<Peer*, kMaxNodeCount> members_{};  // The peers that are in the view.
+  std::uint32_t epoch_ = 0;
+  NodeMask blocked_nodes_ = 0;
+  Acceptor acceptor_;  // Destroyed first, so that a peer's first probe finds the port closed.
+};
+
+}  // namespace interlock::transport

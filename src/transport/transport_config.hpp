@@ -1,0 +1,54 @@
+// What the transport takes from its owner.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/member_id.hpp"
+#include "base/time.hpp"
+#include "config/cluster_config.hpp"
+
+namespace interlock::transport {
+
+// The defaults suit a suspicion timeout of 1 s.
+struct TransportTiming {
+  // The resolution of the timers below.
+  Duration tick_interval = std::chrono::milliseconds(25);
+  // The longest time between two connection attempts whose SYN is unanswered or refused.
+  Duration max_retry_interval = std::chrono::milliseconds(40);
+  // How long an acknowledgement waits for other traffic. Longer than the heartbeat interval.
+  Duration acknowledgement_delay = std::chrono::milliseconds(125);
+  // Without an acknowledgement or handshake progress for this long, a new connection is tried.
+  Duration stall_timeout = std::chrono::milliseconds(200);
+  Duration handshake_timeout = std::chrono::seconds(5);
+};
+
+// Scales the defaults to `suspicion_timeout`.
+inline TransportTiming make_transport_timing(Duration suspicion_timeout) {
+  return {suspicion_timeout / 40, suspicion_timeout / 25, suspicion_timeout / 8,
+          suspicion_timeout / 5, suspicion_timeout * 5};
+}
+
+struct TransportConfig {
+  std::string cluster_id;
+  std::filesystem::path key_file;
+  std::vector<PresharedKey> keys;  // The current content of key_file.
+  TransportTiming timing;
+  // Unacknowledged bytes for one peer. Beyond this the session ends, and membership sees silence.
+  std::size_t max_retained_size = std::size_t{256} << 20;
+};
+
+// Called from inside Poller::dispatch() and the methods of Transport, and must call neither.
+class TransportListener {
+ public:
+  // `bytes` holds whole messages. After an error nothing more arrives from `sender`.
+  virtual Status receive_messages(MemberId sender, std::string_view bytes) = 0;
+  // Repeated for as long as the port of the member `peer` refuses connections.
+  virtual void handle_connection_refused(MemberId peer) = 0;
+
+ protected:
+  ~TransportListener() = default;
+};
+
+}  // namespace interlock::transport
