@@ -3,6 +3,7 @@
 // Thread safety: every method may be called from any thread, except that one handle must not be
 // moved or destroyed while another thread uses it, and one thread at a time polls a queue.
 // Ownership: handles are move-only, and may outlive their Node; their calls then return `fenced`.
+// A call on an empty Transaction or Lock returns `invalid_argument`.
 #pragma once
 
 #include <chrono>
@@ -108,6 +109,7 @@ class INTERLOCK_API Transaction {
   Status end(const ReleaseOptions& options = {});
 
  private:
+  friend struct detail::HandleAccess;
   friend class CompletionQueue;
   friend class Node;
 
@@ -214,6 +216,7 @@ class INTERLOCK_API CompletionQueue {
   Status watch_descriptor(int descriptor);
 
  private:
+  friend struct detail::HandleAccess;
   friend class Node;
   CompletionQueue(std::shared_ptr<detail::Runtime> runtime, detail::EventQueue& queue);
 
@@ -276,7 +279,8 @@ class INTERLOCK_API Node {
                        CompletionQueue* notice_queue = nullptr, void* notice_context = nullptr);
   // Blocks until the conversion ends. After a failure the lock keeps its mode.
   Status convert(LockId lock, Mode mode, const RequestOptions& options = {});
-  // Also cancels the lock's pending request. Blocks only with options.acknowledge.
+  // Also cancels the lock's pending request. Blocks only with options.acknowledge, and never waits
+  // for disk writes.
   Status release(LockId lock, const ReleaseOptions& options = {});
   // Returns whether a request was pending. It then ends with `cancelled`.
   Result<bool> cancel(LockId lock);
@@ -303,12 +307,15 @@ class INTERLOCK_API Node {
   Membership get_membership() const;
   Statistics get_statistics() const;
 
-  // Drains disk writes, gives up every lock, and leaves the cluster without a lease wait.
+  // Drains disk writes, gives up every lock, and leaves the cluster without a lease wait. If the
+  // disk does not answer for 10 s, stops anyway and returns `timeout`; the members then evict it.
   Status leave();
 
  private:
   friend struct detail::HandleAccess;
   explicit Node(std::shared_ptr<detail::Runtime> runtime);
+  Result<Transaction> start_transaction(std::optional<TransactionId> joined_id,
+                                        const TransactionOptions& options);
 
   std::shared_ptr<detail::Runtime> runtime_;  // Null after a move; no method may then be called.
 };

@@ -7,9 +7,9 @@
 
 namespace interlock {
 
-// Makes `node` exchange nothing with `peers`, as in a silent partition: no peer sees a reset or a
-// refused connection. Replaces the previous set, so 0 heals. Disk traffic is not affected.
-// Thread-safe.
+// Makes `node` exchange nothing with `peers`, as in a silent partition: both engines see silence,
+// no refused connection and no lost byte. Replaces the previous set, so 0 heals. Disk traffic is
+// not affected. Thread-safe.
 void set_blocked_peers(Node& node, NodeMask peers);
 
 }  // namespace interlock

@@ -1,0 +1,61 @@
+// Moves bytes between the engine and the network, the control disk and the timer.
+#pragma once
+
+#include <memory>
+
+#include "disk/disk_client.hpp"
+#include "runtime/engine_host.hpp"
+#include "runtime/timer.hpp"
+#include "transport/transport.hpp"
+
+namespace interlock::detail {
+
+// It has no thread. Its mutex is taken before the engine's, and covers encryption and system calls,
+// so that those delay no call that only needs the engine. A thread that finds the mutex taken
+// leaves its output to the holder, which batches the sends of concurrent callers. Thread-safe.
+class IoDriver final : public transport::TransportListener, public transport::PollHandler {
+ public:
+  // Throws std::system_error.
+  IoDriver(const ClusterConfig& config, std::vector<PresharedKey> keys,
+           posix::FileDescriptor listening_socket, EngineHost& host, spdlog::logger& logger);
+  IoDriver(const IoDriver&) = delete;
+  IoDriver& operator=(const IoDriver&) = delete;
+  ~IoDriver() { close(); }
+
+  // Readable while run_iteration() has work.
+  int get_descriptor() const { return poller_.get_descriptor(); }
+  // Reads each ready connection once, runs the timers that are due, and sends. Never blocks.
+  void run_iteration();
+  // Sends the engine's output, or leaves it to the thread that is sending.
+  void flush() {
+    if (host_.has_output()) {
+      send_pending_output();
+    }
+  }
+
+  void set_blocked_nodes(NodeMask nodes);
+  // Sends the last output, and closes the port and every connection. Idempotent.
+  void close();
+
+ private:
+  Status receive_messages(MemberId sender, std::string_view bytes) override;
+  void handle_connection_refused(MemberId peer) override;
+  // The timer only ends the wait. Each iteration compares the deadlines with the clock.
+  void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override {}
+
+  void receive_control_reply(const ControlReply& reply);
+  void send_pending_output();
+  void send_output(MonotonicTime now, bool runs_timers);
+
+  EngineHost& host_;
+  AdaptiveMutex mutex_;
+  transport::Poller poller_;
+  Timer timer_;
+  MonotonicTime iteration_time_;
+  EngineOutput output_;
+  // Both are null after close().
+  std::unique_ptr<transport::Transport> transport_;
+  std::unique_ptr<DiskControlClient> control_client_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,89 @@
+#include "runtime/node_log.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "base/text.hpp"
+#include "posix/thread.hpp"
+
+namespace interlock::detail {
+namespace {
+
+constexpr std::size_t kMaxPendingLineCount = 512;
+
+constexpr std::array<std::string_view, 7> kRebuildPhaseNames = {
+    "flushing", "registering", "restoring", "fencing", "recovering", "resuming", "complete"};
+static_assert(kRebuildPhaseNames.size() == static_cast<std::size_t>(RebuildPhase::complete) + 1);
+
+spdlog::level::level_enum read_log_level() {
+  const char* variable = std::getenv("INTERLOCK_LOG_LEVEL");
+  const std::string name = variable != nullptr && *variable != '\0' ? variable : "info";
+  const spdlog::level::level_enum level = spdlog::level::from_str(name);
+  if (level == spdlog::level::off && name != "off") {
+    throw std::invalid_argument(
+        fmt::format("INTERLOCK_LOG_LEVEL=\"{}\" is not debug, info, warning, error or off",
+                    escape_bytes(name)));
+  }
+  return level;
+}
+
+std::string format_nodes(NodeMask nodes) {
+  std::vector<NodeId> ids;
+  visit_nodes(nodes, [&ids](NodeId node) { ids.push_back(node); });
+  return fmt::format("[{}]", fmt::join(ids, ","));
+}
+
+}  // namespace
+
+NodeLog::NodeLog(NodeId node) {
+  const posix::ScopedSignalBlock signal_block;
+  thread_pool_ = std::make_shared<spdlog::details::thread_pool>(
+      kMaxPendingLineCount, 1, [] { pthread_setname_np(pthread_self(), "ilk-log"); });
+  logger_ = std::make_shared<spdlog::async_logger>(
+      fmt::format("interlock node {}", node), std::make_shared<spdlog::sinks::stderr_sink_mt>(),
+      thread_pool_, spdlog::async_overflow_policy::overrun_oldest);
+  logger_->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
+  logger_->set_level(read_log_level());
+}
+
+void NodeLog::log_membership_event(const Engine& /*engine*/, const Event& event) {
+  const auto log_member = [&](spdlog::level::level_enum level, std::string_view text) {
+    logger_->log(level, "node {} incarnation {} {}", event.incarnation.node,
+                 event.incarnation.number, text);
+  };
+  if (event.type == EventType::member_joined) {
+    log_member(spdlog::level::info, "joined");
+  } else if (event.type == EventType::member_left) {
+    log_member(spdlog::level::info, "left");
+  } else if (event.type == EventType::member_fenced) {
+    log_member(spdlog::level::warn, "was evicted and is fenced");
+  } else if (event.type == EventType::recovery_requested) {
+    log_member(spdlog::level::info, "needs this node's recovery handler");
+  }
+}
+
+void NodeLog::log_progress(const Engine& engine, MonotonicTime now) {
+  const View& view = engine.get_membership().get_view();
+  const RebuildProgress progress = engine.get_rebuild_progress();
+  if (view.epoch == logged_epoch_ && progress.phase == logged_phase_) [[likely]] {
+    return;
+  }
+  logged_epoch_ = view.epoch;
+  logged_phase_ = progress.phase;
+  logger_->info("epoch={} members={} rebuild_phase={} elapsed_ms={:.1f} awaited_nodes={}",
+                view.epoch, format_nodes(view.nodes),
+                kRebuildPhaseNames.at(static_cast<std::size_t>(progress.phase)),
+                std::chrono::duration<double, std::milli>(now - progress.start_time).count(),
+                format_nodes(progress.awaited_nodes));
+}
+
+void NodeLog::log_stop(const NodeStatus& status) {
+  logger_->log(status.state == NodeState::left ? spdlog::level::info : spdlog::level::err,
+               "no longer a member: {}", status.reason);
+}
+
+}  // namespace interlock::detail

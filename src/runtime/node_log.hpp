@@ -1,0 +1,38 @@
+// A node's log.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <memory>
+
+#include "engine/engine.hpp"
+
+namespace spdlog::details {
+class thread_pool;
+}
+
+namespace interlock::detail {
+
+// Writes to standard error on a thread of its own, and drops the oldest lines rather than block.
+// The environment variable INTERLOCK_LOG_LEVEL selects the level; the default is info.
+// get_logger() is thread-safe. The other methods run under the engine's mutex.
+class NodeLog {
+ public:
+  // Throws std::invalid_argument for an unknown level, and std::system_error.
+  explicit NodeLog(NodeId node);
+
+  spdlog::logger& get_logger() { return *logger_; }
+
+  void log_membership_event(const Engine& engine, const Event& event);
+  // Logs the epoch and the rebuild phase, if they have changed.
+  void log_progress(const Engine& engine, MonotonicTime now);
+  void log_stop(const NodeStatus& status);
+
+ private:
+  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
+  std::shared_ptr<spdlog::logger> logger_;
+  std::uint32_t logged_epoch_ = 0;
+  RebuildPhase logged_phase_ = RebuildPhase::flushing;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,150 @@
+#include "runtime/runtime.hpp"
+
+#include <map>
+#include <random>
+
+#include "base/text.hpp"
+#include "posix/thread.hpp"
+#include "transport/socket.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// How long leave() waits for the disk, first for the data operations and then for the record.
+constexpr Duration kLeaveTimeout = std::chrono::seconds(10);
+
+// Raises the newest record revision that this process has seen for `cluster_id` to at least
+// `revision`, and returns it. So a rejoin cannot accept a disk that was restored from a backup.
+std::uint64_t raise_seen_revision(const std::string& cluster_id, std::uint64_t revision) {
+  static std::mutex mutex;
+  // Never destroyed, because a Node may outlive static destruction.
+  static auto& revisions = *new std::map<std::string, std::uint64_t>();
+  const std::lock_guard lock(mutex);
+  return revisions[cluster_id] = std::max(revisions[cluster_id], revision);
+}
+
+EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& node,
+                                const NodeOptions& options) {
+  std::random_device random;
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  return {.membership = {.cluster_id = config.cluster_id,
+                         .node = node.id,
+                         .address = format_address(node.address),
+                         .has_recovery_handler = options.has_recovery_handler,
+                         .timing = config.timing,
+                         .wall_clock_offset = wall_time - read_clock().time_since_epoch(),
+                         .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
+                         .minimum_revision = raise_seen_revision(config.cluster_id, 0)},
+          .limits = config.limits,
+          .policy = config.policy};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Runtime>> Runtime::open(const std::filesystem::path& config_path, NodeId id,
+                                               const NodeOptions& options) try {
+  const Result<ClusterConfig> config = load_config(config_path);
+  if (!config.is_ok()) {
+    return config.get_status();
+  }
+  const NodeConfig* node = config->find_node(id);
+  if (node == nullptr) {
+    return Status(
+        StatusCode::invalid_argument,
+        fmt::format("{} has no node with id = {}", escape_bytes(config_path.native()), id));
+  }
+  Result<std::vector<PresharedKey>> keys = load_keys(config->key_file);
+  if (!keys.is_ok()) {
+    return keys.get_status();
+  }
+  Result<posix::FileDescriptor> listener = transport::open_listener(node->address);
+  if (!listener.is_ok()) {
+    return listener.get_status();
+  }
+  auto runtime = std::make_shared<Runtime>(*config, make_engine_config(*config, *node, options),
+                                           *std::move(keys), *std::move(listener));
+  if (Status status = runtime->join(options); !status.is_ok()) {
+    return status;
+  }
+  return runtime;
+} catch (const std::system_error& error) {
+  return Status(StatusCode::io_error, error.what());
+} catch (const std::invalid_argument& error) {
+  return Status(StatusCode::invalid_argument, error.what());
+}
+
+Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
+                 std::vector<PresharedKey> keys, posix::FileDescriptor listening_socket)
+    : config_(std::move(config)),
+      log_(engine_config.membership.node),
+      host_(engine_config, log_, [this] { loop_.request_stop(); }),
+      driver_(config_, std::move(keys), std::move(listening_socket), host_, log_.get_logger()),
+      loop_(host_, driver_),
+      disk_(host_),
+      background_thread_(posix::start_thread("ilk-engine", [this] { run_background(); })) {}
+
+Runtime::~Runtime() { stop("the join was abandoned"); }
+
+Status Runtime::join(const NodeOptions& options) {
+  const MonotonicTime deadline = add_timeout(read_clock(), options.join_timeout);
+  if (!host_.wait_for_join_or_stop(deadline, options.stop_token)) {
+    if (options.stop_token.stop_requested()) {
+      return {StatusCode::cancelled, "the join was cancelled"};
+    }
+    const EngineHost::Guard guard(host_);
+    return {StatusCode::timeout,
+            fmt::format("not a member after join_timeout={} ms: {}",
+                        options.join_timeout / std::chrono::milliseconds(1),
+                        host_.get_engine().get_membership().get_state_reason())};
+  }
+  disk_.open(config_);
+  const NodeStatus status = host_.get_status();
+  if (status.state == NodeState::member) {
+    return {};
+  }
+  return {status.state == NodeState::failed ? StatusCode::invalid_argument : StatusCode::fenced,
+          status.reason};
+}
+
+Status Runtime::leave() {
+  const std::lock_guard lock(leave_mutex_);
+  // A graceful departure is not fenced first, so it must not start while a write can still land.
+  if (disk_.drain(read_clock() + kLeaveTimeout)) {
+    static_cast<void>(call_engine([this](Engine& engine) {
+      engine.leave();
+      host_.refresh_membership();
+      return Status();
+    }));
+    driver_.flush();
+    host_.wait_for_stop(read_clock() + kLeaveTimeout);
+  }
+  const bool has_timed_out = !host_.is_stopped();
+  stop("the disk did not answer during leave(); the other members will evict this node");
+  if (has_timed_out) {
+    return {StatusCode::timeout, host_.get_status().reason};
+  }
+  return host_.get_status().state == NodeState::left ? Status() : host_.make_stopped_error();
+}
+
+void Runtime::run_background() {
+  loop_.run_background();
+  {
+    const EngineHost::Guard guard(host_);
+    raise_seen_revision(config_.cluster_id,
+                        host_.get_engine().get_membership().get_record_revision());
+  }
+  driver_.close();
+  disk_.close();
+}
+
+void Runtime::stop(std::string reason) {
+  {
+    const EngineHost::Guard guard(host_);
+    host_.force_stop(NodeState::left, std::move(reason));
+  }
+  if (background_thread_.joinable()) {
+    background_thread_.join();
+  }
+}
+
+}  // namespace interlock::detail
