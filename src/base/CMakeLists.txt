@@ -1,2 +1,2 @@
-interlock_add_component(base SOURCES check.cpp text.cpp types.cpp
+interlock_add_component(base SOURCES check.cpp name.cpp text.cpp types.cpp
                         LIBRARIES Boost::headers fmt::fmt PkgConfig::xxhash)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <interlock/types.hpp>
 
@@ -40,6 +41,26 @@ constexpr Mode combine_modes(Mode first, Mode second) {
   }
   return is_at_least(second, first) ? second : Mode::PW;
 }
+
+inline constexpr ModeMask kAllModesMask = 0b111111;
+
+// Returns `mode` and every weaker mode.
+constexpr ModeMask get_modes_up_to(Mode mode) {
+  constexpr std::array<ModeMask, kModeCount> kMasks{0b000001, 0b000011, 0b000111,
+                                                    0b001011, 0b011111, 0b111111};
+  return kMasks[get_mode_index(mode)];
+}
+
+// Calls visit(mode) for each of `modes`, weakest first.
+template <typename Visitor>
+void visit_modes(ModeMask modes, Visitor&& visit) {
+  for (; modes != 0; modes &= modes - 1) {
+    visit(static_cast<Mode>(std::countr_zero(modes)));
+  }
+}
+
+// Whether any number of locks may hold `mode` together, and it excludes something.
+constexpr bool is_shared_mode(Mode mode) { return mode != Mode::NL && are_compatible(mode, mode); }
 
 // Whether a holder of `mode` may write the value block.
 constexpr bool can_write_value(Mode mode) { return mode == Mode::PW || mode == Mode::EX; }

@@ -7,14 +7,32 @@
 namespace interlock {
 
 // Which node masters a resource that has no master.
-enum class Placement : std::uint8_t { first_requester, directory_node, adaptive };
+enum class Placement : std::uint8_t {
+  first_requester,
+  directory_node,
+  // The directory node, which hands the resource to a node that dominates its requests.
+  adaptive,
+};
 
 // Choices that affect speed only. Nodes with different policies work together.
 struct MasterPolicy {
   Placement placement = Placement::first_requester;
+  // The lead in requests that a node needs to become master, from 1 to 100.
+  std::uint32_t remaster_threshold = 4;
   // How long a resource without locks keeps its master, and how many such resources a node keeps.
   Duration idle_resource_lifetime = std::chrono::seconds(4);
   std::uint32_t max_idle_resource_count = 65536;
+
+  // Lets nodes grant a hot shared mode locally.
+  bool is_delegation_enabled = false;
+  // Consecutive shared grants that make a resource hot, from 1 to 255. Doubles with each recall.
+  std::uint32_t delegation_threshold = 8;
+  // How long a node keeps a delegation that it does not use, and how many it keeps.
+  Duration delegation_lifetime = std::chrono::seconds(30);
+  std::uint32_t max_delegation_count = 65536;
+
+  // Lets the only holder of a resource convert up without a message.
+  bool is_local_upgrade_enabled = false;
 };
 
 }  // namespace interlock

@@ -1,0 +1,1 @@
+interlock_add_component(directory SOURCES directory.cpp shard_map.cpp LIBRARIES interlock_protocol)

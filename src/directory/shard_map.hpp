@@ -1,0 +1,32 @@
+// Which member is the directory node of a name.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/name.hpp"
+#include "protocol/view.hpp"
+
+namespace interlock {
+
+// Shards below kHashedShardCount are selected by the name's hash. Shard kHashedShardCount + N holds
+// the names that start with "@N/", where N is a node ID without leading zeros.
+using ShardId = std::uint16_t;
+inline constexpr std::size_t kHashedShardCount = 4096;
+inline constexpr std::size_t kShardCount = kHashedShardCount + kMaxNodeCount;
+
+ShardId get_shard(const HashedName& name);
+
+// Rendezvous hashing over node IDs, so a membership change moves only the shards of the nodes that
+// left or joined. A home shard belongs to its node whenever that is a member.
+class ShardMap {
+ public:
+  void assign_shards(NodeMask nodes);
+  NodeId get_owner(ShardId shard) const { return owners_[shard]; }
+  NodeId get_directory_node(const HashedName& name) const { return get_owner(get_shard(name)); }
+
+ private:
+  std::array<std::uint8_t, kShardCount> owners_{};
+};
+
+}  // namespace interlock

@@ -1,0 +1,2 @@
+interlock_add_component(engine SOURCES engine.cpp engine_components.cpp router.cpp
+                        LIBRARIES interlock_deadlock interlock_recovery)

@@ -1,0 +1,167 @@
+#include "engine/engine.hpp"
+
+#include "engine/engine_components.hpp"
+
+namespace interlock {
+
+Engine::Engine(const EngineConfig& config, MonotonicTime now)
+    : components_(std::make_unique<Components>(config, now)) {}
+
+Engine::~Engine() = default;
+
+void Engine::set_time(MonotonicTime now) { components_->context.now = now; }
+void Engine::advance() { components_->advance(); }
+MonotonicTime Engine::get_next_deadline() const { return components_->get_next_deadline(); }
+
+Status Engine::receive_messages(MemberId sender, std::string_view bytes) {
+  Components& components = *components_;
+  Status status;
+  try {
+    components.dispatch_messages(sender, bytes);
+    if (components.context.view.contains(sender)) {
+      components.membership.record_peer_activity(components.context.now, sender);
+    }
+  } catch (const ProtocolError& error) {
+    status = {StatusCode::invalid_argument,
+              fmt::format("node {} broke the protocol: {}", get_node(sender), error.what())};
+  }
+  components.settle();
+  return status;
+}
+
+void Engine::receive_control_reply(const ControlReply& reply) {
+  components_->membership.receive_control_reply(components_->context.now, reply);
+  components_->context.lease_expiry = components_->membership.get_lease_expiry();
+  components_->settle();
+}
+
+void Engine::record_connection_refused(MemberId peer) {
+  components_->membership.record_connection_refused(components_->context.now, peer);
+  components_->settle();
+}
+
+Outbox& Engine::get_outbox() { return components_->outbox; }
+std::vector<EngineEvent>& Engine::get_events() { return components_->events; }
+std::vector<ControlRequest>& Engine::get_control_requests() {
+  return components_->control_requests;
+}
+
+Result<StartedTransaction> Engine::begin_transaction(const TransactionRequest& request) {
+  return components_->run_request(&Requester::begin_transaction, request);
+}
+
+Status Engine::set_label(TransactionHandle transaction, std::string_view label) {
+  return components_->run_request(&Requester::set_label, transaction, label);
+}
+
+Status Engine::set_victim_cost(TransactionHandle transaction, std::uint32_t cost) {
+  return components_->run_request(&Requester::set_victim_cost, transaction, cost);
+}
+
+Status Engine::end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
+                               EventTarget target) {
+  return components_->run_request(&Requester::end_transaction, transaction, options, target);
+}
+
+Result<LockId> Engine::request_lock(const LockRequest& request) {
+  return components_->run_request(&Requester::request_lock, request);
+}
+
+Result<HoldResult> Engine::request_at_least(const LockRequest& request) {
+  return components_->run_request(&Requester::request_at_least, request);
+}
+
+Status Engine::request_conversion(LockId lock, Mode mode, const RequestOptions& options,
+                                  EventTarget target) {
+  return components_->run_request(&Requester::request_conversion, lock, mode, options, target);
+}
+
+Result<bool> Engine::cancel_request(LockId lock) {
+  return components_->run_request(&Requester::cancel_request, lock);
+}
+
+Status Engine::release_lock(LockId lock, const ReleaseOptions& options, EventTarget target) {
+  return components_->run_request(&Requester::release_lock, lock, options, target);
+}
+
+Status Engine::attach_lock(TransactionHandle transaction, LockId lock) {
+  return components_->run_request(&Requester::attach_lock, transaction, lock);
+}
+
+Status Engine::detach_lock(TransactionHandle transaction, LockId lock) {
+  return components_->run_request(&Requester::detach_lock, transaction, lock);
+}
+
+Result<ValueBlock> Engine::get_value(LockId lock) {
+  return components_->run_request(&Requester::get_value, lock);
+}
+
+Status Engine::set_value(LockId lock, std::string_view bytes) {
+  return components_->run_request(&Requester::set_value, lock, bytes);
+}
+
+Status Engine::locate(std::string_view name, EventTarget target) {
+  return components_->run_operation([&] { return components_->locator.locate(name, target); });
+}
+
+Status Engine::complete_recovery(MemberId member) {
+  return components_->run_operation([&] { return components_->rebuild.complete_recovery(member); });
+}
+
+void Engine::leave() {
+  Components& components = *components_;
+  const bool needs_recovery = components.requester.holds_write_lock();
+  components.stop_requests();
+  components.membership.leave(components.context.now, needs_recovery);
+  components.context.lease_expiry = components.membership.get_lease_expiry();
+}
+
+std::size_t Engine::abort_transaction(TransactionId id) {
+  if (!components_->is_active()) {
+    return 0;
+  }
+  const std::size_t part_count = components_->requester.abort_transaction(id);
+  components_->settle();
+  return part_count;
+}
+
+std::optional<std::uint32_t> Engine::scan_locks(
+    std::uint32_t cursor, std::uint32_t slot_count,
+    const std::function<void(const LockDescription&)>& visit) const {
+  if (!components_->is_active()) {
+    return std::nullopt;
+  }
+  const LockTable& table = components_->requester.get_table();
+  return table.get_locks().scan(cursor, slot_count, [&](PoolIndex lock) {
+    if (table.is_owned(lock)) {
+      visit(table.describe_lock(lock));
+    }
+  });
+}
+
+const MembershipAgent& Engine::get_membership() const { return components_->membership; }
+
+RebuildProgress Engine::get_rebuild_progress() const { return components_->rebuild.get_progress(); }
+
+Statistics Engine::get_statistics() const {
+  const Components& components = *components_;
+  const LockTable& table = components.requester.get_table();
+  const ResourceTable& resources = components.master.get_resources();
+  Statistics statistics = components.context.statistics;
+  statistics.sent_message_count = components.outbox.get_sent_message_count();
+  statistics.delegation_count = components.requester.get_delegation_count();
+  statistics.lock_count = table.get_locks().get_size() - statistics.delegation_count;
+  statistics.pending_request_count = table.get_requests().get_size();
+  statistics.transaction_count = table.get_transactions().get_size();
+  statistics.idle_resource_count = resources.get_idle_count();
+  statistics.live_resource_count = resources.get_records().get_size() - resources.get_idle_count();
+  statistics.mastered_lock_count = components.master.get_lock_count();
+  statistics.directory_entry_count = components.directory.get_entry_count();
+  return statistics;
+}
+
+const std::deque<DeadlockReport>& Engine::get_recent_deadlocks() const {
+  return components_->detector.get_recent_deadlocks();
+}
+
+}  // namespace interlock

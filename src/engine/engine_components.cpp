@@ -1,0 +1,189 @@
+#include "engine/engine_components.hpp"
+
+#include <algorithm>
+
+namespace interlock {
+namespace {
+
+// Passes the payload to `role` if `type` is that of one of Messages. Returns whether it was.
+template <typename... Messages, typename Role>
+bool dispatch_to(Role& role, MemberId sender, MessageType type, std::string_view payload) {
+  return ((type == Messages::kType && (role.handle(sender, decode<Messages>(payload)), true)) ||
+          ...);
+}
+
+}  // namespace
+
+Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime now)
+    : config(engine_config),
+      membership(config.membership, outbox, control_requests, *this),
+      context{.view = membership.get_view(),
+              .outbox = outbox,
+              .events = events,
+              .slice_size = config.slice_size,
+              .now = now},
+      directory(context),
+      master(context, config.policy, directory.get_shard_map()),
+      router(context, config.policy, directory, master),
+      requester(context, config.limits, config.policy, router, config.membership.random_seed),
+      locator(context, directory.get_shard_map()),
+      wait_source(context.view, requester),
+      detector(context.view, outbox, wait_source, config.membership.wall_clock_offset),
+      rebuild(context, membership, {requester, locator, directory, master}),
+      stall_monitor(context, membership, rebuild, {requester, locator, directory, master}) {
+  outbox.set_local_node(config.membership.node);
+}
+
+void Engine::Components::dispatch_messages(MemberId sender, std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (bytes.size() < kMessageHeaderSize || bytes.size() < get_message_size(bytes)) {
+      throw ProtocolError("a message is truncated");
+    }
+    const std::size_t size = get_message_size(bytes);
+    dispatch_message(sender, bytes[0], bytes.substr(kMessageHeaderSize, size - kMessageHeaderSize));
+    bytes.remove_prefix(size);
+  }
+}
+
+void Engine::Components::dispatch_message(MemberId sender, MessageType type,
+                                          std::string_view payload) {
+  if (type >= kFirstMembershipMessageType && type < kFirstDeadlockMessageType) {
+    membership.receive_message(context.now, sender, type, payload);
+    context.lease_expiry = membership.get_lease_expiry();
+  } else if (!is_active_ || !context.view.contains(sender)) {
+    return;
+  } else if (type >= kFirstDeadlockMessageType) {
+    detector.receive_message(context.now, get_node(sender), type, payload);
+  } else {
+    dispatch_lock_message(sender, type, payload);
+  }
+}
+
+void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type,
+                                               std::string_view payload) {
+  const bool is_known =
+      dispatch_to<AcquireMessage, AssignMessage, RemoveMessage, RestoreMessage, RegisterMessage,
+                  LocateMessage>(router, sender, type, payload) ||
+      dispatch_to<ReleaseMessage, UpdateMessage, SplitMessage>(master, sender, type, payload) ||
+      dispatch_to<GrantedMessage, RefusedMessage, QueuedMessage, BoundMessage, BlockingMessage,
+                  ReleasedMessage, RecallMessage>(requester, sender, type, payload) ||
+      dispatch_to<LocatedMessage>(locator, sender, type, payload) ||
+      dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage>(
+          rebuild, sender, type, payload);
+  if (!is_known) {
+    throw ProtocolError(fmt::format("message_type={} is unknown", type));
+  }
+}
+
+void Engine::Components::settle() {
+  const NodeId node = config.membership.node;
+  while (true) {
+    if (is_active_ && !rebuild.is_complete()) [[unlikely]] {
+      rebuild.update_phase();
+    }
+    if (master.take_conversion_deadlock() && is_active_) [[unlikely]] {
+      detector.request_immediate_round(context.now);
+    }
+    if ((outbox.get_pending_nodes() & get_node_bit(node)) == 0) {
+      return;
+    }
+    try {
+      dispatch_messages(context.self, outbox.take_bytes(node));
+    } catch (const ProtocolError& error) {
+      INTERLOCK_CHECK(false, "a message to the local node was refused: {}", error.what());
+    }
+  }
+}
+
+bool Engine::Components::can_release_parked_messages() const {
+  return router.has_parked_messages() && rebuild.get_progress().phase >= RebuildPhase::restoring;
+}
+
+void Engine::Components::advance() {
+  if (membership.get_next_deadline() <= context.now) {
+    membership.advance_time(context.now);
+    context.lease_expiry = membership.get_lease_expiry();
+  }
+  if (is_active_) {
+    requester.advance();
+    rebuild.run_slice();
+    if (can_release_parked_messages()) {
+      router.release_parked_messages();
+    }
+    master.get_resources().expire_idle_resources();
+    stall_monitor.advance();
+    if (detector.get_next_deadline() <= context.now) {
+      detector.advance_time(context.now);
+    }
+  }
+  settle();
+}
+
+MonotonicTime Engine::Components::get_next_deadline() const {
+  if (!is_active_) {
+    return membership.get_next_deadline();
+  }
+  if (rebuild.has_background_work() || can_release_parked_messages()) {
+    return context.now;
+  }
+  return std::min({membership.get_next_deadline(), requester.get_next_deadline(),
+                   master.get_resources().get_next_deadline(), stall_monitor.get_next_deadline(),
+                   detector.get_next_deadline()});
+}
+
+void Engine::Components::handle_view_change(const View& previous_view) {
+  if (context.self == MemberId::none) {
+    context.self = membership.get_self();
+    is_active_ = true;
+  }
+  if (!is_active_ || previous_view.epoch == context.view.epoch) {
+    return;
+  }
+  report_member_changes(previous_view);
+  bool has_lost_member = false;
+  visit_nodes(previous_view.nodes, [&](NodeId node) {
+    has_lost_member = has_lost_member || !context.view.contains(previous_view.members[node]);
+  });
+  router.install_view();
+  rebuild.begin_epoch(has_lost_member);
+  detector.handle_epoch_change(context.now, context.self);
+}
+
+void Engine::Components::report_member_changes(const View& previous_view) {
+  for (const Departure& departure : context.view.departures) {
+    if (departure.is_graceful && previous_view.contains(departure.member)) {
+      context.emit_node_event(EventType::member_left, departure.member);
+    }
+  }
+  visit_nodes(context.view.nodes, [&](NodeId node) {
+    if (!previous_view.contains(context.view.members[node])) {
+      context.emit_node_event(EventType::member_joined, context.view.members[node]);
+    }
+  });
+}
+
+void Engine::Components::handle_member_fenced(MemberId member) {
+  context.emit_node_event(EventType::member_fenced, member);
+}
+
+void Engine::Components::handle_stop() {
+  stop_requests();
+  context.emit_node_event(EventType::fenced, context.self);
+}
+
+void Engine::Components::stop_requests() {
+  if (std::exchange(is_active_, false)) {
+    requester.stop();
+    locator.fail_older(kNever, StatusCode::fenced);
+  }
+}
+
+Status Engine::Components::make_inactive_error() const {
+  if (membership.get_state() == MemberState::joining) {
+    return {StatusCode::retryable, "this node has not joined the cluster yet"};
+  }
+  return {StatusCode::fenced,
+          fmt::format("this node is no longer a member: {}", membership.get_state_reason())};
+}
+
+}  // namespace interlock

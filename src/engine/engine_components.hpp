@@ -1,0 +1,73 @@
+// The parts of an engine, and the dispatch of input to them.
+#pragma once
+
+#include "engine/engine.hpp"
+#include "engine/router.hpp"
+#include "recovery/stall_monitor.hpp"
+#include "requester/requester_wait_source.hpp"
+
+namespace interlock {
+
+class Engine::Components final : private MembershipListener {
+ public:
+  Components(const EngineConfig& engine_config, MonotonicTime now);
+
+  // Throws ProtocolError.
+  void dispatch_messages(MemberId sender, std::string_view bytes);
+  // Ends each input and operation: delivers the messages that this node sent to itself.
+  void settle();
+  void advance();
+  MonotonicTime get_next_deadline() const;
+  // Ends this node's work as requester.
+  void stop_requests();
+
+  // Runs `operation` if the node accepts requests. Otherwise returns the reason why not.
+  template <typename Operation>
+  auto run_operation(Operation&& operation) -> decltype(operation()) {
+    if (!is_active_) [[unlikely]] {
+      return make_inactive_error();
+    }
+    auto result = operation();
+    settle();
+    return result;
+  }
+
+  template <typename Method, typename... Arguments>
+  auto run_request(Method method, const Arguments&... arguments) {
+    return run_operation([&] { return (requester.*method)(arguments...); });
+  }
+
+  bool is_active() const { return is_active_; }
+
+  const EngineConfig config;
+  Outbox outbox;
+  std::vector<EngineEvent> events;
+  std::vector<ControlRequest> control_requests;
+  MembershipAgent membership;
+  NodeContext context;
+  Directory directory;
+  Master master;
+  Router router;
+  Requester requester;
+  Locator locator;
+  RequesterWaitSource wait_source;
+  DeadlockDetector detector;
+  Rebuild rebuild;
+  StallMonitor stall_monitor;
+
+ private:
+  void handle_view_change(const View& previous_view) override;
+  void handle_member_fenced(MemberId member) override;
+  void handle_stop() override;
+
+  void dispatch_message(MemberId sender, MessageType type, std::string_view payload);
+  void dispatch_lock_message(MemberId sender, MessageType type, std::string_view payload);
+  void report_member_changes(const View& previous_view);
+  bool can_release_parked_messages() const;
+  Status make_inactive_error() const;
+
+  // From the join until the node stops or begins to leave.
+  bool is_active_ = false;
+};
+
+}  // namespace interlock

@@ -1,0 +1,1 @@
+interlock_add_component(lock SOURCES lock_queues.cpp LIBRARIES interlock_base)

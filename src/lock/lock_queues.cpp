@@ -1,0 +1,281 @@
+#include "lock/lock_queues.hpp"
+
+#include <algorithm>
+#include <vector>
+
+namespace interlock {
+
+PoolIndex LockQueues::create_lock(PoolIndex resource, MemberId owner, LockId id) {
+  const PoolIndex lock = locks_.allocate();
+  locks_[lock] = {.id = id, .owner = owner, .resource = resource};
+  return lock;
+}
+
+void LockQueues::destroy_lock(QueueHeads& heads, PoolIndex lock) {
+  withdraw_request(heads, lock);
+  if (const std::optional<Mode> held_mode = locks_[lock].held_mode) {
+    heads.holders[get_mode_index(*held_mode)].erase(locks_, lock);
+  }
+  locks_.free(lock);
+}
+
+void LockQueues::withdraw_request(QueueHeads& heads, PoolIndex lock) {
+  const PoolIndex pending = std::exchange(locks_[lock].request, 0);
+  if (pending == 0) {
+    return;
+  }
+  Contention& contention = contentions_[heads.contention];
+  const std::size_t mode_index = get_mode_index(requests_[pending].request.mode);
+  if (requests_[pending].sequence == 0) {
+    contention.deferred.erase(requests_, pending);
+  } else if (locks_[lock].held_mode) {
+    contention.converting.erase(requests_, pending);
+    --contention.converting_counts[mode_index];
+  } else {
+    contention.waiting.erase(requests_, pending);
+    --contention.waiting_counts[mode_index];
+  }
+  requests_.free(pending);
+  if (contention.converting.is_empty() && contention.waiting.is_empty() &&
+      contention.deferred.is_empty()) {
+    contentions_.free(std::exchange(heads.contention, 0));
+  }
+}
+
+void LockQueues::set_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_recallable) {
+  MasterLock& record = locks_[lock];
+  if (record.held_mode) {
+    heads.holders[get_mode_index(*record.held_mode)].erase(locks_, lock);
+  }
+  if (record.held_mode != mode) {
+    record.notified_modes = 0;
+  }
+  record.held_mode = mode;
+  record.is_recallable = is_recallable;
+  auto& holders = heads.holders[get_mode_index(mode)];
+  if (is_recallable) {
+    holders.push_front(locks_, lock);
+  } else {
+    holders.push_back(locks_, lock);
+  }
+}
+
+ModeMask LockQueues::get_held_modes(const QueueHeads& heads) {
+  ModeMask modes = 0;
+  for (std::size_t index = 0; index < kModeCount; ++index) {
+    modes |= (heads.holders[index].is_empty() ? 0U : 1U) << index;
+  }
+  return modes;
+}
+
+bool LockQueues::is_compatible_with_others(const QueueHeads& heads, PoolIndex lock,
+                                           Mode mode) const {
+  ModeMask other_modes = get_held_modes(heads);
+  const MasterLock& record = locks_[lock];
+  if (record.held_mode && record.links.next == lock) {
+    other_modes &= ~get_mode_bit(*record.held_mode);  // It is the only holder of its mode.
+  }
+  return (other_modes & get_conflict_mask(mode)) == 0;
+}
+
+bool LockQueues::can_grant(const QueueHeads& heads, PoolIndex lock, Mode mode) const {
+  const std::optional<Mode> held_mode = locks_[lock].held_mode;
+  if (is_at_least(held_mode.value_or(Mode::NL), mode)) {
+    return true;
+  }
+  if (has_requests(heads)) {
+    const Contention& contention = contentions_[heads.contention];
+    if (!contention.converting.is_empty() || (!held_mode && !contention.waiting.is_empty())) {
+      return false;
+    }
+  }
+  return is_compatible_with_others(heads, lock, mode);
+}
+
+bool LockQueues::has_firm_conflict(const QueueHeads& heads, Mode mode) const {
+  bool has_conflict = false;
+  visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
+    const PoolIndex last = heads.holders[get_mode_index(held_mode)].get_back(locks_);
+    has_conflict = has_conflict || !locks_[last].is_recallable;
+  });
+  return has_conflict;
+}
+
+bool LockQueues::has_recallable_lock(const QueueHeads& heads) const {
+  // NL is never recallable, and skipping it saves a cache miss.
+  return std::any_of(heads.holders.begin() + 1, heads.holders.end(), [this](const auto& holders) {
+    return !holders.is_empty() && locks_[holders.get_front()].is_recallable;
+  });
+}
+
+void LockQueues::grant(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+  // PR and CW are incomparable, and the converter holds the old one until its grant arrives. PW
+  // covers both meanwhile, and is grantable in the same cases.
+  const Mode old_mode = locks_[lock].held_mode.value_or(Mode::NL);
+  if (!is_at_least(request.mode, old_mode) && !is_at_least(old_mode, request.mode)) {
+    set_held_mode(heads, lock, Mode::PW, true);
+    listener_.handle_grant(lock, request, 0);
+    return;
+  }
+  set_held_mode(heads, lock, request.mode);
+  listener_.handle_grant(lock, request, take_owed_notices(heads, lock));
+}
+
+PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
+                                     std::uint64_t sequence) {
+  if (!has_requests(heads)) {
+    heads.contention = contentions_.allocate();
+  }
+  Contention& contention = contentions_[heads.contention];
+  const PoolIndex pending = requests_.allocate();
+  requests_[pending] = {.request = request, .lock = lock, .sequence = sequence};
+  locks_[lock].request = pending;
+  if (sequence == 0) {
+    contention.deferred.push_back(requests_, pending);
+  } else if (locks_[lock].held_mode) {
+    contention.converting.push_back(requests_, pending);
+    ++contention.converting_counts[get_mode_index(request.mode)];
+  } else {
+    contention.waiting.push_back(requests_, pending);
+    ++contention.waiting_counts[get_mode_index(request.mode)];
+  }
+  return pending;
+}
+
+void LockQueues::enqueue(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+  const PoolIndex pending = insert_request(heads, lock, request, ++last_sequence_);
+  const Contention& contention = contentions_[heads.contention];
+  report_queued(contention, pending);
+
+  const std::size_t mode_index = get_mode_index(request.mode);
+  const std::uint32_t same_mode_count =
+      contention.converting_counts[mode_index] + contention.waiting_counts[mode_index];
+  if (same_mode_count == 1) {
+    notify_blockers(heads, lock, request.mode);
+  } else if (same_mode_count == 2) {
+    // The first request for this mode notified every blocker except its own lock.
+    contention.converting.visit_all(
+        requests_, [&](PoolIndex converter) { notify_holder(heads, requests_[converter].lock); });
+  }
+
+  if (const std::optional<Mode> held_mode = locks_[lock].held_mode) {
+    bool blocks_earlier_conversion = false;
+    visit_modes(get_conflict_mask(*held_mode), [&](Mode mode) {
+      blocks_earlier_conversion |=
+          contention.converting_counts[get_mode_index(mode)] > (mode == request.mode ? 1U : 0U);
+    });
+    if (blocks_earlier_conversion) {
+      listener_.handle_conversion_deadlock();
+    }
+  }
+}
+
+void LockQueues::report_queued(const Contention& contention, PoolIndex pending) {
+  const PoolIndex first_waiter = contention.waiting.get_front();
+  listener_.handle_queued(requests_[pending], first_waiter != 0 ? requests_[first_waiter].sequence
+                                                                : last_sequence_ + 1);
+}
+
+void LockQueues::grant_queued(QueueHeads& heads) {
+  while (has_requests(heads)) {
+    const Contention& contention = contentions_[heads.contention];
+    const PoolIndex front = contention.converting.is_empty() ? contention.waiting.get_front()
+                                                             : contention.converting.get_front();
+    if (front == 0) {
+      return;
+    }
+    const PendingRequest pending = requests_[front];
+    if (!is_compatible_with_others(heads, pending.lock, pending.request.mode)) {
+      return;
+    }
+    withdraw_request(heads, pending.lock);
+    grant(heads, pending.lock, pending.request);
+  }
+}
+
+ModeMask LockQueues::take_owed_notices(const QueueHeads& heads, PoolIndex lock) {
+  MasterLock& record = locks_[lock];
+  if (!has_requests(heads) || !record.held_mode || record.is_recallable) {
+    return 0;
+  }
+  const Contention& contention = contentions_[heads.contention];
+  const bool is_converting = record.request != 0 && requests_[record.request].sequence != 0;
+  ModeMask owed_modes = 0;
+  for (std::size_t index = kModeCount - 1; index != 0; --index) {
+    const Mode mode = kAllModes[index];
+    const std::uint32_t own_count =
+        is_converting && requests_[record.request].request.mode == mode ? 1 : 0;
+    if (contention.converting_counts[index] + contention.waiting_counts[index] > own_count &&
+        (get_conflict_mask(*record.held_mode) & ~record.notified_modes & get_mode_bit(mode)) != 0) {
+      owed_modes |= get_mode_bit(mode);
+      record.notified_modes |= get_modes_up_to(mode);
+    }
+  }
+  return owed_modes;
+}
+
+void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
+  visit_modes(take_owed_notices(heads, lock),
+              [&](Mode mode) { listener_.handle_blocking(lock, mode); });
+}
+
+void LockQueues::notify_blockers(const QueueHeads& heads, PoolIndex requester, Mode mode) {
+  visit_holders(heads, get_conflict_mask(mode), [&](PoolIndex lock) {
+    MasterLock& record = locks_[lock];
+    if (lock != requester && (record.notified_modes & get_mode_bit(mode)) == 0) {
+      record.notified_modes |= get_modes_up_to(mode);
+      listener_.handle_blocking(lock, mode);
+    }
+  });
+}
+
+void LockQueues::defer(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+  insert_request(heads, lock, request, 0);
+}
+
+std::optional<PendingRequest> LockQueues::take_deferred(QueueHeads& heads) {
+  if (!has_requests(heads) || contentions_[heads.contention].deferred.is_empty()) {
+    return std::nullopt;
+  }
+  const PendingRequest pending = requests_[contentions_[heads.contention].deferred.get_front()];
+  withdraw_request(heads, pending.lock);
+  return pending;
+}
+
+void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
+                                 std::uint64_t sequence) {
+  last_sequence_ = std::max(last_sequence_, sequence);
+  insert_request(heads, lock, request, sequence);
+}
+
+void LockQueues::sort_queue(RequestList& queue) {
+  std::vector<std::pair<std::uint64_t, PoolIndex>> positions;
+  queue.visit_all(requests_, [&](PoolIndex pending) {
+    positions.emplace_back(requests_[pending].sequence, pending);
+  });
+  std::sort(positions.begin(), positions.end());
+  queue = {};
+  for (const auto& [sequence, pending] : positions) {
+    queue.push_back(requests_, pending);
+  }
+}
+
+void LockQueues::resume(QueueHeads& heads) {
+  if (!has_requests(heads)) {
+    return;
+  }
+  sort_queue(contentions_[heads.contention].converting);
+  sort_queue(contentions_[heads.contention].waiting);
+  grant_queued(heads);
+  if (!has_requests(heads)) {
+    return;
+  }
+  const Contention& contention = contentions_[heads.contention];
+  const auto report = [&](PoolIndex pending) { report_queued(contention, pending); };
+  contention.converting.visit_all(requests_, report);
+  contention.waiting.visit_all(requests_, report);
+  visit_holders(heads, get_conflict_mask(Mode::EX),
+                [&](PoolIndex lock) { notify_holder(heads, lock); });
+}
+
+}  // namespace interlock

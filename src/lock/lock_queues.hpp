@@ -1,0 +1,150 @@
+// The grant rule: granted, converting and waiting queues of the resources of one master.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/index_list.hpp"
+#include "base/member_id.hpp"
+#include "lock/mode.hpp"
+#include "lock/mode_request.hpp"
+
+namespace interlock {
+
+struct MasterLock {
+  LockId id = LockId::none;
+  MemberId owner = MemberId::none;
+  PoolIndex resource = 0;
+  ListLinks links;  // In the holder list of held_mode.
+  PoolIndex request = 0;
+  std::optional<Mode> held_mode;
+  // The blocked modes that need no further notice while held_mode stays the same.
+  ModeMask notified_modes = 0;
+  // held_mode is an upper bound, which the owner lowers to the true mode when asked.
+  bool is_recallable = false;
+};
+
+struct PendingRequest {
+  ModeRequest request;
+  PoolIndex lock = 0;
+  ListLinks links;
+  std::uint64_t sequence = 0;  // 0 while deferred.
+};
+
+// The part of the queues that every resource stores.
+struct QueueHeads {
+  std::array<IndexList<MasterLock>, kModeCount> holders;  // Recallable locks come first.
+  PoolIndex contention = 0;                               // 0 unless a request is pending.
+};
+
+class QueueListener {
+ public:
+  virtual ~QueueListener() = default;
+
+  // The lock now holds `request.mode`, or a recallable PW if it converted between PR and CW.
+  // `blocked_modes` are the notices that follow the grant.
+  virtual void handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_modes) = 0;
+  virtual void handle_queued(const PendingRequest& pending,
+                             std::uint64_t first_waiter_sequence) = 0;
+  virtual void handle_blocking(PoolIndex lock, Mode blocked_mode) = 0;
+  // A new converter's held mode blocks a conversion ahead of it.
+  virtual void handle_conversion_deadlock() = 0;
+};
+
+// Invariants:
+//   1. Held modes are pairwise compatible, apart from locks adopted from a departed owner.
+//   2. A converting lock keeps its held mode.
+//   3. Sequence numbers rise along each queue, except between restore_request() and resume().
+//
+// Conflict checks read six list heads, so 50,000 holders cost the same as one. Only the first
+// queued request for a mode visits holders, and only those that block it. A deferred request has
+// no position yet and blocks nobody. Not thread-safe.
+class LockQueues {
+ public:
+  explicit LockQueues(QueueListener& listener) : listener_(listener) {}
+
+  PoolIndex create_lock(PoolIndex resource, MemberId owner, LockId id);
+  // Removals never grant; call grant_queued() after them.
+  void destroy_lock(QueueHeads& heads, PoolIndex lock);
+  void withdraw_request(QueueHeads& heads, PoolIndex lock);
+  void set_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_recallable = false);
+
+  // Whether the grant rule grants `mode` to `lock` at once.
+  bool can_grant(const QueueHeads& heads, PoolIndex lock, Mode mode) const;
+  // Whether a lock that is not recallable conflicts with `mode`.
+  bool has_firm_conflict(const QueueHeads& heads, Mode mode) const;
+  bool has_recallable_lock(const QueueHeads& heads) const;
+  void grant(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  void enqueue(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  // Grants from the front of the queues for as long as the grant rule allows.
+  void grant_queued(QueueHeads& heads);
+
+  // Sends the notices that `lock` is owed.
+  void notify_holder(const QueueHeads& heads, PoolIndex lock);
+  // Sends a notice for `mode` to each holder but `requester` that blocks it and has had none.
+  void notify_blockers(const QueueHeads& heads, PoolIndex requester, Mode mode);
+
+  void defer(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  // Removes and returns the oldest deferred request.
+  std::optional<PendingRequest> take_deferred(QueueHeads& heads);
+
+  // Queues a request at the position that an earlier master gave it. Positions take effect in
+  // resume(), which also grants, reports each queued request again, and sends the notices.
+  void restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
+                       std::uint64_t sequence);
+  void resume(QueueHeads& heads);
+
+  // Calls visit(lock) for each holder of one of `modes`. `visit` must not change the holders.
+  template <typename Visitor>
+  void visit_holders(const QueueHeads& heads, ModeMask modes, Visitor&& visit) const {
+    visit_modes(modes,
+                [&](Mode mode) { heads.holders[get_mode_index(mode)].visit_all(locks_, visit); });
+  }
+
+  // Calls visit(lock) for each recallable lock, and touches no other holder.
+  template <typename Visitor>
+  void visit_recallable(const QueueHeads& heads, Visitor&& visit) const {
+    for (const auto& holders : heads.holders) {
+      for (PoolIndex lock = holders.get_front(); lock != 0 && locks_[lock].is_recallable;
+           lock = holders.get_next(locks_, lock)) {
+        visit(lock);
+      }
+    }
+  }
+
+  static ModeMask get_held_modes(const QueueHeads& heads);
+  static bool has_requests(const QueueHeads& heads) { return heads.contention != 0; }
+  static bool is_empty(const QueueHeads& heads) {
+    return !has_requests(heads) && get_held_modes(heads) == 0;
+  }
+
+  MasterLock& get_lock(PoolIndex lock) { return locks_[lock]; }
+  const Pool<MasterLock>& get_locks() const { return locks_; }
+  const Pool<PendingRequest>& get_requests() const { return requests_; }
+
+ private:
+  using RequestList = IndexList<PendingRequest>;
+
+  struct Contention {
+    RequestList converting;
+    RequestList waiting;
+    RequestList deferred;
+    std::array<std::uint32_t, kModeCount> converting_counts{};  // By requested mode.
+    std::array<std::uint32_t, kModeCount> waiting_counts{};
+  };
+
+  bool is_compatible_with_others(const QueueHeads& heads, PoolIndex lock, Mode mode) const;
+  PoolIndex insert_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
+                           std::uint64_t sequence);
+  void sort_queue(RequestList& queue);
+  void report_queued(const Contention& contention, PoolIndex pending);
+  ModeMask take_owed_notices(const QueueHeads& heads, PoolIndex lock);
+
+  QueueListener& listener_;
+  Pool<MasterLock> locks_;
+  Pool<PendingRequest> requests_;
+  Pool<Contention> contentions_;
+  std::uint64_t last_sequence_ = 0;
+};
+
+}  // namespace interlock

@@ -1,0 +1,27 @@
+// A request for a mode, as the master sees it.
+#pragma once
+
+#include <cstdint>
+#include <interlock/types.hpp>
+
+namespace interlock {
+
+using RequestFlags = std::uint8_t;
+inline constexpr RequestFlags kNoWait = 1;
+inline constexpr RequestFlags kNotifyBlockers = 2;
+inline constexpr RequestFlags kAdoption = 4;
+// The lock is a delegation: the node will grant its mode locally until a recall.
+inline constexpr RequestFlags kDelegation = 8;
+// The requester expects a conversion, and asks for the right to make it without a message.
+inline constexpr RequestFlags kUpgradeExpected = 16;
+
+// One request of one lock. An answer to any attempt but the latest is ignored.
+struct ModeRequest {
+  std::uint32_t attempt = 0;
+  Mode mode = Mode::NL;
+  RequestFlags flags = 0;
+
+  bool has_flag(RequestFlags flag) const { return (flags & flag) != 0; }
+};
+
+}  // namespace interlock

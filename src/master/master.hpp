@@ -1,0 +1,90 @@
+// The master role: applies requesters' messages to the queues, and answers them.
+#pragma once
+
+#include <deque>
+
+#include "master/notice_batch.hpp"
+#include "master/resource_table.hpp"
+
+namespace interlock {
+
+// A request is deferred, with no position, while its resource is frozen or recalling. Delegations
+// and upgrade rights are recallable locks, given only while no request is pending and recalled
+// before one is queued. So no local grant ever overtakes a queued request.
+//
+// Handlers throw ProtocolError for a message that contradicts the queues.
+class Master final : private QueueListener {
+ public:
+  Master(NodeContext& context, const MasterPolicy& policy, const ShardMap& shard_map);
+
+  ResourceTable& get_resources() { return resources_; }
+  const ResourceTable& get_resources() const { return resources_; }
+  // Creates a resource for a name that a departed node may have mastered.
+  PoolIndex create_frozen_resource(const HashedName& name);
+
+  void handle(PoolIndex resource, const AcquireMessage& message);
+  void handle(PoolIndex resource, const RestoreMessage& message);
+  void handle(MemberId sender, const UpdateMessage& message);
+  void handle(MemberId sender, const ReleaseMessage& message);
+  void handle(MemberId sender, const SplitMessage& message);
+
+  // Returns whether a conversion deadlock has arrived since the last call.
+  bool take_conversion_deadlock() { return std::exchange(has_conversion_deadlock_, false); }
+
+  // The steps of a rebuild, in master_rebuild.cpp. install_view() starts to withdraw departed
+  // nodes' requests. resume_granting() starts to purge their locks and to unfreeze resources.
+  void install_view(bool has_lost_member);
+  void resume_granting();
+  bool has_background_work() const;
+  void run_slice();
+  // Refuses, as retryable, each request that waits for a rebuild.
+  void refuse_stalled_requests();
+
+  std::uint32_t get_lock_count() const { return queues_.get_locks().get_size(); }
+
+ private:
+  void handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_modes) override;
+  void handle_queued(const PendingRequest& pending, std::uint64_t first_waiter_sequence) override;
+  void handle_blocking(PoolIndex lock, Mode blocked_mode) override;
+  void handle_conversion_deadlock() override { has_conversion_deadlock_ = true; }
+
+  // Returns 0 if `handle` does not name that lock of `owner`.
+  PoolIndex find_lock(MemberId owner, MasterHandle handle, LockId id) const;
+  PoolIndex get_held_lock(MemberId owner, MasterHandle handle, LockId id) const;
+
+  // Grants, queues or refuses the request and returns true, or defers it and returns false.
+  bool admit_request(Resource& resource, PoolIndex lock, ModeRequest request);
+  bool must_defer(Resource& resource, PoolIndex lock, ModeRequest request);
+  void decide_request(Resource& resource, PoolIndex lock, ModeRequest request);
+  void decide_delegation(Resource& resource, PoolIndex lock, ModeRequest request);
+  // Returns false if the resource holds nothing that `lock` could adopt.
+  bool decide_adoption(Resource& resource, PoolIndex lock, ModeRequest request);
+  void refuse_request(Resource& resource, PoolIndex lock, ModeRequest request, bool is_retryable);
+  GrantFlags extend_grant(Resource& resource, PoolIndex lock, ModeRequest request);
+
+  void start_recall(Resource& resource);
+  // Grants what a change has made grantable, and admits deferred requests if their wait is over.
+  void serve_requests(Resource& resource);
+  // Ends each operation on a resource, and may erase it.
+  void finish_operation(PoolIndex resource);
+
+  bool has_departed_holder(const Resource& resource, ModeMask modes) const;
+  void withdraw_departed_request(PoolIndex pending);
+  void purge_departed_lock(PoolIndex lock);
+  void unfreeze_resource(PoolIndex resource);
+
+  NodeContext& context_;
+  const MasterPolicy& policy_;
+  ResourceTable resources_;
+  LockQueues queues_{*this};
+  ValueStore values_;
+  NoticeBatch notices_;
+  bool has_conversion_deadlock_ = false;
+
+  std::deque<PoolIndex> frozen_resources_;
+  bool is_granting_resumed_ = false;
+  ScanCursor withdrawal_cursor_;
+  ScanCursor purge_cursor_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,167 @@
+// The master's part of a rebuild: restored locks, adoption, and the purge of departed nodes.
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "master/master.hpp"
+
+namespace interlock {
+
+PoolIndex Master::create_frozen_resource(const HashedName& name) {
+  const PoolIndex index = resources_.create(name);
+  resources_[index].is_frozen = true;
+  frozen_resources_.push_back(index);
+  return index;
+}
+
+void Master::handle(PoolIndex resource_index, const RestoreMessage& message) {
+  Resource& resource = resources_[resource_index];
+  const bool has_position = message.queued_request && message.sequence != 0;
+  if (!resource.is_frozen || (!message.held_mode && !has_position) ||
+      (message.held_mode && (LockQueues::get_held_modes(resource.queues) &
+                             get_conflict_mask(*message.held_mode)) != 0)) {
+    throw ProtocolError("a restored lock contradicts the queues of its resource");
+  }
+  // The value is invalid unless some survivor holds a mode that excludes writers.
+  if (message.value || !resource.has_restored_lock) {
+    values_.assign(resource.value, message.value);
+  }
+  if (!resource.has_restored_lock) {
+    resource.has_restored_lock = true;
+    ++context_.statistics.rebuilt_resource_count;
+  }
+  const PoolIndex lock = queues_.create_lock(resource_index, message.route.origin, message.lock);
+  resources_.mark_busy(resource_index);
+  if (message.held_mode) {
+    queues_.set_held_mode(resource.queues, lock, *message.held_mode);
+  }
+  if (has_position) {
+    queues_.restore_request(resource.queues, lock, *message.queued_request, message.sequence);
+  }
+  context_.send(message.route.origin, BoundMessage{lock, message.lock});
+}
+
+bool Master::has_departed_holder(const Resource& resource, ModeMask modes) const {
+  bool has_departed = false;
+  queues_.visit_holders(resource.queues, modes, [&](PoolIndex lock) {
+    has_departed = has_departed || !context_.view.contains(queues_.get_locks()[lock].owner);
+  });
+  return has_departed;
+}
+
+// The adopter sends this only when every lock is restored and every departed lease has expired in
+// the message's epoch, so the master needs no check of its own.
+bool Master::decide_adoption(Resource& resource, PoolIndex lock, ModeRequest request) {
+  ModeMask covering_modes = 0;
+  for (const Mode mode : kAllModes) {
+    covering_modes |= is_at_least(mode, request.mode) ? get_mode_bit(mode) : 0;
+  }
+  if (!resource.is_frozen && !has_departed_holder(resource, covering_modes)) {
+    return false;
+  }
+  bool has_conflict = false;
+  queues_.visit_holders(resource.queues, get_conflict_mask(request.mode), [&](PoolIndex holder) {
+    has_conflict = has_conflict || context_.view.contains(queues_.get_lock(holder).owner);
+  });
+  if (has_conflict) {
+    refuse_request(resource, lock, request, false);
+    return true;
+  }
+  if (can_write_value(request.mode) || (resource.is_frozen && !resource.has_restored_lock) ||
+      has_departed_holder(resource, get_mode_bit(Mode::PW) | get_mode_bit(Mode::EX))) {
+    values_.assign(resource.value, std::nullopt);
+  }
+  queues_.grant(resource.queues, lock, request);
+  return true;
+}
+
+void Master::install_view(bool has_lost_member) {
+  is_granting_resumed_ = false;
+  if (has_lost_member) {
+    withdrawal_cursor_ = 0;
+    purge_cursor_ = 0;
+  }
+}
+
+void Master::resume_granting() { is_granting_resumed_ = true; }
+
+bool Master::has_background_work() const {
+  return withdrawal_cursor_ ||
+         (is_granting_resumed_ && (purge_cursor_ || !frozen_resources_.empty()));
+}
+
+void Master::run_slice() {
+  if (withdrawal_cursor_) {
+    withdrawal_cursor_ = queues_.get_requests().scan(
+        *withdrawal_cursor_, context_.slice_size,
+        [this](PoolIndex pending) { withdraw_departed_request(pending); });
+    return;
+  }
+  if (!is_granting_resumed_) {
+    return;
+  }
+  if (purge_cursor_) {
+    purge_cursor_ = queues_.get_locks().scan(*purge_cursor_, context_.slice_size,
+                                             [this](PoolIndex lock) { purge_departed_lock(lock); });
+  }
+  for (std::uint32_t count = 0; count < context_.slice_size && !frozen_resources_.empty();
+       ++count) {
+    unfreeze_resource(frozen_resources_.front());
+    frozen_resources_.pop_front();
+  }
+}
+
+void Master::withdraw_departed_request(PoolIndex pending_index) {
+  const PendingRequest pending = queues_.get_requests()[pending_index];
+  const MasterLock record = queues_.get_lock(pending.lock);
+  if (!context_.view.contains(record.owner)) {
+    refuse_request(resources_[record.resource], pending.lock, pending.request, true);
+    serve_requests(resources_[record.resource]);
+    finish_operation(record.resource);
+  }
+}
+
+void Master::purge_departed_lock(PoolIndex lock) {
+  const MasterLock& record = queues_.get_lock(lock);
+  if (context_.view.contains(record.owner)) {
+    return;
+  }
+  const PoolIndex resource_index = record.resource;
+  Resource& resource = resources_[resource_index];
+  if (can_write_value(record.held_mode.value_or(Mode::NL))) {
+    values_.assign(resource.value, std::nullopt);
+  }
+  queues_.destroy_lock(resource.queues, lock);
+  serve_requests(resource);
+  finish_operation(resource_index);
+}
+
+void Master::unfreeze_resource(PoolIndex resource_index) {
+  Resource& resource = resources_[resource_index];
+  resource.is_frozen = false;
+  queues_.resume(resource.queues);
+  serve_requests(resource);
+  finish_operation(resource_index);
+}
+
+void Master::refuse_stalled_requests() {
+  boost::unordered_flat_map<PoolIndex, bool> is_resource_stalled;
+  std::vector<PoolIndex> stalled_resources;
+  queues_.get_requests().visit_all([&](PoolIndex pending_index) {
+    const PendingRequest pending = queues_.get_requests()[pending_index];
+    const PoolIndex resource_index = queues_.get_lock(pending.lock).resource;
+    Resource& resource = resources_[resource_index];
+    const auto [entry, is_new] = is_resource_stalled.try_emplace(resource_index);
+    if (is_new &&
+        (resource.is_frozen || has_departed_holder(resource, get_conflict_mask(Mode::EX)))) {
+      entry->second = true;
+      stalled_resources.push_back(resource_index);
+    }
+    if (entry->second) {
+      refuse_request(resource, pending.lock, pending.request, true);
+    }
+  });
+  for (const PoolIndex resource_index : stalled_resources) {
+    finish_operation(resource_index);
+  }
+}
+
+}  // namespace interlock

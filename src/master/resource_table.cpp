@@ -1,0 +1,97 @@
+#include "master/resource_table.hpp"
+
+namespace interlock {
+namespace {
+
+// Expiry runs this much late, so that one wake-up serves many resources.
+constexpr int kExpirySlackDivisor = 512;
+
+}  // namespace
+
+PoolIndex ResourceTable::create(const HashedName& name) {
+  ++idle_count_;
+  return resources_.insert(name);
+}
+
+void ResourceTable::mark_busy(PoolIndex index) {
+  Resource& resource = resources_[index];
+  idle_count_ -= resource.is_idle ? 1 : 0;
+  resource.is_idle = false;
+  resource.was_used = true;
+}
+
+void ResourceTable::mark_idle(PoolIndex index) {
+  Resource& resource = resources_[index];
+  idle_count_ += resource.is_idle ? 0 : 1;
+  resource.is_idle = true;
+  // A master that no longer leads the requests only adds a hop, so it returns the resource.
+  if (resource.is_assigned && policy_.placement == Placement::adaptive &&
+      resource.usage.get_leader() != context_.get_local_node() && can_erase(index)) {
+    erase(index);
+  } else if (resource.expiry_ticket == 0) {
+    schedule_expiry(index);
+    // Paying for expiry here keeps the bound at any request rate.
+    for (int count = 0; count < 2 && is_over_limit(); ++count) {
+      check_oldest_entry();
+    }
+  }
+}
+
+void ResourceTable::erase(PoolIndex index) {
+  const HashedName name(resources_[index].name.get_view());
+  const NodeId directory_node = shard_map_.get_directory_node(name);
+  if (directory_node != context_.get_local_node()) {
+    context_.outbox.send(directory_node, RemoveMessage{name.bytes});
+  }
+  resources_.erase(index);
+  --idle_count_;
+}
+
+void ResourceTable::schedule_expiry(PoolIndex index) {
+  Resource& resource = resources_[index];
+  last_ticket_ = last_ticket_ % UINT16_MAX + 1;
+  resource.expiry_ticket = last_ticket_;
+  resource.was_used = false;
+  expiry_queue_.push_back({context_.now + policy_.idle_resource_lifetime, index, last_ticket_});
+}
+
+MonotonicTime ResourceTable::get_next_deadline() const {
+  if (!is_erasure_allowed_ || expiry_queue_.empty()) {
+    return kNever;
+  }
+  if (is_over_limit()) {
+    return context_.now;
+  }
+  return expiry_queue_.front().time + policy_.idle_resource_lifetime / kExpirySlackDivisor;
+}
+
+void ResourceTable::expire_idle_resources() {
+  for (std::uint32_t count = 0; count < context_.slice_size; ++count) {
+    if (!is_erasure_allowed_ || expiry_queue_.empty() ||
+        (expiry_queue_.front().time > context_.now && !is_over_limit())) {
+      return;
+    }
+    check_oldest_entry();
+  }
+}
+
+void ResourceTable::check_oldest_entry() {
+  const ExpiryEntry entry = expiry_queue_.front();
+  expiry_queue_.pop_front();
+  if (!get_records().contains(entry.index) ||
+      resources_[entry.index].expiry_ticket != entry.ticket) {
+    return;
+  }
+  Resource& resource = resources_[entry.index];
+  resource.expiry_ticket = 0;
+  if (!can_erase(entry.index)) {
+    return;  // mark_idle() schedules it again.
+  }
+  if (resource.was_used) {
+    schedule_expiry(entry.index);
+  } else {
+    erase(entry.index);
+  }
+}
+
+}  // namespace interlock

@@ -1,0 +1,83 @@
+// The resources that this node masters, and the expiry of those without locks.
+#pragma once
+
+#include <deque>
+
+#include "base/name_table.hpp"
+#include "directory/shard_map.hpp"
+#include "lock/lock_queues.hpp"
+#include "master/resource_usage.hpp"
+#include "protocol/node_context.hpp"
+#include "protocol/value_store.hpp"
+
+namespace interlock {
+
+struct Resource {
+  StoredName name;
+  QueueHeads queues;
+  StoredValue value = StoredValue::empty;
+  ResourceUsage usage;
+  // Locks of a departed master may be unreported or still in force, so nothing is granted.
+  bool is_frozen : 1 = false;
+  bool has_restored_lock : 1 = false;
+  // Each recallable lock has been asked for its true mode. New requests wait for the answers.
+  bool is_recalling : 1 = false;
+  bool is_idle : 1 = true;
+  bool was_used : 1 = false;     // Since it was last put in the expiry queue.
+  bool is_assigned : 1 = false;  // A directory node made this node its master.
+  // Matches the resource's entry in the expiry queue, or is 0 if it has none.
+  std::uint16_t expiry_ticket = 0;
+};
+
+// An idle resource expires after one to two lifetimes, or earlier when there are too many.
+class ResourceTable {
+ public:
+  ResourceTable(NodeContext& context, const MasterPolicy& policy, const ShardMap& shard_map)
+      : context_(context), policy_(policy), shard_map_(shard_map) {}
+
+  PoolIndex find(const HashedName& name) const { return resources_.find(name); }
+  Resource& operator[](PoolIndex index) { return resources_[index]; }
+  const Pool<Resource>& get_records() const { return resources_.get_records(); }
+
+  // The new resource is idle. The caller follows with mark_busy() or mark_idle().
+  PoolIndex create(const HashedName& name);
+  void mark_busy(PoolIndex index);
+  // May erase any idle resource, this one included.
+  void mark_idle(PoolIndex index);
+  // Needs can_erase(index). Tells the directory node, if that is another node.
+  void erase(PoolIndex index);
+  bool can_erase(PoolIndex index) const {
+    return is_erasure_allowed_ && resources_[index].is_idle && !resources_[index].is_frozen;
+  }
+
+  // Erasure stops while shards change owners, since a removal could go to the wrong owner.
+  void set_erasure_allowed(bool is_allowed) { is_erasure_allowed_ = is_allowed; }
+  MonotonicTime get_next_deadline() const;
+  void expire_idle_resources();
+
+  std::uint32_t get_idle_count() const { return idle_count_; }
+
+ private:
+  struct ExpiryEntry {
+    MonotonicTime time;
+    PoolIndex index = 0;
+    std::uint16_t ticket = 0;
+  };
+
+  bool is_over_limit() const {
+    return is_erasure_allowed_ && expiry_queue_.size() > policy_.max_idle_resource_count;
+  }
+  void schedule_expiry(PoolIndex index);
+  void check_oldest_entry();
+
+  NodeContext& context_;
+  const MasterPolicy& policy_;
+  const ShardMap& shard_map_;
+  NameTable<Resource> resources_;
+  std::deque<ExpiryEntry> expiry_queue_;
+  std::uint32_t idle_count_ = 0;
+  std::uint16_t last_ticket_ = 0;
+  bool is_erasure_allowed_ = false;
+};
+
+}  // namespace interlock

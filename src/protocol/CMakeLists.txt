@@ -1,0 +1,2 @@
+add_library(interlock_protocol INTERFACE)
+target_link_libraries(interlock_protocol INTERFACE interlock_base)

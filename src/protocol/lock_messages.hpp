@@ -1,0 +1,184 @@
+// Messages between requesters, directory nodes and masters. docs/wire-format.md explains them.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/member_id.hpp"
+#include "lock/mode.hpp"
+#include "lock/mode_request.hpp"
+#include "protocol/frame.hpp"
+
+namespace interlock {
+
+// A master's index of a lock. The master's first answer about a lock carries it.
+using MasterHandle = std::uint32_t;
+
+// The bytes of a value block, or nothing if it is invalid.
+using ValueField = std::optional<std::string_view>;
+
+// Starts each message that is routed by name. A node in a later epoch drops the message, and the
+// origin sends it again once every member's flush marker has arrived without an answer.
+struct Route {
+  std::uint32_t epoch = 0;
+  MemberId origin = MemberId::none;
+  std::string_view name;
+};
+
+struct AcquireMessage {
+  static constexpr MessageType kType = 1;
+  Route route;
+  LockId lock = LockId::none;
+  ModeRequest request;
+};
+
+// Reports a lock whose master departed. Answered by BoundMessage.
+struct RestoreMessage {
+  static constexpr MessageType kType = 2;
+  Route route;
+  LockId lock = LockId::none;
+  std::optional<Mode> held_mode;
+  std::optional<ModeRequest> queued_request;
+  std::uint64_t sequence = 0;
+  ValueField value;  // Present only if the held mode proves that it is the latest.
+};
+
+struct LocateMessage {
+  static constexpr MessageType kType = 3;
+  Route route;
+  std::uint64_t query = 0;
+};
+
+// States all that the requester holds and requests. It withdraws any earlier request of the lock,
+// and answers a recall. `held_mode` is never above the master's record.
+struct UpdateMessage {
+  static constexpr MessageType kType = 4;
+  MasterHandle handle = 0;
+  LockId lock = LockId::none;
+  Mode held_mode = Mode::NL;
+  std::optional<ModeRequest> request;
+  std::optional<ValueField> written_value;
+};
+
+struct ReleaseMessage {
+  static constexpr MessageType kType = 5;
+  MasterHandle handle = 0;
+  LockId lock = LockId::none;
+  Mode held_mode = Mode::NL;
+  bool acknowledge = false;
+  std::optional<ValueField> written_value;
+};
+
+// Makes `lock`, granted under a delegation, a lock of its own. Answered by BoundMessage.
+struct SplitMessage {
+  static constexpr MessageType kType = 6;
+  MasterHandle delegation_handle = 0;
+  LockId delegation = LockId::none;
+  LockId lock = LockId::none;
+  ModeMask notified_modes = 0;
+};
+
+using GrantFlags = std::uint8_t;
+// The master recorded PW for a conversion between PR and CW, and awaits an update.
+inline constexpr GrantFlags kProvisional = 1;
+// The master recorded EX. The requester may convert up locally until a recall.
+inline constexpr GrantFlags kUpgradable = 2;
+// The resource is hot and shared, so the requester should ask for a delegation.
+inline constexpr GrantFlags kDelegationOffered = 4;
+
+struct GrantedMessage {
+  static constexpr MessageType kType = 7;
+  MasterHandle handle = 0;
+  LockId lock = LockId::none;
+  std::uint32_t attempt = 0;
+  GrantFlags flags = 0;
+  ModeMask blocked_modes = 0;  // Blocking notices that follow the grant.
+  ValueField value;
+};
+
+struct QueuedMessage {
+  static constexpr MessageType kType = 8;
+  MasterHandle handle = 0;
+  LockId lock = LockId::none;
+  std::uint32_t attempt = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t first_waiter_sequence = 0;  // See WaitRecord.
+};
+
+// The master has forgotten the request, and the lock too unless it holds a mode.
+struct RefusedMessage {
+  static constexpr MessageType kType = 9;
+  LockId lock = LockId::none;
+  std::uint32_t attempt = 0;
+  bool is_retryable = false;  // Otherwise a conflict.
+};
+
+// The master has recorded the lock, and has no other answer yet.
+struct BoundMessage {
+  static constexpr MessageType kType = 10;
+  MasterHandle handle = 0;
+  LockId lock = LockId::none;
+};
+
+struct BlockingMessage {
+  static constexpr MessageType kType = 11;
+  Mode blocked_mode = Mode::NL;
+  std::vector<LockId> locks;
+};
+
+struct ReleasedMessage {
+  static constexpr MessageType kType = 12;
+  LockId lock = LockId::none;
+};
+
+// Ends a delegation or an upgrade right. Answered by an update or a release.
+struct RecallMessage {
+  static constexpr MessageType kType = 13;
+  LockId lock = LockId::none;
+};
+
+struct LocatedMessage {
+  static constexpr MessageType kType = 14;
+  std::uint64_t query = 0;
+  std::optional<NodeId> master;
+};
+
+// The directory node has recorded the origin of `acquire` as master.
+struct AssignMessage {
+  static constexpr MessageType kType = 15;
+  AcquireMessage acquire;
+};
+
+// The sender no longer masters `name`.
+struct RemoveMessage {
+  static constexpr MessageType kType = 16;
+  std::string_view name;
+};
+
+// The sender masters `name`, whose shard the receiver has taken over.
+struct RegisterMessage {
+  static constexpr MessageType kType = 17;
+  std::uint32_t epoch = 0;
+  std::string_view name;
+};
+
+// Follows every answer that the sender gave in earlier epochs.
+struct FlushMarkerMessage {
+  static constexpr MessageType kType = 18;
+  std::uint32_t epoch = 0;
+  std::vector<std::uint16_t> unregistered_shards;  // The sender needs their registrations.
+};
+
+struct RegistrationDoneMessage {
+  static constexpr MessageType kType = 19;
+  std::uint32_t epoch = 0;
+};
+
+// Every lock of the sender is recorded by a master that is a member.
+struct RestorationDoneMessage {
+  static constexpr MessageType kType = 20;
+  std::uint32_t epoch = 0;
+};
+
+}  // namespace interlock

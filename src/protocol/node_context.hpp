@@ -1,0 +1,48 @@
+// What every role of one engine shares.
+#pragma once
+
+#include <vector>
+
+#include "base/time.hpp"
+#include "protocol/engine_event.hpp"
+#include "protocol/outbox.hpp"
+#include "protocol/view.hpp"
+
+namespace interlock {
+
+// The engine owns it, and keeps `self`, `now` and `lease_expiry` current.
+struct NodeContext {
+  const View& view;
+  Outbox& outbox;
+  std::vector<EngineEvent>& events;
+  // Records that one slice of background work visits.
+  std::uint32_t slice_size = 0;
+  MemberId self = MemberId::none;
+  MonotonicTime now;
+  MonotonicTime lease_expiry;
+  Statistics statistics;
+
+  NodeId get_local_node() const { return get_node(self); }
+  bool is_lease_valid() const { return now < lease_expiry; }
+
+  // Drops the message if `member` has departed: its node's buffer may belong to a successor.
+  template <typename Message>
+  void send(MemberId member, const Message& message) const {
+    if (view.contains(member)) {
+      outbox.send(get_node(member), message);
+    }
+  }
+
+  void emit_event(EventTarget target, Event event) const {
+    if (target.queue != 0) {
+      event.context = target.context;
+      events.push_back({target.queue, event});
+    }
+  }
+
+  void emit_node_event(EventType type, MemberId member) const {
+    events.push_back({0, {.type = type, .incarnation = get_incarnation(member)}});
+  }
+};
+
+}  // namespace interlock

@@ -1,0 +1,66 @@
+// Compact storage of value blocks, most of which are empty or invalid.
+#pragma once
+
+#include <algorithm>
+
+#include "base/pool.hpp"
+#include "protocol/codec.hpp"
+#include "protocol/lock_messages.hpp"
+
+namespace interlock {
+
+// Throws ProtocolError if `field` is longer than kMaxValueSize.
+inline ValueBlock make_value_block(const ValueField& field) {
+  ValueBlock value{.is_valid = field.has_value()};
+  if (field) {
+    if (field->size() > kMaxValueSize) {
+      throw ProtocolError("a value block is longer than 64 bytes");
+    }
+    value.size = field->size();
+    std::copy(field->begin(), field->end(), value.bytes.begin());
+  }
+  return value;
+}
+
+// Four bytes that stand for a value block. Only one with bytes has a pool record.
+enum class StoredValue : PoolIndex { empty = 0, invalid = UINT32_MAX };
+
+constexpr bool has_bytes(StoredValue value) {
+  return value != StoredValue::empty && value != StoredValue::invalid;
+}
+
+class ValueStore {
+ public:
+  // The view is valid until `value` is next assigned or cleared.
+  ValueField get_field(StoredValue value) const {
+    if (has_bytes(value)) {
+      return blocks_[static_cast<PoolIndex>(value)].get_bytes();
+    }
+    return value == StoredValue::empty ? ValueField("") : std::nullopt;
+  }
+
+  // `field` must not point into `value`.
+  void assign(StoredValue& value, const ValueField& field) {
+    clear(value);
+    if (!field) {
+      value = StoredValue::invalid;
+    } else if (!field->empty()) {
+      const ValueBlock block = make_value_block(field);
+      const PoolIndex index = blocks_.allocate();
+      blocks_[index] = block;
+      value = static_cast<StoredValue>(index);
+    }
+  }
+
+  void clear(StoredValue& value) {
+    if (has_bytes(value)) {
+      blocks_.free(static_cast<PoolIndex>(value));
+    }
+    value = StoredValue::empty;
+  }
+
+ private:
+  Pool<ValueBlock> blocks_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,53 @@
+// Bounds the delay that a failure causes when its rebuild cannot finish, as when the disk is down
+// too or a recovery handler hangs.
+#pragma once
+
+#include "recovery/rebuild.hpp"
+
+namespace interlock {
+
+// The cluster is disturbed while a member is silent or a rebuild is incomplete. Once that has
+// lasted kStallTimeout, delayed requests get the retryable error. With the time to notice the
+// silence, that is well inside the promised 10 s from the failure.
+class StallMonitor {
+ public:
+  StallMonitor(NodeContext& context, const MembershipAgent& membership, const Rebuild& rebuild,
+               Roles roles)
+      : context_(context), membership_(membership), rebuild_(rebuild), roles_(roles) {}
+
+  MonotonicTime get_next_deadline() const { return next_check_time_; }
+
+  void advance() {
+    if (context_.now < next_check_time_) {
+      return;
+    }
+    next_check_time_ = context_.now + kCheckInterval;
+    const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, kSilenceThreshold);
+    if (silent_nodes == 0 && rebuild_.is_complete()) {
+      disturbed_since_ = kNever;
+      return;
+    }
+    disturbed_since_ = std::min(disturbed_since_, context_.now);
+    if (context_.now - disturbed_since_ >= kStallTimeout) {
+      roles_.requester.fail_stalled_requests(context_.now - kMinimumAge, silent_nodes);
+      roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
+      roles_.master.refuse_stalled_requests();
+    }
+  }
+
+ private:
+  static constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kSilenceThreshold = std::chrono::milliseconds(600);
+  static constexpr Duration kStallTimeout = std::chrono::milliseconds(7500);
+  // A younger request may simply be in flight to a healthy master.
+  static constexpr Duration kMinimumAge = std::chrono::milliseconds(500);
+
+  NodeContext& context_;
+  const MembershipAgent& membership_;
+  const Rebuild& rebuild_;
+  Roles roles_;
+  MonotonicTime next_check_time_;
+  MonotonicTime disturbed_since_ = kNever;
+};
+
+}  // namespace interlock

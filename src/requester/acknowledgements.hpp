@@ -1,0 +1,64 @@
+// Releases whose caller waits until they are visible.
+#pragma once
+
+#include "base/pool.hpp"
+#include "protocol/node_context.hpp"
+
+namespace interlock {
+
+// Each record counts outstanding parts, and emits `released` when none is left. Index 0 stands for
+// a release that nobody waits for, and every method accepts it.
+class Acknowledgements {
+ public:
+  explicit Acknowledgements(NodeContext& context) : context_(context) {}
+
+  // The caller holds the first part.
+  PoolIndex begin(const ReleaseOptions& options, EventTarget target, LockId lock) {
+    if (!options.acknowledge) {
+      return 0;
+    }
+    const PoolIndex index = records_.allocate();
+    records_[index] = {target, lock, context_.now, 1};
+    return index;
+  }
+
+  void add_part(PoolIndex index) {
+    if (index != 0) {
+      ++records_[index].part_count;
+    }
+  }
+
+  void finish_part(PoolIndex index) {
+    if (index != 0 && --records_[index].part_count == 0) {
+      report_outcome(records_[index], StatusCode::ok);
+      records_.free(index);
+    }
+  }
+
+  // Reports `status` for each record that began at or before `time`. The releases still proceed.
+  void fail_older(MonotonicTime time, StatusCode status) {
+    records_.visit_all([&](PoolIndex index) {
+      if (records_[index].start_time <= time) {
+        report_outcome(records_[index], status);
+      }
+    });
+  }
+
+ private:
+  struct Record {
+    EventTarget target;
+    LockId lock = LockId::none;
+    MonotonicTime start_time;
+    std::uint32_t part_count = 0;
+  };
+
+  void report_outcome(Record& record, StatusCode status) {
+    context_.emit_event(std::exchange(record.target, {}),
+                        {.type = EventType::released, .status = status, .lock = record.lock});
+  }
+
+  NodeContext& context_;
+  Pool<Record> records_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,66 @@
+// The delegations of this node, and the locks granted under them.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <vector>
+
+#include "master/master_policy.hpp"
+#include "requester/lock_table.hpp"
+
+namespace interlock {
+
+// A delegation is a lock of the node itself, in one shared mode. While it is open, local requests
+// for that mode are covered by it. Once closed, it is an ordinary lock that lasts as long as the
+// last covered one, so the master's work does not depend on their number.
+struct Delegation {
+  PoolIndex lock = 0;
+  std::uint64_t key = 0;
+  bool is_closed = false;
+  bool was_used = false;  // Since the last expiry check.
+  ModeMask notified_modes = 0;
+  std::vector<PoolIndex> covered_locks;
+};
+
+// Bookkeeping only: the caller sends the messages. Methods take lock indexes.
+class DelegationCache {
+ public:
+  DelegationCache(NodeContext& context, LockTable& table, const MasterPolicy& policy)
+      : context_(context), table_(table), policy_(policy) {}
+
+  // Returns the lock of the open, granted delegation of `name` in `mode`, or 0.
+  PoolIndex find_usable(const HashedName& name, Mode mode) const;
+  // Returns the lock of a new delegation, to be requested, or 0 if one exists or the cache is full.
+  PoolIndex create_delegation(const HashedName& name, Mode mode);
+  // `lock` is a delegation's lock, or one that it covers.
+  Delegation& get_delegation(PoolIndex lock) { return delegations_[table_[lock].delegation]; }
+  void close_delegation(PoolIndex lock);
+  // Needs a delegation that covers nothing. Its lock becomes an ordinary one.
+  void destroy_delegation(PoolIndex lock);
+
+  void cover_lock(PoolIndex lock, PoolIndex delegation_lock);
+  void uncover_lock(PoolIndex lock);
+
+  MonotonicTime get_next_deadline() const {
+    return expiry_queue_.empty() ? kNever : expiry_queue_.front().first;
+  }
+  // Checks the oldest delegation. Returns its lock if it is open and has been unused, or else 0.
+  PoolIndex take_expired();
+
+  std::uint32_t get_size() const { return delegations_.get_size(); }
+
+ private:
+  static std::uint64_t make_key(const HashedName& name, Mode mode) {
+    return name.hash + get_mode_index(mode);
+  }
+  void schedule_expiry(PoolIndex lock);
+
+  NodeContext& context_;
+  LockTable& table_;
+  const MasterPolicy& policy_;
+  Pool<Delegation> delegations_;
+  boost::unordered_flat_map<std::uint64_t, PoolIndex> open_locks_;
+  std::deque<std::pair<MonotonicTime, LockId>> expiry_queue_;
+};
+
+}  // namespace interlock

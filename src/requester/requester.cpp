@@ -1,0 +1,337 @@
+// The application's operations on single locks.
+#include "requester/requester.hpp"
+
+namespace interlock {
+namespace {
+
+Status validate_mode_and_options(Mode mode, const RequestOptions& options) {
+  if (mode > Mode::EX) {
+    return {StatusCode::invalid_argument, fmt::format("mode {} is unknown", get_mode_index(mode))};
+  }
+  if (options.timeout && *options.timeout < Duration::zero()) {
+    return {StatusCode::invalid_argument,
+            fmt::format("timeout {} ns is negative", options.timeout->count())};
+  }
+  return {};
+}
+
+RequestFlags get_flags(const RequestOptions& options) {
+  return (options.no_wait ? kNoWait : 0) | (options.notify_blockers ? kNotifyBlockers : 0);
+}
+
+void count_failure(Statistics& statistics, StatusCode status) {
+  statistics.conflict_count += status == StatusCode::conflict ? 1 : 0;
+  statistics.timeout_count += status == StatusCode::timeout ? 1 : 0;
+  statistics.cancelled_count += status == StatusCode::cancelled ? 1 : 0;
+  statistics.deadlock_count += status == StatusCode::deadlock ? 1 : 0;
+  statistics.retryable_count += status == StatusCode::retryable ? 1 : 0;
+}
+
+}  // namespace
+
+Status validate_name(std::string_view name) {
+  if (name.empty() || name.size() > kMaxNameSize) {
+    return {StatusCode::invalid_argument,
+            fmt::format("a resource name has 1 to {} bytes, not {}", kMaxNameSize, name.size())};
+  }
+  return {};
+}
+
+Requester::Requester(NodeContext& context, const RequesterLimits& limits,
+                     const MasterPolicy& policy, RouteResolver& routes, std::uint64_t random_seed)
+    : context_(context),
+      limits_(limits),
+      policy_(policy),
+      routes_(routes),
+      table_(context, random_seed),
+      acknowledgements_(context),
+      link_(context, table_, routes, acknowledgements_),
+      delegations_(context, table_, policy) {}
+
+Status Requester::make_unknown_lock_error(LockId lock) {
+  return {StatusCode::invalid_argument,
+          fmt::format("lock ID {} names no lock of this node", static_cast<std::uint64_t>(lock))};
+}
+
+Status Requester::make_limit_error(std::string_view limit_name, std::uint32_t limit) {
+  ++context_.statistics.retryable_count;
+  return {StatusCode::retryable, fmt::format("this node has reached {}={}", limit_name, limit)};
+}
+
+Status Requester::validate_request(const LockRequest& request) const {
+  if (request.transaction != TransactionHandle::none &&
+      table_.find_transaction(request.transaction) == 0) {
+    return make_unknown_transaction_error();
+  }
+  if (Status status = validate_name(request.name); !status.is_ok()) {
+    return status;
+  }
+  return validate_mode_and_options(request.mode, request.options);
+}
+
+Result<LockId> Requester::request_lock(const LockRequest& request) {
+  if (Status status = validate_request(request); !status.is_ok()) {
+    return status;
+  }
+  if (table_.get_locks().get_size() - delegations_.get_size() >= limits_.max_lock_count) {
+    return make_limit_error("max_lock_count", limits_.max_lock_count);
+  }
+  const HashedName name(request.name);
+  if (is_shared_mode(request.mode) && !request.is_adoption && context_.is_lease_valid()) {
+    if (const PoolIndex delegation = delegations_.find_usable(name, request.mode)) {
+      return table_.get_lock_id(grant_covered_lock(request, delegation));
+    }
+  }
+  const NodeId node = routes_.find_route(name);
+  if (link_.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
+    return make_limit_error("max_unanswered_request_count", limits_.max_unanswered_request_count);
+  }
+  ++context_.statistics.request_count;
+  const RequestFlags flags = request.is_adoption
+                                 ? kAdoption | kNoWait
+                                 : get_flags(request.options) | predict_upgrade(request.mode);
+  const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
+  table_.set_transaction(lock, static_cast<PoolIndex>(request.transaction), false);
+  table_.begin_request(lock, {.mode = request.mode, .flags = flags}, request.target,
+                       request.options.timeout);
+  link_.send_acquire(lock, node);
+  return table_.get_lock_id(lock);
+}
+
+PoolIndex Requester::grant_covered_lock(const LockRequest& request, PoolIndex delegation) {
+  const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
+  table_.set_transaction(lock, static_cast<PoolIndex>(request.transaction), false);
+  delegations_.cover_lock(lock, delegation);
+  ValueStore& values = table_.get_values();
+  values.assign(table_[lock].value, values.get_field(table_[delegation].value));
+  table_.set_held_mode(lock, request.mode);
+  ++context_.statistics.request_count;
+  report_local_grant(lock, request.mode, request.target);
+  return lock;
+}
+
+RequestFlags Requester::predict_upgrade(Mode mode) {
+  return policy_.is_local_upgrade_enabled && is_shared_mode(mode) &&
+                 upgrade_predictor_.take_credit(mode)
+             ? kUpgradeExpected
+             : 0;
+}
+
+Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
+  if (Status status = validate_request(request); !status.is_ok()) {
+    return status;
+  }
+  const PoolIndex transaction = table_.find_transaction(request.transaction);
+  if (transaction == 0) {
+    return make_unknown_transaction_error();
+  }
+  const PoolIndex lock = table_.find_transaction_lock(transaction, HashedName(request.name));
+  if (lock == 0) {
+    const Result<LockId> id = request_lock(request);
+    return id.is_ok() ? Result(HoldResult{.lock = *id}) : id.get_status();
+  }
+  const HoldResult result{table_.get_lock_id(lock), table_[lock].held_mode};
+  const Mode mode = combine_modes(result.prior_mode.value_or(Mode::NL), request.mode);
+  if (mode == result.prior_mode && table_[lock].request == 0 && context_.is_lease_valid()) {
+    context_.emit_event(request.target,
+                        {.type = EventType::granted, .mode = mode, .lock = result.lock});
+    return result;
+  }
+  Status status = request_conversion(result.lock, mode, request.options, request.target);
+  return status.is_ok() ? Result(result) : std::move(status);
+}
+
+Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions& options,
+                                     EventTarget target) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  if (Status status = validate_mode_and_options(mode, options); !status.is_ok()) {
+    return status;
+  }
+  if (table_[lock].request != 0) {
+    return {StatusCode::invalid_argument,
+            fmt::format("lock {} already has a pending request", static_cast<std::uint64_t>(id))};
+  }
+  ++context_.statistics.request_count;
+  if (table_[lock].binding == Binding::covered) {
+    split_covered_lock(lock);
+  }
+  if (is_at_least(table_[lock].held_mode.value_or(Mode::NL), mode)) {
+    convert_down(lock, mode, options, target);
+  } else {
+    convert_up(lock, mode, options, target);
+  }
+  return {};
+}
+
+void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& options,
+                           EventTarget target) {
+  upgrade_predictor_.record_upgrade(table_[lock].held_mode.value_or(Mode::NL));
+  if (table_[lock].is_upgradable && context_.is_lease_valid()) {
+    table_.set_held_mode(lock, mode);
+    report_local_grant(lock, mode, target);
+    return;
+  }
+  const RequestFlags flags = get_flags(options) | predict_upgrade(mode);
+  table_.begin_request(lock, {.mode = mode, .flags = flags}, target, options.timeout);
+  link_.send_update(lock);
+}
+
+// The new mode takes effect at once. The grant waits for the master only if the caller asked for
+// that, if it must read the value block, or if the lease has lapsed.
+void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& options,
+                             EventTarget target) {
+  const bool needs_fresh_value = table_[lock].held_mode <= Mode::CR;
+  if (table_[lock].held_mode != mode) {
+    commit_staged_value(lock);
+    table_.set_held_mode(lock, mode);
+  }
+  if (options.acknowledge || needs_fresh_value || !context_.is_lease_valid()) {
+    table_.begin_request(lock, {.mode = mode}, target, options.timeout).needs_fresh_value =
+        needs_fresh_value;
+  } else {
+    report_local_grant(lock, mode, target);
+  }
+  link_.send_update(lock);
+}
+
+void Requester::commit_staged_value(PoolIndex lock) {
+  LockRecord& record = table_[lock];
+  if (record.has_staged_value) {
+    table_.get_values().clear(record.value);
+    std::swap(record.value, record.staged_value);
+    record.has_staged_value = false;
+    record.has_unsent_value = true;
+  }
+}
+
+void Requester::report_local_grant(PoolIndex lock, Mode mode, EventTarget target) {
+  ++context_.statistics.local_grant_count;
+  report_grant(lock, mode, target);
+}
+
+void Requester::report_grant(PoolIndex lock, Mode mode, EventTarget target) {
+  ++context_.statistics.grant_count;
+  context_.emit_event(target,
+                      {.type = EventType::granted, .mode = mode, .lock = table_.get_lock_id(lock)});
+}
+
+void Requester::report_failure(PoolIndex lock, StatusCode status) {
+  const RequestRecord& request = table_.get_request(lock);
+  if (!request.request.has_flag(kDelegation)) {
+    count_failure(context_.statistics, status);
+  }
+  context_.emit_event(request.target, {.type = EventType::failed,
+                                       .status = status,
+                                       .mode = request.request.mode,
+                                       .lock = table_.get_lock_id(lock)});
+  table_.end_request(lock);
+}
+
+bool Requester::awaits_acknowledgement(PoolIndex lock) const {
+  return table_[lock].held_mode == table_.get_request(lock).request.mode;
+}
+
+void Requester::fail_request(PoolIndex lock, StatusCode status) {
+  if (awaits_acknowledgement(lock)) {
+    // A failure would promise the old mode, which is gone.
+    if (table_.get_request(lock).needs_fresh_value) {
+      table_.get_values().assign(table_[lock].value, std::nullopt);
+    }
+    deliver_grant(lock);
+    return;
+  }
+  report_failure(lock, status);
+  if (table_[lock].held_mode) {
+    link_.send_update(lock);
+  } else {
+    release(lock, false, 0);
+  }
+}
+
+Result<bool> Requester::cancel_request(LockId id) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  if (table_[lock].request == 0 || awaits_acknowledgement(lock)) {
+    return false;
+  }
+  fail_request(lock, StatusCode::cancelled);
+  return true;
+}
+
+Status Requester::release_lock(LockId id, const ReleaseOptions& options, EventTarget target) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  const PoolIndex acknowledgement = acknowledgements_.begin(options, target, id);
+  release(lock, options.invalidate_value, acknowledgement);
+  acknowledgements_.finish_part(acknowledgement);
+  return {};
+}
+
+void Requester::release(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement) {
+  LockRecord& record = table_[lock];
+  if (record.request != 0) {
+    report_failure(lock, StatusCode::cancelled);
+  }
+  if (invalidate_value && can_write_value(record.held_mode.value_or(Mode::NL))) {
+    table_.get_values().assign(record.staged_value, std::nullopt);
+    record.has_staged_value = true;
+  }
+  commit_staged_value(lock);
+  table_.mark_released(lock);
+  if (record.binding == Binding::covered) {
+    const PoolIndex delegation = delegations_.get_delegation(lock).lock;
+    delegations_.uncover_lock(lock);
+    table_.destroy_lock(lock);
+    release_drained_delegation(delegation, acknowledgement);
+    return;
+  }
+  if (record.is_delegation()) {
+    delegations_.destroy_delegation(lock);
+  }
+  record.acknowledgement = acknowledgement;
+  acknowledgements_.add_part(acknowledgement);
+  link_.send_release(lock);
+}
+
+Result<ValueBlock> Requester::get_value(LockId id) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  const LockRecord& record = table_[lock];
+  if (!record.held_mode) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("lock {} has not been granted", static_cast<std::uint64_t>(id)));
+  }
+  return make_value_block(
+      table_.get_values().get_field(record.has_staged_value ? record.staged_value : record.value));
+}
+
+Status Requester::set_value(LockId id, std::string_view bytes) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  LockRecord& record = table_[lock];
+  if (!can_write_value(record.held_mode.value_or(Mode::NL))) {
+    return {StatusCode::invalid_argument,
+            fmt::format("lock {} must hold PW or EX to write the value block",
+                        static_cast<std::uint64_t>(id))};
+  }
+  if (bytes.size() > kMaxValueSize) {
+    return {StatusCode::invalid_argument,
+            fmt::format("a value block has at most {} bytes, not {}", kMaxValueSize, bytes.size())};
+  }
+  table_.get_values().assign(record.staged_value, bytes);
+  record.has_staged_value = true;
+  return {};
+}
+
+}  // namespace interlock

@@ -1,0 +1,130 @@
+// The requester role: the application's operations, and the masters' answers to them.
+#pragma once
+
+#include <deque>
+
+#include "requester/delegation_cache.hpp"
+#include "requester/master_link.hpp"
+#include "requester/requester_limits.hpp"
+#include "requester/upgrade_predictor.hpp"
+
+namespace interlock {
+
+// Returns invalid_argument unless `name` has 1 to kMaxNameSize bytes.
+Status validate_name(std::string_view name);
+
+// Every request ends here, exactly once: a timeout, cancel or deadlock error needs no master, and
+// a grant that crosses one is undone. The held mode here is never above the master's record.
+//
+// The operations are those of Engine, in requester.cpp and requester_transactions.cpp.
+class Requester {
+ public:
+  Requester(NodeContext& context, const RequesterLimits& limits, const MasterPolicy& policy,
+            RouteResolver& routes, std::uint64_t random_seed);
+
+  Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
+  Status set_label(TransactionHandle transaction, std::string_view label);
+  Status set_victim_cost(TransactionHandle transaction, std::uint32_t cost);
+  Status end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
+                         EventTarget target);
+  Status attach_lock(TransactionHandle transaction, LockId lock);
+  Status detach_lock(TransactionHandle transaction, LockId lock);
+  std::size_t abort_transaction(TransactionId id);
+
+  Result<LockId> request_lock(const LockRequest& request);
+  Result<HoldResult> request_at_least(const LockRequest& request);
+  Status request_conversion(LockId lock, Mode mode, const RequestOptions& options,
+                            EventTarget target);
+  Result<bool> cancel_request(LockId lock);
+  Status release_lock(LockId lock, const ReleaseOptions& options, EventTarget target);
+  Result<ValueBlock> get_value(LockId lock);
+  Status set_value(LockId lock, std::string_view bytes);
+
+  // Ends the lock's request with `status`, and withdraws it from the master.
+  void fail_request(PoolIndex lock, StatusCode status);
+
+  // Answers of masters, in requester_answers.cpp.
+  void handle(MemberId sender, const GrantedMessage& message);
+  void handle(MemberId sender, const QueuedMessage& message);
+  void handle(MemberId sender, const RefusedMessage& message);
+  void handle(MemberId sender, const BoundMessage& message);
+  void handle(MemberId sender, const BlockingMessage& message);
+  void handle(MemberId sender, const ReleasedMessage& message);
+  void handle(MemberId sender, const RecallMessage& message);
+
+  // Timers, sliced work and rebuilds, in requester_background.cpp.
+  MonotonicTime get_next_deadline() const;
+  void advance();
+  void install_view();
+  // Needs every flush marker of the epoch.
+  void begin_restoration();
+  // After begin_restoration(): whether every lost lock has a master again.
+  bool is_restoration_done() const;
+  void allow_adoptions() { link_.allow_adoptions(); }
+  // Fails, as retryable, what began by `start_time` and has no position at a reachable master.
+  void fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes);
+  // Fails every request and acknowledgement as fenced. Nothing may be called afterwards.
+  void stop();
+  bool holds_write_lock() const;
+
+  const LockTable& get_table() const { return table_; }
+  std::uint32_t get_delegation_count() const { return delegations_.get_size(); }
+
+ private:
+  struct EndingTransaction {
+    PoolIndex transaction = 0;
+    PoolIndex acknowledgement = 0;
+    bool invalidate_value = false;
+  };
+
+  static Status make_unknown_lock_error(LockId lock);
+  static Status make_unknown_transaction_error();
+  Status make_limit_error(std::string_view limit_name, std::uint32_t limit);
+  Status validate_request(const LockRequest& request) const;
+  PoolIndex grant_covered_lock(const LockRequest& request, PoolIndex delegation);
+  RequestFlags predict_upgrade(Mode mode);
+  void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
+  void convert_down(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
+  void commit_staged_value(PoolIndex lock);
+  void report_local_grant(PoolIndex lock, Mode mode, EventTarget target);
+  void report_grant(PoolIndex lock, Mode mode, EventTarget target);
+  void report_failure(PoolIndex lock, StatusCode status);
+  // Whether the lock's request only awaits the acknowledgement of a mode that it already holds.
+  bool awaits_acknowledgement(PoolIndex lock) const;
+
+  void release(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement);
+  // Releases one slice of the transaction's locks. Returns whether that finished it.
+  bool release_transaction_slice(const EndingTransaction& ending);
+
+  // Returns the lock if `attempt` is its pending request, or else 0.
+  PoolIndex accept_answer(MemberId sender, MasterHandle handle, LockId lock, std::uint32_t attempt);
+  void deliver_grant(PoolIndex lock);
+  void deliver_notice(PoolIndex lock, Mode blocked_mode);
+  void deliver_withheld_grants();
+
+  void request_delegation(const HashedName& name, Mode mode);
+  void split_covered_lock(PoolIndex lock);
+  void close_delegation(PoolIndex delegation);
+  void release_drained_delegation(PoolIndex delegation, PoolIndex acknowledgement);
+
+  bool can_restore_more() const;
+  void run_restoration_slice();
+  void resend_if_lost(PoolIndex lock);
+
+  NodeContext& context_;
+  const RequesterLimits& limits_;
+  const MasterPolicy& policy_;
+  RouteResolver& routes_;
+  LockTable table_;
+  Acknowledgements acknowledgements_;
+  MasterLink link_;
+  DelegationCache delegations_;
+  UpgradePredictor upgrade_predictor_;
+  std::deque<EndingTransaction> ending_transactions_;
+  std::deque<LockId> withheld_grants_;
+  // Pending requests are resent first, since somebody waits for them.
+  ScanCursor request_cursor_;
+  ScanCursor lock_cursor_;
+};
+
+}  // namespace interlock

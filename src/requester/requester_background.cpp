@@ -1,0 +1,118 @@
+// The requester's timers, sliced work, and part of a rebuild.
+#include "requester/requester.hpp"
+
+namespace interlock {
+namespace {
+
+// Restores in flight, in slices. The bound keeps other requests from queueing behind them.
+constexpr std::uint32_t kRestorationWindow = 2;
+
+}  // namespace
+
+MonotonicTime Requester::get_next_deadline() const {
+  if (!ending_transactions_.empty() || can_restore_more() ||
+      (!withheld_grants_.empty() && context_.is_lease_valid())) {
+    return context_.now;
+  }
+  return std::min(table_.get_next_timeout(), delegations_.get_next_deadline());
+}
+
+void Requester::advance() {
+  deliver_withheld_grants();
+  while (table_.get_next_timeout() <= context_.now) {
+    fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
+  }
+  if (!ending_transactions_.empty()) {
+    const EndingTransaction ending = ending_transactions_.front();
+    ending_transactions_.pop_front();
+    if (!release_transaction_slice(ending)) {
+      ending_transactions_.push_back(ending);
+    }
+  }
+  for (std::uint32_t count = 0;
+       count < context_.slice_size && delegations_.get_next_deadline() <= context_.now; ++count) {
+    if (const PoolIndex delegation = delegations_.take_expired()) {
+      close_delegation(delegation);
+    }
+  }
+  if (can_restore_more()) {
+    run_restoration_slice();
+  }
+}
+
+void Requester::install_view() {
+  link_.install_view();
+  request_cursor_.reset();
+  lock_cursor_.reset();
+}
+
+void Requester::begin_restoration() {
+  request_cursor_ = 0;
+  lock_cursor_ = 0;
+}
+
+bool Requester::is_restoration_done() const {
+  return !lock_cursor_ && link_.get_restoring_count() == 0;
+}
+
+bool Requester::can_restore_more() const {
+  return lock_cursor_ && link_.get_restoring_count() < kRestorationWindow * context_.slice_size;
+}
+
+void Requester::run_restoration_slice() {
+  if (request_cursor_) {
+    request_cursor_ = table_.get_requests().scan(
+        *request_cursor_, context_.slice_size,
+        [this](PoolIndex request) { resend_if_lost(table_.get_requests()[request].lock); });
+  } else if (lock_cursor_) {
+    lock_cursor_ = table_.get_locks().scan(*lock_cursor_, context_.slice_size,
+                                           [this](PoolIndex lock) { resend_if_lost(lock); });
+  }
+}
+
+// A delegation ends with its master, and each lock that it covered is restored by itself.
+void Requester::resend_if_lost(PoolIndex lock) {
+  if (!link_.is_lost(lock)) {
+    return;
+  }
+  if (table_[lock].is_delegation()) {
+    link_.forget_master(lock);
+    close_delegation(lock);
+    return;
+  }
+  if (table_[lock].binding == Binding::covered) {
+    split_covered_lock(lock);
+  }
+  link_.resend_lock(lock);
+}
+
+void Requester::fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes) {
+  table_.get_requests().visit_all([&](PoolIndex index) {
+    const RequestRecord& request = table_.get_requests()[index];
+    const MemberId master = table_[request.lock].master;
+    const bool has_reachable_master =
+        context_.view.contains(master) && (silent_nodes & get_node_bit(get_node(master))) == 0;
+    if (request.start_time <= start_time && !(request.is_waiting && has_reachable_master)) {
+      fail_request(request.lock, StatusCode::retryable);
+    }
+  });
+  acknowledgements_.fail_older(start_time, StatusCode::retryable);
+}
+
+void Requester::stop() {
+  table_.get_requests().visit_all([this](PoolIndex request) {
+    report_failure(table_.get_requests()[request].lock, StatusCode::fenced);
+  });
+  acknowledgements_.fail_older(kNever, StatusCode::fenced);
+}
+
+bool Requester::holds_write_lock() const {
+  bool has_write_lock = false;
+  table_.get_locks().visit_all([&](PoolIndex lock) {
+    const Mode mode = table_[lock].held_mode.value_or(Mode::NL);
+    has_write_lock = has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock));
+  });
+  return has_write_lock;
+}
+
+}  // namespace interlock

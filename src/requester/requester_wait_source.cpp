@@ -1,0 +1,75 @@
+#include "requester/requester_wait_source.hpp"
+
+namespace interlock {
+
+MonotonicTime RequesterWaitSource::get_queued_time(PoolIndex request) const {
+  return request != 0 ? table_.get_requests()[request].queued_time : kNever;
+}
+
+MonotonicTime RequesterWaitSource::get_oldest_wait_time() const {
+  return get_queued_time(table_.get_waits().get_front());
+}
+
+MonotonicTime RequesterWaitSource::get_newest_wait_time() const {
+  return get_queued_time(table_.get_waits().get_back(table_.get_requests()));
+}
+
+std::uint64_t RequesterWaitSource::get_edge_change_count() const {
+  return table_.get_edge_change_count();
+}
+
+void RequesterWaitSource::list_waits(std::vector<LockId>& locks) const {
+  table_.get_waits().visit_all(table_.get_requests(), [&](PoolIndex request) {
+    locks.push_back(table_.get_lock_id(table_.get_requests()[request].lock));
+  });
+}
+
+std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0 || table_[lock].request == 0 || !table_.get_request(lock).is_waiting ||
+      !view_.contains(table_[lock].master)) {
+    return std::nullopt;
+  }
+  const LockRecord& record = table_[lock];
+  const RequestRecord& request = table_.get_request(lock);
+  return WaitRecord{.lock = {id, record.version},
+                    .transaction = table_.summarize_transaction(lock),
+                    .name = record.name.get_view(),
+                    .held_mode = record.held_mode,
+                    .requested_mode = request.request.mode,
+                    .sequence = request.sequence,
+                    .first_waiter_sequence = request.first_waiter_sequence,
+                    .queued_time = request.queued_time};
+}
+
+void RequesterWaitSource::list_blocking_locks(TransactionId transaction,
+                                              std::vector<LockId>& locks) const {
+  table_.list_blocking_locks(transaction, locks);
+}
+
+std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
+  const PoolIndex lock = table_.find_lock(id);
+  const std::optional<Mode> held_mode = lock != 0 ? table_[lock].held_mode : std::nullopt;
+  if (!held_mode) {
+    return std::nullopt;
+  }
+  return HoldRecord{{id, table_[lock].version},
+                    table_.summarize_transaction(lock),
+                    table_[lock].name.get_view(),
+                    *held_mode};
+}
+
+bool RequesterWaitSource::is_unchanged(LockVersion expected) const {
+  const PoolIndex lock = table_.find_lock(expected.lock);
+  return lock != 0 && table_[lock].version == expected.version;
+}
+
+bool RequesterWaitSource::cancel_victim(LockVersion victim) {
+  if (!is_unchanged(victim) || !find_wait(victim.lock)) {
+    return false;
+  }
+  requester_.fail_request(table_.find_lock(victim.lock), StatusCode::deadlock);
+  return true;
+}
+
+}  // namespace interlock

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/member_id.hpp"
+#include "base/name.hpp"
+
+namespace interlock {
+
+// Chooses where a message that is routed by name goes first.
+class RouteResolver {
+ public:
+  virtual ~RouteResolver() = default;
+
+  virtual NodeId find_route(const HashedName& name) const = 0;
+  // `master` answered a message that was sent to another node.
+  virtual void record_route(const HashedName& name, NodeId master) = 0;
+};
+
+}  // namespace interlock
