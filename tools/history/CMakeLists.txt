@@ -1,2 +1,3 @@
 interlock_add_component(history SOURCES history_reader.cpp history_writer.cpp ring_file.cpp
                         LIBRARIES interlock_base interlock_posix Threads::Threads)
+interlock_add_test(history SOURCES history_writer_test.cpp LIBRARIES interlock_history)

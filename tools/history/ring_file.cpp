@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "posix/files.hpp"
+#include "posix/signals.hpp"
 
 namespace interlock::history {
 namespace {
@@ -56,15 +57,15 @@ RingFile::RingFile(std::string path, int descriptor, char* mapping)
       descriptor_(descriptor),
       header_(*reinterpret_cast<FileHeader*>(mapping)),
       ring_(mapping + FileHeader::kRingOffset),
-      log_thread_([this](const std::stop_token& stop_token) {
-        while (!stop_token.stop_requested() && write_error_ == 0) {
+      log_thread_(posix::start_thread_without_signals([this] {
+        while (!is_stopping_ && write_error_ == 0) {
           copy_ring_to_log();
           std::this_thread::sleep_for(kCopyInterval);
         }
-      }) {}
+      })) {}
 
 RingFile::~RingFile() {
-  log_thread_.request_stop();
+  is_stopping_ = true;
   log_thread_.join();
   munmap(&header_, FileHeader::kRingOffset + header_.ring_size);
   ::close(descriptor_);

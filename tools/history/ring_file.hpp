@@ -42,7 +42,8 @@ class RingFile {
   char* const ring_;
   std::atomic<int> write_error_ = 0;
   bool is_truncated_ = false;
-  std::jthread log_thread_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread log_thread_;
 };
 
 }  // namespace interlock::history

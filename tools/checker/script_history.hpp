@@ -1,0 +1,32 @@
+// For tests: writes a history from a script, and checks it.
+//
+// Each line is `TIME_MS NODE VERB ARGUMENT...`. Node N runs as incarnation 1.
+//   request LOCK MODE NAME [TRANSACTION]   the default transaction is the node's own
+//   hold LOCK MODE NAME [TRANSACTION]      a request and its grant
+//   wait LOCK MODE NAME [TRANSACTION]      a request and its `queued`
+//   convert LOCK MODE, queued LOCK, granted LOCK MODE, failed LOCK STATUS, release LOCK
+//   drained, fence NODE, close, finish     finish is Ending::outcomes_received
+//   crash                                  the file is not closed
+//   kill, pause, isolate, stop_disk...     a fault of NODE
+// Other files are closed 1 ms after the script's last time.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <string_view>
+
+#include "checker/checker.hpp"
+
+namespace interlock::checker {
+
+CheckReport check_script(std::string_view script, const CheckOptions& options = {});
+
+// Returns "PROMISE: DESCRIPTION" for each violation.
+std::vector<std::string> list_violations(std::string_view script, const CheckOptions& options = {});
+
+// Matches a list with exactly one violation, which matches the regular expression `pattern`.
+inline auto is_one_violation(const std::string& pattern) {
+  return testing::ElementsAre(testing::ContainsRegex(pattern));
+}
+
+}  // namespace interlock::checker
