@@ -7,3 +7,5 @@ target_link_libraries(interlock_cli PRIVATE CLI11::CLI11 nlohmann_json::nlohmann
 target_link_libraries(interlock_cli PRIVATE interlock_config)
 target_link_libraries(interlock_cli PRIVATE interlock_cluster PkgConfig::hiredis)
 target_link_libraries(interlock_cli PRIVATE interlock_checker)
+target_link_libraries(interlock_cli PRIVATE interlock_disk)
+add_dependencies(interlock_cli interlock_disk_plugin)

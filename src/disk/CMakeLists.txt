@@ -1,0 +1,41 @@
+set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_service.cpp
+                    image_metadata.cpp)
+interlock_add_component(disk
+  SOURCES client_thread.cpp control_client.cpp data_client.cpp nbd_channel.cpp
+          service_launcher.cpp ${service_sources}
+  LIBRARIES interlock_config PkgConfig::libnbd Threads::Threads)
+
+# Defines the plugin `target` below `prefix`, where prefix/bin/interlock finds it. nbdkit has no
+# sanitizer runtime, so the plugin compiles its own uninstrumented copy of the sources.
+function(add_disk_plugin target prefix)
+  add_library(${target} MODULE nbdkit_plugin.cpp ${service_sources} ../base/check.cpp
+                               ../base/text.cpp ../posix/files.cpp)
+  target_include_directories(${target} PRIVATE .. ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(${target} PRIVATE Boost::headers fmt::fmt PkgConfig::nbdkit
+                                          PkgConfig::xxhash Threads::Threads)
+  target_compile_options(${target} PRIVATE -fno-sanitize=all)
+  target_link_options(${target} PRIVATE -fno-sanitize=all)
+  set_target_properties(${target} PROPERTIES PREFIX "" OUTPUT_NAME nbdkit-interlock-plugin
+                                             LIBRARY_OUTPUT_DIRECTORY ${prefix}/lib/interlock)
+endfunction()
+
+add_disk_plugin(interlock_disk_plugin ${PROJECT_BINARY_DIR})
+install(TARGETS interlock_disk_plugin LIBRARY DESTINATION lib/interlock)
+
+if(INTERLOCK_BUILD_TESTS)
+  # unfenced/bin/interlock is the product with a disk that acknowledges fences and ignores them.
+  # Fault tests run it to prove that they detect a missing fence. It is never installed.
+  set(unfenced_prefix ${PROJECT_BINARY_DIR}/unfenced)
+  add_disk_plugin(interlock_unfenced_plugin ${unfenced_prefix})
+  target_compile_definitions(interlock_unfenced_plugin PRIVATE INTERLOCK_TEST_DISABLE_FENCE)
+  add_custom_command(OUTPUT ${unfenced_prefix}/bin/interlock DEPENDS interlock_cli
+    COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:interlock_cli> ${unfenced_prefix}/bin/interlock)
+  add_custom_target(interlock_unfenced ALL DEPENDS ${unfenced_prefix}/bin/interlock)
+  add_dependencies(interlock_unfenced interlock_unfenced_plugin)
+
+  interlock_add_test(disk_service LIBRARIES interlock_disk
+                     SOURCES access_gate_test.cpp disk_image_test.cpp group_flusher_test.cpp)
+  interlock_add_test(disk_client LIBRARIES interlock_disk interlock_cluster
+                     SOURCES control_client_test.cpp data_client_test.cpp)
+  add_dependencies(disk_client_test interlock_unfenced)
+endif()

@@ -1,0 +1,48 @@
+// Decides which connections may do I/O, and drains the I/O of those that no longer may.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "disk/image_metadata.hpp"
+
+namespace interlock::disk {
+
+// Thread-safe. The mutex is never held across I/O, so is_fenced() never waits for a drain.
+// Memory: one entry per incarnation that has opened a data connection and is not fenced.
+class AccessGate {
+ public:
+  explicit AccessGate(FenceTable fences) : fences_(std::move(fences)) {}
+
+  bool is_fenced(MemberId member) const;
+  FenceTable get_fences() const;
+
+  // Makes `generation` the only data connection of `member`, and returns when the I/O of its other
+  // connections has drained. Has no effect if a higher generation has connected.
+  void open_connection(MemberId member, std::uint64_t generation);
+
+  // Returns kFencedError, kSupersededError or the result of `operation`.
+  int run_operation(MemberId member, std::uint64_t generation,
+                    const std::function<int()>& operation);
+
+  // Refuses `target` and the earlier incarnations of its node at once, and returns true when their
+  // I/O has drained. Returns false, with no effect, if `issuer` is fenced.
+  bool fence_member(MemberId issuer, MemberId target);
+
+ private:
+  struct Writer {
+    std::uint64_t generation = 0;
+    std::size_t active_operation_count = 0;
+  };
+
+  bool is_fenced_locked(MemberId member) const;
+
+  mutable std::mutex mutex_;
+  std::condition_variable writer_drained_;
+  FenceTable fences_;
+  std::map<MemberId, Writer> writers_;
+};
+
+}  // namespace interlock::disk

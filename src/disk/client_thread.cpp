@@ -1,0 +1,96 @@
+#include "disk/client_thread.hpp"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <system_error>
+#include <utility>
+
+#include "posix/signals.hpp"
+
+namespace interlock::disk {
+namespace {
+
+int get_poll_timeout_ms(MonotonicTime deadline) {
+  if (deadline == kNever) {
+    return -1;
+  }
+  const Duration remaining = deadline - std::chrono::steady_clock::now();
+  return static_cast<int>(
+      std::chrono::ceil<std::chrono::milliseconds>(std::max(remaining, Duration::zero())).count());
+}
+
+}  // namespace
+
+ClientThread::ClientThread(ChannelSource get_channels)
+    : get_channels_(std::move(get_channels)),
+      wake_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (!wake_event_.is_open()) {
+    throw std::system_error(errno, std::generic_category(), "cannot create an eventfd");
+  }
+  thread_ = posix::start_thread_without_signals([this] {
+    pthread_setname_np(pthread_self(), "interlock-disk");
+    while (run_tasks()) {
+      poll_channels();
+    }
+  });
+}
+
+void ClientThread::post(Task task) {
+  std::unique_lock lock(mutex_);
+  const bool was_empty = tasks_.empty();
+  tasks_.push_back(std::move(task));
+  lock.unlock();
+  if (was_empty) {
+    wake_thread();
+  }
+}
+
+void ClientThread::stop(Task last_task) {
+  if (!thread_.joinable()) {
+    return;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(last_task));
+    is_stopping_ = true;
+  }
+  wake_thread();
+  thread_.join();
+}
+
+void ClientThread::wake_thread() { ::eventfd_write(wake_event_.get(), 1); }
+
+bool ClientThread::run_tasks() {
+  std::unique_lock lock(mutex_);
+  const std::vector<Task> tasks = std::exchange(tasks_, {});
+  const bool is_stopping = is_stopping_;
+  lock.unlock();
+  for (const Task& task : tasks) {
+    task();
+  }
+  return !is_stopping;
+}
+
+void ClientThread::poll_channels() {
+  const std::vector<NbdChannel*> channels = get_channels_();
+  std::vector<pollfd> requests;
+  requests.reserve(channels.size() + 1);
+  MonotonicTime deadline = kNever;
+  for (const NbdChannel* channel : channels) {
+    requests.push_back(channel->get_poll_request());
+    deadline = std::min(deadline, channel->get_next_deadline());
+  }
+  requests.push_back({wake_event_.get(), POLLIN});
+  ::poll(requests.data(), requests.size(), get_poll_timeout_ms(deadline));
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (requests.back().revents != 0) {
+    eventfd_t wake_count = 0;
+    ::eventfd_read(wake_event_.get(), &wake_count);
+  }
+  for (std::size_t index = 0; index < channels.size(); ++index) {
+    channels[index]->advance(now, requests[index].revents);
+  }
+}
+
+}  // namespace interlock::disk

@@ -1,0 +1,258 @@
+// DiskDataClient: splits operations into NBD commands, and repeats those whose connection failed.
+//
+// An operation completes only with a reply from the service. The service opens a connection only
+// after it has drained and excluded the incarnation's earlier ones, so no earlier attempt of a
+// completed write can still change the disk.
+//
+// A durable write is a plain write followed by a flush. One flush covers every write that waits for
+// it, so any number of durable writes share one fdatasync and occupy no worker of the service.
+#include <fmt/core.h>
+
+#include <atomic>
+#include <future>
+#include <list>
+#include <system_error>
+
+#include "disk/client_thread.hpp"
+#include "disk/disk_client.hpp"
+
+namespace interlock {
+namespace {
+
+using disk::NbdChannel;
+using disk::NbdCommand;
+
+constexpr std::size_t kMaxCommandSize = 1 << 20;
+constexpr std::size_t kMaxConcurrentFlushCount = 4;
+constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
+
+struct Operation {
+  NbdCommand::Type type = NbdCommand::Type::read;
+  std::uint64_t offset = 0;
+  std::span<std::byte> buffer;
+  bool is_durable = false;
+  DiskDataClient::CompletionCallback callback;
+  // A transfer restarts when its connection changes, since the service may have lost its cache.
+  std::size_t transferred_size = 0;
+  std::uint64_t connection_number = 0;
+};
+
+using OperationHandle = std::list<Operation>::iterator;
+
+Status make_status(int error) {
+  if (error == 0) {
+    return {};
+  }
+  if (error == disk::kFencedError) {
+    return {StatusCode::fenced, "this incarnation is fenced from the disk"};
+  }
+  return {StatusCode::io_error,
+          "the disk service reports: " + std::generic_category().message(error)};
+}
+
+bool must_retry(int error) {
+  return error == disk::kDisconnectedError || error == disk::kRefusedError;
+}
+
+}  // namespace
+
+// Every member except submit() and stop() is used on thread_ only.
+class DiskDataClient::Implementation {
+ public:
+  Implementation(const ClusterConfig& config, MemberId member)
+      : disk_size_(config.disk.size),
+        is_read_only_(disk::is_observer(member)),
+        channel_(config, disk::ExportKind::data, member, kSilenceTimeout),
+        thread_([this] { return fill_channel(); }) {}
+
+  Status submit(Operation operation) {
+    if (operation.offset > disk_size_ || operation.buffer.size() > disk_size_ - operation.offset) {
+      return {StatusCode::invalid_argument,
+              fmt::format("{} bytes at offset {} are outside the disk, which has {} bytes",
+                          operation.buffer.size(), operation.offset, disk_size_)};
+    }
+    if (is_read_only_ && operation.type != NbdCommand::Type::read) {
+      return {StatusCode::invalid_argument, "an observer can only read the disk"};
+    }
+    if (is_stopping_) {  // Only a callback can submit during the destructor.
+      return make_status(disk::kFencedError);
+    }
+    if (operation_count_.fetch_add(1) >= kMaxOperationCount) {
+      --operation_count_;
+      return {StatusCode::retryable,
+              fmt::format("{} disk operations are outstanding", kMaxOperationCount)};
+    }
+    thread_.post([this, operation = std::move(operation)]() mutable {
+      enqueue_operation(operations_.insert(operations_.end(), std::move(operation)));
+    });
+    return {};
+  }
+
+  void stop() {
+    // The first task stops callbacks from submitting, so the last one finds every operation.
+    std::promise<void> submission_closed;
+    const std::future<void> closure = submission_closed.get_future();
+    thread_.post([&] {
+      is_stopping_ = true;
+      submission_closed.set_value();
+    });
+    closure.wait();
+    thread_.stop([this] {
+      while (!operations_.empty()) {
+        complete_operation(operations_.begin(), make_status(disk::kFencedError));
+      }
+    });
+  }
+
+ private:
+  void enqueue_operation(OperationHandle operation) {
+    if (operation->type == NbdCommand::Type::flush) {
+      flush_waiters_.push_back(operation);
+    } else if (operation->buffer.empty()) {
+      complete_operation(operation, {});
+    } else {
+      transfer_queue_.push_back(operation);
+    }
+  }
+
+  // The channel gets only what it can send, so a failed connection attempt costs O(1).
+  std::vector<NbdChannel*> fill_channel() {
+    if (!flush_waiters_.empty() && flush_count_ < kMaxConcurrentFlushCount) {
+      start_flush();
+    }
+    while (!transfer_queue_.empty() &&
+           channel_.get_command_count() < NbdChannel::kMaxInFlightCount) {
+      start_transfer(transfer_queue_.front());
+      transfer_queue_.pop_front();
+    }
+    return {&channel_};
+  }
+
+  void start_transfer(OperationHandle operation) {
+    const std::span<std::byte> remainder = operation->buffer.subspan(operation->transferred_size);
+    const std::size_t size = std::min(remainder.size(), kMaxCommandSize);
+    channel_.submit(
+        {operation->type, operation->offset + operation->transferred_size, remainder.first(size),
+         [this, operation, size](int error) { finish_transfer(operation, size, error); }});
+  }
+
+  void finish_transfer(OperationHandle operation, std::size_t size, int error) {
+    if (must_retry(error) || (operation->transferred_size != 0 && has_reconnected(operation))) {
+      restart_transfer(operation);
+      return;
+    }
+    operation->connection_number = channel_.get_connection_count();
+    operation->transferred_size += size;
+    if (error != 0) {
+      complete_operation(operation, make_status(error));
+    } else if (operation->transferred_size < operation->buffer.size()) {
+      transfer_queue_.push_back(operation);
+    } else if (operation->is_durable) {
+      flush_waiters_.push_back(operation);
+    } else {
+      if (operation->type == NbdCommand::Type::write) {
+        detect_lost_writes();
+        ++cached_write_count_;
+      }
+      complete_operation(operation, {});
+    }
+  }
+
+  bool has_reconnected(OperationHandle operation) const {
+    return operation->connection_number != channel_.get_connection_count();
+  }
+
+  void restart_transfer(OperationHandle operation) {
+    operation->transferred_size = 0;
+    transfer_queue_.push_front(operation);
+  }
+
+  void start_flush() {
+    ++flush_count_;
+    channel_.submit({.type = NbdCommand::Type::flush,
+                     .complete = [this, waiters = std::exchange(flush_waiters_, {}),
+                                  write_count = cached_write_count_](int error) {
+                       finish_flush(waiters, write_count, error);
+                     }});
+  }
+
+  // The flush covers the first `write_count` of the writes that completed without durability.
+  void finish_flush(const std::vector<OperationHandle>& waiters, std::uint64_t write_count,
+                    int error) {
+    --flush_count_;
+    if (error == 0) {
+      detect_lost_writes();
+      flushed_write_count_ = std::max(flushed_write_count_, write_count);
+    }
+    for (const OperationHandle& operation : waiters) {
+      const bool is_write = operation->type == NbdCommand::Type::write;
+      if (is_write && (must_retry(error) || has_reconnected(operation))) {
+        restart_transfer(operation);
+      } else if (must_retry(error)) {
+        flush_waiters_.push_back(operation);
+      } else if (!is_write && error == 0 && has_lost_writes_) {
+        complete_operation(operation,
+                           {StatusCode::io_error,
+                            "the disk's host restarted, and may have lost unflushed writes"});
+      } else {
+        complete_operation(operation, make_status(error));
+      }
+    }
+  }
+
+  // The loss is permanent: this client cannot tell whose writes a later flush is meant to cover.
+  void detect_lost_writes() {
+    const std::uint64_t cache_id = channel_.get_identity().cache_id;
+    has_lost_writes_ |= cache_id != cache_id_ && cached_write_count_ > flushed_write_count_;
+    cache_id_ = cache_id;
+  }
+
+  void complete_operation(OperationHandle operation, Status status) {
+    const CompletionCallback callback = std::move(operation->callback);
+    operations_.erase(operation);
+    --operation_count_;
+    callback(std::move(status));
+  }
+
+  const std::uint64_t disk_size_;
+  const bool is_read_only_;
+  std::atomic<std::size_t> operation_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+
+  std::list<Operation> operations_;
+  std::deque<OperationHandle> transfer_queue_;
+  std::vector<OperationHandle> flush_waiters_;
+  std::size_t flush_count_ = 0;
+
+  std::uint64_t cache_id_ = 0;
+  std::uint64_t cached_write_count_ = 0;
+  std::uint64_t flushed_write_count_ = 0;
+  bool has_lost_writes_ = false;
+
+  NbdChannel channel_;
+  disk::ClientThread thread_;
+};
+
+DiskDataClient::DiskDataClient(const ClusterConfig& config, MemberId member)
+    : implementation_(std::make_unique<Implementation>(config, member)) {}
+
+DiskDataClient::~DiskDataClient() { implementation_->stop(); }
+
+Status DiskDataClient::read(std::uint64_t offset, std::span<std::byte> buffer,
+                            CompletionCallback callback) {
+  return implementation_->submit(
+      {NbdCommand::Type::read, offset, buffer, false, std::move(callback)});
+}
+
+Status DiskDataClient::write(std::uint64_t offset, std::span<const std::byte> bytes,
+                             bool is_durable, CompletionCallback callback) {
+  const std::span buffer(const_cast<std::byte*>(bytes.data()), bytes.size());
+  return implementation_->submit(
+      {NbdCommand::Type::write, offset, buffer, is_durable, std::move(callback)});
+}
+
+Status DiskDataClient::flush(CompletionCallback callback) {
+  return implementation_->submit({NbdCommand::Type::flush, 0, {}, false, std::move(callback)});
+}
+
+}  // namespace interlock

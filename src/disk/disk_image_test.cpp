@@ -1,0 +1,94 @@
+#include "disk/disk_image.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "posix/temporary_directory.hpp"
+
+namespace interlock::disk {
+namespace {
+
+using testing::HasSubstr;
+
+class DiskImageTest : public testing::Test {
+ protected:
+  // Returns the stored record's bytes, or the reason for a refusal.
+  std::string load_record() const {
+    const auto image = DiskImage::open(options_);
+    return image.is_ok() ? (*image)->get_metadata().record.bytes : image.get_status().get_message();
+  }
+
+  ImageMetadata store_record(const std::string& bytes) const {
+    const std::unique_ptr<DiskImage> image = *DiskImage::open(options_);
+    ImageMetadata metadata = image->get_metadata();
+    metadata.record.bytes = bytes;
+    EXPECT_EQ(image->store_metadata(metadata), 0);
+    return image->get_metadata();
+  }
+
+  void overwrite_bytes(std::uint64_t offset, std::string_view bytes) const {
+    std::fstream(options_.file).seekp(static_cast<std::streamoff>(offset)) << bytes;
+  }
+
+  posix::TemporaryDirectory directory_;
+  ImageOptions options_{directory_.get_path() / "disk.img", "cluster-a", 1 << 20};
+};
+
+TEST_F(DiskImageTest, FindsOldOrNewRecordAfterTornWriteOfEitherCopy) {
+  const std::string old_record(2000, 'o');
+  for (const std::uint64_t offset : {std::uint64_t{0}, kMetadataCopySize}) {
+    ImageMetadata update = store_record(old_record);
+    update.sequence += 100;
+    update.record.bytes.assign(2000, 'n');
+    const std::string bytes = encode_metadata(update);
+    for (std::size_t torn_size = 1; torn_size < bytes.size(); torn_size += 512) {
+      overwrite_bytes(offset, bytes.substr(0, torn_size));
+      EXPECT_EQ(load_record(), old_record) << "torn_size=" << torn_size;
+    }
+    overwrite_bytes(offset, bytes);
+    EXPECT_EQ(load_record(), update.record.bytes);
+  }
+}
+
+TEST_F(DiskImageTest, RepairsOneDamagedCopyAndRefusesTwo) {
+  store_record("record");
+  for (const std::uint64_t offset : {std::uint64_t{0}, kMetadataCopySize}) {
+    overwrite_bytes(offset + 100, "damage");
+    EXPECT_EQ(load_record(), "record");
+  }
+  overwrite_bytes(100, "damage");
+  overwrite_bytes(kMetadataCopySize + 100, "damage");
+  EXPECT_THAT(load_record(), HasSubstr("copy 1: the checksum does not match"));
+}
+
+TEST_F(DiskImageTest, RefusesImageOfAnotherCluster) {
+  store_record("record");
+  options_.cluster_id = "cluster-b";
+  EXPECT_THAT(load_record(), HasSubstr("belongs to cluster cluster-a"));
+}
+
+TEST_F(DiskImageTest, RefusesImageInUse) {
+  const auto image = DiskImage::open(options_);
+  EXPECT_THAT(load_record(), HasSubstr("another disk service is using it"));
+}
+
+TEST_F(DiskImageTest, LeavesUnrelatedFileUnchanged) {
+  std::ofstream(options_.file) << "notes";
+  EXPECT_THAT(load_record(), HasSubstr("signature of an Interlock image is missing"));
+  EXPECT_EQ(std::filesystem::file_size(options_.file), 5);
+}
+
+TEST_F(DiskImageTest, GrowsButNeverShrinks) {
+  store_record("record");
+  options_.data_size *= 2;
+  EXPECT_EQ(load_record(), "record");
+  std::filesystem::resize_file(options_.file, kDataOffset + options_.data_size - 1);
+  EXPECT_THAT(load_record(), HasSubstr("truncated"));
+  std::filesystem::resize_file(options_.file, kDataOffset + options_.data_size);
+  options_.data_size /= 2;
+  EXPECT_THAT(load_record(), HasSubstr("cannot shrink"));
+}
+
+}  // namespace
+}  // namespace interlock::disk

@@ -1,0 +1,72 @@
+// What the block-file service and its clients add to NBD. See docs/disk-format.md.
+#pragma once
+
+#include <cerrno>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/member_id.hpp"
+
+namespace interlock::disk {
+
+// nbdkit's worker threads per connection. A client has fewer commands in flight, so that a worker
+// is always free to answer a liveness probe.
+inline constexpr std::size_t kWorkerCount = 16;
+
+enum class ExportKind : std::uint8_t { data, control };
+
+// Binds a connection to a cluster and an incarnation.
+struct ExportName {
+  ExportKind kind = ExportKind::data;
+  std::string cluster_id;
+  MemberId member = MemberId::none;
+  // A data connection supersedes its incarnation's connections of lower generations.
+  std::uint64_t generation = 0;
+};
+
+constexpr bool is_observer(MemberId member) { return get_incarnation_number(member) == 0; }
+
+// The text form is KIND/CLUSTER_ID/NODE/INCARNATION/GENERATION.
+std::string format_export_name(const ExportName& name);
+std::optional<ExportName> parse_export_name(std::string_view text);
+
+// The NBD export description of an accepted connection.
+struct ServiceIdentity {
+  // Chosen when the image is formatted.
+  std::uint64_t image_id = 0;
+  // Changes when writes that were not flushed may have been lost.
+  std::uint64_t cache_id = 0;
+};
+
+std::string format_identity(const ServiceIdentity& identity);
+std::optional<ServiceIdentity> parse_identity(const std::string& text);
+
+// An offset of the control export selects an operation. A write carries one encoded value. A read
+// returns an encoded std::uint32_t size and then the value, truncated or padded with zeros.
+inline constexpr std::uint64_t kMaxControlMessageSize = 64 * 1024;
+inline constexpr std::uint64_t kRecordOffset = 0;                              // Record
+inline constexpr std::uint64_t kHeartbeatOffset = 1 * kMaxControlMessageSize;  // See below.
+inline constexpr std::uint64_t kFenceOffset = 2 * kMaxControlMessageSize;      // MemberId
+inline constexpr std::uint64_t kControlExportSize = 3 * kMaxControlMessageSize;
+
+// In a write, `revision` is the expected revision.
+struct Record {
+  std::uint64_t revision = 0;
+  std::string bytes;
+};
+
+// The value of a read at kHeartbeatOffset. The value of a write is the slot's std::string.
+struct HeartbeatTable {
+  std::uint64_t revision = 0;
+  std::vector<std::string> slots;
+};
+
+// NBD transmits only a few error numbers.
+inline constexpr int kFencedError = EPERM;
+inline constexpr int kMismatchError = EINVAL;
+inline constexpr int kSupersededError = ESHUTDOWN;
+
+}  // namespace interlock::disk

@@ -1,0 +1,136 @@
+#include "disk/disk_service.hpp"
+
+#include <algorithm>
+
+#include "protocol/codec.hpp"
+#include "protocol/disk_control.hpp"
+
+namespace interlock::disk {
+namespace {
+
+// EINVAL is taken by kMismatchError.
+constexpr int kMalformedRequestError = EIO;
+
+}  // namespace
+
+DiskService::DiskService(std::unique_ptr<DiskImage> image)
+    : image_(std::move(image)),
+      identity_{image_->get_metadata().image_id, image_->get_cache_id()},
+      gate_(image_->get_metadata().fences),
+      record_(image_->get_metadata().record),
+      heartbeats_{record_.revision, std::vector<std::string>(kMaxNodeCount)} {}
+
+void DiskService::open_connection(const ExportName& connection) {
+  if (connection.kind == ExportKind::data && !is_observer(connection.member)) {
+    gate_.open_connection(connection.member, connection.generation);
+  }
+}
+
+int DiskService::read(const ExportName& connection, std::uint64_t offset, std::span<char> buffer) {
+  if (connection.kind == ExportKind::control) {
+    return gate_.is_fenced(connection.member) ? kFencedError : read_control(offset, buffer);
+  }
+  const auto read_data = [&] { return image_->read_data(offset, buffer); };
+  return is_observer(connection.member)
+             ? read_data()
+             : gate_.run_operation(connection.member, connection.generation, read_data);
+}
+
+int DiskService::write(const ExportName& connection, std::uint64_t offset, std::string_view bytes) {
+  if (connection.kind == ExportKind::control) {
+    return write_control(connection.member, offset, bytes);
+  }
+  if (is_observer(connection.member)) {
+    return kFencedError;
+  }
+  return gate_.run_operation(connection.member, connection.generation,
+                             [&] { return image_->write_data(offset, bytes); });
+}
+
+// A flush changes no data, so a fence need not drain it.
+int DiskService::flush(const ExportName& connection) {
+  return gate_.is_fenced(connection.member) ? kFencedError : image_->flush_data();
+}
+
+int DiskService::read_control(std::uint64_t offset, std::span<char> buffer) {
+  if (offset != kRecordOffset && offset != kHeartbeatOffset) {
+    return kMalformedRequestError;
+  }
+  std::unique_lock lock(memory_mutex_);
+  const std::string value = offset == kRecordOffset ? encode(record_) : encode(heartbeats_);
+  lock.unlock();
+  std::string message = encode(static_cast<std::uint32_t>(value.size())) + value;
+  message.resize(buffer.size());
+  std::copy(message.begin(), message.end(), buffer.begin());
+  return 0;
+}
+
+int DiskService::write_control(MemberId issuer, std::uint64_t offset, std::string_view bytes) {
+  try {
+    switch (offset) {
+      case kRecordOffset:
+        return swap_record(issuer, decode<Record>(bytes));
+      case kHeartbeatOffset:
+        return write_heartbeat(issuer, decode<std::string>(bytes));
+      case kFenceOffset:
+        return fence_member(issuer, decode<MemberId>(bytes));
+      default:
+        return kMalformedRequestError;
+    }
+  } catch (const ProtocolError&) {
+    return kMalformedRequestError;
+  }
+}
+
+int DiskService::swap_record(MemberId issuer, Record record) {
+  if (record.bytes.size() > kMaxRecordSize) {
+    return kMalformedRequestError;
+  }
+  // A fence takes metadata_mutex_ before it returns, which drains a swap that passed this check.
+  const std::lock_guard metadata_lock(metadata_mutex_);
+  if (gate_.is_fenced(issuer)) {
+    return kFencedError;
+  }
+  ImageMetadata metadata = image_->get_metadata();
+  if (metadata.record.revision != record.revision) {
+    return kMismatchError;
+  }
+  ++record.revision;
+  metadata.record = record;
+  if (image_->store_metadata(std::move(metadata)) != 0) {
+    return EIO;
+  }
+  const std::lock_guard memory_lock(memory_mutex_);
+  heartbeats_.revision = record.revision;
+  record_ = std::move(record);
+  return 0;
+}
+
+int DiskService::write_heartbeat(MemberId issuer, std::string bytes) {
+  if (bytes.size() > kMaxHeartbeatSize) {
+    return kMalformedRequestError;
+  }
+  // Checked under memory_mutex_, so a read that follows a fence sees the victim's last heartbeat.
+  const std::lock_guard lock(memory_mutex_);
+  if (is_observer(issuer) || gate_.is_fenced(issuer)) {
+    return kFencedError;
+  }
+  heartbeats_.slots[get_node(issuer)] = std::move(bytes);
+  return 0;
+}
+
+int DiskService::fence_member(MemberId issuer, MemberId target) {
+  if (!gate_.fence_member(issuer, target)) {
+    return kFencedError;
+  }
+  // Concurrent and repeated fences share one update of the image.
+  const std::lock_guard lock(metadata_mutex_);
+  if (image_->get_metadata().fences[get_node(target)] >= get_incarnation_number(target)) {
+    return 0;
+  }
+  ImageMetadata metadata = image_->get_metadata();
+  metadata.fences = gate_.get_fences();
+  return image_->store_metadata(std::move(metadata)) == 0 ? 0 : EIO;
+}
+
+}  // namespace interlock::disk

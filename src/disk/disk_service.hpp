@@ -1,0 +1,47 @@
+// The operations of the block-file service, independent of nbdkit.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "disk/access_gate.hpp"
+#include "disk/disk_image.hpp"
+
+namespace interlock::disk {
+
+// Thread-safe. Methods that return int return 0 or an error number. The caller checks that each
+// range lies inside the export.
+//
+// Readers see only a record that is durable. Heartbeat operations and record reads touch memory
+// alone, and take no lock that is held across I/O.
+class DiskService {
+ public:
+  explicit DiskService(std::unique_ptr<DiskImage> image);
+
+  ServiceIdentity get_identity() const { return identity_; }
+
+  // For a member's data connection, returns when its earlier connections have drained.
+  void open_connection(const ExportName& connection);
+
+  int read(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
+  int write(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
+  int flush(const ExportName& connection);
+
+ private:
+  int read_control(std::uint64_t offset, std::span<char> buffer);
+  int write_control(MemberId issuer, std::uint64_t offset, std::string_view bytes);
+  int swap_record(MemberId issuer, Record record);
+  int write_heartbeat(MemberId issuer, std::string bytes);
+  int fence_member(MemberId issuer, MemberId target);
+
+  std::unique_ptr<DiskImage> image_;
+  ServiceIdentity identity_;
+  AccessGate gate_;
+  std::mutex metadata_mutex_;  // Serializes the metadata methods of image_.
+  std::mutex memory_mutex_;    // Guards record_ and heartbeats_.
+  Record record_;
+  HeartbeatTable heartbeats_;
+};
+
+}  // namespace interlock::disk

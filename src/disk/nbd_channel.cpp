@@ -1,0 +1,263 @@
+#include "disk/nbd_channel.hpp"
+
+#include <fmt/core.h>
+#include <libnbd.h>
+
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/text.hpp"
+
+namespace interlock::disk {
+namespace {
+
+constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
+// A refused key looks like a service that died during the TLS handshake, or like a key file that is
+// being rewritten. Only this many consecutive failures, about a second of them, are a refusal.
+constexpr std::size_t kMaxKeyFailureCount = 50;
+
+std::string get_library_error() {
+  const char* message = nbd_get_error();
+  return message != nullptr ? message : "the connection was closed";
+}
+
+std::string get_export_description(nbd_handle* handle) {
+  const std::unique_ptr<char, decltype(&std::free)> text(nbd_get_export_description(handle),
+                                                         std::free);
+  return text ? text.get() : "it is not an Interlock disk service";
+}
+
+}  // namespace
+
+NbdChannel::NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId member,
+                       Duration silence_timeout)
+    : address_(config.disk.address),
+      key_file_(config.key_file),
+      export_name_{kind, config.cluster_id, member},
+      silence_timeout_(silence_timeout),
+      handle_(nullptr, nbd_close) {}
+
+NbdChannel::~NbdChannel() {
+  // Without NBD_CMD_DISC the service logs an error. With commands in flight libnbd would read their
+  // buffers, which may no longer exist.
+  if (is_open_ && in_flight_.empty()) {
+    nbd_aio_disconnect(handle_.get(), 0);
+  }
+}
+
+pollfd NbdChannel::get_poll_request() const {
+  if (!handle_) {
+    return {.fd = -1};
+  }
+  const unsigned direction = nbd_aio_get_direction(handle_.get());
+  const int events = ((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
+                     ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? POLLOUT : 0);
+  return {nbd_aio_get_fd(handle_.get()), static_cast<short>(events)};
+}
+
+MonotonicTime NbdChannel::get_next_deadline() const {
+  if (get_command_count() == 0) {
+    return kNever;
+  }
+  if (!handle_) {
+    return next_connection_time_;
+  }
+  if (is_open_ && !queued_.empty() && in_flight_.size() < kMaxInFlightCount) {
+    return {};
+  }
+  return last_activity_time_ + (is_open_ && !is_probing_ ? silence_timeout_ / 2 : silence_timeout_);
+}
+
+void NbdChannel::advance(MonotonicTime now, int poll_events) {
+  if (handle_ && poll_events != 0) {
+    process_events(now, poll_events);
+  }
+  if (!handle_ && !queued_.empty() && now >= next_connection_time_) {
+    start_connection(now);
+  }
+  if (handle_ && !is_open_ && nbd_aio_is_ready(handle_.get()) == 1) {
+    finish_handshake(now);
+  }
+  if (is_open_) {
+    collect_completions(now);
+  }
+  if (is_open_) {
+    send_commands(now);
+  }
+  if (handle_ && now >= get_next_deadline()) {
+    detect_silence(now);
+  }
+}
+
+void NbdChannel::start_connection(MonotonicTime now) {
+  const Result<std::vector<PresharedKey>> keys = load_keys(key_file_);
+  if (!keys.is_ok()) {
+    handle_key_failure(now, keys.get_status().get_message());
+    return;
+  }
+  // Trying every key in turn tolerates a rotation that reaches the hosts in any order.
+  const PresharedKey& key = (*keys)[key_failure_count_ % keys->size()];
+  // The clock orders the connections of successive channels of one incarnation too.
+  export_name_.generation =
+      std::max<std::uint64_t>(export_name_.generation + 1, now.time_since_epoch().count());
+  handle_.reset(nbd_create());
+  nbd_handle* handle = handle_.get();
+  last_activity_time_ = now;
+  if (handle == nullptr || nbd_set_tls(handle, LIBNBD_TLS_REQUIRE) != 0 ||
+      nbd_set_tls_username(handle, key.identity.c_str()) != 0 ||
+      nbd_set_tls_psk_file(handle, key_file_.c_str()) != 0 ||
+      nbd_set_export_name(handle, format_export_name(export_name_).c_str()) != 0 ||
+      nbd_set_full_info(handle, true) != 0 ||
+      nbd_set_request_structured_replies(handle, false) != 0 ||
+      nbd_aio_connect_tcp(handle, address_.host.c_str(), std::to_string(address_.port).c_str()) !=
+          0) {
+    fail_commands(now, kDisconnectedError, get_library_error());
+  }
+}
+
+void NbdChannel::finish_handshake(MonotonicTime now) {
+  const std::string description = get_export_description(handle_.get());
+  const std::optional<ServiceIdentity> identity = parse_identity(description);
+  if (!identity) {
+    fail_commands(now, kRefusedError, description);
+  } else if (export_name_.kind == ExportKind::data && connection_count_ != 0 &&
+             identity->image_id != identity_.image_id) {
+    fail_commands(now, kRefusedError, "the disk image was replaced");
+  } else {
+    identity_ = *identity;
+    ++connection_count_;
+    key_failure_count_ = 0;
+    is_open_ = true;
+  }
+}
+
+void NbdChannel::process_events(MonotonicTime now, int poll_events) {
+  last_activity_time_ = now;
+  is_probing_ = false;
+  // An error or hangup is passed on in the awaited direction, so that libnbd finds its cause.
+  const bool is_read = (nbd_aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_READ) != 0 &&
+                       poll_events != POLLOUT;
+  const int result =
+      is_read ? nbd_aio_notify_read(handle_.get()) : nbd_aio_notify_write(handle_.get());
+  if (result == 0 && !is_connection_lost()) {
+    return;
+  }
+  const std::string cause = result == 0 ? "the service closed the connection" : get_library_error();
+  // libnbd has no error code for a failed TLS handshake; its message names the GnuTLS function.
+  if (!is_open_ && cause.find("gnutls_handshake") != std::string::npos) {
+    handle_key_failure(
+        now, fmt::format("the service refuses every key in {} ({})", key_file_.native(), cause));
+  } else {
+    fail_commands(now, kDisconnectedError, cause);
+  }
+}
+
+void NbdChannel::collect_completions(MonotonicTime now) {
+  while (!in_flight_.empty()) {
+    const std::int64_t cookie = nbd_aio_peek_command_completed(handle_.get());
+    if (cookie <= 0) {
+      return;
+    }
+    const int error = nbd_aio_command_completed(handle_.get(), cookie) == 1
+                          ? 0
+                          : (nbd_get_errno() != 0 ? nbd_get_errno() : EIO);
+    if (error == kSupersededError) {
+      fail_commands(now, kDisconnectedError, "the service ended the connection");
+      return;
+    }
+    auto entry = in_flight_.extract(cookie);
+    INTERLOCK_CHECK(!entry.empty(), "libnbd completed an unknown command: cookie={}", cookie);
+    entry.mapped().complete(error);
+  }
+}
+
+void NbdChannel::send_commands(MonotonicTime now) {
+  while (!queued_.empty() && in_flight_.size() < kMaxInFlightCount) {
+    if (in_flight_.empty()) {
+      last_activity_time_ = now;
+    }
+    const std::int64_t cookie = send_command(queued_.front());
+    if (is_connection_lost()) {
+      fail_commands(now, kDisconnectedError, get_library_error());
+      return;
+    }
+    NbdCommand command = std::move(queued_.front());
+    queued_.pop_front();
+    if (cookie < 0) {
+      command.complete(nbd_get_errno() != 0 ? nbd_get_errno() : EIO);
+    } else {
+      in_flight_.emplace(cookie, std::move(command));
+    }
+  }
+}
+
+// Returns the command's cookie, or -1.
+std::int64_t NbdChannel::send_command(const NbdCommand& command) {
+  const std::span<std::byte> buffer = command.buffer;
+  switch (command.type) {
+    case NbdCommand::Type::read:
+      return nbd_aio_pread(handle_.get(), buffer.data(), buffer.size(), command.offset, {}, 0);
+    case NbdCommand::Type::write:
+      return nbd_aio_pwrite(handle_.get(), buffer.data(), buffer.size(), command.offset, {}, 0);
+    case NbdCommand::Type::flush:
+      return nbd_aio_flush(handle_.get(), {}, 0);
+    case NbdCommand::Type::probe:
+      break;
+  }
+  return nbd_aio_cache(handle_.get(), 1, 0, {}, 0);
+}
+
+void NbdChannel::detect_silence(MonotonicTime now) {
+  if (!is_open_ || is_probing_) {
+    fail_commands(
+        now, kDisconnectedError,
+        fmt::format("no answer for {} ms", silence_timeout_ / std::chrono::milliseconds(1)));
+    return;
+  }
+  NbdCommand probe{.complete = [](int /*error*/) {}};
+  const std::int64_t cookie = send_command(probe);
+  if (cookie < 0 || is_connection_lost()) {
+    fail_commands(now, kDisconnectedError, get_library_error());
+    return;
+  }
+  in_flight_.emplace(cookie, std::move(probe));
+  is_probing_ = true;
+  // The probe gets half the timeout, even if this process was paused before it sent the probe.
+  last_activity_time_ = now - silence_timeout_ / 2;
+}
+
+bool NbdChannel::is_connection_lost() const {
+  return nbd_aio_is_dead(handle_.get()) == 1 || nbd_aio_is_closed(handle_.get()) == 1;
+}
+
+// The queued commands wait for the next attempt, until the failures amount to a refusal.
+void NbdChannel::handle_key_failure(MonotonicTime now, std::string_view cause) {
+  if (++key_failure_count_ < kMaxKeyFailureCount) {
+    close_connection(now);
+  } else {
+    fail_commands(now, kRefusedError, cause);
+  }
+}
+
+void NbdChannel::close_connection(MonotonicTime now) {
+  next_connection_time_ = is_open_ ? now : now + kReconnectInterval;
+  handle_.reset();
+  is_open_ = false;
+  is_probing_ = false;
+}
+
+void NbdChannel::fail_commands(MonotonicTime now, int error, std::string_view cause) {
+  failure_cause_ = fmt::format("disk {}: {}", format_address(address_), escape_bytes(cause));
+  key_failure_count_ = 0;
+  close_connection(now);
+  const auto in_flight = std::exchange(in_flight_, {});
+  const auto queued = std::exchange(queued_, {});
+  for (const auto& entry : in_flight) {
+    entry.second.complete(error);
+  }
+  for (const NbdCommand& command : queued) {
+    command.complete(error);
+  }
+}
+
+}  // namespace interlock::disk

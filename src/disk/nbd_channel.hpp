@@ -1,0 +1,94 @@
+// A queue of NBD commands, and the connection that carries them.
+#pragma once
+
+#include <poll.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+
+#include "base/time.hpp"
+#include "config/cluster_config.hpp"
+#include "disk/disk_protocol.hpp"
+
+struct nbd_handle;
+
+namespace interlock::disk {
+
+// The connection failed. The command may have run, or may run until the next connection opens.
+inline constexpr int kDisconnectedError = ENOTCONN;
+// The service is not this cluster's disk, or refuses every key. The command was not sent.
+inline constexpr int kRefusedError = EKEYREJECTED;
+
+struct NbdCommand {
+  enum class Type : std::uint8_t { read, write, flush, probe };
+
+  Type type = Type::probe;
+  std::uint64_t offset = 0;
+  std::span<std::byte> buffer;  // Valid until completion. A write does not modify it.
+  // Receives 0, the service's error number, kDisconnectedError or kRefusedError. May submit.
+  std::function<void(int error)> complete;
+};
+
+// Connects when it has commands. A connection that stays silent for silence_timeout while a reply
+// is due has failed; a probe at half that time tells a slow command from a silent connection.
+// A data channel refuses an image other than the first one that it saw.
+//
+// Not thread-safe. The owner bounds the number of commands. Destruction drops them uncompleted.
+class NbdChannel {
+ public:
+  static constexpr std::size_t kMaxInFlightCount = kWorkerCount - 1;
+
+  NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId member,
+             Duration silence_timeout);
+  ~NbdChannel();
+
+  void submit(NbdCommand command) { queued_.push_back(std::move(command)); }
+  std::size_t get_command_count() const { return queued_.size() + in_flight_.size(); }
+
+  // The owner polls for get_poll_request() until get_next_deadline(), and then calls advance().
+  pollfd get_poll_request() const;
+  MonotonicTime get_next_deadline() const;
+  void advance(MonotonicTime now, int poll_events);
+
+  // Of the latest connection that opened.
+  const ServiceIdentity& get_identity() const { return identity_; }
+  std::uint64_t get_connection_count() const { return connection_count_; }
+  // Explains the latest kDisconnectedError or kRefusedError.
+  const std::string& get_failure_cause() const { return failure_cause_; }
+
+ private:
+  void start_connection(MonotonicTime now);
+  void finish_handshake(MonotonicTime now);
+  void process_events(MonotonicTime now, int poll_events);
+  void collect_completions(MonotonicTime now);
+  void send_commands(MonotonicTime now);
+  std::int64_t send_command(const NbdCommand& command);
+  void detect_silence(MonotonicTime now);
+  bool is_connection_lost() const;
+  void handle_key_failure(MonotonicTime now, std::string_view cause);
+  void close_connection(MonotonicTime now);
+  void fail_commands(MonotonicTime now, int error, std::string_view cause);
+
+  Address address_;
+  std::filesystem::path key_file_;
+  ExportName export_name_;
+  Duration silence_timeout_;
+
+  std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
+  bool is_open_ = false;  // The handshake is complete.
+  bool is_probing_ = false;
+  MonotonicTime last_activity_time_;
+  MonotonicTime next_connection_time_;
+  std::size_t key_failure_count_ = 0;  // Consecutive.
+  ServiceIdentity identity_;
+  std::uint64_t connection_count_ = 0;
+  std::string failure_cause_;
+
+  std::deque<NbdCommand> queued_;
+  std::map<std::int64_t, NbdCommand> in_flight_;  // By libnbd cookie.
+};
+
+}  // namespace interlock::disk

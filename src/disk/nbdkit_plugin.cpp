@@ -1,0 +1,164 @@
+// Adapts DiskService to nbdkit's plugin interface. `interlock disk` passes the parameters.
+#define NBDKIT_API_VERSION 2
+#define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
+#include <fmt/core.h>
+#include <nbdkit-plugin.h>
+
+#include <csignal>
+#include <system_error>
+
+#include "base/text.hpp"
+#include "disk/disk_service.hpp"
+#include "posix/files.hpp"
+
+namespace interlock::disk {
+namespace {
+
+ImageOptions image_options;
+std::filesystem::path pid_file;
+DiskService* service = nullptr;  // Lives until the process ends.
+
+// NBD has no way to explain a refused handshake. So a refused connection opens an export of size 0,
+// whose description gives the cause.
+struct Connection {
+  std::optional<ExportName> name;  // Empty if refused.
+  std::string description;
+};
+
+const Connection& get_connection(void* handle) { return *static_cast<Connection*>(handle); }
+
+int report_status(const Status& status) {
+  if (!status.is_ok()) {
+    nbdkit_error("%s", status.get_message().c_str());
+  }
+  return status.is_ok() ? 0 : -1;
+}
+
+int set_parameter(const char* key, const char* value) {
+  const std::string_view name = key;
+  if (name == "size") {
+    return nbdkit_parse_uint64_t(key, value, &image_options.data_size);
+  }
+  if (name == "image") {
+    image_options.file = value;
+  } else if (name == "cluster-id") {
+    image_options.cluster_id = value;
+  } else if (name == "pid-file") {
+    pid_file = value;
+  } else {
+    return report_status({StatusCode::invalid_argument, "unknown parameter " + escape_bytes(name)});
+  }
+  return 0;
+}
+
+int open_image() {
+  Result<std::unique_ptr<DiskImage>> image = DiskImage::open(image_options);
+  if (image.is_ok()) {
+    service = new DiskService(*std::move(image));
+  }
+  return report_status(image.get_status());
+}
+
+// nbdkit's own handlers wait until every client disconnects, which an idle node never does. Exiting
+// at once is safe: the service holds no acknowledged write in its own memory.
+int start_serving() {
+  for (const int signal_number : {SIGTERM, SIGINT, SIGQUIT, SIGHUP}) {
+    std::signal(signal_number, [](int) { ::_exit(0); });
+  }
+  std::signal(SIGXFSZ, SIG_IGN);
+  return report_status(posix::write_pid_file(pid_file, ::getpid()));
+}
+
+void* open_connection(int /*is_read_only*/) {
+  const char* requested_name = nbdkit_export_name();
+  if (requested_name == nullptr) {
+    return nullptr;
+  }
+  const std::string_view text = requested_name;
+  const std::optional<ExportName> name =
+      text.empty() ? ExportName{.cluster_id = image_options.cluster_id} : parse_export_name(text);
+  if (!name) {
+    return new Connection{{}, "the export name is not KIND/CLUSTER_ID/NODE/INCARNATION/GENERATION"};
+  }
+  if (name->cluster_id != image_options.cluster_id) {
+    return new Connection{{}, "the disk belongs to another cluster, " + image_options.cluster_id};
+  }
+  service->open_connection(*name);
+  return new Connection{name, format_identity(service->get_identity())};
+}
+
+std::int64_t get_export_size(void* handle) {
+  const std::optional<ExportName>& name = get_connection(handle).name;
+  if (!name) {
+    return 0;
+  }
+  return static_cast<std::int64_t>(name->kind == ExportKind::control ? kControlExportSize
+                                                                     : image_options.data_size);
+}
+
+int is_writable(void* handle) {
+  const std::optional<ExportName>& name = get_connection(handle).name;
+  return name && (name->kind == ExportKind::control || !is_observer(name->member)) ? 1 : 0;
+}
+
+// Runs operation(export name), and passes its error number to nbdkit.
+int run_command(void* handle, const char* command_name, auto operation) {
+  const std::optional<ExportName>& name = get_connection(handle).name;
+  const int error = name ? operation(*name) : EPERM;
+  if (error == 0) {
+    return 0;
+  }
+  if (error != kFencedError && error != kMismatchError && error != kSupersededError) {
+    nbdkit_error("%s failed: %s", command_name, std::generic_category().message(error).c_str());
+  }
+  nbdkit_set_error(error);
+  return -1;
+}
+
+int read_range(void* handle, void* buffer, std::uint32_t size, std::uint64_t offset,
+               std::uint32_t /*flags*/) {
+  return run_command(handle, "read", [=](const ExportName& name) {
+    return service->read(name, offset, {static_cast<char*>(buffer), size});
+  });
+}
+
+int write_range(void* handle, const void* bytes, std::uint32_t size, std::uint64_t offset,
+                std::uint32_t /*flags*/) {
+  return run_command(handle, "write", [=](const ExportName& name) {
+    return service->write(name, offset, {static_cast<const char*>(bytes), size});
+  });
+}
+
+int flush_writes(void* handle, std::uint32_t /*flags*/) {
+  return run_command(handle, "flush", [](const ExportName& name) { return service->flush(name); });
+}
+
+nbdkit_plugin make_plugin() {
+  nbdkit_plugin plugin{};
+  plugin.name = "interlock";
+  plugin.longname = "Interlock block-file service";
+  plugin.config_help = "image=FILE cluster-id=ID size=BYTES pid-file=FILE";
+  plugin.config = set_parameter;
+  plugin.get_ready = open_image;
+  plugin.after_fork = start_serving;
+  plugin.open = open_connection;
+  plugin.close = [](void* handle) { delete static_cast<Connection*>(handle); };
+  plugin.export_description = [](void* handle) {
+    return get_connection(handle).description.c_str();
+  };
+  plugin.get_size = get_export_size;
+  plugin.can_write = is_writable;
+  plugin.pread = read_range;
+  plugin.pwrite = write_range;
+  plugin.flush = flush_writes;
+  // NBD_CMD_CACHE is advisory. Clients send it as a liveness probe that touches no device.
+  plugin.cache = [](void*, std::uint32_t, std::uint64_t, std::uint32_t) { return 0; };
+  return plugin;
+}
+
+nbdkit_plugin plugin = make_plugin();
+
+}  // namespace
+}  // namespace interlock::disk
+
+NBDKIT_REGISTER_PLUGIN(interlock::disk::plugin)
