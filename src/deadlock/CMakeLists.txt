@@ -1,5 +1,18 @@
 interlock_add_component(deadlock
   SOURCES cycle_search.cpp deadlock_detector.cpp detection_round.cpp resolver.cpp
-          victim_registry.cpp victim_selector.cpp wait_for_graph.cpp wait_reporter.cpp
-          wait_table.cpp
+          victim_minimizer.cpp victim_registry.cpp victim_selector.cpp wait_for_graph.cpp
+          wait_reporter.cpp wait_table.cpp
   LIBRARIES interlock_base)
+
+if(INTERLOCK_BUILD_TESTS)
+  interlock_add_component(deadlock_testing
+    SOURCES testing/fake_cluster.cpp testing/fake_wait_source.cpp testing/scenario.cpp
+    LIBRARIES interlock_deadlock)
+  interlock_add_test(deadlock SOURCES deadlock_detector_test.cpp victim_rules_test.cpp
+                     LIBRARIES interlock_deadlock_testing)
+  interlock_add_test(deadlock_property SOURCES deadlock_property_test.cpp
+                     LIBRARIES interlock_deadlock_testing rapidcheck)
+  set_tests_properties(deadlock_property PROPERTIES ENVIRONMENT "RC_PARAMS=max_success=5000")
+  add_executable(deadlock_benchmark deadlock_benchmark.cpp)
+  target_link_libraries(deadlock_benchmark PRIVATE interlock_deadlock_testing benchmark::benchmark)
+endif()

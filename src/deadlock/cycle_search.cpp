@@ -8,6 +8,8 @@ Task CycleSearch::find_all_components(std::vector<VertexList>& components) {
   VertexList vertices;
   vertices.reserve(graph_.get_vertex_count());
   states_.reserve(graph_.get_vertex_count());
+  frames_.reserve(graph_.get_vertex_count());
+  stack_.reserve(graph_.get_vertex_count());
   for (Vertex vertex = 0; vertex < graph_.get_vertex_count(); ++vertex) {
     vertices.push_back(vertex);
     states_.emplace_back();
@@ -36,7 +38,7 @@ Task CycleSearch::find_components(const VertexList& scope, std::vector<VertexLis
     }
     while (!frames_.empty()) {
       const Frame frame = frames_.back();
-      if (frame.edge_index != kNoIndex) {
+      if (frame.remaining_targets != std::default_sentinel) {
         follow_next_edge(frames_.back());
       } else {
         frames_.pop_back();
@@ -62,19 +64,19 @@ void CycleSearch::enter_vertex(Vertex vertex) {
   states_[vertex].search_number = search_number_;
   states_[vertex].link = stack_index;
   stack_.push_back(vertex);
-  frames_.push_back({vertex, graph_.get_first_edge_index(vertex), stack_index});
+  frames_.push_back({vertex, stack_index, graph_.list_targets(vertex)});
 }
 
 void CycleSearch::follow_next_edge(Frame& frame) {
-  const WaitForGraph::Edge& edge = graph_.get_edge(frame.edge_index);
-  frame.edge_index = edge.next_index;
-  if (!is_usable(edge.target)) {
+  const Vertex target = *frame.remaining_targets;
+  ++frame.remaining_targets;
+  if (!is_usable(target)) {
     return;
   }
-  if (is_visited(edge.target)) {
-    states_[frame.vertex].link = std::min(states_[frame.vertex].link, states_[edge.target].link);
+  if (is_visited(target)) {
+    states_[frame.vertex].link = std::min(states_[frame.vertex].link, states_[target].link);
   } else {
-    enter_vertex(edge.target);
+    enter_vertex(target);
   }
 }
 
@@ -97,9 +99,7 @@ Task CycleSearch::find_shortest_cycle(Vertex start, VertexList& cycle) {
   while (!stack_.empty()) {
     const Vertex vertex = stack_.back();
     stack_.pop_back();
-    for (std::uint32_t index = graph_.get_first_edge_index(vertex); index != kNoIndex;
-         index = graph_.get_edge(index).next_index) {
-      const Vertex target = graph_.get_edge(index).target;
+    for (const Vertex target : graph_.list_targets(vertex)) {
       if (target == start) {
         co_await trace_cycle(start, vertex, cycle);
         co_return;

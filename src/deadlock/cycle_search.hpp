@@ -46,8 +46,8 @@ class CycleSearch {
 
   struct Frame {
     Vertex vertex = 0;
-    std::uint32_t edge_index = 0;
     std::uint32_t stack_index = 0;
+    WaitForGraph::TargetRange remaining_targets;
   };
 
   bool is_usable(Vertex vertex) const {

@@ -57,6 +57,7 @@ Task DetectionRound::collect_waits(bool is_complete) {
   send_query(participants_, WaitQuery{id_, is_complete});
   co_await wait_for_reports();
   auto chunks = std::move(wait_chunks_);
+  table_.reserve_waits(chunks.size() * kMaxChunkSize);
   for (auto& chunk : chunks) {
     for (const WaitEntry& entry : chunk.second) {
       table_.add_wait(chunk.first, entry);
@@ -73,7 +74,9 @@ Task DetectionRound::collect_holds() {
     query.transactions.push_back(transaction.summary.id);
     if (query.transactions.size() == kMaxChunkSize || &transaction == &transactions.back()) {
       send_query(participants_, query);
-      co_await runner_.count_steps(query.transactions.size() * std::popcount(participants_));
+      // Includes the local member's work for the query, so that the pause accounts for it.
+      co_await runner_.count_steps(query.transactions.size() *
+                                   (kRecordStepCount + std::popcount(participants_)));
       query.transactions.clear();
     }
   }

@@ -12,7 +12,7 @@ constexpr Duration kStallTimeout = 30ms;
 constexpr std::size_t kMaxConcurrentRoundCount = 8;
 
 // The pause after a round. It keeps detection to about a tenth of the resolver's time.
-constexpr Duration kPausePerStep = 50ns;
+constexpr Duration kPausePerStep = 100ns;
 constexpr Duration kMinGeneralPause = 10ms;
 constexpr Duration kMaxPause = 200ms;
 

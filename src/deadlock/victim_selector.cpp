@@ -1,16 +1,13 @@
 #include "deadlock/victim_selector.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <tuple>
 
 namespace interlock::deadlock {
 namespace {
 
-// Removing one request at a time costs several searches of the component per victim. After this
-// many steps, the remaining victims of a component are selected by cost alone.
-constexpr std::uint64_t kBaseRemovalStepCount = 200'000;
-constexpr std::uint64_t kRemovalStepCountPerVertex = 100;
+// Added to the size of a component in get_step_limit(), so that a small one is never limited.
+constexpr std::uint64_t kBaseVertexCount = 2000;
 // The most requests of one cycle that remove_preferred_request() examines.
 constexpr std::size_t kMaxOverlapTestCount = 16;
 
@@ -27,10 +24,10 @@ Task VictimSelector::select_victims(std::vector<VertexList>& cycles) {
   co_await omit_dependent_cycles(cycles);
 }
 
-Task VictimSelector::resolve_component(const VertexList& component,
-                                       std::vector<VertexList>& cycles) {
-  const std::uint64_t step_limit = runner_.get_step_count() + kBaseRemovalStepCount +
-                                   kRemovalStepCountPerVertex * component.size();
+Task VictimSelector::resolve_component(VertexList& component, std::vector<VertexList>& cycles) {
+  // Removing one request at a time costs several searches of the component per victim. Past the
+  // limit, the remaining victims are selected by cost alone.
+  const std::uint64_t step_limit = runner_.get_step_count() + get_step_limit(component);
   candidates_.clear();
   std::vector<VertexList> parts(1, component);
   while (!parts.empty()) {
@@ -55,8 +52,7 @@ Task VictimSelector::resolve_component(const VertexList& component,
     }
     co_await search_.find_components(part, parts);
   }
-  co_await search_.set_scope(component);
-  co_await restore_redundant_candidates(cycles);
+  co_await restore_redundant_candidates(component, cycles);
 }
 
 // Sets `requests` to those of `cycle`, the preferred victim first.
@@ -170,31 +166,22 @@ Task VictimSelector::remove_all_requests(const VertexList& component) {
   }
 }
 
-// Restores each candidate that closes no cycle, the least preferred victim first. The others are
-// the victims. Restoring a request never invalidates the cycle of an earlier victim.
-Task VictimSelector::restore_redundant_candidates(std::vector<VertexList>& cycles) {
-  std::vector<std::uint32_t> order(candidates_.size());
-  std::iota(order.begin(), order.end(), 0);
-  // The sort is stable, so later converters stay in queue order.
-  const auto is_restored_earlier = [this](std::uint32_t first_index, std::uint32_t second_index) {
-    const Candidate& first = candidates_[first_index];
-    const Candidate& second = candidates_[second_index];
-    return !first.is_later_converter &&
-           (second.is_later_converter || is_cheaper(second.request, first.request));
+Task VictimSelector::restore_redundant_candidates(VertexList& component,
+                                                  std::vector<VertexList>& cycles) {
+  std::vector<VictimCandidate*> order;
+  order.reserve(candidates_.size());
+  for (VictimCandidate& candidate : candidates_) {
+    order.push_back(&candidate);
+  }
+  // The least preferred victim is first. The sort is stable, so converters stay in queue order.
+  const auto is_restored_earlier = [this](const VictimCandidate* first,
+                                          const VictimCandidate* second) {
+    return !first->is_later_converter &&
+           (second->is_later_converter || is_cheaper(second->request, first->request));
   };
   co_await sort_in_slices(runner_, order, is_restored_earlier);
-  for (const std::uint32_t index : order) {
-    Candidate& candidate = candidates_[index];
-    if (candidate.cycle.empty() || search_.is_removed(candidate.cycle.back())) {
-      co_await search_.find_shortest_cycle(candidate.request, candidate.cycle);
-    }
-    if (candidate.cycle.empty()) {
-      search_.set_removed(candidate.request, false);
-    } else {
-      cycles.push_back(std::move(candidate.cycle));
-    }
-    co_await runner_.count_steps(4);
-  }
+  VictimMinimizer minimizer(graph_, runner_, search_, component, std::move(order));
+  co_await minimizer.decide_candidates(get_step_limit(component), cycles);
 }
 
 // Cancelling a request also deletes the edges that its requested mode caused.
@@ -216,7 +203,11 @@ Task VictimSelector::omit_dependent_cycles(std::vector<VertexList>& cycles) {
   cycles = std::move(independent_cycles);
 }
 
-void VictimSelector::add_candidate(Candidate candidate) {
+std::uint64_t VictimSelector::get_step_limit(const VertexList& component) const {
+  return step_limit_factor_ * (kBaseVertexCount + component.size());
+}
+
+void VictimSelector::add_candidate(VictimCandidate candidate) {
   search_.set_removed(candidate.request, true);
   candidates_.push_back(std::move(candidate));
 }

@@ -6,47 +6,49 @@
 // In a chordless cycle the preference is: a request on all overlapping cycles, the later of two
 // converters on one resource, the lowest victim cost, the fewest locks, the latest first request.
 //
-// The cost is linear for a strongly connected component that needs few victims or only converters,
-// and at most quadratic in the size of any other component.
+// The cost is linear for a strongly connected component that needs few victims or only converters.
+// Other components are left to VictimMinimizer.
 #pragma once
 
 #include <vector>
 
-#include "deadlock/cycle_search.hpp"
+#include "deadlock/victim_minimizer.hpp"
 
 namespace interlock::deadlock {
 
+// A method whose cost can be quadratic gets this many steps per vertex of a component.
+inline constexpr std::uint64_t kStepLimitFactor = 100;
+
 class VictimSelector {
  public:
-  VictimSelector(const WaitForGraph& graph, SliceRunner& runner)
-      : graph_(graph), runner_(runner), search_(graph, runner) {}
+  VictimSelector(const WaitForGraph& graph, SliceRunner& runner,
+                 std::uint64_t step_limit_factor = kStepLimitFactor)
+      : graph_(graph),
+        runner_(runner),
+        search_(graph, runner),
+        step_limit_factor_(step_limit_factor) {}
 
   // Appends one cycle per victim, in the form of CycleSearch::find_shortest_cycle(). Call it once.
   Task select_victims(std::vector<VertexList>& cycles);
 
  private:
-  // A request that has been removed from the graph, and that may still prove redundant.
-  struct Candidate {
-    Vertex request = 0;
-    bool is_later_converter = false;
-    VertexList cycle;  // Empty if none is known yet.
-  };
-
-  Task resolve_component(const VertexList& component, std::vector<VertexList>& cycles);
+  Task resolve_component(VertexList& component, std::vector<VertexList>& cycles);
   Task rank_requests(const VertexList& cycle, VertexList& requests);
   Task remove_common_request(const VertexList& component, VertexList requests);
   Task remove_later_converters(const VertexList& component);
   Task remove_preferred_request(const VertexList& component, const VertexList& requests);
   Task remove_all_requests(const VertexList& component);
-  Task restore_redundant_candidates(std::vector<VertexList>& cycles);
+  Task restore_redundant_candidates(VertexList& component, std::vector<VertexList>& cycles);
   Task omit_dependent_cycles(std::vector<VertexList>& cycles);
-  void add_candidate(Candidate candidate);
+  void add_candidate(VictimCandidate candidate);
+  std::uint64_t get_step_limit(const VertexList& component) const;
   bool is_cheaper(Vertex first, Vertex second) const;
 
   const WaitForGraph& graph_;
   SliceRunner& runner_;
   CycleSearch search_;
-  std::vector<Candidate> candidates_;  // Of the current component.
+  std::uint64_t step_limit_factor_;
+  std::vector<VictimCandidate> candidates_;  // Of the current component.
 };
 
 }  // namespace interlock::deadlock

@@ -32,6 +32,7 @@ Task WaitForGraph::build_edges() {
 // The vertices of the transactions follow those of the requests.
 Task WaitForGraph::add_request_vertices() {
   const std::uint32_t wait_count = table_.get_wait_count();
+  latest_holds_.assign(table_.get_transactions().size(), kNoIndex);
   vertices_.reserve(4 * table_.get_locks().size());
   edges_.reserve(6 * table_.get_locks().size());
   for (std::uint32_t index = 0; index < wait_count + table_.get_transactions().size(); ++index) {
@@ -72,13 +73,16 @@ Task WaitForGraph::add_resource(std::uint32_t resource_index) {
 Task WaitForGraph::add_edges_to_locks_ahead(const ResourceLocks& locks) {
   BlockerSets blockers = kEmptySets;
   for (const std::uint32_t holder : locks.holders) {
-    const ModeMask blocked_modes = get_modes_blocked_by_hold(table_.get_locks()[holder]);
-    add_blocker(blockers, blocked_modes & locks.requested_modes, VertexKind::held_lock, holder);
+    const ReportedLock& lock = table_.get_locks()[holder];
+    latest_holds_[lock.transaction_index] =
+        add_blocker(blockers, get_modes_blocked_by_hold(lock) & locks.requested_modes,
+                    VertexKind::held_lock, holder);
     co_await runner_.count_steps(kLockStepCount);
   }
   Vertex requests_ahead = kNoIndex;
   for (const Vertex request : locks.queue) {
     const ReportedLock& lock = get_lock(request);
+    add_edge_to_own_hold(request);
     add_edge(request, requests_ahead);
     add_edge(request, blockers[get_mode_index(lock.requested_mode)]);
     requests_ahead = add_union(requests_ahead, request);
@@ -104,10 +108,20 @@ Task WaitForGraph::add_edges_to_converters_behind(const ResourceLocks& locks) {
   }
 }
 
-void WaitForGraph::add_blocker(BlockerSets& sets, ModeMask blocked_modes, VertexKind kind,
-                               std::uint32_t lock_index) {
+// The edge is redundant. It lets a search find a transaction that blocks itself in O(1).
+void WaitForGraph::add_edge_to_own_hold(Vertex request) {
+  const ReportedLock& lock = get_lock(request);
+  const Vertex hold = latest_holds_[lock.transaction_index];
+  if (hold != kNoIndex && get_lock(hold).resource_index == lock.resource_index &&
+      (get_modes_blocked_by_hold(get_lock(hold)) & get_mode_bit(lock.requested_mode)) != 0) {
+    add_edge(request, hold);
+  }
+}
+
+Vertex WaitForGraph::add_blocker(BlockerSets& sets, ModeMask blocked_modes, VertexKind kind,
+                                 std::uint32_t lock_index) {
   if (blocked_modes == 0) {
-    return;
+    return kNoIndex;
   }
   const Vertex blocker = add_vertex(kind, lock_index);
   add_edge(blocker, table_.get_wait_count() + get_lock(blocker).transaction_index);
@@ -116,6 +130,7 @@ void WaitForGraph::add_blocker(BlockerSets& sets, ModeMask blocked_modes, Vertex
       sets[get_mode_index(mode)] = add_union(sets[get_mode_index(mode)], blocker);
     }
   }
+  return blocker;
 }
 
 Vertex WaitForGraph::add_union(Vertex set, Vertex member) {

@@ -9,9 +9,11 @@
 //      The exception is a resource that no cycle can cross: its requests have no outgoing edges.
 //   2. Every cycle contains a request and an intermediate vertex.
 //   3. The vertex of a request equals its index in WaitTable::get_locks().
+//   4. An edge from an intermediate vertex leads to a lower vertex.
 #pragma once
 
 #include <array>
+#include <iterator>
 #include <vector>
 
 #include "deadlock/sliced_task.hpp"
@@ -32,9 +34,21 @@ enum class VertexKind : std::uint8_t {
 
 class WaitForGraph {
  public:
-  struct Edge {
-    Vertex target = 0;
-    std::uint32_t next_index = kNoIndex;  // The next edge from the same vertex.
+  // The targets of one vertex's edges, the latest edge first. It is its own iterator.
+  class TargetRange {
+   public:
+    TargetRange(const WaitForGraph& graph, std::uint32_t edge_index)
+        : graph_(&graph), edge_index_(edge_index) {}
+
+    TargetRange begin() const { return *this; }
+    std::default_sentinel_t end() const { return {}; }
+    bool operator==(std::default_sentinel_t) const { return edge_index_ == kNoIndex; }
+    Vertex operator*() const { return graph_->edges_[edge_index_].target; }
+    void operator++() { edge_index_ = graph_->edges_[edge_index_].next_index; }
+
+   private:
+    const WaitForGraph* graph_;
+    std::uint32_t edge_index_;
   };
 
   // `table` must outlive the graph, and must not change after build_edges() has started.
@@ -55,12 +69,16 @@ class WaitForGraph {
     return table_.get_transactions()[get_lock(vertex).transaction_index];
   }
 
-  std::uint32_t get_first_edge_index(Vertex vertex) const {
-    return vertices_[vertex].first_edge_index;
+  TargetRange list_targets(Vertex vertex) const {
+    return {*this, vertices_[vertex].first_edge_index};
   }
-  const Edge& get_edge(std::uint32_t index) const { return edges_[index]; }
 
  private:
+  struct Edge {
+    Vertex target = 0;
+    std::uint32_t next_index = kNoIndex;  // The next edge from the same vertex.
+  };
+
   struct VertexData {
     std::uint32_t first_edge_index = kNoIndex;
     std::uint32_t lock_index = kNoIndex;
@@ -81,8 +99,10 @@ class WaitForGraph {
   Task add_resource(std::uint32_t resource_index);
   Task add_edges_to_locks_ahead(const ResourceLocks& locks);
   Task add_edges_to_converters_behind(const ResourceLocks& locks);
-  void add_blocker(BlockerSets& sets, ModeMask blocked_modes, VertexKind kind,
-                   std::uint32_t lock_index);
+  // Returns the vertex of the lock, or kNoIndex if `blocked_modes` is empty.
+  Vertex add_blocker(BlockerSets& sets, ModeMask blocked_modes, VertexKind kind,
+                     std::uint32_t lock_index);
+  void add_edge_to_own_hold(Vertex request);
   Vertex add_union(Vertex set, Vertex member);
   Vertex add_vertex(VertexKind kind, std::uint32_t lock_index);
   void add_edge(Vertex source, Vertex target);
@@ -91,6 +111,8 @@ class WaitForGraph {
   SliceRunner& runner_;
   std::vector<VertexData> vertices_;
   std::vector<Edge> edges_;
+  // For each transaction, the vertex of its latest holder in add_edges_to_locks_ahead().
+  VertexList latest_holds_;
 };
 
 }  // namespace interlock::deadlock

@@ -4,6 +4,16 @@
 
 namespace interlock::deadlock {
 
+void WaitTable::reserve_waits(std::size_t wait_count) {
+  const std::size_t lock_count = 2 * wait_count;
+  locks_.reserve(lock_count);
+  known_locks_.reserve(lock_count);
+  transactions_.reserve(wait_count);
+  transaction_indexes_.reserve(wait_count);
+  resources_.reserve(wait_count);
+  resource_indexes_.reserve(wait_count);
+}
+
 void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   if (!known_locks_.emplace(node, entry.lock.lock.lock).second) {
     return;

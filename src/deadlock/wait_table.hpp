@@ -41,6 +41,8 @@ struct ReportedResource {
 
 class WaitTable {
  public:
+  // Avoids growth, which would take longer than a slice in a large table.
+  void reserve_waits(std::size_t wait_count);
   void add_wait(NodeId node, const WaitEntry& entry);
   // Ignores a lock whose resource has no wait, or whose transaction has none.
   void add_hold(NodeId node, const LockEntry& entry);

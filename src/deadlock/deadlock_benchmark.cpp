@@ -1,0 +1,59 @@
+// The CPU time that four detectors need for one large lock state, and the length of their slices.
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+
+#include "deadlock/testing/fake_cluster.hpp"
+
+namespace interlock::deadlock {
+namespace {
+
+using Microseconds = std::chrono::duration<double, std::micro>;
+
+// The time of an iteration ends with the last victim. It is summed over the nodes.
+void resolve_scenario(benchmark::State& state, Scenario (*make_scenario)()) {
+  const Scenario scenario = make_scenario();
+  std::vector<Duration> call_durations;
+  for ([[maybe_unused]] const auto iteration : state) {
+    FakeCluster cluster;
+    cluster.add_scenario(scenario);
+    const auto start_time = std::chrono::steady_clock::now();
+    auto end_time = start_time;
+    cluster.victim_observer = [&](std::size_t) { end_time = std::chrono::steady_clock::now(); };
+    cluster.run_for(std::chrono::minutes(10));
+    state.SetIterationTime(std::chrono::duration<double>(end_time - start_time).count());
+    state.counters["victims"] = cluster.get_victims().size();
+    const std::vector<Duration>& durations = cluster.get_call_durations();
+    call_durations.insert(call_durations.end(), durations.begin(), durations.end());
+  }
+  std::sort(call_durations.begin(), call_durations.end());
+  state.counters["call_p99_us"] =
+      Microseconds(call_durations[call_durations.size() * 99 / 100]).count();
+  state.counters["call_max_us"] = Microseconds(call_durations.back()).count();
+}
+
+void register_scenario(const char* name, Scenario (*make_scenario)()) {
+  benchmark::RegisterBenchmark(name, resolve_scenario, make_scenario)
+      ->UseManualTime()
+      ->Iterations(3)
+      ->Unit(benchmark::kMillisecond);
+}
+
+}  // namespace
+}  // namespace interlock::deadlock
+
+int main(int argument_count, char** arguments) {
+  using namespace interlock::deadlock;
+  register_scenario("cycle_of_1000", [] { return make_ring(1, 1000); });
+  register_scenario("5000_cycles", [] { return make_disjoint_cycles(5000); });
+  register_scenario("behind_20000_waiters", [] { return make_cycle_behind_waiters(20'000); });
+  register_scenario("through_500000_locks",
+                    [] { return make_cycle_through_large_transaction(500'000); });
+  register_scenario("5000_converters", [] { return make_converter_group(1, 5000); });
+  register_scenario("2_groups_of_10000", [] { return make_ring_of_groups(2, 10'000); });
+  register_scenario("5_groups_of_4000", [] { return make_ring_of_groups(5, 4000); });
+  register_scenario("20000_self_blocked", [] { return make_self_blocked_group(20'000); });
+  register_scenario("20000_random_waits", [] { return make_random_waits(20'000); });
+  benchmark::Initialize(&argument_count, arguments);
+  benchmark::RunSpecifiedBenchmarks();
+}

@@ -1,0 +1,267 @@
+// The protocol between the detectors: triggers, confirmation, late members and epoch changes.
+// Every time here is simulated.
+#include <gmock/gmock.h>
+
+#include "deadlock/messages.hpp"
+#include "deadlock/testing/fake_cluster.hpp"
+
+namespace interlock::deadlock {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+// The indexes of the locks in make_ring(1, 2), whose transactions are on nodes 1 and 2.
+constexpr std::size_t kFirstHold = 0;
+constexpr std::size_t kFirstWait = 1;
+constexpr std::size_t kSecondWait = 3;
+constexpr NodeMask kAllNodes = 0b1111;
+
+class DeadlockDetectorTest : public ::testing::Test {
+ protected:
+  void expect_final_victims(const IndexSet& expected) {
+    cluster_.run_for(2s);
+    EXPECT_EQ(cluster_.get_victims(), expected);
+  }
+
+  void alert_conversion_deadlock() {
+    cluster_.get_detector(3).request_immediate_round(cluster_.get_time());
+  }
+
+  template <typename Message>
+  void deliver_message(NodeId recipient, NodeId sender, const Message& message) {
+    cluster_.get_detector(recipient).receive_message(cluster_.get_time(), sender, Message::kType,
+                                                     encode(message));
+  }
+
+  FakeCluster cluster_;
+};
+
+TEST_F(DeadlockDetectorTest, ResolvesCycleAndRecordsIt) {
+  cluster_.add_scenario(make_ring(1, 2));
+  EXPECT_TRUE(cluster_.run_until_victim_count(1, 10ms));
+  expect_final_victims({kSecondWait});
+  const std::deque<DeadlockReport>& reports = cluster_.get_detector(0).get_recent_deadlocks();
+  ASSERT_EQ(reports.size(), 1);
+  ASSERT_EQ(reports[0].cycle.size(), 2);
+  const DeadlockParticipant& victim = reports[0].cycle[0];
+  EXPECT_EQ(victim.node, 2);
+  EXPECT_EQ(victim.transaction.sequence, 2);
+  EXPECT_EQ(victim.name, "row/1");
+  EXPECT_EQ(victim.label, "booking");
+  EXPECT_EQ(victim.requested_mode, Mode::EX);
+  EXPECT_EQ(reports[0].cycle[1].name, "row/2");
+}
+
+TEST_F(DeadlockDetectorTest, SendsNothingForShortWaits) {
+  const std::size_t byte_count = cluster_.get_delivered_byte_count();
+  for (std::uint64_t transaction = 1; transaction < 100; transaction += 2) {
+    const std::size_t first_index = cluster_.get_scenario().size();
+    cluster_.add_scenario({make_hold(transaction, "row"), make_wait(transaction + 1, "row")});
+    cluster_.run_for(3ms);
+    cluster_.release_lock(first_index);
+    cluster_.release_lock(first_index + 1);
+  }
+  EXPECT_EQ(cluster_.get_delivered_byte_count(), byte_count);
+}
+
+TEST_F(DeadlockDetectorTest, SleepsDuringUnchangingWaits) {
+  Scenario scenario = make_cycle_behind_waiters(20'000);
+  scenario.pop_back();
+  cluster_.add_scenario(scenario);
+  expect_final_victims({});
+  for (NodeId node = 0; node < kScenarioNodeCount; ++node) {
+    EXPECT_EQ(cluster_.get_detector(node).get_next_deadline(), kNever);
+  }
+}
+
+TEST_F(DeadlockDetectorTest, FindsCycleClosedByLateNoticeOnNodeWithoutWaits) {
+  Scenario scenario = make_ring(1, 2);
+  LockSpec hold = scenario[kFirstHold];
+  scenario.erase(scenario.begin());
+  hold.node = 3;
+  cluster_.add_scenario(scenario);
+  const std::size_t hold_index = cluster_.add_lock(hold);
+  expect_final_victims({});
+  cluster_.add_blocking_notice(hold_index);
+  EXPECT_TRUE(cluster_.run_until_victim_count(1, 10ms));
+}
+
+TEST_F(DeadlockDetectorTest, FindsCycleClosedByNewRequestOfAnOldWaiter) {
+  cluster_.add_scenario(
+      {make_hold(1, "a"), make_hold(3, "c"), make_wait(1, "c"), make_wait(2, "a")});
+  const std::size_t hold_index = cluster_.add_lock(make_hold(2, "b"));
+  expect_final_victims({});
+  cluster_.add_lock(make_wait(1, "b"));
+  cluster_.add_blocking_notice(hold_index);
+  EXPECT_TRUE(cluster_.run_until_victim_count(1, 10ms));
+}
+
+TEST_F(DeadlockDetectorTest, BoundsItsDutyCycleUnderConstantHandoffs) {
+  constexpr std::size_t kWaiterCount = 5000;
+  constexpr std::size_t kHandoffCount = 4000;
+  constexpr Duration kHandoffInterval = 500us;
+  for (std::size_t index = 0; index < kWaiterCount; ++index) {
+    cluster_.add_lock(make_wait(10 + index, "hot"));
+  }
+  for (std::size_t index = 0; index < kHandoffCount; ++index) {
+    cluster_.release_lock(index);
+    cluster_.add_lock(make_wait(10 + kWaiterCount + index, "hot"));
+    cluster_.run_for(kHandoffInterval);
+  }
+  EXPECT_LT(cluster_.get_slice_count(0) * FakeCluster::kSliceDuration,
+            kHandoffCount * kHandoffInterval / 5);
+  cluster_.add_scenario(make_ring(1, 2));
+  EXPECT_TRUE(cluster_.run_until_victim_count(1, 100ms));
+}
+
+TEST_F(DeadlockDetectorTest, CancelsNothingIfAHoldIsReleasedAfterItsReport) {
+  cluster_.add_scenario(make_ring(1, 2));
+  ASSERT_TRUE(cluster_.run_until_delivery(HoldQuery::kType, 1));
+  cluster_.run_for(FakeCluster::kLinkDelay);
+  cluster_.release_lock(kFirstHold);
+  EXPECT_TRUE(cluster_.run_until_delivery(ConfirmationQuery::kType, 1));
+  expect_final_victims({});
+}
+
+TEST_F(DeadlockDetectorTest, ResolvesOtherCyclesWhenOneFailsConfirmation) {
+  cluster_.add_scenario(make_disjoint_cycles(2));
+  ASSERT_TRUE(cluster_.run_until_delivery(HoldQuery::kType, 1));
+  ++cluster_.get_lock(kFirstWait).version;
+  cluster_.run_for(2ms);
+  EXPECT_THAT(cluster_.get_victims(), ElementsAre(7));
+  expect_final_victims({kSecondWait, 7});
+}
+
+TEST_F(DeadlockDetectorTest, IgnoresDuplicateReports) {
+  cluster_.get_source(1).lists_waits_twice = true;
+  cluster_.add_scenario({make_hold(2, "t", Mode::PR), make_conversion(1, "t", Mode::PR, Mode::EX)});
+  expect_final_victims({});
+}
+
+// The grant to transaction 2 is in flight. Its node still reports the request as queued.
+TEST_F(DeadlockDetectorTest, IgnoresWaiterThatLeftTheQueueBeforeAConversionArrived) {
+  cluster_.add_scenario({make_hold(3, "t", Mode::PR), make_hold(2, "a"), make_wait(3, "a"),
+                         make_wait(2, "t", Mode::PR), make_conversion(1, "t", Mode::NL, Mode::EX)});
+  cluster_.get_lock(4).first_waiter_sequence = 4;
+  expect_final_victims({});
+  cluster_.get_lock(4).first_waiter_sequence = 3;
+  cluster_.change_epoch(kAllNodes);
+  expect_final_victims({4});
+}
+
+TEST_F(DeadlockDetectorTest, ComparesFullNamesBeforeItCancels) {
+  cluster_.add_scenario(make_ring(1, 2));
+  ASSERT_TRUE(cluster_.run_until_delivery(HoldQuery::kType, 1));
+  cluster_.get_lock(kFirstWait).spec.name = "a name that the report's hash did not distinguish";
+  expect_final_victims({});
+}
+
+TEST_F(DeadlockDetectorTest, ResolvesConversionGroupBeforeTheWaitThreshold) {
+  cluster_.add_scenario(make_converter_group(1, 8));
+  alert_conversion_deadlock();
+  EXPECT_TRUE(cluster_.run_until_victim_count(7, 2ms));
+  expect_final_victims({1, 2, 3, 4, 5, 6, 7});
+}
+
+TEST_F(DeadlockDetectorTest, ResolvesConversionDeadlockDuringALargeRound) {
+  cluster_.add_scenario(make_cycle_behind_waiters(20'000));
+  ASSERT_TRUE(cluster_.run_until_delivery(WaitQuery::kType, 1));
+  cluster_.add_scenario(make_converter_group(30'000, 8));
+  alert_conversion_deadlock();
+  EXPECT_TRUE(cluster_.run_until_victim_count(7, 5ms));
+  cluster_.run_for(2s);
+  EXPECT_EQ(cluster_.get_victims().size(), 8);
+}
+
+TEST_F(DeadlockDetectorTest, Resolves5000ConvertersInOneRound) {
+  cluster_.add_scenario(make_converter_group(1, 5000));
+  ASSERT_TRUE(cluster_.run_until_delivery(WaitQuery::kType, 1));
+  ASSERT_TRUE(cluster_.run_until_delivery(WaitQuery::kType, 1));
+  EXPECT_EQ(cluster_.get_victims().size(), 4999);
+  EXPECT_FALSE(cluster_.get_victims().contains(0));
+  EXPECT_EQ(cluster_.get_detector(0).get_recent_deadlocks().size(), kMaxRecentDeadlockCount);
+}
+
+TEST_F(DeadlockDetectorTest, ProceedsWithoutAPausedMember) {
+  cluster_.pause_node(3, 1s);
+  cluster_.add_scenario(make_disjoint_cycles(2));
+  cluster_.run_for(50ms);
+  EXPECT_THAT(cluster_.get_victims(), ElementsAre(kSecondWait));
+  expect_final_victims({kSecondWait, 7});
+}
+
+TEST_F(DeadlockDetectorTest, ResolvesCycleThroughAConstantlySlowMemberAndThenSleeps) {
+  cluster_.set_node_delay(2, 100ms);
+  cluster_.add_scenario(make_ring(1, 2));
+  expect_final_victims({kSecondWait});
+  cluster_.run_for(2s);
+  EXPECT_EQ(cluster_.get_detector(0).get_next_deadline(), kNever);
+}
+
+// Transaction 1 is on both cycles, and would be the victim of the second.
+TEST_F(DeadlockDetectorTest, TakesNoVictimFromACycleWhoseCancelIsInFlight) {
+  cluster_.add_scenario(make_ring(1, 2));
+  ASSERT_TRUE(cluster_.run_until_delivery(ConfirmationQuery::kType, 2));
+  cluster_.pause_node(2, 500ms);
+  cluster_.run_for(1ms);
+  LockSpec hold = make_hold(3, "row/2");
+  LockSpec wait = make_wait(3, "row/1");
+  hold.victim_cost = wait.victim_cost = 7;
+  cluster_.add_blocking_notice(cluster_.add_lock(hold));
+  cluster_.add_lock(wait);
+  cluster_.run_for(400ms);
+  EXPECT_THAT(cluster_.get_victims(), IsEmpty());
+  expect_final_victims({kFirstWait, kSecondWait});
+}
+
+TEST_F(DeadlockDetectorTest, IgnoresCancelOfAnEarlierEpoch) {
+  cluster_.add_scenario(make_ring(1, 2));
+  ASSERT_TRUE(cluster_.run_until_delivery(ConfirmationQuery::kType, 2));
+  cluster_.pause_node(2, 10ms);
+  cluster_.run_for(1ms);
+  cluster_.change_epoch(kAllNodes);
+  ASSERT_TRUE(cluster_.run_until_delivery(CancelCommand::kType, 2));
+  EXPECT_THAT(cluster_.get_victims(), IsEmpty());
+  expect_final_victims({kSecondWait});
+}
+
+TEST(DeadlockFailoverTest, TakesOneVictimWheneverTheResolverStops) {
+  for (Duration delay = 0us; delay < 8ms; delay += 50us) {
+    FakeCluster cluster;
+    cluster.add_scenario(make_ring(1, 2));
+    cluster.run_for(delay);
+    cluster.pause_node(0, 1h);
+    cluster.run_for(1050ms);
+    cluster.change_epoch(0b1110);
+    cluster.run_for(20ms);
+    ASSERT_THAT(cluster.get_victims(), ElementsAre(kSecondWait)) << "delay_ns=" << delay.count();
+  }
+}
+
+TEST_F(DeadlockDetectorTest, RejectsMalformedMessages) {
+  DeadlockDetector& detector = cluster_.get_detector(1);
+  EXPECT_THROW(detector.receive_message(cluster_.get_time(), 0, 127, ""), ProtocolError);
+  EXPECT_THROW(detector.receive_message(cluster_.get_time(), 0, WaitQuery::kType, "x"),
+               ProtocolError);
+  EXPECT_THROW(deliver_message(1, 2, CancelCommand{{1, 1}}), ProtocolError);
+  EXPECT_THROW(deliver_message(
+                   1, 0, ConfirmationQuery{{1, 1}, 0, std::vector<LockCheck>(kMaxChunkSize + 1)}),
+               ProtocolError);
+}
+
+TEST_F(DeadlockDetectorTest, IgnoresUnexpectedReports) {
+  cluster_.add_scenario(make_ring(1, 2));
+  ASSERT_TRUE(cluster_.run_until_delivery(ConfirmationQuery::kType, 2));
+  for (std::uint32_t number = 0; number < 10; ++number) {
+    deliver_message(0, 3, WaitReport{{1, number}, true});
+    deliver_message(0, 3, HoldReport{{1, number}, true});
+    deliver_message(0, 1, ConfirmationReport{{1, number}, 9, {{9, "name", ""}}});
+    deliver_message(0, 2, CancelReport{{1, number}, 0, true});
+  }
+  expect_final_victims({kSecondWait});
+}
+
+}  // namespace
+}  // namespace interlock::deadlock

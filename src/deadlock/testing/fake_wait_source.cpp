@@ -1,0 +1,96 @@
+#include "deadlock/testing/fake_wait_source.hpp"
+
+namespace interlock::deadlock {
+
+void FakeWaitSource::add_lock(MonotonicTime now, LockId lock, const LockSpec& spec) {
+  locks_.emplace(lock, Lock{spec, now});
+  ++transactions_[spec.transaction].lock_count;
+  if (spec.requested_mode) {
+    waits_.insert(lock);
+    ++edge_change_count_;
+  }
+}
+
+void FakeWaitSource::add_blocking_notice(LockId lock) {
+  if (transactions_.at(get_lock(lock).spec.transaction).blocking_locks.insert(lock).second) {
+    ++edge_change_count_;
+  }
+}
+
+void FakeWaitSource::release_lock(LockId lock) {
+  Transaction& transaction = transactions_.at(get_lock(lock).spec.transaction);
+  --transaction.lock_count;
+  transaction.blocking_locks.erase(lock);
+  waits_.erase(lock);
+  locks_.erase(lock);
+}
+
+MonotonicTime FakeWaitSource::get_oldest_wait_time() const {
+  return waits_.empty() ? kNever : locks_.at(*waits_.begin()).queued_time;
+}
+
+MonotonicTime FakeWaitSource::get_newest_wait_time() const {
+  return waits_.empty() ? kNever : locks_.at(*waits_.rbegin()).queued_time;
+}
+
+void FakeWaitSource::list_waits(std::vector<LockId>& locks) const {
+  for (int pass = 0; pass < (lists_waits_twice ? 2 : 1); ++pass) {
+    locks.insert(locks.end(), waits_.begin(), waits_.end());
+  }
+}
+
+TransactionSummary FakeWaitSource::make_summary(const LockSpec& spec) const {
+  return {{1, spec.transaction},
+          spec.victim_cost,
+          transactions_.at(spec.transaction).lock_count,
+          MonotonicTime(Duration(spec.transaction)),
+          "booking"};
+}
+
+std::optional<WaitRecord> FakeWaitSource::find_wait(LockId lock) const {
+  const auto found = locks_.find(lock);
+  if (found == locks_.end() || !found->second.spec.requested_mode) {
+    return std::nullopt;
+  }
+  const Lock& state = found->second;
+  return WaitRecord{
+      {lock, state.version},       make_summary(state.spec),   state.spec.name,
+      state.spec.held_mode,        *state.spec.requested_mode, get_scenario_index(lock),
+      state.first_waiter_sequence, state.queued_time};
+}
+
+void FakeWaitSource::list_blocking_locks(TransactionId transaction,
+                                         std::vector<LockId>& locks) const {
+  if (const auto found = transactions_.find(transaction.sequence); found != transactions_.end()) {
+    const std::set<LockId>& blocking_locks = found->second.blocking_locks;
+    locks.insert(locks.end(), blocking_locks.begin(), blocking_locks.end());
+  }
+}
+
+std::optional<HoldRecord> FakeWaitSource::find_hold(LockId lock) const {
+  const auto found = locks_.find(lock);
+  if (found == locks_.end() || !found->second.spec.held_mode) {
+    return std::nullopt;
+  }
+  const LockSpec& spec = found->second.spec;
+  return HoldRecord{{lock, found->second.version}, make_summary(spec), spec.name, *spec.held_mode};
+}
+
+bool FakeWaitSource::is_unchanged(LockVersion lock) const {
+  const auto found = locks_.find(lock.lock);
+  return found != locks_.end() && found->second.version == lock.version;
+}
+
+bool FakeWaitSource::cancel_victim(LockVersion lock) {
+  if (!is_unchanged(lock)) {
+    return false;
+  }
+  Lock& state = get_lock(lock.lock);
+  state.spec.requested_mode.reset();
+  ++state.version;
+  waits_.erase(lock.lock);
+  victim_handler(lock.lock);
+  return true;
+}
+
+}  // namespace interlock::deadlock

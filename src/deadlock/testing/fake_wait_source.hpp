@@ -1,0 +1,58 @@
+// A WaitSource whose locks a test sets directly. It never grants a request.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <set>
+
+#include "deadlock/testing/scenario.hpp"
+#include "deadlock/wait_source.hpp"
+
+namespace interlock::deadlock {
+
+// A lock's ID is its index in the scenario plus 1, and its sequence number is that index.
+inline LockId make_lock_id(std::size_t index) { return static_cast<LockId>(index + 1); }
+inline std::size_t get_scenario_index(LockId lock) { return static_cast<std::size_t>(lock) - 1; }
+
+class FakeWaitSource final : public WaitSource {
+ public:
+  struct Lock {
+    LockSpec spec;
+    MonotonicTime queued_time;
+    std::uint32_t version = 0;
+    std::uint64_t first_waiter_sequence = 0;
+  };
+
+  void add_lock(MonotonicTime now, LockId lock, const LockSpec& spec);
+  void add_blocking_notice(LockId lock);
+  void release_lock(LockId lock);
+  Lock& get_lock(LockId lock) { return locks_.at(lock); }
+
+  MonotonicTime get_oldest_wait_time() const override;
+  MonotonicTime get_newest_wait_time() const override;
+  std::uint64_t get_edge_change_count() const override { return edge_change_count_; }
+  void list_waits(std::vector<LockId>& locks) const override;
+  std::optional<WaitRecord> find_wait(LockId lock) const override;
+  void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
+  std::optional<HoldRecord> find_hold(LockId lock) const override;
+  bool is_unchanged(LockVersion lock) const override;
+  bool cancel_victim(LockVersion lock) override;
+
+  std::function<void(LockId)> victim_handler;
+  bool lists_waits_twice = false;
+
+ private:
+  struct Transaction {
+    std::uint32_t lock_count = 0;
+    std::set<LockId> blocking_locks;
+  };
+
+  TransactionSummary make_summary(const LockSpec& spec) const;
+
+  boost::unordered_flat_map<LockId, Lock> locks_;
+  boost::unordered_flat_map<std::uint64_t, Transaction> transactions_;
+  std::set<LockId> waits_;
+  std::uint64_t edge_change_count_ = 0;
+};
+
+}  // namespace interlock::deadlock

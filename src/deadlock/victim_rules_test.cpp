@@ -1,0 +1,164 @@
+// Scripted lock states, and the victims that the detectors take from each.
+#include <gmock/gmock.h>
+
+#include "deadlock/testing/fake_cluster.hpp"
+
+namespace interlock::deadlock {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using enum Mode;
+
+// Returns the transactions of the victims, in the order of their requests.
+std::vector<std::uint64_t> resolve_scenario(const Scenario& scenario) {
+  FakeCluster cluster;
+  cluster.add_scenario(scenario);
+  cluster.run_for(std::chrono::seconds(2));
+  std::vector<std::uint64_t> transactions;
+  for (const std::size_t index : cluster.get_victims()) {
+    transactions.push_back(scenario[index].transaction);
+  }
+  return transactions;
+}
+
+Scenario set_victim_cost(Scenario scenario, std::uint64_t transaction, std::uint32_t cost) {
+  for (LockSpec& lock : scenario) {
+    lock.victim_cost = lock.transaction == transaction ? cost : lock.victim_cost;
+  }
+  return scenario;
+}
+
+TEST(VictimRulesTest, CancelsNothingInAChain) {
+  Scenario chain = make_ring(1, 16);
+  chain.pop_back();
+  EXPECT_THAT(resolve_scenario(chain), IsEmpty());
+}
+
+TEST(VictimRulesTest, PrefersLatestFirstRequest) {
+  EXPECT_THAT(resolve_scenario(make_ring(1, 3)), ElementsAre(3));
+}
+
+TEST(VictimRulesTest, PrefersFewestLocksToLatestFirstRequest) {
+  EXPECT_THAT(resolve_scenario(make_cycle_through_large_transaction(1)), ElementsAre(1));
+}
+
+TEST(VictimRulesTest, PrefersLowestCostToFewestLocks) {
+  EXPECT_THAT(resolve_scenario(set_victim_cost(make_cycle_through_large_transaction(1), 1, 7)),
+              ElementsAre(2));
+}
+
+TEST(VictimRulesTest, PrefersLaterConverterToLowestCost) {
+  EXPECT_THAT(resolve_scenario(set_victim_cost(make_converter_group(1, 2), 2, 7)), ElementsAre(2));
+}
+
+TEST(VictimRulesTest, PrefersCommonRequestToLaterConverter) {
+  EXPECT_THAT(resolve_scenario({make_conversion(1, "t", CR, EX), make_conversion(2, "t", CR, PR),
+                                make_conversion(3, "t", CR, PR)}),
+              ElementsAre(1));
+}
+
+TEST(VictimRulesTest, PrefersCommonRequestToLowestCost) {
+  const Scenario scenario{make_hold(1, "a"), make_hold(2, "b", PR), make_hold(3, "b", PR),
+                          make_wait(2, "a"), make_wait(3, "a"),     make_wait(1, "b")};
+  EXPECT_THAT(resolve_scenario(set_victim_cost(scenario, 1, 7)), ElementsAre(1));
+}
+
+// Transactions 1 and 4 each wait for two readers of their own, and for a reader of the other's.
+TEST(VictimRulesTest, TakesOneCommonRequestFromEachGroupOfCycles) {
+  const Scenario scenario{make_hold(1, "a"),     make_hold(2, "b", PR), make_hold(3, "b", PR),
+                          make_hold(4, "c"),     make_hold(5, "d", PR), make_hold(6, "d", PR),
+                          make_hold(2, "d", PR), make_hold(5, "b", PR), make_wait(2, "a"),
+                          make_wait(3, "a"),     make_wait(5, "c"),     make_wait(6, "c"),
+                          make_wait(1, "b"),     make_wait(4, "d")};
+  EXPECT_THAT(resolve_scenario(set_victim_cost(set_victim_cost(scenario, 1, 7), 4, 7)),
+              ElementsAre(1, 4));
+}
+
+TEST(VictimRulesTest, FindsDeadlockThatOnlyConversionOrderShows) {
+  EXPECT_THAT(resolve_scenario({make_conversion(1, "t", NL, EX), make_conversion(2, "t", PR, EX)}),
+              ElementsAre(2));
+  EXPECT_THAT(resolve_scenario({make_conversion(2, "t", PR, EX), make_conversion(1, "t", NL, EX)}),
+              IsEmpty());
+}
+
+TEST(VictimRulesTest, FindsDeadlockThroughCompatibleWaiterBehindDdl) {
+  EXPECT_THAT(resolve_scenario({make_hold(1, "t", CW), make_hold(2, "a"), make_wait(3, "t"),
+                                make_wait(2, "t", CW), make_wait(1, "a")}),
+              ElementsAre(3));
+}
+
+TEST(VictimRulesTest, SparesTransactionsAttachedToACycle) {
+  // Transaction 8 waits for a member, and a member waits for transaction 9.
+  const Scenario scenario{make_hold(1, "a"), make_hold(2, "b", PR), make_hold(9, "b", PR),
+                          make_hold(1, "c"), make_hold(7, "d"),     make_wait(8, "c"),
+                          make_wait(9, "d"), make_wait(1, "b"),     make_wait(2, "a")};
+  EXPECT_THAT(resolve_scenario(scenario), ElementsAre(2));
+}
+
+TEST(VictimRulesTest, SparesRequestQueuedBetweenTwoMembers) {
+  EXPECT_THAT(resolve_scenario(make_cycle_behind_waiters(3)), ElementsAre(2));
+}
+
+TEST(VictimRulesTest, FindsTransactionThatWaitsForItsOwnOtherLock) {
+  EXPECT_THAT(resolve_scenario({make_hold(1, "t", PR), make_wait(1, "t")}), ElementsAre(1));
+  EXPECT_THAT(resolve_scenario({make_hold(2, "t", PR), make_conversion(1, "t", PR, EX)}),
+              IsEmpty());
+}
+
+// Transaction 1 holds PR now, but it holds CW by the time that transaction 2 is first in the queue.
+TEST(VictimRulesTest, UsesRequestedModeOfAConversionAhead) {
+  Scenario scenario{make_hold(3, "t", PR), make_conversion(1, "t", PR, CW), make_hold(2, "a"),
+                    make_wait(1, "a"), make_wait(2, "t", CW)};
+  EXPECT_THAT(resolve_scenario(scenario), IsEmpty());
+  scenario.back().requested_mode = PR;
+  EXPECT_THAT(resolve_scenario(scenario), ElementsAre(2));
+}
+
+TEST(VictimRulesTest, JoinsThePartsOfATransactionOnSeveralNodes) {
+  Scenario scenario = make_ring(1, 2);
+  scenario[0].node = 3;
+  scenario[2].node = 0;
+  EXPECT_THAT(resolve_scenario(scenario), ElementsAre(2));
+}
+
+TEST(VictimRulesTest, KeepsOnlyTheEarliestOfAConverterGroup) {
+  EXPECT_THAT(resolve_scenario(make_converter_group(1, 8)), ElementsAre(2, 3, 4, 5, 6, 7, 8));
+}
+
+TEST(VictimRulesTest, ResolvesCycleOf1000Transactions) {
+  EXPECT_THAT(resolve_scenario(make_ring(1, 1000)), ElementsAre(1000));
+}
+
+TEST(VictimRulesTest, Resolves5000CyclesThatCloseAtOnce) {
+  const std::vector<std::uint64_t> victims = resolve_scenario(make_disjoint_cycles(5000));
+  ASSERT_EQ(victims.size(), 5000);
+  for (std::size_t index = 0; index < victims.size(); ++index) {
+    ASSERT_EQ(victims[index], 2 * index + 2);
+  }
+}
+
+TEST(VictimRulesTest, ResolvesCycleBehind20000Waiters) {
+  EXPECT_THAT(resolve_scenario(make_cycle_behind_waiters(20'000)), ElementsAre(2));
+}
+
+TEST(VictimRulesTest, ResolvesCycleThroughTransactionWith500000Locks) {
+  EXPECT_THAT(resolve_scenario(make_cycle_through_large_transaction(500'000)), ElementsAre(1));
+}
+
+TEST(VictimRulesTest, CancelsExactlyOneGroupOfARingOfGroups) {
+  for (const std::size_t group_count : {2, 3}) {
+    const auto victims = resolve_scenario(make_ring_of_groups(group_count, 2500));
+    ASSERT_EQ(victims.size(), 2500);
+    for (const std::uint64_t transaction : victims) {
+      ASSERT_EQ(transaction % group_count, victims.front() % group_count);
+    }
+  }
+}
+
+TEST(VictimRulesTest, Resolves10000TransactionsThatBlockThemselves) {
+  EXPECT_EQ(resolve_scenario(make_self_blocked_group(10'000)).size(), 10'000);
+}
+
+}  // namespace
+}  // namespace interlock::deadlock
