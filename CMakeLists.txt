@@ -18,7 +18,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# GCC 12 reports false -Wrestrict warnings inside std::string.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(INTERLOCK_SANITIZER)
   add_compile_options(-fsanitize=${INTERLOCK_SANITIZER} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)

@@ -1,2 +1,3 @@
 interlock_add_component(base SOURCES check.cpp name.cpp text.cpp types.cpp
                         LIBRARIES Boost::headers fmt::fmt PkgConfig::xxhash)
+interlock_add_test(base SOURCES base_test.cpp LIBRARIES interlock_base)

@@ -173,6 +173,7 @@ void LockTable::set_held_mode(PoolIndex lock, Mode mode) {
   record.held_mode = mode;
   record.grant_time_ms = get_wrapping_milliseconds(context_.now);
   ++record.version;
+  edge_change_count_ += record.has_blocked ? 1 : 0;
 }
 
 void LockTable::mark_blocking(PoolIndex lock) {
@@ -218,6 +219,7 @@ void LockTable::end_request(PoolIndex lock) {
     timeouts_.erase(timeouts_.iterator_to(request));
   }
   requests_.free(locks_[lock].request);
+  edge_change_count_ += locks_[lock].has_blocked ? 1 : 0;
   set_request(lock, 0);
 }
 

@@ -1,0 +1,101 @@
+#include <gtest/gtest.h>
+
+#include <interlock/types.hpp>
+#include <map>
+#include <random>
+
+#include "base/index_list.hpp"
+#include "base/name_table.hpp"
+#include "base/text.hpp"
+
+namespace interlock {
+namespace {
+
+struct Record {
+  StoredName name;
+  ListLinks links;
+};
+
+// The hash is part of the protocol. The expected values are those of `xxhsum -H3`.
+TEST(NameTest, HashesFixedVectors) {
+  EXPECT_EQ(HashedName("").hash, 0x2d06800538d394c2U);
+  EXPECT_EQ(HashedName("table/seat").hash, 0xb66a9aba22ed9825U);
+  EXPECT_EQ(HashedName(std::string(255, 'x')).hash, 0x2be953982ac8bd9dU);
+}
+
+TEST(NameTableTest, MatchesOrderedMap) {
+  NameTable<Record> table;
+  std::map<std::string, PoolIndex> expected;
+  std::mt19937 random(1);
+  for (int step = 0; step < 200'000; ++step) {
+    const auto number = random() % 20'000;
+    const std::string name = std::string(number % 40, '\0') + std::to_string(number);
+    const PoolIndex index = table.find(HashedName(name));
+    ASSERT_EQ(index, expected.contains(name) ? expected[name] : 0);
+    if (index == 0) {
+      expected[name] = table.insert(HashedName(name));
+    } else if (random() % 2 == 0) {
+      table.erase(index);
+      expected.erase(name);
+    }
+  }
+  EXPECT_EQ(table.get_records().get_size(), expected.size());
+}
+
+TEST(PoolTest, ScansLiveRecordsInSlices) {
+  Pool<Record> pool;
+  std::vector<PoolIndex> expected;
+  for (int count = 0; count < 3000; ++count) {
+    expected.push_back(pool.allocate());
+  }
+  std::erase_if(expected,
+                [&](PoolIndex index) { return index % 3 == 0 && (pool.free(index), true); });
+  std::vector<PoolIndex> visited;
+  for (ScanCursor cursor = 0; cursor;) {
+    cursor = pool.scan(*cursor, 7, [&](PoolIndex index) { visited.push_back(index); });
+  }
+  EXPECT_EQ(visited, expected);
+  EXPECT_FALSE(pool.contains(0));
+  EXPECT_FALSE(pool.contains(UINT32_MAX));
+  EXPECT_EQ(pool.allocate(), 3000U);
+}
+
+TEST(IndexListTest, KeepsOrderThroughErasure) {
+  Pool<Record> pool;
+  IndexList<Record> list;
+  list.push_back(pool, pool.allocate());
+  list.push_back(pool, pool.allocate());
+  list.push_front(pool, pool.allocate());
+  list.push_back(pool, pool.allocate());
+  list.erase(pool, 1);
+  std::vector<PoolIndex> visited;
+  list.visit_all(pool, [&](PoolIndex index) { visited.push_back(index); });
+  EXPECT_EQ(visited, (std::vector<PoolIndex>{3, 2, 4}));
+  for (const PoolIndex index : visited) {
+    EXPECT_EQ(list.get_front(), index);
+    list.erase(pool, index);
+  }
+  EXPECT_TRUE(list.is_empty());
+}
+
+TEST(TextTest, EscapesControlBytes) {
+  EXPECT_EQ(escape_bytes(std::string_view("a\\\n\x1b\0\xff", 6)), R"(a\\\x0a\x1b\x00\xff)");
+}
+
+TEST(TypesTest, ParsesBothModeSpellingsInAnyCase) {
+  EXPECT_EQ(parse_mode("sx"), Mode::CW);
+  EXPECT_EQ(parse_mode("Pw"), Mode::PW);
+  EXPECT_EQ(parse_mode("XX"), std::nullopt);
+  EXPECT_EQ(parse_mode(""), std::nullopt);
+}
+
+TEST(TypesTest, ParsesOnlyWholeTransactionIds) {
+  const TransactionId id{0x41, UINT64_MAX};
+  const std::string text = format_transaction_id(id);
+  EXPECT_EQ(parse_transaction_id(text), id);
+  EXPECT_EQ(parse_transaction_id(text.substr(1)), std::nullopt);
+  EXPECT_EQ(parse_transaction_id("-" + text.substr(1)), std::nullopt);
+}
+
+}  // namespace
+}  // namespace interlock
