@@ -62,83 +62,100 @@ bool has_joined(const NodeConfig& node, std::size_t member_count) {
                  .find(fmt::format("\nmembers:{}\r\n", member_count)) != std::string_view::npos;
 }
 
-// processes[i] runs config.nodes[i]. Returns ok also when a termination signal ends the wait.
-Status wait_until_joined(const ClusterConfig& config, std::vector<ChildProcess>& processes,
-                         TerminationSignals& signals) {
-  const auto deadline = std::chrono::steady_clock::now() + kJoinTimeout;
-  for (const NodeConfig& node : config.nodes) {
-    while (!has_joined(node, config.nodes.size())) {
-      if (signals.wait_for_signal(kJoinPollInterval)) {
-        return {};
-      }
-      for (std::size_t index = 0; index < processes.size(); ++index) {
-        if (const auto exit_status = processes[index].wait_for_exit(0s)) {
-          return {
-              StatusCode::io_error,
-              fmt::format(
-                  "node {0} exited with status {1} before the cluster was ready; see node-{0}.log",
-                  config.nodes[index].id, *exit_status)};
-        }
-      }
-      if (std::chrono::steady_clock::now() > deadline) {
-        return {StatusCode::timeout, fmt::format("node {} did not see {} members within {} s",
-                                                 node.id, config.nodes.size(), kJoinTimeout / 1s)};
-      }
+// Starts the processes of one local cluster, and stops them on destruction.
+class ClusterSupervisor {
+ public:
+  ClusterSupervisor(std::filesystem::path directory, ClusterConfig config)
+      : directory_(std::move(directory)), config_(std::move(config)) {}
+
+  ~ClusterSupervisor() {
+    stop_processes(nodes_, kNodeStopTimeout);
+    if (disk_) {
+      disk_->stop();
     }
   }
-  return {};
-}
 
-// Reports each process that ends, until a termination signal arrives.
-void monitor_processes(const ClusterConfig& config, ChildProcess& disk,
-                       std::vector<ChildProcess>& nodes, TerminationSignals& signals) {
-  std::map<std::string, ChildProcess*> running{{"the disk service", &disk}};
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    running[fmt::format("node {}", config.nodes[index].id)] = &nodes[index];
-  }
-  while (!signals.wait_for_signal(kExitPollInterval)) {
-    std::erase_if(running, [](const auto& entry) {
-      const std::optional<int> exit_status = entry.second->wait_for_exit(0s);
-      if (exit_status) {
-        std::fprintf(stderr, "interlock: %s exited with status %d, and is not restarted\n",
-                     entry.first.c_str(), *exit_status);
+  Status start_processes() {
+    Result<ChildProcess> disk = start_disk(get_config_file(directory_), directory_ / "disk.log");
+    if (!disk.is_ok()) {
+      return disk.get_status();
+    }
+    running_["disk"] = &disk_.emplace(*std::move(disk));
+    nodes_.reserve(config_.nodes.size());  // running_ points into nodes_.
+    for (const NodeConfig& node : config_.nodes) {
+      const std::string name = fmt::format("node-{}", node.id);
+      Result<ChildProcess> process =
+          start_node(get_config_file(directory_), node.id, directory_ / (name + ".log"));
+      if (!process.is_ok()) {
+        return process.get_status();
       }
-      return exit_status.has_value();
-    });
+      running_[name] = &nodes_.emplace_back(*std::move(process));
+    }
+    return {};
   }
-}
+
+  // Returns ok also when a termination signal ends the wait.
+  Status wait_until_joined(TerminationSignals& signals) {
+    const auto deadline = std::chrono::steady_clock::now() + kJoinTimeout;
+    for (const NodeConfig& node : config_.nodes) {
+      while (!signals.wait_for_signal(0s) && !has_joined(node, nodes_.size())) {
+        if (const std::optional<std::string> description = collect_exit()) {
+          return {StatusCode::io_error, "the cluster did not start: " + *description};
+        }
+        if (std::chrono::steady_clock::now() > deadline) {
+          return {StatusCode::timeout, fmt::format("node {} did not see {} members within {} s",
+                                                   node.id, nodes_.size(), kJoinTimeout / 1s)};
+        }
+        signals.wait_for_signal(kJoinPollInterval);
+      }
+    }
+    return {};
+  }
+
+  // Describes a process that has exited. Each one is described once.
+  std::optional<std::string> collect_exit() {
+    for (auto entry = running_.begin(); entry != running_.end(); ++entry) {
+      if (const std::optional<int> exit_status = entry->second->wait_for_exit(0s)) {
+        const std::string name = running_.extract(entry).key();
+        return describe_exit(name, *exit_status, directory_ / (name + ".log"));
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  std::optional<ChildProcess> disk_;
+  std::vector<ChildProcess> nodes_;
+  std::map<std::string, ChildProcess*> running_;  // By the stem of the log file's name.
+};
 
 Status run_cluster(const ClusterOptions& options) {
   TerminationSignals signals;
   std::signal(SIGPIPE, SIG_IGN);
   const std::filesystem::path directory = std::filesystem::current_path() / options.directory;
-  const std::filesystem::path config_file = get_config_file(directory);
-  const Result<ClusterConfig> config = prepare_local_cluster(directory, options.node_count);
+  Result<ClusterConfig> config = prepare_local_cluster(directory, options.node_count);
   if (!config.is_ok()) {
     return config.get_status();
   }
-  Result<ChildProcess> disk = start_disk(config_file);
-  if (!disk.is_ok()) {
-    return disk.get_status();
+  ClusterSupervisor supervisor(directory, *std::move(config));
+  Status status = supervisor.start_processes();
+  if (status.is_ok()) {
+    status = supervisor.wait_until_joined(signals);
   }
-  std::vector<ChildProcess> nodes;
-  for (const NodeConfig& node : config->nodes) {
-    Result<ChildProcess> process =
-        start_node(config_file, node.id, directory / fmt::format("node-{}.log", node.id));
-    if (!process.is_ok()) {
-      return process.get_status();
+  if (!status.is_ok() || signals.wait_for_signal(0s)) {
+    return status;
+  }
+  std::puts("ready");
+  std::fflush(stdout);
+  while (!signals.wait_for_signal(kExitPollInterval)) {
+    while (const std::optional<std::string> description = supervisor.collect_exit()) {
+      // Unlike fmt::print, this does not throw when standard error is closed.
+      std::fprintf(stderr, "interlock: %s\n", description->c_str());
     }
-    nodes.push_back(*std::move(process));
   }
-  Status status = wait_until_joined(*config, nodes, signals);
-  if (status.is_ok() && !signals.wait_for_signal(0s)) {
-    std::puts("ready");
-    std::fflush(stdout);
-    monitor_processes(*config, *disk, nodes, signals);
-  }
-  stop_processes(nodes, kNodeStopTimeout);
-  disk->stop();
-  return status;
+  return {};
 }
 
 CommandRunner define_cluster_command(CLI::App& command) {
@@ -149,7 +166,7 @@ CommandRunner define_cluster_command(CLI::App& command) {
       ->required();
   command
       .add_option("--directory", options->directory,
-                  "Holds the configuration, disk image, sockets, PID files and node logs. A "
+                  "Holds the configuration, disk image, sockets, PID files and logs. A "
                   "directory that was used before restarts the same cluster")
       ->type_name("DIR")
       ->required();

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/text.hpp"
 #include "posix/files.hpp"
@@ -81,8 +82,7 @@ Result<ChildProcess> start_disk(const std::filesystem::path& config_file,
       constexpr int kConfigurationErrorStatus = 2;
       return Status(*exit_status == kConfigurationErrorStatus ? StatusCode::invalid_argument
                                                               : StatusCode::io_error,
-                    fmt::format("the disk service exited with status {}; see {}", *exit_status,
-                                log_file.empty() ? "its output" : escape_bytes(log_file.native())));
+                    describe_exit("the disk service", *exit_status, log_file));
     }
     if (std::chrono::steady_clock::now() > deadline) {
       return Status(StatusCode::timeout, fmt::format("the disk service did not start within {} s",
@@ -97,6 +97,19 @@ Result<ChildProcess> start_node(const std::filesystem::path& config_file, NodeId
   return ChildProcess::spawn(
       {{get_interlock_program(), "node", "--config", config_file, "--id", std::to_string(node)},
        log_file});
+}
+
+std::string describe_exit(std::string_view name, int exit_status,
+                          const std::filesystem::path& log_file) {
+  std::string last_line;
+  std::ifstream log(log_file);
+  for (std::string line; std::getline(log, line);) {
+    last_line = std::move(line);
+  }
+  const std::string summary = fmt::format("{} exited with status {}", name, exit_status);
+  return last_line.empty() ? summary
+                           : fmt::format("{}; {} ends with: {}", summary,
+                                         escape_bytes(log_file.native()), escape_bytes(last_line));
 }
 
 void stop_processes(std::vector<ChildProcess>& processes, Duration timeout) {

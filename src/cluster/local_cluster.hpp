@@ -29,6 +29,10 @@ Result<ChildProcess> start_disk(const std::filesystem::path& config_file,
 Result<ChildProcess> start_node(const std::filesystem::path& config_file, NodeId node,
                                 const std::filesystem::path& log_file = {});
 
+// Returns "NAME exited with status N", and the last line of `log_file` if it has one.
+std::string describe_exit(std::string_view name, int exit_status,
+                          const std::filesystem::path& log_file);
+
 // Stops the processes concurrently, as ChildProcess::stop() does.
 void stop_processes(std::vector<ChildProcess>& processes,
                     Duration timeout = ChildProcess::kDefaultStopTimeout);

@@ -2,3 +2,7 @@ interlock_add_component(config
   SOURCES address.cpp config_reader.cpp config_schema.cpp config_writer.cpp key_file.cpp
           local_config.cpp
   LIBRARIES interlock_posix OpenSSL::Crypto tomlplusplus::tomlplusplus)
+
+interlock_add_test(config SOURCES cluster_config_test.cpp LIBRARIES interlock_config)
+set_source_files_properties(cluster_config_test.cpp PROPERTIES COMPILE_DEFINITIONS
+  INTERLOCK_CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/configuration.md")

@@ -58,6 +58,12 @@ void visit_keys(MasterPolicy& policy, auto& visit) {
   visit("placement", policy.placement);
   visit("idle_resource_lifetime_ms", policy.idle_resource_lifetime, 0, 3'600'000);
   visit("max_idle_resource_count", policy.max_idle_resource_count, 0, 100'000'000);
+  visit("remaster_threshold", policy.remaster_threshold, 1, 100);
+  visit("is_delegation_enabled", policy.is_delegation_enabled);
+  visit("delegation_threshold", policy.delegation_threshold, 1, 255);
+  visit("delegation_lifetime_ms", policy.delegation_lifetime, 1, 3'600'000);
+  visit("max_delegation_count", policy.max_delegation_count, 1, 100'000'000);
+  visit("is_local_upgrade_enabled", policy.is_local_upgrade_enabled);
 }
 
 // Calls visit(name, section) for each table that appears at most once.
