@@ -94,6 +94,28 @@ TEST_F(DataClientTest, FlushesWritesFromBeforeRestart) {
   EXPECT_EQ(client_.flush_writes(), StatusCode::ok);
 }
 
+// In a new mount namespace the image has a new mount ID, as it has after a power loss.
+TEST_F(DataClientTest, FailsFlushOfWritesFromBeforeRemount) {
+  std::vector<std::string> arguments{"/usr/bin/unshare", "--map-root-user", "--mount"};
+  if (ChildProcess::spawn({{arguments[0], arguments[1], arguments[2], "true"}})
+          ->wait_for_exit(60s) != 0) {
+    GTEST_SKIP() << "this user cannot create a mount namespace";
+  }
+  TestDataClient flushed_client(config_, kSurvivor);
+  ASSERT_EQ(flushed_client.write_text(0, "flushed", false), StatusCode::ok);
+  ASSERT_EQ(flushed_client.flush_writes(), StatusCode::ok);
+  ASSERT_EQ(client_.write_text(0, "cached", false), StatusCode::ok);
+  kill_service();
+  arguments.insert(arguments.end(), {get_interlock_program(), "disk", "--config",
+                                     get_config_file(directory_.get_path())});
+  service_ = *ChildProcess::spawn({arguments});
+
+  EXPECT_EQ(client_.flush_writes(), StatusCode::io_error);
+  EXPECT_EQ(client_.write_text(0, "durable"), StatusCode::ok);
+  EXPECT_EQ(client_.flush_writes(), StatusCode::io_error);
+  EXPECT_EQ(flushed_client.flush_writes(), StatusCode::ok);
+}
+
 TEST_F(DataClientTest, ExcludesWriteThatArrivesAfterItsRetry) {
   HoldingProxy proxy(config_.disk.address.port);
   ClusterConfig proxied_config = config_;
