@@ -6,9 +6,10 @@
 
 #include <array>
 #include <cstdlib>
+#include <future>
 
 #include "base/text.hpp"
-#include "posix/thread.hpp"
+#include "posix/signals.hpp"
 
 namespace interlock::detail {
 namespace {
@@ -31,6 +32,16 @@ spdlog::level::level_enum read_log_level() {
   return level;
 }
 
+// spdlog starts the thread, which inherits the signal mask of the thread that constructs the pool.
+std::shared_ptr<spdlog::details::thread_pool> start_log_thread() {
+  std::packaged_task create_pool([] {
+    pthread_setname_np(pthread_self(), "interlock-log");
+    return std::make_shared<spdlog::details::thread_pool>(kMaxPendingLineCount, 1);
+  });
+  posix::start_thread_without_signals(std::ref(create_pool)).join();
+  return create_pool.get_future().get();
+}
+
 std::string format_nodes(NodeMask nodes) {
   std::vector<NodeId> ids;
   visit_nodes(nodes, [&ids](NodeId node) { ids.push_back(node); });
@@ -39,10 +50,7 @@ std::string format_nodes(NodeMask nodes) {
 
 }  // namespace
 
-NodeLog::NodeLog(NodeId node) {
-  const posix::ScopedSignalBlock signal_block;
-  thread_pool_ = std::make_shared<spdlog::details::thread_pool>(
-      kMaxPendingLineCount, 1, [] { pthread_setname_np(pthread_self(), "ilk-log"); });
+NodeLog::NodeLog(NodeId node) : thread_pool_(start_log_thread()) {
   logger_ = std::make_shared<spdlog::async_logger>(
       fmt::format("interlock node {}", node), std::make_shared<spdlog::sinks::stderr_sink_mt>(),
       thread_pool_, spdlog::async_overflow_policy::overrun_oldest);

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "base/text.hpp"
-#include "posix/thread.hpp"
+#include "posix/signals.hpp"
 #include "transport/socket.hpp"
 
 namespace interlock::detail {
@@ -81,7 +81,7 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
       driver_(config_, std::move(keys), std::move(listening_socket), host_, log_.get_logger()),
       loop_(host_, driver_),
       disk_(host_),
-      background_thread_(posix::start_thread("ilk-engine", [this] { run_background(); })) {}
+      background_thread_(posix::start_thread_without_signals([this] { run_background(); })) {}
 
 Runtime::~Runtime() { stop("the join was abandoned"); }
 
@@ -108,13 +108,17 @@ Status Runtime::join(const NodeOptions& options) {
 
 Status Runtime::leave() {
   const std::lock_guard lock(leave_mutex_);
-  // A graceful departure is not fenced first, so it must not start while a write can still land.
-  if (disk_.drain(read_clock() + kLeaveTimeout)) {
-    static_cast<void>(call_engine([this](Engine& engine) {
-      engine.leave();
-      host_.refresh_membership();
-      return Status();
-    }));
+  const bool is_drained = disk_.drain(read_clock() + kLeaveTimeout);
+  if (!is_drained) {
+    // A graceful departure is not fenced, so none may reach the disk while a write can still land.
+    driver_.close();
+  }
+  static_cast<void>(call_engine([this](Engine& engine) {
+    engine.leave();
+    host_.refresh_membership();
+    return Status();
+  }));
+  if (is_drained) {
     driver_.flush();
     host_.wait_for_stop(read_clock() + kLeaveTimeout);
   }
@@ -127,6 +131,7 @@ Status Runtime::leave() {
 }
 
 void Runtime::run_background() {
+  pthread_setname_np(pthread_self(), "interlock-loop");
   loop_.run_background();
   {
     const EngineHost::Guard guard(host_);

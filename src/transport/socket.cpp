@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "posix/files.hpp"
+#include "posix/signals.hpp"
 #include "posix/system_call.hpp"
-#include "posix/thread.hpp"
 
 namespace interlock::transport {
 namespace {
@@ -58,7 +58,7 @@ std::future<Result<SocketAddress>> begin_resolution(const Address& address) {
     promise.set_value(std::move(numeric));
   } else {
     // Detached, because getaddrinfo() cannot be interrupted and nobody may wait for it.
-    posix::start_thread("ilk-resolver", [address, result = std::move(promise)]() mutable {
+    posix::start_thread_without_signals([address, result = std::move(promise)]() mutable {
       result.set_value(resolve_address(address, 0));
     }).detach();
   }

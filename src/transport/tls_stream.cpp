@@ -21,6 +21,8 @@ TlsStream::TlsStream(TlsContext& context, ConnectionRole role)
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (role == ConnectionRole::client) {
+    // The trust store is empty, so a server that presents a certificate instead of the key fails.
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
     SSL_set_connect_state(ssl_.get());
   } else {
     SSL_set_accept_state(ssl_.get());
@@ -93,7 +95,7 @@ int TlsStream::write_output(BIO* bio, const char* bytes, int size) {
 // SSL_get_error() is not used, because it depends on the thread's error queue, in which the host
 // application may have left entries.
 Status TlsStream::take_error() {
-  if (SSL_want_read(ssl_.get()) && input_.empty()) {
+  if (BIO_should_read(SSL_get_rbio(ssl_.get())) != 0 && input_.empty()) {
     return {};
   }
   const char* reason = ERR_reason_error_string(ERR_peek_last_error());
