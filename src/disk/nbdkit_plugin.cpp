@@ -53,10 +53,11 @@ int set_parameter(const char* key, const char* value) {
 
 int open_image() {
   Result<std::unique_ptr<DiskImage>> image = DiskImage::open(image_options);
-  if (image.is_ok()) {
-    service = new DiskService(*std::move(image));
+  if (!image.is_ok()) {
+    return report_status(image.get_status());
   }
-  return report_status(image.get_status());
+  service = new DiskService(*std::move(image));
+  return 0;
 }
 
 // nbdkit's own handlers wait until every client disconnects, which an idle node never does. Exiting
