@@ -23,6 +23,7 @@ void resolve_scenario(benchmark::State& state, Scenario (*make_scenario)()) {
     cluster.run_for(std::chrono::minutes(10));
     state.SetIterationTime(std::chrono::duration<double>(end_time - start_time).count());
     state.counters["victims"] = cluster.get_victims().size();
+    state.counters["resolver_slices"] = cluster.get_slice_count(0);
     const std::vector<Duration>& durations = cluster.get_call_durations();
     call_durations.insert(call_durations.end(), durations.begin(), durations.end());
   }

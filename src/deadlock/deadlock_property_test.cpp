@@ -70,10 +70,9 @@ class Analysis {
   }
 
   // Returns the requests of each victim's cycle, the victim first.
-  std::vector<std::vector<std::size_t>> select_cycles(
-      std::uint64_t step_limit_factor = kStepLimitFactor) {
+  std::vector<std::vector<std::size_t>> select_cycles(StepLimit step_limit = {}) {
     std::vector<VertexList> cycles;
-    VictimSelector selector(graph_, runner_, step_limit_factor);
+    VictimSelector selector(graph_, runner_, step_limit);
     run_task(selector.select_victims(cycles));
     std::vector<std::vector<std::size_t>> result;
     for (const VertexList& cycle : cycles) {
@@ -155,8 +154,9 @@ TEST(DeadlockPropertyTest, GraphHasTheEdgesOfTheModelAndLinearSize) {
 // The victim is then on a chordless cycle too, since the other members have no cycle of their own.
 TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideIt) {
   check_property([](const Scenario& scenario) {
-    // A factor of 0 selects the algorithms for large components.
-    const auto cycles = Analysis(scenario).select_cycles(generate_integer(0, 1) * kStepLimitFactor);
+    // A low limit selects the methods for large components.
+    const StepLimit step_limit{generate_integer(0, 3) * 20U, generate_integer(0, 1) * 1000U};
+    const auto cycles = Analysis(scenario).select_cycles(step_limit);
     RC_ASSERT(cycles.empty() == list_requests_on_cycles(scenario).empty());
     for (const std::vector<std::size_t>& cycle : cycles) {
       IndexSet excluded_requests = list_requests_on_cycles(scenario);
@@ -171,6 +171,22 @@ TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideI
       excluded_requests.insert(cycle.front());
       RC_ASSERT(list_requests_on_cycles(scenario, excluded_requests).empty());
     }
+  });
+}
+
+TEST(DeadlockPropertyTest, VictimsBreakEveryCycleIfEachTransactionHasOneRequest) {
+  check_property([](Scenario scenario) {
+    std::set<std::uint64_t> waiting_transactions;
+    for (LockSpec& lock : scenario) {
+      if (lock.requested_mode && !waiting_transactions.insert(lock.transaction).second) {
+        lock.held_mode = std::exchange(lock.requested_mode, std::nullopt);
+      }
+    }
+    IndexSet victims;
+    for (const auto& cycle : Analysis(scenario).select_cycles({generate_integer(0, 3) * 20U, 0})) {
+      victims.insert(cycle.front());
+    }
+    RC_ASSERT(list_requests_on_cycles(scenario, victims).empty());
   });
 }
 

@@ -6,8 +6,6 @@
 namespace interlock::deadlock {
 namespace {
 
-// Added to the size of a component in get_step_limit(), so that a small one is never limited.
-constexpr std::uint64_t kBaseVertexCount = 2000;
 // The most requests of one cycle that remove_preferred_request() examines.
 constexpr std::size_t kMaxOverlapTestCount = 16;
 
@@ -180,7 +178,8 @@ Task VictimSelector::restore_redundant_candidates(VertexList& component,
            (second->is_later_converter || is_cheaper(second->request, first->request));
   };
   co_await sort_in_slices(runner_, order, is_restored_earlier);
-  VictimMinimizer minimizer(graph_, runner_, search_, component, std::move(order));
+  VictimMinimizer minimizer(graph_, runner_, search_, bidirectional_search_, component,
+                            std::move(order));
   co_await minimizer.decide_candidates(get_step_limit(component), cycles);
 }
 
@@ -204,7 +203,7 @@ Task VictimSelector::omit_dependent_cycles(std::vector<VertexList>& cycles) {
 }
 
 std::uint64_t VictimSelector::get_step_limit(const VertexList& component) const {
-  return step_limit_factor_ * (kBaseVertexCount + component.size());
+  return step_limit_.base_count + step_limit_.count_per_vertex * component.size();
 }
 
 void VictimSelector::add_candidate(VictimCandidate candidate) {

@@ -16,17 +16,16 @@
 
 namespace interlock::deadlock {
 
-// A method whose cost can be quadratic gets this many steps per vertex of a component.
-inline constexpr std::uint64_t kStepLimitFactor = 100;
+// The steps that a method whose cost can be quadratic may use in one component.
+struct StepLimit {
+  std::uint64_t base_count = 200'000;
+  std::uint64_t count_per_vertex = 100;
+};
 
 class VictimSelector {
  public:
-  VictimSelector(const WaitForGraph& graph, SliceRunner& runner,
-                 std::uint64_t step_limit_factor = kStepLimitFactor)
-      : graph_(graph),
-        runner_(runner),
-        search_(graph, runner),
-        step_limit_factor_(step_limit_factor) {}
+  VictimSelector(const WaitForGraph& graph, SliceRunner& runner, StepLimit step_limit = {})
+      : graph_(graph), runner_(runner), search_(graph, runner), step_limit_(step_limit) {}
 
   // Appends one cycle per victim, in the form of CycleSearch::find_shortest_cycle(). Call it once.
   Task select_victims(std::vector<VertexList>& cycles);
@@ -47,7 +46,8 @@ class VictimSelector {
   const WaitForGraph& graph_;
   SliceRunner& runner_;
   CycleSearch search_;
-  std::uint64_t step_limit_factor_;
+  BidirectionalSearch bidirectional_search_{graph_, runner_, search_};
+  StepLimit step_limit_;
   std::vector<VictimCandidate> candidates_;  // Of the current component.
 };
 
