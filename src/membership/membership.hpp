@@ -2,11 +2,19 @@
 // Deterministic and free of I/O.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "membership/control_channel.hpp"
+#include "membership/departure_fencer.hpp"
+#include "membership/eviction_policy.hpp"
+#include "membership/heartbeat_monitor.hpp"
+#include "membership/join_policy.hpp"
 #include "membership/membership_config.hpp"
+#include "membership/membership_record.hpp"
+#include "membership/peer_monitor.hpp"
 #include "protocol/disk_control.hpp"
 #include "protocol/outbox.hpp"
 #include "protocol/view.hpp"
@@ -37,43 +45,144 @@ class MembershipListener {
   virtual void handle_stop() = 0;
 };
 
+// One member, as this node sees it.
+struct MemberHealth {
+  MemberId member = MemberId::none;
+  Duration peer_silence{};      // Since its last message.
+  Duration heartbeat_age{};     // Counts only time in which this node's renewals succeeded.
+  bool is_established = false;  // It has exchanged messages with every older member.
+  bool refuses_connections = false;
+  NodeMask unreachable_nodes = 0;  // Those that it reports silent for half of suspicion_timeout.
+};
+
+// Renewals and peer heartbeats leave only from advance_time(), so they stop when the engine hangs.
+// At most one operation on the record is awaited at a time. Each change is recomputed from the
+// newest record until a record shows it, so a swap whose outcome is unknown is simply repeated.
+// Not thread-safe. The argument `now` must not decrease between calls.
 class MembershipAgent {
  public:
   // Appends disk operations to `control_requests`. The first advance_time() starts the join.
   MembershipAgent(const MembershipConfig& config, Outbox& outbox,
                   std::vector<ControlRequest>& control_requests, MembershipListener& listener);
+  MembershipAgent(const MembershipAgent&) = delete;
+  MembershipAgent& operator=(const MembershipAgent&) = delete;
 
   void advance_time(MonotonicTime now);
-  MonotonicTime get_next_deadline() const;
+  MonotonicTime get_next_deadline() const { return next_deadline_; }
   void receive_control_reply(MonotonicTime now, const ControlReply& reply);
   // Takes the membership message types, from any sender, member or not. Throws ProtocolError.
   void receive_message(MonotonicTime now, MemberId sender, MessageType type,
                        std::string_view payload);
   // Messages of any type arrived from the member `sender`.
-  void record_peer_activity(MonotonicTime now, MemberId sender);
+  void record_peer_activity(MonotonicTime now, MemberId sender) {
+    if (view_.contains(sender)) {
+      peers_.record_activity(now, get_node(sender));
+    }
+  }
   // The port of `peer` refused a connection.
   void record_connection_refused(MonotonicTime now, MemberId peer);
 
-  // Ends the lease at once, and commits a graceful departure.
+  // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
+  // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.
   void leave(MonotonicTime now, bool needs_recovery);
   // Removes the departure of `member` from the record, retrying until it is gone. Idempotent.
   void finish_departure(MonotonicTime now, MemberId member);
 
-  MemberState get_state() const;
+  MemberState get_state() const { return state_; }
   // Why the node has not joined yet, or why it stopped.
-  const std::string& get_state_reason() const;
+  const std::string& get_state_reason() const { return state_reason_; }
   // MemberId::none until the join is committed.
-  MemberId get_self() const;
+  MemberId get_self() const { return self_; }
   // The reference stays valid for the agent's lifetime.
-  const View& get_view() const;
-  std::uint64_t get_record_revision() const;
+  const View& get_view() const { return view_; }
+  std::uint64_t get_record_revision() const {
+    return std::max(revision_, config_.minimum_revision);
+  }
   // Grants may be handed over strictly before this time.
-  MonotonicTime get_lease_expiry() const;
+  MonotonicTime get_lease_expiry() const {
+    return state_ == MemberState::member && !is_provisional_ ? renewal_expiry_ : MonotonicTime{};
+  }
   // Whether this node has fenced every departure of the view, and has since waited out the lease
   // of each one that is not graceful. get_next_deadline() covers the moment when that becomes true.
   bool are_departures_expired(MonotonicTime now) const;
   // The members from which nothing has arrived for at least `duration`.
   NodeMask get_silent_nodes(MonotonicTime now, Duration duration) const;
+  // The newest record. Its events may lag by one renewal_interval.
+  const MembershipRecord& get_record() const { return record_; }
+  // One entry for each member of the view, this one included, in node order.
+  std::vector<MemberHealth> get_member_health(MonotonicTime now) const;
+
+ private:
+  // membership.cpp: timers, heartbeats and stopping.
+  bool is_stopped() const { return state_ >= MemberState::left; }
+  bool has_joined() const { return self_ != MemberId::none; }
+  void observe_time(MonotonicTime now);
+  void run_tick(MonotonicTime now);
+  void exchange_disk_heartbeats(MonotonicTime now);
+  HeartbeatSlot make_own_slot(MonotonicTime now) const;
+  void dispatch_reply(MonotonicTime now, const PendingControl& request, const ControlReply& reply);
+  void receive_heartbeats(MonotonicTime now, MonotonicTime send_time, const ControlReply& reply);
+  bool has_contacted_older_members() const;
+  void plan_evictions(MonotonicTime now);
+  void run_pending_work(MonotonicTime now);
+  void stop(MemberState state, std::string reason);
+
+  // membership_record_sync.cpp: reading, installing and changing the record.
+  void receive_stored_record(MonotonicTime now, const ControlReply& reply);
+  void receive_announcement(MonotonicTime now, std::string_view payload);
+  void install_record(MonotonicTime now, std::uint64_t revision, MembershipRecord record);
+  void install_view(MonotonicTime now);
+  void announce_record(NodeMask nodes);
+  void stop_after_removal();
+  void synchronize_record(MonotonicTime now);
+  std::optional<MembershipRecord> propose_join(MonotonicTime now);
+  std::optional<MembershipRecord> propose_member_change(MonotonicTime now) const;
+  bool is_departure(MemberId member) const;
+  WallTime get_wall_time(MonotonicTime now) const {
+    return WallTime(now.time_since_epoch() + config_.wall_clock_offset);
+  }
+
+  const MembershipConfig config_;
+  Outbox& outbox_;
+  MembershipListener& listener_;
+  ControlChannel channel_;
+  PeerMonitor peers_;
+  HeartbeatMonitor heartbeats_;
+  JoinPolicy join_policy_;
+  DepartureFencer fencer_;
+
+  MemberState state_ = MemberState::joining;
+  std::string state_reason_ = "waiting for the disk service";
+  MemberId self_ = MemberId::none;
+  bool is_established_ = false;
+  bool is_provisional_ = false;
+  bool has_proposed_join_ = false;
+  View view_;
+
+  MembershipRecord record_;
+  std::uint64_t revision_ = 0;       // Of record_.
+  std::uint64_t disk_revision_ = 0;  // The disk is known to have reached it. At least revision_.
+  bool is_record_complete_ = false;  // record_ came from the disk, so it has its events.
+  std::uint64_t awaited_record_request_id_ = 0;
+  MonotonicTime next_record_request_time_;
+
+  EvictionPlan eviction_plan_;
+  MonotonicTime eviction_time_ = kNever;  // When this node's turn to propose the plan comes.
+  std::vector<MemberId> finished_departures_;
+  bool leave_needs_recovery_ = false;
+  MonotonicTime leave_deadline_ = kNever;
+
+  std::uint64_t heartbeat_sequence_ = 0;
+  MonotonicTime renewal_expiry_;
+  MonotonicTime last_input_time_ = kNever;
+  MonotonicTime last_advance_time_;
+  MonotonicTime last_disk_reply_time_;
+  MonotonicTime next_tick_time_;
+  MonotonicTime next_peer_heartbeat_time_;
+  // A refused connection starts extra heartbeat exchanges, at doubling intervals.
+  MonotonicTime next_poll_time_ = kNever;
+  Duration poll_interval_{};
+  MonotonicTime next_deadline_;
 };
 
 }  // namespace interlock

@@ -1,0 +1,84 @@
+#include "membership/departure_fencer.hpp"
+
+#include <algorithm>
+
+namespace interlock {
+
+void DepartureFencer::set_departures(MonotonicTime now, std::span<const Departure> departures) {
+  for (Entry& entry : entries_) {
+    entry.is_listed = false;
+  }
+  for (const Departure& departure : departures) {
+    const auto entry = std::find_if(entries_.begin(), entries_.end(), [&](const Entry& candidate) {
+      return candidate.departure.member == departure.member;
+    });
+    if (entry != entries_.end()) {
+      entry->is_listed = true;
+    } else {
+      entries_.push_back({.departure = departure, .install_time = now, .next_send_time = now});
+    }
+  }
+  update_entries();
+}
+
+void DepartureFencer::send_fences(MonotonicTime now) {
+  NodeMask covered_nodes = 0;  // The fence of a node's newest departure covers its earlier ones.
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    const MemberId member = entry->departure.member;
+    const NodeMask bit = get_node_bit(get_node(member));
+    if ((covered_nodes & bit) == 0 && entry->fence_time == kNever && now >= entry->next_send_time) {
+      entry->next_send_time = now + timing_.suspicion_timeout / 2;
+      channel_.send_request(now, {.operation = ControlOperation::fence, .target = member});
+    }
+    covered_nodes |= bit;
+  }
+}
+
+std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId target) {
+  std::vector<MemberId> evicted_members;
+  for (Entry& entry : entries_) {
+    const MemberId member = entry.departure.member;
+    if (get_node(member) != get_node(target) || member > target || entry.fence_time != kNever) {
+      continue;
+    }
+    entry.fence_time = now;
+    entry.expiry_time = now;
+    if (!entry.departure.is_graceful) {
+      entry.expiry_time += timing_.get_lease_wait();
+      evicted_members.push_back(member);
+    }
+  }
+  update_entries();
+  return evicted_members;
+}
+
+void DepartureFencer::record_fence_failure(MonotonicTime now, MemberId target) {
+  for (Entry& entry : entries_) {
+    if (entry.departure.member == target) {
+      entry.next_send_time = std::min(entry.next_send_time, now + timing_.renewal_interval);
+    }
+  }
+}
+
+DeparturePhases DepartureFencer::get_phases(MonotonicTime now, MemberId member) const {
+  for (const Entry& entry : entries_) {
+    if (entry.departure.member == member) {
+      return {std::min(now, entry.fence_time) - entry.install_time,
+              std::min(now, entry.expiry_time) - entry.install_time, now - entry.install_time};
+    }
+  }
+  return {};
+}
+
+void DepartureFencer::update_entries() {
+  std::erase_if(entries_,
+                [](const Entry& entry) { return !entry.is_listed && entry.fence_time != kNever; });
+  expiry_time_ = {};
+  for (const Entry& entry : entries_) {
+    if (entry.is_listed) {
+      expiry_time_ = std::max(expiry_time_, entry.expiry_time);
+    }
+  }
+}
+
+}  // namespace interlock

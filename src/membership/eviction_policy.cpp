@@ -1,0 +1,141 @@
+#include "membership/eviction_policy.hpp"
+
+#include "membership/connected_group.hpp"
+
+namespace interlock {
+namespace {
+
+// A partition decision waits for members that pause repeatedly at most this many timeouts.
+constexpr int kMaxDeferralTimeoutCount = 3;
+
+class EvictionDecider {
+ public:
+  explicit EvictionDecider(const EvictionInput& input)
+      : input_(input),
+        own_node_(get_node(input.own_slot.member)),
+        own_bit_(get_node_bit(own_node_)),
+        nodes_(input.view.nodes) {
+    visit_nodes(nodes_, [&](NodeId node) {
+      add_report(node, node == own_node_ ? input.own_slot : input.heartbeats.get_slot(node));
+    });
+  }
+
+  // A stopped member goes first and alone, since its last report would distort the link graph.
+  EvictionPlan make_plan() const {
+    const NodeMask crashed_nodes = select_peers([&](NodeId node) { return has_crashed(node); });
+    if (crashed_nodes != 0) {
+      return plan_victims(crashed_nodes, EvictionCause::connection_refused);
+    }
+    const NodeMask stale_nodes = select_peers([&](NodeId node) {
+      return input_.heartbeats.get_age(node) >= input_.timing.suspicion_timeout;
+    });
+    if (stale_nodes != 0) {
+      return plan_victims(stale_nodes, EvictionCause::heartbeat_stale);
+    }
+    if (!has_timed_out_link_ || !is_link_graph_reliable()) {
+      return {};
+    }
+    const NodeMask winners = find_winning_group();
+    return (winners & own_bit_) != 0 ? plan_victims(nodes_ & ~winners, EvictionCause::partition)
+                                     : EvictionPlan{};
+  }
+
+ private:
+  template <typename Predicate>
+  NodeMask select_peers(Predicate&& predicate) const {
+    NodeMask selected = 0;
+    visit_nodes(nodes_ & ~own_bit_,
+                [&](NodeId node) { selected |= predicate(node) ? get_node_bit(node) : 0; });
+    return selected;
+  }
+
+  void add_report(NodeId reporter, const HeartbeatSlot& slot) {
+    const NodeMask reporter_bit = get_node_bit(reporter);
+    established_nodes_ |= slot.is_established ? reporter_bit : 0;
+    const bool is_running =
+        reporter == own_node_ || input_.heartbeats.get_running_duration(reporter).has_value();
+    const NodeMask reported_nodes = slot.silent_nodes | slot.refusing_nodes;
+    visit_nodes(reported_nodes & nodes_ & ~reporter_bit, [&](NodeId node) {
+      if (get_incarnation_number(input_.view.members[node]) > slot.epoch) {
+        return;  // The report is about an earlier incarnation.
+      }
+      const NodeMask bit = get_node_bit(node);
+      if ((slot.silent_nodes & bit) != 0) {
+        broken_links_[reporter] |= bit;
+        broken_links_[node] |= reporter_bit;
+        has_timed_out_link_ |= (slot.timed_out_nodes & bit) != 0;
+      }
+      refused_nodes_[node] |= is_running && (slot.refusing_nodes & bit) != 0 ? reporter_bit : 0;
+    });
+  }
+
+  // A firewall refuses connections too. So either the disk heartbeat must have stopped, or so many
+  // members must be refused that `node` would also lose as a running node in a partition.
+  bool has_crashed(NodeId node) const {
+    if (refused_nodes_[node] == 0) {
+      return false;
+    }
+    return input_.heartbeats.get_age(node) >= input_.timing.get_crash_threshold() ||
+           2 * std::popcount(refused_nodes_[node] & established_nodes_) >
+               std::popcount(established_nodes_);
+  }
+
+  // The links of a paused member look broken until some time after it resumes.
+  bool is_link_graph_reliable() const {
+    const Duration timeout = input_.timing.suspicion_timeout;
+    const NodeMask unsettled_nodes = select_peers([&](NodeId node) {
+      return input_.heartbeats.get_running_duration(node).value_or(Duration::zero()) < timeout / 2;
+    });
+    if (unsettled_nodes == 0) {
+      return true;
+    }
+    const Duration deferral_limit = kMaxDeferralTimeoutCount * timeout;
+    return input_.heartbeats.get_observed_duration() >= deferral_limit &&
+           input_.peers.get_silent_nodes(input_.now, nodes_ & ~own_bit_, deferral_limit) != 0;
+  }
+
+  // The established members decide among themselves, so no number of newcomers displaces one.
+  NodeMask find_winning_group() const {
+    const NodeMask core = find_largest_connected_group(broken_links_, established_nodes_);
+    NodeMask newcomers = nodes_ & ~established_nodes_;
+    visit_nodes(core, [&](NodeId node) { newcomers &= ~broken_links_[node]; });
+    return core | find_largest_connected_group(broken_links_, newcomers);
+  }
+
+  EvictionPlan plan_victims(NodeMask victims, EvictionCause cause) const {
+    EvictionPlan plan;
+    NodeMask refused_nodes = 0;
+    visit_nodes(victims, [&](NodeId node) {
+      refused_nodes |= refused_nodes_[node];
+      plan.evictions.push_back({input_.view.members[node],
+                                {.cause = cause,
+                                 .was_established = (established_nodes_ & get_node_bit(node)) != 0,
+                                 .heartbeat_age = input_.heartbeats.get_age(node),
+                                 .peer_silence = input_.peers.get_silence(input_.now, node),
+                                 .unreachable_nodes = broken_links_[node],
+                                 .refused_nodes = refused_nodes_[node]}});
+    });
+    // Refused members poll the disk, so they learn of a crash before the others do.
+    const NodeMask proposers = (refused_nodes & own_bit_) != 0 ? refused_nodes : nodes_;
+    plan.proposer_rank = std::popcount(proposers & ~victims & (own_bit_ - 1));
+    return plan;
+  }
+
+  const EvictionInput& input_;
+  const NodeId own_node_;
+  const NodeMask own_bit_;
+  const NodeMask nodes_;
+  NodeMask established_nodes_ = 0;
+  BrokenLinks broken_links_{};
+  std::array<NodeMask, kMaxNodeCount> refused_nodes_{};  // Element i: those that node i refused.
+  bool has_timed_out_link_ = false;
+};
+
+}  // namespace
+
+EvictionPlan decide_evictions(const EvictionInput& input) {
+  return input.heartbeats.is_current(input.now) ? EvictionDecider(input).make_plan()
+                                                : EvictionPlan{};
+}
+
+}  // namespace interlock

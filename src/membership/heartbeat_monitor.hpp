@@ -1,0 +1,56 @@
+// What this node observes of each member in the heartbeat slots on the disk.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "membership/membership_config.hpp"
+#include "membership/membership_messages.hpp"
+
+namespace interlock {
+
+// Ages run on an observation clock, which advances only between reads that follow each other
+// closely. A disk outage or a pause of this node therefore makes no other node look stale.
+class HeartbeatMonitor {
+ public:
+  explicit HeartbeatMonitor(const MembershipTiming& timing) : timing_(timing) {}
+
+  // Tracks `member` in the slot of `node`. A different incarnation starts at age zero.
+  void track_member(NodeId node, MemberId member);
+  // Sets every age to zero, and treats every member as not yet seen running.
+  void restart_observation();
+  // Takes the reply to a read_heartbeats request. Ignores one that a later request has overtaken.
+  void record_read(MonotonicTime now, MonotonicTime send_time, std::span<const std::string> slots);
+
+  // Whether the newest read is recent enough to justify an eviction.
+  bool is_current(MonotonicTime now) const;
+  // The observation time since the last restart.
+  Duration get_observed_duration() const { return clock_ - restart_clock_; }
+  // A lower bound on the time for which the member had not renewed when the newest read ran.
+  Duration get_age(NodeId node) const;
+  // How long the member has been seen renewing with no pause. Nothing if it may be paused now.
+  std::optional<Duration> get_running_duration(NodeId node) const;
+  // The member's newest slot. Its sequence is 0 if none has been read.
+  const HeartbeatSlot& get_slot(NodeId node) const { return entries_[node].slot; }
+
+ private:
+  struct Entry {
+    HeartbeatSlot slot;
+    Duration change_clock{};
+    std::optional<Duration> running_since_clock;
+  };
+
+  void record_slot(Entry& entry, std::string_view bytes) const;
+
+  MembershipTiming timing_;
+  std::array<Entry, kMaxNodeCount> entries_;
+  Duration clock_{};
+  Duration restart_clock_{};
+  bool has_read_ = false;  // Since the last restart.
+  MonotonicTime last_send_time_;
+  MonotonicTime last_reply_time_;
+};
+
+}  // namespace interlock

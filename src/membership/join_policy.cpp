@@ -1,0 +1,56 @@
+#include "membership/join_policy.hpp"
+
+#include <fmt/core.h>
+
+#include "base/text.hpp"
+#include "membership/record_changes.hpp"
+
+namespace interlock {
+
+JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& record) {
+  if (!start_time_) {
+    start_time_ = now;
+  }
+  if (std::optional<std::string> conflict = find_join_conflict(record, config_)) {
+    return {JoinAction::fail, std::move(*conflict)};
+  }
+  if ((record.kept_out_nodes & get_node_bit(config_.node)) != 0) {
+    return {JoinAction::wait,
+            fmt::format("an operator keeps node {} out until `interlock admit`", config_.node)};
+  }
+  if (const MemberEntry* previous = record.find_member(config_.node)) {
+    return decide_replacement(now, *previous);
+  }
+  if (const Duration delay = get_rejoin_delay(record, config_.node); now < *start_time_ + delay) {
+    return {JoinAction::wait,
+            fmt::format("the members could not reach node {}, so it waits {} ms before it rejoins; "
+                        "`interlock admit` ends the wait",
+                        config_.node, delay / std::chrono::milliseconds(1))};
+  }
+  return {};
+}
+
+JoinDecision JoinPolicy::decide_replacement(MonotonicTime now, const MemberEntry& previous) const {
+  const MembershipTiming& timing = config_.timing;
+  // Delayed writes of a dead process also advance the slot, but they do not keep arriving.
+  const bool is_running =
+      heartbeats_.get_running_duration(config_.node).value_or(Duration::zero()) >=
+      timing.suspicion_timeout;
+  if (is_running) {
+    return {
+        JoinAction::fail,
+        fmt::format("another process is running as node {} at {} (incarnation {})", config_.node,
+                    escape_bytes(previous.address), get_incarnation_number(previous.id))};
+  }
+  // Two processes cannot listen at one address, so the same address already suggests a crash.
+  const Duration required_age =
+      previous.address == config_.address ? timing.lease_period : timing.suspicion_timeout;
+  if (heartbeats_.is_current(now) && heartbeats_.get_age(config_.node) >= required_age) {
+    return {};
+  }
+  return {JoinAction::wait,
+          fmt::format("waiting for the disk heartbeat of incarnation {} of node {} to stop",
+                      get_incarnation_number(previous.id), config_.node)};
+}
+
+}  // namespace interlock

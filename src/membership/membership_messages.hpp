@@ -1,0 +1,50 @@
+// The messages between members, and the heartbeat slot that each member writes on the disk.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "membership/membership_record.hpp"
+#include "protocol/codec.hpp"
+#include "protocol/frame.hpp"
+
+namespace interlock {
+
+struct PeerHeartbeatMessage {
+  static constexpr MessageType kType = kFirstMembershipMessageType;
+  std::uint32_t epoch = 0;
+};
+
+struct RecordAnnouncementMessage {
+  static constexpr MessageType kType = kFirstMembershipMessageType + 1;
+  std::uint64_t revision = 0;
+  MembershipRecord record;  // Without events.
+};
+
+// The masks refer to the members of `epoch`.
+struct HeartbeatSlot {
+  MemberId member = MemberId::none;
+  std::uint32_t epoch = 0;
+  std::uint64_t sequence = 0;    // Rises with each renewal, from 1.
+  bool is_established = false;   // It has exchanged messages with every older member.
+  NodeMask contacted_nodes = 0;  // At least one message has arrived.
+  NodeMask silent_nodes = 0;     // No message for half of suspicion_timeout.
+  NodeMask timed_out_nodes = 0;  // No message for suspicion_timeout.
+  NodeMask refusing_nodes = 0;   // A connection was refused, and no message has arrived since.
+};
+
+// Returns nothing for an empty or malformed slot. Ignores bytes that a later version appends.
+inline std::optional<HeartbeatSlot> decode_heartbeat_slot(std::string_view bytes) {
+  if (bytes.empty()) {
+    return std::nullopt;
+  }
+  try {
+    HeartbeatSlot slot;
+    Decoder(bytes).read(slot);
+    return slot;
+  } catch (const ProtocolError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace interlock

@@ -1,0 +1,60 @@
+// What this node observes of each member over the network.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/member_id.hpp"
+#include "base/time.hpp"
+
+namespace interlock {
+
+class PeerMonitor {
+ public:
+  // Forgets the previous incarnation of `node`. Its silence starts at `now`.
+  void reset_node(MonotonicTime now, NodeId node) {
+    record_activity(now, node);
+    contacted_nodes_ &= ~get_node_bit(node);
+  }
+
+  void record_activity(MonotonicTime now, NodeId node) {
+    activity_times_[node] = now;
+    contacted_nodes_ |= get_node_bit(node);
+    refusing_nodes_ &= ~get_node_bit(node);
+  }
+
+  // Returns whether this is the first refusal since the last message of `node`.
+  bool record_refusal(NodeId node) {
+    const bool is_first = (refusing_nodes_ & get_node_bit(node)) == 0;
+    refusing_nodes_ |= get_node_bit(node);
+    return is_first;
+  }
+
+  // This node read no messages for `duration` before `now`, so that time is nobody's silence.
+  void exclude_pause(MonotonicTime now, Duration duration) {
+    for (MonotonicTime& time : activity_times_) {
+      time = std::min(now, time + duration);
+    }
+    refusing_nodes_ = 0;
+  }
+
+  Duration get_silence(MonotonicTime now, NodeId node) const { return now - activity_times_[node]; }
+
+  NodeMask get_silent_nodes(MonotonicTime now, NodeMask candidates, Duration duration) const {
+    NodeMask nodes = 0;
+    visit_nodes(candidates, [&](NodeId node) {
+      nodes |= get_silence(now, node) >= duration ? get_node_bit(node) : 0;
+    });
+    return nodes;
+  }
+
+  NodeMask get_contacted_nodes() const { return contacted_nodes_; }
+  NodeMask get_refusing_nodes() const { return refusing_nodes_; }
+
+ private:
+  std::array<MonotonicTime, kMaxNodeCount> activity_times_{};
+  NodeMask contacted_nodes_ = 0;
+  NodeMask refusing_nodes_ = 0;
+};
+
+}  // namespace interlock
