@@ -8,7 +8,6 @@ Task VictimMinimizer::decide_candidates(std::uint64_t search_step_limit,
                                         std::vector<VertexList>& cycles) {
   co_await search_.set_scope(component_);
   std::uint64_t start_step_count = runner_.get_step_count();
-  bool is_bidirectional = false;
   while (next_index_ < candidates_.size()) {
     const bool is_bulk_step = runner_.get_step_count() - start_step_count >= search_step_limit;
     if (is_bulk_step) {
@@ -16,15 +15,11 @@ Task VictimMinimizer::decide_candidates(std::uint64_t search_step_limit,
     }
     VictimCandidate& candidate = *candidates_[next_index_++];
     if (!has_intact_cycle(candidate)) {
-      Task task = is_bidirectional && !is_bulk_step
-                      ? bidirectional_search_.find_cycle(candidate.request, candidate.cycle)
-                      : search_.find_shortest_cycle(candidate.request, candidate.cycle);
-      co_await task;
+      co_await search_.find_shortest_cycle(candidate.request, candidate.cycle);
     }
     if (is_bulk_step) {
       co_await assign_substitute_cycles(candidate.cycle);
       start_step_count = runner_.get_step_count();
-      is_bidirectional = true;
       search_step_limit *= 2;  // Bulk steps gain little in an irregular component.
     }
     co_await runner_.count_steps(4 + candidate.cycle.size());

@@ -2,16 +2,15 @@
 //
 // It restores the candidates one by one. A candidate that would close a cycle stays removed and is
 // a victim, so its cycle contains no other victim. One search per candidate is quadratic in a dense
-// component. So whenever those searches have used `search_step_limit` steps, it takes a bulk step
-// of near-linear cost that gives the same victims: it restores the longest run of candidates that
-// closes no cycle, and decides every candidate that can replace the next victim in its cycle. After
-// the first bulk step the searches are bidirectional, and their cycles need not be the shortest.
+// component. So after those searches have used `search_step_limit` steps, it takes a bulk step of
+// near-linear cost that gives the same victims: it restores the longest run of candidates that
+// closes no cycle, and decides every candidate that can replace the next victim in its cycle.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "deadlock/bidirectional_search.hpp"
+#include "deadlock/cycle_search.hpp"
 
 namespace interlock::deadlock {
 
@@ -26,12 +25,10 @@ class VictimMinimizer {
  public:
   // `component` has no cycle while all `candidates` are removed. They are restored in their order.
   VictimMinimizer(const WaitForGraph& graph, SliceRunner& runner, CycleSearch& search,
-                  BidirectionalSearch& bidirectional_search, VertexList& component,
-                  std::vector<VictimCandidate*> candidates)
+                  VertexList& component, std::vector<VictimCandidate*> candidates)
       : graph_(graph),
         runner_(runner),
         search_(search),
-        bidirectional_search_(bidirectional_search),
         component_(component),
         candidates_(std::move(candidates)) {}
 
@@ -52,7 +49,6 @@ class VictimMinimizer {
   const WaitForGraph& graph_;
   SliceRunner& runner_;
   CycleSearch& search_;
-  BidirectionalSearch& bidirectional_search_;
   VertexList& component_;
   std::vector<VictimCandidate*> candidates_;
   std::size_t next_index_ = 0;  // The first candidate that is undecided.

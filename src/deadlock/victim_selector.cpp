@@ -178,8 +178,7 @@ Task VictimSelector::restore_redundant_candidates(VertexList& component,
            (second->is_later_converter || is_cheaper(second->request, first->request));
   };
   co_await sort_in_slices(runner_, order, is_restored_earlier);
-  VictimMinimizer minimizer(graph_, runner_, search_, bidirectional_search_, component,
-                            std::move(order));
+  VictimMinimizer minimizer(graph_, runner_, search_, component, std::move(order));
   co_await minimizer.decide_candidates(get_step_limit(component), cycles);
 }
 

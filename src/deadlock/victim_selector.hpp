@@ -46,7 +46,6 @@ class VictimSelector {
   const WaitForGraph& graph_;
   SliceRunner& runner_;
   CycleSearch search_;
-  BidirectionalSearch bidirectional_search_{graph_, runner_, search_};
   StepLimit step_limit_;
   std::vector<VictimCandidate> candidates_;  // Of the current component.
 };

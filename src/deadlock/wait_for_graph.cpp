@@ -34,13 +34,13 @@ Task WaitForGraph::add_request_vertices() {
   const std::uint32_t wait_count = table_.get_wait_count();
   latest_holds_.assign(table_.get_transactions().size(), kNoIndex);
   vertices_.reserve(4 * table_.get_locks().size());
-  edges_.reserve_capacity(vertices_.capacity(), 6 * table_.get_locks().size());
+  edges_.reserve(6 * table_.get_locks().size());
   for (std::uint32_t index = 0; index < wait_count + table_.get_transactions().size(); ++index) {
     add_vertex(index < wait_count ? VertexKind::request : VertexKind::set, index);
     co_await runner_.count_steps();
   }
   for (Vertex request = 0; request < wait_count; ++request) {
-    edges_.add_edge(wait_count + get_lock(request).transaction_index, request);
+    add_edge(wait_count + get_lock(request).transaction_index, request);
     co_await runner_.count_steps();
   }
 }
@@ -83,8 +83,8 @@ Task WaitForGraph::add_edges_to_locks_ahead(const ResourceLocks& locks) {
   for (const Vertex request : locks.queue) {
     const ReportedLock& lock = get_lock(request);
     add_edge_to_own_hold(request);
-    edges_.add_edge(request, requests_ahead);
-    edges_.add_edge(request, blockers[get_mode_index(lock.requested_mode)]);
+    add_edge(request, requests_ahead);
+    add_edge(request, blockers[get_mode_index(lock.requested_mode)]);
     requests_ahead = add_union(requests_ahead, request);
     // For a transaction with one wait, rule (b) would repeat the edge of rule (a).
     if (get_transaction(request).wait_count > 1) {
@@ -101,7 +101,7 @@ Task WaitForGraph::add_edges_to_converters_behind(const ResourceLocks& locks) {
   BlockerSets blockers = kEmptySets;
   for (auto request = locks.queue.rbegin(); request != locks.queue.rend(); ++request) {
     const ReportedLock& lock = get_lock(*request);
-    edges_.add_edge(*request, blockers[get_mode_index(lock.requested_mode)]);
+    add_edge(*request, blockers[get_mode_index(lock.requested_mode)]);
     add_blocker(blockers, get_modes_blocked_by_hold(lock) & locks.requested_modes,
                 VertexKind::held_lock, *request);
     co_await runner_.count_steps(kLockStepCount);
@@ -114,7 +114,7 @@ void WaitForGraph::add_edge_to_own_hold(Vertex request) {
   const Vertex hold = latest_holds_[lock.transaction_index];
   if (hold != kNoIndex && get_lock(hold).resource_index == lock.resource_index &&
       (get_modes_blocked_by_hold(get_lock(hold)) & get_mode_bit(lock.requested_mode)) != 0) {
-    edges_.add_edge(request, hold);
+    add_edge(request, hold);
   }
 }
 
@@ -124,7 +124,7 @@ Vertex WaitForGraph::add_blocker(BlockerSets& sets, ModeMask blocked_modes, Vert
     return kNoIndex;
   }
   const Vertex blocker = add_vertex(kind, lock_index);
-  edges_.add_edge(blocker, table_.get_wait_count() + get_lock(blocker).transaction_index);
+  add_edge(blocker, table_.get_wait_count() + get_lock(blocker).transaction_index);
   for (const Mode mode : kAllModes) {
     if ((blocked_modes & get_mode_bit(mode)) != 0) {
       sets[get_mode_index(mode)] = add_union(sets[get_mode_index(mode)], blocker);
@@ -138,15 +138,22 @@ Vertex WaitForGraph::add_union(Vertex set, Vertex member) {
     return member;
   }
   const Vertex result = add_vertex(VertexKind::set, kNoIndex);
-  edges_.add_edge(result, set);
-  edges_.add_edge(result, member);
+  add_edge(result, set);
+  add_edge(result, member);
   return result;
 }
 
 Vertex WaitForGraph::add_vertex(VertexKind kind, std::uint32_t lock_index) {
-  vertices_.push_back({lock_index, kind});
-  edges_.add_vertex();
+  vertices_.push_back({kNoIndex, lock_index, kind});
   return vertices_.size() - 1;
+}
+
+void WaitForGraph::add_edge(Vertex source, Vertex target) {
+  if (target != kNoIndex) {
+    const std::uint32_t next_index =
+        std::exchange(vertices_[source].first_edge_index, edges_.size());
+    edges_.push_back({target, next_index});
+  }
 }
 
 }  // namespace interlock::deadlock

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <array>
+#include <iterator>
 #include <vector>
 
 #include "deadlock/sliced_task.hpp"
@@ -20,6 +21,9 @@
 #include "lock/mode.hpp"
 
 namespace interlock::deadlock {
+
+using Vertex = std::uint32_t;
+using VertexList = std::vector<Vertex>;
 
 enum class VertexKind : std::uint8_t {
   request,
@@ -30,6 +34,23 @@ enum class VertexKind : std::uint8_t {
 
 class WaitForGraph {
  public:
+  // The targets of one vertex's edges, the latest edge first. It is its own iterator.
+  class TargetRange {
+   public:
+    TargetRange(const WaitForGraph& graph, std::uint32_t edge_index)
+        : graph_(&graph), edge_index_(edge_index) {}
+
+    TargetRange begin() const { return *this; }
+    std::default_sentinel_t end() const { return {}; }
+    bool operator==(std::default_sentinel_t) const { return edge_index_ == kNoIndex; }
+    Vertex operator*() const { return graph_->edges_[edge_index_].target; }
+    void operator++() { edge_index_ = graph_->edges_[edge_index_].next_index; }
+
+   private:
+    const WaitForGraph* graph_;
+    std::uint32_t edge_index_;
+  };
+
   // `table` must outlive the graph, and must not change after build_edges() has started.
   WaitForGraph(const WaitTable& table, SliceRunner& runner) : table_(table), runner_(runner) {}
 
@@ -48,12 +69,18 @@ class WaitForGraph {
     return table_.get_transactions()[get_lock(vertex).transaction_index];
   }
 
-  AdjacencyLists::TargetRange list_targets(Vertex vertex) const {
-    return edges_.list_targets(vertex);
+  TargetRange list_targets(Vertex vertex) const {
+    return {*this, vertices_[vertex].first_edge_index};
   }
 
  private:
+  struct Edge {
+    Vertex target = 0;
+    std::uint32_t next_index = kNoIndex;  // The next edge from the same vertex.
+  };
+
   struct VertexData {
+    std::uint32_t first_edge_index = kNoIndex;
     std::uint32_t lock_index = kNoIndex;
     VertexKind kind = VertexKind::set;
   };
@@ -78,11 +105,12 @@ class WaitForGraph {
   void add_edge_to_own_hold(Vertex request);
   Vertex add_union(Vertex set, Vertex member);
   Vertex add_vertex(VertexKind kind, std::uint32_t lock_index);
+  void add_edge(Vertex source, Vertex target);
 
   const WaitTable& table_;
   SliceRunner& runner_;
   std::vector<VertexData> vertices_;
-  AdjacencyLists edges_;
+  std::vector<Edge> edges_;
   // For each transaction, the vertex of its latest holder in add_edges_to_locks_ahead().
   VertexList latest_holds_;
 };

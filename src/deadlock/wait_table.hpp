@@ -9,10 +9,11 @@
 #include <vector>
 
 #include "base/member_id.hpp"
-#include "deadlock/adjacency_lists.hpp"
 #include "deadlock/messages.hpp"
 
 namespace interlock::deadlock {
+
+inline constexpr std::uint32_t kNoIndex = UINT32_MAX;
 
 struct ReportedLock {
   NodeId node = 0;
