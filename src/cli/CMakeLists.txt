@@ -9,3 +9,4 @@ target_link_libraries(interlock_cli PRIVATE interlock_cluster PkgConfig::hiredis
 target_link_libraries(interlock_cli PRIVATE interlock_checker)
 target_link_libraries(interlock_cli PRIVATE interlock_disk)
 add_dependencies(interlock_cli interlock_disk_plugin)
+target_link_libraries(interlock_cli PRIVATE interlock_bench)

@@ -1,0 +1,163 @@
+// `interlock bench`, and the unlisted `interlock bench-worker` that it starts for each node.
+#include <fmt/format.h>
+
+#include "bench/benchmark.hpp"
+#include "cli/command.hpp"
+
+namespace interlock::cli {
+namespace {
+
+// Maps each of `names` to its index, which is the value of an enumerator.
+CLI::Validator make_name_validator(std::span<const std::string_view> names) {
+  return {[names](std::string& text) {
+            const auto name = std::find(names.begin(), names.end(), text);
+            if (name == names.end()) {
+              return fmt::format("{} is not one of {}", text, fmt::join(names, ", "));
+            }
+            text = std::to_string(name - names.begin());
+            return std::string();
+          },
+          ""};
+}
+
+// Unlike CLI::Range, it refuses NaN.
+CLI::Validator make_range_validator(double minimum, double maximum) {
+  return {[=](const std::string& text) {
+            const double value = std::strtod(text.c_str(), nullptr);
+            return value >= minimum && value <= maximum
+                       ? std::string()
+                       : fmt::format("{} is not a number from {} to {}", text, minimum, maximum);
+          },
+          ""};
+}
+
+template <typename Number>
+CLI::Option* add_number(CLI::App& command, const char* name, Number& value, double minimum,
+                        double maximum, const char* description) {
+  return command.add_option(name, value, description)
+      ->type_name("N")
+      ->check(make_range_validator(minimum, maximum));
+}
+
+void add_load_options(CLI::App& command, bench::Options& options) {
+  const auto names = std::span(bench::kWorkloadNames).first(bench::kWorkloadNames.size() - 1);
+  command.add_option("--workload", options.workload, fmt::format("{}", fmt::join(names, ", ")))
+      ->type_name("NAME")
+      ->transform(make_name_validator(names));
+  command.add_option("--trace", options.trace_file, "Replay a trace file instead of a workload")
+      ->type_name("FILE")
+      ->excludes("--workload");
+  add_number(command, "--nodes", options.node_count, 1, kMaxNodeCount, "Node processes (8)");
+  add_number(command, "--rate", options.request_rate, 1, 1e9,
+             "Requests per second of an open loop (300000)");
+  add_number(command, "--sessions", options.session_count, 1, 4e6,
+             "Sessions in the cluster (40000; rows: 128 per node; hot-row: 64)");
+  add_number(command, "--resources", options.resource_count, 1, 1e9,
+             "Seats, or the names of rows (2000000)");
+  add_number(command, "--holders", options.holder_count, 1, 4e6, "Holders of hot-table (5000)");
+  add_number(command, "--duration", options.duration_seconds, 0.01, bench::kMaxDurationSeconds,
+             "Seconds to measure (10)");
+  add_number(command, "--warmup", options.warmup_seconds, 0, bench::kMaxWarmupSeconds,
+             "Seconds of load before the measured window (1)");
+  add_number(command, "--seed", options.seed, 0, 1e19, "Decides the names and arrivals (1)");
+  command
+      .add_option("--fault", options.faults,
+                  "ACTION is kill, restart, pause, resume, isolate, heal or leave; SECONDS count "
+                  "from the start of the measured window")
+      ->type_name("ACTION:NODES@SECONDS");
+}
+
+void add_backend_options(CLI::App& command, bench::Options& options) {
+  command
+      .add_option("--backend", options.backend,
+                  "interlock (the default), valkey, or none for the limit with no lock work")
+      ->type_name("NAME")
+      ->transform(make_name_validator(bench::kBackendNames));
+  command
+      .add_option("--compare", options.compared_backends,
+                  "Afterwards, run the same load on this backend too")
+      ->type_name("NAME")
+      ->transform(make_name_validator(bench::kBackendNames));
+  command
+      .add_option("--set", options.config_settings,
+                  "Set a key of the local cluster's configuration, such as "
+                  "policy.placement=directory_node")
+      ->type_name("TABLE.KEY=VALUE");
+  command
+      .add_option("--valkey-program", options.valkey_program,
+                  "The server (valkey-server or redis-server on PATH)")
+      ->type_name("FILE");
+  add_number(command, "--valkey-expiry-ms", options.valkey_expiry_ms, 1, 1e9,
+             "The PX argument of SET (one day)");
+  add_number(command, "--spin-us", options.spin_us, 0, 1e6,
+             "How long the valkey and none clients poll before they sleep (200)");
+}
+
+void add_run_options(CLI::App& command, bench::Options& options) {
+  command
+      .add_option("--history", options.history_directory,
+                  "Keep the client histories in this new or empty directory")
+      ->type_name("DIR");
+  add_number(command, "--check-fraction", options.check_fraction, 0.05, 1,
+             "Fraction of the names to record and check (1, up to 1000000 requests per second)");
+  CLI::Option* config =
+      command
+          .add_option("--config", options.config_file,
+                      "Run one node of a benchmark across the hosts of this configuration")
+          ->type_name("FILE")
+          ->excludes("--set");
+  add_number(command, "--id", options.local_node, 0, kMaxNodeCount - 1, "This host's node")
+      ->needs(config);
+  config->needs("--id");
+}
+
+int run_bench(const bench::Options& options, bool is_json) {
+  if (options.workload == bench::WorkloadKind::trace && options.trace_file.empty()) {
+    return report_status({StatusCode::invalid_argument, "--workload or --trace is required"});
+  }
+  const Result<nlohmann::json> report = bench::run_benchmark(options);
+  if (!report.is_ok()) {
+    return report_status(report.get_status());
+  }
+  if (is_json) {
+    print_json(*report);
+  } else {
+    fmt::print("{}", bench::format_report(*report));
+  }
+  return bench::is_report_clean(*report) ? kExitSuccess : kExitFailure;
+}
+
+CommandRunner define_bench_command(CLI::App& command) {
+  auto options = std::make_shared<bench::Options>();
+  auto is_json = std::make_shared<bool>();
+  add_load_options(command, *options);
+  add_backend_options(command, *options);
+  add_run_options(command, *options);
+  add_json_flag(command, *is_json);
+  return [options, is_json] { return run_bench(*options, *is_json); };
+}
+
+CommandRunner define_worker_command(CLI::App& command) {
+  struct Arguments {
+    std::string work_directory;
+    NodeId node = 0;
+    int state_descriptor = -1;
+  };
+  auto arguments = std::make_shared<Arguments>();
+  command.group("");
+  command.add_option("directory", arguments->work_directory)->required();
+  command.add_option("node", arguments->node)->required();
+  command.add_option("descriptor", arguments->state_descriptor)->required();
+  return [arguments] {
+    return report_status(bench::run_worker_process(arguments->work_directory, arguments->node,
+                                                   arguments->state_descriptor));
+  };
+}
+
+const CommandRegistration kRegistration(
+    "bench", "Measure a workload or a trace, and check what its clients saw", define_bench_command);
+const CommandRegistration kWorkerRegistration("bench-worker", "Run one node of `interlock bench`",
+                                              define_worker_command);
+
+}  // namespace
+}  // namespace interlock::cli

@@ -1,0 +1,59 @@
+// The lock service under test, as one node's load thread sees it.
+#pragma once
+
+#include <functional>
+#include <interlock/interlock.hpp>
+
+#include "bench/plan.hpp"
+
+namespace interlock::bench {
+
+// Counters since the backend was created, and current sizes.
+struct BackendUsage {
+  std::uint64_t message_count = 0;
+  std::uint64_t rebuilt_resource_count = 0;
+  std::uint64_t live_resource_count = 0;
+  std::uint64_t lock_count = 0;
+  // Of a server process that the backend started.
+  Duration server_cpu_time{};
+  std::uint64_t server_resident_size = 0;
+};
+
+// Not thread-safe. Methods throw Failure if the run cannot continue.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // Each node passes every node's endpoint, indexed by node, to connect_endpoints().
+  virtual std::string get_endpoint() const { return {}; }
+  virtual void connect_endpoints(const std::vector<std::string>& /*endpoints*/) {}
+
+  // Returns the node if the backend has modes, conversions and transactions. Otherwise every lock
+  // is exclusive, and is released by itself.
+  virtual Node* get_node() { return nullptr; }
+
+  // As in CompletionQueue. An accepted request ends in one `granted` or `failed` event.
+  virtual Result<LockId> request_lock(Transaction* transaction, std::string_view name, Mode mode,
+                                      bool no_wait, void* context) = 0;
+  virtual Status request_conversion(LockId /*lock*/, Mode /*mode*/, void* /*context*/) {
+    return {StatusCode::invalid_argument, "the backend has no conversions"};
+  }
+  // Does not wait for an acknowledgement.
+  virtual Status release_lock(LockId lock, std::string_view name) = 0;
+  virtual Status end_transaction(Transaction& /*transaction*/) { return {}; }
+  virtual std::size_t poll_events(std::span<Event> events, Duration timeout) = 0;
+  // Calls submit(), and then sends the messages of all its operations together.
+  virtual void run_batch(const std::function<void()>& submit) = 0;
+
+  virtual BackendUsage get_usage() = 0;
+};
+
+// `node` must outlive the backend.
+std::unique_ptr<Backend> make_interlock_backend(Node& node);
+// Starts this node's server on `host`.
+std::unique_ptr<Backend> make_valkey_backend(const Plan& plan, NodeId node,
+                                             const std::string& host);
+// The `none` backend: a TCP mesh in which every request is granted by an echo.
+std::unique_ptr<Backend> make_echo_backend(const Plan& plan, NodeId node, const std::string& host);
+
+}  // namespace interlock::bench

@@ -1,0 +1,90 @@
+#include "bench/backends/connection_set.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sched.h>
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstring>
+
+#include "bench/clock.hpp"
+#include "bench/failure.hpp"
+
+namespace interlock::bench {
+namespace {
+
+constexpr std::size_t kInputSize = 65536;
+constexpr Duration kSendRetryInterval = 100us;
+
+}  // namespace
+
+ConnectionSet::ConnectionSet(std::size_t node_count, Duration spin_time)
+    : spin_time_(spin_time),
+      epoll_(require_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      sockets_(node_count),
+      outputs_(node_count),
+      input_(kInputSize) {}
+
+void ConnectionSet::add_connection(NodeId node, posix::FileDescriptor socket) {
+  const int is_enabled = 1;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
+  epoll_event event{EPOLLIN, {.u32 = node}};
+  require_system_call(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &event), "epoll_ctl");
+  sockets_.at(node) = std::move(socket);
+}
+
+void ConnectionSet::flush_output() {
+  if (unsent_nodes_ == 0) {
+    return;
+  }
+  visit_nodes(unsent_nodes_, [this](NodeId node) {
+    fmt::memory_buffer& output = outputs_[node];
+    const ssize_t size =
+        ::send(sockets_[node].get(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (size < 0 && errno == EAGAIN) {
+      return;
+    }
+    const std::size_t unsent_size = output.size() - require_system_call(size, "send");
+    std::memmove(output.data(), output.data() + size, unsent_size);
+    output.resize(unsent_size);
+    unsent_nodes_ &= unsent_size == 0 ? ~get_node_bit(node) : ~NodeMask{0};
+  });
+  spin_end_ = read_clock() + spin_time_;
+}
+
+void ConnectionSet::receive_input(Duration timeout, const Receiver& receive) {
+  flush_output();
+  MonotonicTime now = read_clock();
+  const MonotonicTime deadline =
+      now + (unsent_nodes_ != 0 ? std::min(timeout, kSendRetryInterval) : timeout);
+  std::array<epoll_event, kMaxNodeCount> events;
+  int event_count = 0;
+  for (;;) {
+    const Duration wait_time = now < spin_end_ ? Duration() : deadline - now;
+    const timespec wait{wait_time / 1s, (wait_time % 1s).count()};
+    event_count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait, nullptr);
+    if (event_count < 0 && errno != EINTR) {
+      require_system_call(event_count, "epoll_pwait2");
+    }
+    if (event_count > 0 || (now = read_clock()) >= deadline) {
+      break;
+    }
+    ::sched_yield();  // A server may be waiting for this core.
+  }
+  for (int index = 0; index < event_count; ++index) {
+    read_connection(events[index].data.u32, receive);
+  }
+}
+
+void ConnectionSet::read_connection(NodeId node, const Receiver& receive) {
+  const ssize_t size = ::recv(sockets_[node].get(), input_.data(), input_.size(), MSG_DONTWAIT);
+  if (size > 0) {
+    receive(node, {input_.data(), static_cast<std::size_t>(size)});
+  } else if (size == 0 || errno != EAGAIN) {
+    ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, sockets_[node].get(), nullptr);
+    receive(node, {});
+  }
+}
+
+}  // namespace interlock::bench

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <vector>
+
+#include "base/member_id.hpp"
+#include "base/time.hpp"
+#include "posix/file_descriptor.hpp"
+
+namespace interlock::bench {
+
+// The event loop of the valkey and none backends: one TCP connection per node, and one send() per
+// connection and batch. Output is bounded by the requests and releases of the running sessions.
+// Not thread-safe. Methods throw if a connection that is in use fails.
+class ConnectionSet {
+ public:
+  using Receiver = std::function<void(NodeId node, std::string_view bytes)>;
+
+  // receive_input() does not sleep until `spin_time` after the latest traffic.
+  ConnectionSet(std::size_t node_count, Duration spin_time);
+
+  void add_connection(NodeId node, posix::FileDescriptor socket);
+
+  // Returns the buffer that the next flush_output() sends to `node`.
+  fmt::memory_buffer& get_output(NodeId node) {
+    unsent_nodes_ |= get_node_bit(node);
+    return outputs_[node];
+  }
+  void flush_output();
+
+  // Waits up to `timeout` for input, and passes it to `receive`. The end of a connection's input is
+  // passed once, as empty `bytes`.
+  void receive_input(Duration timeout, const Receiver& receive);
+
+ private:
+  void read_connection(NodeId node, const Receiver& receive);
+
+  Duration spin_time_;
+  MonotonicTime spin_end_;
+  posix::FileDescriptor epoll_;
+  std::vector<posix::FileDescriptor> sockets_;
+  std::vector<fmt::memory_buffer> outputs_;
+  NodeMask unsent_nodes_ = 0;
+  std::vector<char> input_;
+};
+
+}  // namespace interlock::bench

@@ -1,0 +1,53 @@
+#include "bench/backends/backend.hpp"
+#include "bench/failure.hpp"
+
+namespace interlock::bench {
+namespace {
+
+class InterlockBackend final : public Backend {
+ public:
+  explicit InterlockBackend(Node& node) : node_(node), queue_(take_value(node.create_queue())) {
+    require_ok(queue_.subscribe_membership(nullptr));
+  }
+
+  Node* get_node() override { return &node_; }
+
+  Result<LockId> request_lock(Transaction* transaction, std::string_view name, Mode mode,
+                              bool no_wait, void* context) override {
+    return queue_.request_lock(transaction, name, mode, {.no_wait = no_wait}, context);
+  }
+  Status request_conversion(LockId lock, Mode mode, void* context) override {
+    return queue_.request_conversion(lock, mode, {}, context);
+  }
+  Status release_lock(LockId lock, std::string_view /*name*/) override {
+    return queue_.release(lock, {}, nullptr);
+  }
+  Status end_transaction(Transaction& transaction) override {
+    return queue_.end_transaction(transaction, {}, nullptr);
+  }
+  std::size_t poll_events(std::span<Event> events, Duration timeout) override {
+    return queue_.poll(events, timeout);
+  }
+  void run_batch(const std::function<void()>& submit) override {
+    const SubmissionBatch batch = node_.begin_batch();
+    submit();
+  }
+
+  BackendUsage get_usage() override {
+    const Statistics statistics = node_.get_statistics();
+    return {statistics.sent_message_count, statistics.rebuilt_resource_count,
+            statistics.live_resource_count, statistics.lock_count};
+  }
+
+ private:
+  Node& node_;
+  CompletionQueue queue_;
+};
+
+}  // namespace
+
+std::unique_ptr<Backend> make_interlock_backend(Node& node) {
+  return std::make_unique<InterlockBackend>(node);
+}
+
+}  // namespace interlock::bench

@@ -1,0 +1,22 @@
+// The entry points of `interlock bench` (docs/benchmarks.md).
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "bench/options.hpp"
+
+namespace interlock::bench {
+
+// Runs the benchmark, and returns its report. Bad input is invalid_argument. Installs handlers for
+// SIGINT and SIGTERM.
+Result<nlohmann::json> run_benchmark(const Options& options);
+
+// Whether `report` and its comparisons show no violation.
+bool is_report_clean(const nlohmann::json& report);
+std::string format_report(const nlohmann::json& report);
+
+// The body of a worker process that run_benchmark() starts.
+Status run_worker_process(const std::filesystem::path& work_directory, NodeId node,
+                          int state_descriptor);
+
+}  // namespace interlock::bench

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace interlock::bench {
+
+// Rewrites `config_file` with each TABLE.KEY=VALUE of `settings`. A VALUE that is not TOML is a
+// string. Throws Failure unless the result is a valid configuration.
+void apply_config_settings(const std::filesystem::path& config_file,
+                           const std::vector<std::string>& settings);
+
+}  // namespace interlock::bench

@@ -1,0 +1,35 @@
+// Scheduled faults, and their text form on the command line and in traces.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/member_id.hpp"
+#include "base/time.hpp"
+
+namespace interlock::bench {
+
+enum class FaultAction : std::uint8_t { kill, restart, pause, resume, isolate, heal, leave };
+
+// Indexed by FaultAction.
+inline constexpr std::array<std::string_view, 7> kFaultActionNames{
+    "kill", "restart", "pause", "resume", "isolate", "heal", "leave"};
+
+struct Fault {
+  FaultAction action = FaultAction::kill;
+  NodeMask nodes = 0;
+  Duration offset{};
+};
+
+// `action` is in any letter case, and `nodes` is a comma-separated list of IDs below `node_count`.
+Result<Fault> parse_fault(std::string_view action, std::string_view nodes, Duration offset,
+                          std::size_t node_count);
+
+// Parses ACTION:NODES@SECONDS.
+Result<Fault> parse_fault_option(std::string_view text, std::size_t node_count);
+
+constexpr NodeMask get_all_nodes(std::size_t node_count) {
+  return ~NodeMask{0} >> (kMaxNodeCount - node_count);
+}
+
+}  // namespace interlock::bench

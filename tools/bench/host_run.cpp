@@ -1,0 +1,40 @@
+// One host's part of a run across hosts. Every host ends with the results of all.
+#include "bench/failure.hpp"
+#include "bench/outcome.hpp"
+#include "bench/worker.hpp"
+
+namespace interlock::bench {
+
+Outcome run_across_hosts(const Plan& plan) {
+  const SharedRunState state;
+  Worker worker(plan, plan.options.local_node, *state);
+  worker.run_node();
+
+  Outcome outcome;
+  outcome.findings = check_run_history(plan, state->origin);
+  Results& own_results = state->results.at(plan.options.local_node);
+  if (outcome.findings) {
+    own_results.violation_count = outcome.findings->report.violation_count;
+    own_results.eviction_count = outcome.findings->report.eviction_count;
+  }
+  const std::vector<std::string> encodings =
+      worker.exchange_values(ExchangeStep::results, encode_results(own_results));
+  // A node's results are readable only until it leaves.
+  worker.exchange_values(ExchangeStep::finished);
+
+  for (NodeId node = 0; node < plan.node_count; ++node) {
+    const auto results = std::make_unique<Results>();
+    decode_results(encodings[node], *results);
+    outcome.results->merge_results(*results);
+    if (encodings[node].empty()) {
+      outcome.missing_nodes.push_back(node);
+    }
+  }
+  if (outcome.findings) {
+    outcome.findings->report.violation_count = outcome.results->violation_count;
+    outcome.findings->report.eviction_count = outcome.results->eviction_count;
+  }
+  return outcome;
+}
+
+}  // namespace interlock::bench

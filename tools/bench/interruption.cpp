@@ -1,0 +1,29 @@
+#include "bench/interruption.hpp"
+
+#include <atomic>
+#include <csignal>
+#include <stdexcept>
+
+namespace interlock::bench {
+namespace {
+
+std::atomic<bool> is_interrupted = false;
+
+}  // namespace
+
+void install_interruption_handler() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    ::sigaction(signal_number, &action, nullptr);
+  }
+}
+
+void require_no_interruption() {
+  if (is_interrupted.load(std::memory_order_relaxed)) {
+    throw std::runtime_error("the run was interrupted by a signal");
+  }
+}
+
+}  // namespace interlock::bench

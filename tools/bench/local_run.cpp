@@ -1,0 +1,241 @@
+// The coordinator of a run on one host: it starts the processes, injects the faults, and decides
+// when the run ends.
+#include <csignal>
+#include <thread>
+
+#include "bench/clock.hpp"
+#include "bench/config_settings.hpp"
+#include "bench/failure.hpp"
+#include "bench/interruption.hpp"
+#include "bench/outcome.hpp"
+#include "cluster/local_cluster.hpp"
+#include "history/history_writer.hpp"
+
+namespace interlock::bench {
+namespace {
+
+constexpr Duration kFaultPollInterval = 1ms;
+constexpr Duration kIdlePollInterval = 10ms;
+// After the last fault. A recovery that takes longer is reported as incomplete.
+constexpr Duration kRecoveryTimeout = 20s;
+constexpr Duration kFinishTimeout = 60s;
+
+static_assert(static_cast<int>(FaultAction::heal) == static_cast<int>(history::FaultAction::heal));
+
+class Coordinator {
+ public:
+  explicit Coordinator(const Plan& plan)
+      : plan_(plan),
+        workers_(plan.node_count),
+        tracker_(plan.node_count, *state_),
+        fault_history_(
+            take_value(history::HistoryWriter::create_for_faults(plan.history_directory))) {}
+
+  Outcome run_workers() {
+    save_plan(plan_);
+    for (NodeId node = 0; node < plan_.node_count; ++node) {
+      start_worker(node);
+    }
+    poll_until([this] { return state_->origin.load() != MonotonicTime(); });
+    const MonotonicTime origin = state_->origin;
+    for (const Fault& fault : plan_.faults) {
+      poll_until([&] { return read_clock() + 2 * kFaultPollInterval >= origin + fault.offset; });
+      std::this_thread::sleep_until(origin + fault.offset);
+      inject_fault(fault);
+    }
+    const MonotonicTime recovery_deadline = read_clock() + kRecoveryTimeout;
+    poll_until(
+        [&] { return !tracker_.has_pending_recovery() || read_clock() > recovery_deadline; });
+    state_->is_recovering = false;
+    ++state_->version;
+    poll_until([&] {
+      return read_clock() > origin + plan_.load_end && are_active_nodes(&NodeControl::is_drained);
+    });
+    stop_workers();
+
+    Outcome outcome{.faults = tracker_.get_outcomes()};
+    for (NodeId node = 0; node < plan_.node_count; ++node) {
+      outcome.results->merge_results(state_->results[node]);
+    }
+    return outcome;
+  }
+
+  MonotonicTime get_origin() const { return state_->origin; }
+
+ private:
+  std::filesystem::path get_log_file(NodeId node) const {
+    return plan_.get_log_file(fmt::format("node-{}", node));
+  }
+
+  void start_worker(NodeId node) {
+    NodeControl& control = state_->controls[node];
+    control.should_leave = false;
+    control.is_suspended = false;
+    control.has_finished = false;
+    const int descriptor = state_.get_descriptor();
+    workers_[node] = take_value(
+        ChildProcess::spawn({{get_interlock_program(), "bench-worker", plan_.work_directory,
+                              std::to_string(node), std::to_string(descriptor)},
+                             get_log_file(node),
+                             {descriptor}}));
+  }
+
+  void kill_worker(NodeId node) {
+    if (std::optional<ChildProcess>& worker = workers_[node]) {
+      worker->send_signal(SIGKILL);
+      killed_nodes_ |= get_node_bit(node);
+    }
+    state_->controls[node].incarnation_number = 0;
+  }
+
+  // Throws if a worker has ended that was not told to.
+  void reap_workers() {
+    for (NodeId node = 0; node < plan_.node_count; ++node) {
+      std::optional<ChildProcess>& worker = workers_[node];
+      const std::optional<int> exit_status = worker ? worker->wait_for_exit(0s) : std::nullopt;
+      if (exit_status && *exit_status != 0 && (killed_nodes_ & get_node_bit(node)) == 0) {
+        throw Failure(fmt::format("node {} exited with status {}; its log ends with:\n{}", node,
+                                  *exit_status, read_log_tail(get_log_file(node))));
+      }
+      if (exit_status) {
+        worker.reset();
+        killed_nodes_ &= ~get_node_bit(node);
+        state_->controls[node].incarnation_number = 0;
+        ++state_->version;
+      }
+      if (!worker && (restarting_nodes_ & get_node_bit(node)) != 0) {
+        restarting_nodes_ &= ~get_node_bit(node);
+        start_worker(node);
+      }
+    }
+  }
+
+  void poll_until(const std::function<bool()>& is_done) {
+    for (;;) {
+      require_no_interruption();
+      reap_workers();
+      tracker_.update_recoveries(read_clock());
+      if (is_done()) {
+        return;
+      }
+      std::this_thread::sleep_for(plan_.faults.empty() ? kIdlePollInterval : kFaultPollInterval);
+    }
+  }
+
+  bool are_active_nodes(std::atomic<bool> NodeControl::*flag) const {
+    bool result = true;
+    visit_nodes(state_->get_active_nodes(plan_.node_count),
+                [&](NodeId node) { result = result && state_->controls[node].*flag; });
+    return result;
+  }
+
+  void inject_fault(const Fault& fault) {
+    const MonotonicTime now = read_clock();
+    tracker_.add_fault(fault, now);
+    visit_nodes(fault.nodes, [&](NodeId node) { inject_node_fault(fault, node, now); });
+    ++state_->version;
+    reap_workers();
+  }
+
+  void inject_node_fault(const Fault& fault, NodeId node, MonotonicTime now) {
+    NodeControl& control = state_->controls[node];
+    // A restart of a running node is a crash, unless the node is already leaving.
+    if (fault.action == FaultAction::restart && workers_[node] && !control.should_leave) {
+      inject_node_fault({FaultAction::kill}, node, now);
+    }
+    if (fault.action != FaultAction::leave) {
+      fault_history_.record_fault(now, static_cast<history::FaultAction>(fault.action), node);
+    }
+    switch (fault.action) {
+      case FaultAction::kill:
+        restarting_nodes_ &= ~get_node_bit(node);
+        return kill_worker(node);
+      case FaultAction::restart:
+        restarting_nodes_ |= get_node_bit(node);
+        return;
+      case FaultAction::leave:
+        control.is_suspended = true;
+        control.should_leave = true;
+        return;
+      case FaultAction::pause:
+      case FaultAction::resume:
+        return set_paused(node, fault.action == FaultAction::pause, now);
+      case FaultAction::isolate:
+        return set_links_blocked(node, get_all_nodes(plan_.node_count) & ~fault.nodes, true);
+      case FaultAction::heal:
+        return set_links_blocked(node, get_all_nodes(plan_.node_count), false);
+    }
+  }
+
+  void set_paused(NodeId node, bool is_paused, MonotonicTime now) {
+    NodeControl& control = state_->controls[node];
+    if (control.is_suspended && !is_paused) {
+      control.resume_time = now;
+    }
+    control.is_suspended = is_paused || control.should_leave;
+    if (!is_paused) {
+      ++state_->version;  // The worker must see resume_time before it starts a transaction.
+    }
+    if (std::optional<ChildProcess>& worker = workers_[node]) {
+      worker->send_signal(is_paused ? SIGSTOP : SIGCONT);
+    }
+  }
+
+  void set_links_blocked(NodeId node, NodeMask peers, bool is_blocked) {
+    const auto update_mask = [&](NodeId owner, NodeMask bits) {
+      std::atomic<NodeMask>& mask = state_->controls[owner].blocked_peers;
+      mask = is_blocked ? mask | bits : mask & ~bits;
+    };
+    update_mask(node, peers);
+    visit_nodes(peers, [&](NodeId peer) { update_mask(peer, get_node_bit(node)); });
+  }
+
+  // Once their histories are closed, the workers are killed: leaving one by one would take a
+  // rebuild each.
+  void stop_workers() {
+    state_->should_stop = true;
+    const MonotonicTime deadline = read_clock() + kFinishTimeout;
+    poll_until(
+        [&] { return are_active_nodes(&NodeControl::has_finished) || read_clock() > deadline; });
+    if (read_clock() > deadline) {
+      throw Failure(fmt::format("a node did not stop within {} s", kFinishTimeout / 1s));
+    }
+    for (NodeId node = 0; node < plan_.node_count; ++node) {
+      inject_node_fault({FaultAction::kill}, node, read_clock());
+    }
+    workers_.clear();
+    require_ok(fault_history_.close(read_clock(), history::Ending::abandoned));
+  }
+
+  const Plan& plan_;
+  SharedRunState state_;
+  std::vector<std::optional<ChildProcess>> workers_;
+  NodeMask killed_nodes_ = 0;      // Signalled, and not yet reaped.
+  NodeMask restarting_nodes_ = 0;  // To start once their previous process has ended.
+  RecoveryTracker tracker_;
+  history::HistoryWriter fault_history_;
+};
+
+}  // namespace
+
+Outcome run_local_cluster(const Plan& plan) {
+  std::optional<ClusterConfig> config;
+  std::optional<ChildProcess> disk;
+  if (plan.options.backend == BackendKind::interlock) {
+    config = take_value(prepare_local_cluster(plan.config_file.parent_path(), plan.node_count));
+    apply_config_settings(plan.config_file, plan.options.config_settings);
+    Result<ChildProcess> process = start_disk(plan.config_file, plan.get_log_file("disk"));
+    if (!process.is_ok()) {
+      throw Failure(fmt::format("{}:\n{}", process.get_status().get_message(),
+                                read_log_tail(plan.get_log_file("disk"))));
+    }
+    disk = *std::move(process);
+  }
+  Coordinator coordinator(plan);
+  Outcome outcome = coordinator.run_workers();
+  disk.reset();
+  outcome.findings = check_run_history(plan, coordinator.get_origin());
+  return outcome;
+}
+
+}  // namespace interlock::bench

@@ -1,0 +1,60 @@
+// The options of `interlock bench`.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <interlock/types.hpp>
+#include <string>
+#include <vector>
+
+namespace interlock::bench {
+
+enum class WorkloadKind : std::uint8_t {
+  ticketing,
+  affinity,
+  rows,
+  hot_row,
+  hot_table,
+  deadlocks,
+  trace,
+};
+inline constexpr std::array<std::string_view, 7> kWorkloadNames{
+    "ticketing", "affinity", "rows", "hot-row", "hot-table", "deadlocks", "trace"};
+
+enum class BackendKind : std::uint8_t { interlock, valkey, none };
+inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
+
+inline constexpr double kMaxDurationSeconds = 3600;
+inline constexpr double kMaxWarmupSeconds = 600;
+
+// An empty optional selects a default that depends on the workload, trace or configuration file.
+struct Options {
+  WorkloadKind workload = WorkloadKind::trace;
+  std::filesystem::path trace_file;
+  BackendKind backend = BackendKind::interlock;
+  std::vector<BackendKind> compared_backends;
+
+  std::optional<std::uint32_t> node_count;
+  double request_rate = 300'000;
+  std::optional<std::uint32_t> session_count;
+  std::uint32_t resource_count = 2'000'000;
+  std::uint32_t holder_count = 5000;
+  double duration_seconds = 10;
+  double warmup_seconds = 1;
+  std::uint64_t seed = 1;
+  std::vector<std::string> faults;  // ACTION:NODES@SECONDS.
+
+  std::filesystem::path history_directory;
+  std::optional<double> check_fraction;
+  std::vector<std::string> config_settings;  // TABLE.KEY=VALUE.
+
+  // For a run across hosts: the cluster, and the node that this process runs.
+  std::filesystem::path config_file;
+  NodeId local_node = 0;
+
+  std::filesystem::path valkey_program;  // Empty: valkey-server or redis-server on PATH.
+  std::uint32_t valkey_expiry_ms = 86'400'000;
+  std::uint32_t spin_us = 200;  // How long the valkey and none clients poll before they sleep.
+};
+
+}  // namespace interlock::bench

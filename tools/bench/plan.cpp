@@ -1,0 +1,189 @@
+#include "bench/plan.hpp"
+
+#include <fstream>
+
+#include "bench/backends/valkey_server.hpp"
+#include "bench/clock.hpp"
+#include "bench/failure.hpp"
+#include "bench/interruption.hpp"
+#include "bench/parsing.hpp"
+#include "bench/trace/spool.hpp"
+#include "bench/trace/trace_parser.hpp"
+#include "config/cluster_config.hpp"
+#include "posix/files.hpp"
+
+namespace interlock::bench {
+namespace {
+
+constexpr std::uint32_t kDefaultNodeCount = 8;
+constexpr std::uint32_t kDefaultOpenLoopSessionCount = 40'000;
+constexpr std::uint32_t kDefaultRowsSessionsPerNode = 128;
+constexpr std::uint32_t kDefaultHotRowSessionCount = 64;
+constexpr double kMinCheckFraction = 0.05;
+constexpr double kSampledRequestRate = 300'000;
+
+template <typename... Arguments>
+void require_usage(bool condition, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
+  if (!condition) {
+    require_ok(make_usage_error(format, std::forward<Arguments>(arguments)...));
+  }
+}
+
+// Prefixes the message of a failed `result` with `context`.
+template <typename Value>
+Value take_input(Result<Value> result, const std::string& context) {
+  require_usage(result.is_ok(), "{}: {}", context, result.get_status().get_message());
+  return *std::move(result);
+}
+
+void plan_workload(Plan& plan, std::uint32_t default_node_count) {
+  const Options& options = plan.options;
+  plan.node_count = options.node_count.value_or(default_node_count);
+  if (options.workload == WorkloadKind::rows) {
+    plan.session_count =
+        options.session_count.value_or(kDefaultRowsSessionsPerNode * plan.node_count);
+  } else if (options.workload == WorkloadKind::hot_row) {
+    plan.session_count = options.session_count.value_or(kDefaultHotRowSessionCount);
+  } else {
+    plan.session_count = options.session_count.value_or(kDefaultOpenLoopSessionCount);
+    plan.offered_rate = options.request_rate;
+  }
+  plan.window_start = make_duration(options.warmup_seconds);
+  plan.window_end = plan.window_start + make_duration(options.duration_seconds);
+  plan.load_end = plan.window_end;
+}
+
+TraceSummary spool_trace(const Plan& plan) {
+  const std::filesystem::path& trace_file = plan.options.trace_file;
+  std::ifstream input(trace_file, std::ios::binary);
+  if (!input) {
+    throw Failure(posix::make_file_error("open", trace_file).get_message(),
+                  StatusCode::invalid_argument);
+  }
+  std::array<std::optional<SpoolWriter>, kMaxNodeCount> writers;
+  const auto spool_transaction = [&](NodeId node, const Script& script) {
+    require_no_interruption();
+    std::optional<SpoolWriter>& writer = writers.at(node);
+    (writer ? *writer : writer.emplace(plan.get_spool_file(node))).append_script(script);
+  };
+  TraceSummary summary =
+      take_input(parse_trace(input, spool_transaction), escape_bytes(trace_file.native()));
+  for (NodeId node = 0; node < summary.node_count; ++node) {
+    std::optional<SpoolWriter>& writer = writers.at(node);
+    (writer ? *writer : writer.emplace(plan.get_spool_file(node))).flush_file();
+  }
+  return summary;
+}
+
+// The window's line may follow transactions, so these totals take a second pass.
+void count_measured_transactions(Plan& plan) {
+  std::uint64_t request_count = 0;
+  for (NodeId node = 0; node < plan.node_count; ++node) {
+    SpoolReader reader(plan.get_spool_file(node));
+    for (; !reader.is_at_end(); reader.skip_record()) {
+      const SpoolHeader& header = reader.get_header();
+      if (header.start_offset >= plan.window_start && header.start_offset < plan.window_end) {
+        ++plan.measured_trace_transaction_count;
+        request_count += header.request_count;
+      }
+    }
+  }
+  plan.offered_rate =
+      static_cast<double>(request_count) / get_seconds(plan.window_end - plan.window_start);
+}
+
+void plan_trace(Plan& plan) {
+  const TraceSummary summary = spool_trace(plan);
+  plan.node_count = summary.node_count;
+  require_usage(plan.options.node_count.value_or(plan.node_count) == plan.node_count,
+                "--nodes {} differs from the trace's `nodes {}`",
+                plan.options.node_count.value_or(0), plan.node_count);
+  const TraceWindow window = summary.window.value_or(TraceWindow{{}, summary.min_duration + 1us});
+  plan.window_start = window.start;
+  plan.window_end = window.end;
+  plan.has_window_end = summary.window.has_value();
+  plan.load_end = summary.last_start + 1us;
+  plan.min_duration = summary.min_duration;
+  plan.faults = summary.faults;
+  count_measured_transactions(plan);
+}
+
+void plan_faults(Plan& plan) {
+  for (const std::string& text : plan.options.faults) {
+    const std::string context = "--fault " + quote_text(text);
+    Fault fault = take_input(parse_fault_option(text, plan.node_count), context);
+    fault.offset += plan.window_start;
+    require_usage(fault.offset <= plan.window_end, "{}: the measured window ends after {} s",
+                  context, get_seconds(plan.window_end - plan.window_start));
+    plan.faults.push_back(fault);
+  }
+  std::stable_sort(
+      plan.faults.begin(), plan.faults.end(),
+      [](const Fault& left, const Fault& right) { return left.offset < right.offset; });
+  if (!plan.faults.empty()) {
+    require_usage(
+        plan.options.backend == BackendKind::interlock && plan.options.compared_backends.empty(),
+        "faults need the interlock backend, without --compare");
+    require_usage(!plan.is_across_hosts(), "faults need a local cluster, without --config");
+  }
+}
+
+void validate_hosts(const Plan& plan, const ClusterConfig& config) {
+  for (NodeId node = 0; node < plan.node_count; ++node) {
+    require_usage(config.find_node(node) != nullptr, "{} has no node {}, which a run on {} needs",
+                  escape_bytes(plan.config_file.native()), node, plan.node_count);
+  }
+  require_usage(plan.options.local_node < plan.node_count, "--id {} must be from 0 to {}",
+                plan.options.local_node, plan.node_count - 1);
+}
+
+}  // namespace
+
+std::filesystem::path Plan::get_spool_file(NodeId node) const {
+  return work_directory / fmt::format("trace-{}.spool", node);
+}
+
+std::filesystem::path Plan::get_log_file(std::string_view process_name) const {
+  return work_directory / fmt::format("{}.log", process_name);
+}
+
+Plan make_plan(const Options& options, const std::filesystem::path& work_directory) {
+  Plan plan{options, work_directory, work_directory / "cluster.toml", options.history_directory};
+  if (options.history_directory.empty()) {
+    plan.history_directory = work_directory / "history";
+  }
+  require_usage(!exists(plan.history_directory) ||
+                    (is_directory(plan.history_directory) && is_empty(plan.history_directory)),
+                "--history {} exists, and is not an empty directory",
+                escape_bytes(plan.history_directory.native()));
+  if (options.backend == BackendKind::valkey ||
+      std::count(options.compared_backends.begin(), options.compared_backends.end(),
+                 BackendKind::valkey) > 0) {
+    plan.options.valkey_program = find_valkey_program(options.valkey_program);
+  }
+  std::optional<ClusterConfig> config;
+  if (plan.is_across_hosts()) {
+    plan.config_file = options.config_file;
+    config = take_value(load_config(plan.config_file));
+  }
+  if (plan.is_trace()) {
+    plan_trace(plan);
+  } else {
+    plan_workload(plan, config ? config->nodes.size() : kDefaultNodeCount);
+  }
+  plan_faults(plan);
+  if (config) {
+    validate_hosts(plan, *config);
+  }
+  return plan;
+}
+
+double select_check_fraction(const Plan& plan, double request_rate) {
+  return plan.options.check_fraction.value_or(
+      request_rate <= kMaxFullyCheckedRate
+          ? 1
+          : std::max(kMinCheckFraction, kSampledRequestRate / request_rate));
+}
+
+}  // namespace interlock::bench

@@ -1,0 +1,47 @@
+// A run's parameters, with every default resolved and every input validated.
+#pragma once
+
+#include "bench/fault.hpp"
+#include "bench/options.hpp"
+
+namespace interlock::bench {
+
+// Above this many requests per second, the history covers a sample of the names.
+inline constexpr double kMaxFullyCheckedRate = 1e6;
+
+// Times are offsets from the start of the load.
+struct Plan {
+  Options options;
+  std::filesystem::path work_directory;  // Temporary files of the run.
+  std::filesystem::path config_file;
+  std::filesystem::path history_directory;
+
+  std::uint32_t node_count = 0;
+  std::uint32_t session_count = 0;
+  double offered_rate = 0;  // Requests per second; 0 for a closed loop.
+  Duration window_start{};
+  Duration window_end{};
+  // False for a trace with no window: statistics then cover the run, however long it takes.
+  bool has_window_end = true;
+  Duration load_end{};        // No transaction's intended start is later.
+  Duration min_duration{};    // When the last think step ends if no request takes any time.
+  std::vector<Fault> faults;  // Sorted by offset.
+  std::uint64_t measured_trace_transaction_count = 0;
+
+  bool is_trace() const { return options.workload == WorkloadKind::trace; }
+  bool is_across_hosts() const { return !options.config_file.empty(); }
+  std::filesystem::path get_spool_file(NodeId node) const;
+  std::filesystem::path get_log_file(std::string_view process_name) const;
+};
+
+// Validates `options`, and spools a trace into `work_directory`. Throws Failure.
+Plan make_plan(const Options& options, const std::filesystem::path& work_directory);
+
+// Pass a plan to the worker processes through a file in the work directory. Both throw.
+void save_plan(const Plan& plan);
+Plan load_plan(const std::filesystem::path& work_directory);
+
+// Returns the fraction of names to record in a run of `request_rate` requests per second.
+double select_check_fraction(const Plan& plan, double request_rate);
+
+}  // namespace interlock::bench

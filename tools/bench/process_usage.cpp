@@ -1,0 +1,32 @@
+#include "bench/process_usage.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+#include "bench/failure.hpp"
+
+namespace interlock::bench {
+
+Duration read_cpu_time(pid_t process) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &time) != 0) {
+    throw Failure(fmt::format("cannot read the CPU clock of process {}", process));
+  }
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::uint64_t read_resident_size(pid_t process) {
+  const std::string path = fmt::format("/proc/{}/statm", process);
+  std::uint64_t mapped_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  if (!(std::ifstream(path) >> mapped_page_count >> resident_page_count)) {
+    throw Failure("cannot read " + path);
+  }
+  return resident_page_count * ::sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace interlock::bench

@@ -1,0 +1,224 @@
+#include "bench/report.hpp"
+
+#include "bench/clock.hpp"
+#include "bench/usage_sampler.hpp"
+#include "bench/workloads/workloads.hpp"
+
+namespace interlock::bench {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxTimelineSize = 60;
+
+json divide_or_null(double numerator, double denominator) {
+  return denominator > 0 ? json(std::round(numerator / denominator * 1000) / 1000) : json();
+}
+
+json express_duration(std::optional<Duration> duration, Duration unit) {
+  return duration ? divide_or_null(duration->count(), unit.count()) : json();
+}
+
+json summarize_histogram(const Histogram& histogram, Duration unit) {
+  const auto express = [&](double quantile) {
+    return express_duration(histogram.get_quantile(quantile), unit);
+  };
+  return {{"count", histogram.get_sample_count()},
+          {"p50", express(0.5)},
+          {"p99", express(0.99)},
+          {"p999", express(0.999)},
+          {"max", express(1)}};
+}
+
+void add_parameters(json& report, const Plan& plan) {
+  const Options& options = plan.options;
+  report["workload"] = kWorkloadNames.at(static_cast<std::size_t>(options.workload));
+  report["backend"] = kBackendNames.at(static_cast<std::size_t>(options.backend));
+  report["nodes"] = plan.node_count;
+  report["sessions"] = plan.is_trace() ? json() : json(plan.session_count);
+  report["seed"] = options.seed;
+  report["settings"] = options.config_settings;
+  report["offered_requests_per_s"] = plan.offered_rate > 0 ? json(plan.offered_rate) : json();
+}
+
+void add_load(json& report, const Plan& plan, const Results& results) {
+  const auto total = std::make_unique<CategoryResults>();
+  for (std::size_t index = 0; index < kLoadCategoryCount; ++index) {
+    total->merge_results(results.categories.at(index));
+  }
+  const Duration window = plan.window_end - plan.window_start;
+  const double seconds =
+      get_seconds(plan.has_window_end ? window : std::max(window, results.last_completion_offset));
+  const std::uint64_t aborted_count =
+      total->deadlock_count + total->retryable_count + total->error_count + total->unfinished_count;
+  const std::uint64_t started_count =
+      plan.is_trace() ? plan.measured_trace_transaction_count : total->started_count;
+  const CategoryResults& main = results.get_category(Category::main);
+  report.update({
+      {"duration_s", seconds},
+      {"requests_per_s", divide_or_null(results.achieved_request_count, seconds)},
+      {"request_count", total->request_latency.get_sample_count()},
+      {"committed_count", total->committed_count},
+      {"aborted_count", aborted_count},
+      {"deadlock_count", total->deadlock_count},
+      {"retryable_count", total->retryable_count},
+      {"error_count", total->error_count},
+      {"unfinished_count", total->unfinished_count},
+      {"refused_count", total->refused_count},
+      {"failed_node_transaction_count",
+       started_count - total->committed_count - aborted_count - total->refused_count},
+      {"peak_busy_session_count", results.peak_session_count},
+      {"transaction_lock_time_us", summarize_histogram(main.lock_time, 1us)},
+      {"request_latency_us", summarize_histogram(main.request_latency, 1us)},
+      {"max_request_delay_ms", express_duration(results.max_request_delay, 1ms)},
+      {"think_overshoot_us", summarize_histogram(results.think_overshoot, 1us)},
+      {"idle_round_trip_us",
+       summarize_histogram(results.get_category(Category::idle_probe).request_latency, 1us)},
+  });
+}
+
+// A trace need not be steady, so it is represented by its peak, and a workload by its median.
+UsageSample select_sample(const Plan& plan, std::vector<UsageSample> samples) {
+  std::erase_if(samples, [](const UsageSample& sample) { return sample.resident_size == 0; });
+  std::sort(samples.begin(), samples.end(), [](const UsageSample& left, const UsageSample& right) {
+    return std::tie(left.live_resource_count, left.lock_count) <
+           std::tie(right.live_resource_count, right.lock_count);
+  });
+  if (samples.empty()) {
+    return {};
+  }
+  return plan.is_trace() ? samples.back() : samples[samples.size() / 2];
+}
+
+void add_usage(json& report, const Plan& plan, const Results& results) {
+  const std::vector<UsageSample> samples(results.samples.begin(),
+                                         results.samples.begin() + get_sample_count(plan));
+  const UsageSample selected = select_sample(plan, samples);
+  const auto request_count = static_cast<double>(results.sampled_request_count);
+  report["live_resources"] = selected.live_resource_count;
+  report["lock_count"] = selected.lock_count;
+  report["bytes_per_lock"] =
+      divide_or_null(selected.resident_size - selected.generator_size, selected.lock_count);
+  report["messages_per_request"] = divide_or_null(results.message_count, request_count);
+  report["cpu_us_per_request"] = divide_or_null(get_seconds(results.cpu_time) * 1e6, request_count);
+  json& timeline = report["memory_timeline"] = json::array();
+  const std::size_t stride = (samples.size() - 2) / kMaxTimelineSize + 1;
+  for (std::size_t index = 0; index < samples.size(); index += stride) {
+    if (samples[index].resident_size != 0) {
+      timeline.push_back(
+          {{"time_s", express_duration(get_sample_interval(plan) * static_cast<int>(index), 1s)},
+           {"rss_bytes", samples[index].resident_size},
+           {"generator_bytes", samples[index].generator_size},
+           {"live_resources", samples[index].live_resource_count}});
+    }
+  }
+}
+
+void add_check(json& report, const Plan& plan, const HistoryFindings& findings, bool is_checked) {
+  const checker::CheckReport& check = findings.report;
+  report["violation_count"] = is_checked ? json(check.violation_count) : json();
+  report["checked_fraction"] = is_checked ? check.checked_fraction : 0;
+  report["checked_request_count"] = check.request_count;
+  report["check_scope"] = !is_checked ? "none" : plan.is_across_hosts() ? "each host" : "cluster";
+  report["eviction_count"] = check.eviction_count;
+  report["handoff_us"] = summarize_histogram(findings.handoff, 1us);
+  report["deadlock_resolution_ms"] = summarize_histogram(findings.deadlock_resolution, 1ms);
+  json& violations = report["violations"] = json::array();
+  for (const checker::Violation& violation : check.violations) {
+    violations.push_back(
+        fmt::format("{}: {}", checker::get_promise_name(violation.promise), violation.description));
+  }
+}
+
+void add_faults(json& report, const Plan& plan, const Outcome& outcome) {
+  const Results& results = *outcome.results;
+  json& faults = report["faults"] = json::array();
+  Duration worst_time{};
+  bool is_complete = true;
+  for (const FaultOutcome& each : outcome.faults) {
+    json nodes = json::array();
+    visit_nodes(each.fault.nodes, [&](NodeId node) { nodes.push_back(node); });
+    faults.push_back({{"action", kFaultActionNames.at(static_cast<std::size_t>(each.fault.action))},
+                      {"nodes", nodes},
+                      {"time_s", express_duration(each.fault.offset - plan.window_start, 1s)},
+                      {"recovery_ms", express_duration(each.recovery_time, 1ms)}});
+    worst_time = std::max(worst_time, each.recovery_time.value_or(Duration()));
+    is_complete = is_complete && each.is_complete;
+  }
+  report["recovery_ms"] = is_complete ? express_duration(worst_time, 1ms) : json();
+  report["rebuilt_resource_count"] = results.rebuilt_resource_count;
+  report["unaffected_request_latency_us"] =
+      summarize_histogram(results.get_category(Category::rebuild_probe).request_latency, 1us);
+  report["lock_time_after_recovery_us"] =
+      summarize_histogram(results.lock_time_after_recovery, 1us);
+}
+
+// Returns the victim counts of the groups that started in the window.
+std::vector<int> get_victim_counts(const Plan& plan, const GroupSchedule& schedule,
+                                   std::span<const std::uint8_t> counts) {
+  return {counts.begin() + schedule.count_groups_before(plan.window_start),
+          counts.begin() + schedule.count_groups_before(plan.window_end)};
+}
+
+json describe_hot_table(const Plan& plan, const Results& results, const HistoryFindings& findings) {
+  const GroupSchedule schedule = make_hot_table_schedule(plan);
+  const CategoryResults& holders = results.get_category(Category::holder);
+  const CategoryResults& ddl = results.get_category(Category::ddl);
+  return {
+      {"holder_count", plan.options.holder_count},
+      {"table_victims_per_group", get_victim_counts(plan, schedule, results.victim_counts)},
+      {"row_victims_per_group", get_victim_counts(plan, schedule, results.row_victim_counts)},
+      {"other_victim_count", holders.deadlock_count + ddl.deadlock_count},
+      {"ticketing_victim_count", results.get_category(Category::main).deadlock_count},
+      {"upgrade_resolution_ms", summarize_histogram(findings.upgrade_resolution, 1ms)},
+      {"ddl_grant_delay_ms", summarize_histogram(findings.ddl_grant_delay, 1ms)},
+      {"ddl_lock_time_ms", summarize_histogram(ddl.lock_time, 1ms)},
+      {"holder_lock_time_ms", summarize_histogram(holders.lock_time, 1ms)},
+  };
+}
+
+json describe_deadlocks(const Plan& plan, const Results& results, const HistoryFindings& findings) {
+  const std::vector<int> victims = get_victim_counts(
+      plan, make_wait_group_schedule(plan, Category::cycle), results.victim_counts);
+  const auto count_cycles = [&](int victim_count) -> std::size_t {
+    return std::count(victims.begin(), victims.end(), victim_count);
+  };
+  const GroupSchedule chains = make_wait_group_schedule(plan, Category::chain);
+  return {
+      {"cycle_count", victims.size()},
+      {"cycles_with_no_victim", count_cycles(0)},
+      {"cycles_with_one_victim", count_cycles(1)},
+      {"cycles_with_several_victims", victims.size() - count_cycles(0) - count_cycles(1)},
+      {"chain_count",
+       chains.count_groups_before(plan.window_end) - chains.count_groups_before(plan.window_start)},
+      {"chain_victim_count", results.get_category(Category::chain).deadlock_count},
+      {"ticketing_victim_count", results.get_category(Category::main).deadlock_count},
+      {"cycle_resolution_ms", summarize_histogram(findings.cycle_resolution, 1ms)},
+  };
+}
+
+}  // namespace
+
+json make_report(const Plan& plan, const Outcome& outcome) {
+  const Results& results = *outcome.results;
+  const auto no_findings = std::make_unique<HistoryFindings>();
+  const HistoryFindings& findings = outcome.findings ? *outcome.findings : *no_findings;
+  json report = json::object();
+  add_parameters(report, plan);
+  add_load(report, plan, results);
+  add_usage(report, plan, results);
+  add_check(report, plan, findings, outcome.findings != nullptr);
+  add_faults(report, plan, outcome);
+  if (plan.options.workload == WorkloadKind::hot_table) {
+    report["hot_table"] = describe_hot_table(plan, results, findings);
+  }
+  if (plan.options.workload == WorkloadKind::deadlocks) {
+    report["deadlocks"] = describe_deadlocks(plan, results, findings);
+  }
+  if (plan.is_across_hosts()) {
+    report["missing_nodes"] = outcome.missing_nodes;
+  }
+  return report;
+}
+
+}  // namespace interlock::bench

@@ -1,0 +1,77 @@
+// What one node measures. It lives in memory shared with the coordinator, so it survives SIGKILL,
+// and a restarted node adds to it. Trivially copyable, and empty when all its bytes are zero.
+#pragma once
+
+#include <string>
+
+#include "bench/histogram.hpp"
+#include "bench/script.hpp"
+
+namespace interlock::bench {
+
+// Covers the transactions whose intended start is in the measured window.
+struct CategoryResults {
+  std::uint64_t started_count = 0;
+  std::uint64_t committed_count = 0;
+  std::uint64_t refused_count = 0;  // Standalone try-locks.
+  // The four kinds of abort.
+  std::uint64_t deadlock_count = 0;
+  std::uint64_t retryable_count = 0;
+  std::uint64_t error_count = 0;
+  std::uint64_t unfinished_count = 0;
+  Histogram lock_time;
+  Histogram request_latency;
+
+  void merge_results(const CategoryResults& other);
+};
+
+struct UsageSample {
+  std::uint64_t resident_size = 0;
+  std::uint64_t generator_size = 0;  // The part of resident_size that is the load generator's.
+  std::uint64_t live_resource_count = 0;
+  std::uint64_t lock_count = 0;
+};
+
+inline constexpr std::size_t kMaxSampleCount = 1001;
+// Above the number of cycles in the longest run.
+inline constexpr std::size_t kMaxGroupCount = std::size_t{1} << 20;
+
+struct Results {
+  std::array<CategoryResults, kCategoryCount> categories;
+  Histogram think_overshoot;
+  Histogram lock_time_after_recovery;
+  std::uint64_t achieved_request_count = 0;  // Completed in the window.
+  Duration last_completion_offset{};
+  Duration max_request_delay{};
+  std::uint64_t peak_session_count = 0;
+
+  // Totals between the usage samples of the window.
+  Duration cpu_time{};
+  std::uint64_t message_count = 0;
+  std::uint64_t sampled_request_count = 0;
+  std::uint64_t rebuilt_resource_count = 0;
+  std::array<UsageSample, kMaxSampleCount> samples;
+
+  // Across hosts, these carry each host's check of its own history.
+  std::uint64_t violation_count = 0;
+  std::uint64_t eviction_count = 0;
+
+  // By group: the victims among table upgraders or in a cycle, and among row upgraders.
+  std::array<std::uint8_t, kMaxGroupCount> victim_counts;
+  std::array<std::uint8_t, kMaxGroupCount> row_victim_counts;
+
+  CategoryResults& get_category(Category category) {
+    return categories[static_cast<std::size_t>(category)];
+  }
+  const CategoryResults& get_category(Category category) const {
+    return categories[static_cast<std::size_t>(category)];
+  }
+  void merge_results(const Results& other);
+};
+
+// A compact form for hosts that run the same program.
+std::string encode_results(const Results& results);
+// Fills `results`, which is empty. Throws Failure if `bytes` is malformed.
+void decode_results(std::string_view bytes, Results& results);
+
+}  // namespace interlock::bench

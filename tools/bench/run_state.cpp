@@ -1,0 +1,39 @@
+#include "bench/run_state.hpp"
+
+#include <sys/mman.h>
+
+#include "bench/failure.hpp"
+
+namespace interlock::bench {
+
+NodeMask RunState::get_member_nodes(std::size_t node_count) const {
+  NodeMask nodes = 0;
+  for (NodeId node = 0; node < node_count; ++node) {
+    nodes |= controls[node].incarnation_number != 0 ? get_node_bit(node) : 0;
+  }
+  return nodes;
+}
+
+NodeMask RunState::get_active_nodes(std::size_t node_count) const {
+  NodeMask nodes = 0;
+  visit_nodes(get_member_nodes(node_count),
+              [&](NodeId node) { nodes |= controls[node].is_suspended ? 0 : get_node_bit(node); });
+  return nodes;
+}
+
+SharedRunState::SharedRunState()
+    : SharedRunState(
+          require_system_call(::memfd_create("interlock-bench", MFD_CLOEXEC), "memfd_create")) {
+  require_system_call(::ftruncate(file_.get(), sizeof(RunState)), "ftruncate");
+}
+
+SharedRunState::SharedRunState(int descriptor) : file_(descriptor) {
+  void* mapping =
+      ::mmap(nullptr, sizeof(RunState), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  require_system_call(mapping == MAP_FAILED ? -1 : 0, "mmap");
+  state_ = static_cast<RunState*>(mapping);
+}
+
+SharedRunState::~SharedRunState() { ::munmap(state_, sizeof(RunState)); }
+
+}  // namespace interlock::bench

@@ -1,0 +1,80 @@
+// The memory that a local run's coordinator shares with its workers. It carries the schedule, the
+// load balancer's state and the results, and never a lock request.
+#pragma once
+
+#include <atomic>
+#include <interlock/interlock.hpp>
+
+#include "base/member_id.hpp"
+#include "bench/results.hpp"
+#include "posix/file_descriptor.hpp"
+
+namespace interlock::bench {
+
+struct MembershipEvent {
+  MonotonicTime time;
+  EventType type = EventType::rebuild_completed;  // Or member_fenced, or member_left.
+  Incarnation incarnation;
+};
+
+inline constexpr std::size_t kMaxExchangeCount = 8;
+
+struct NodeControl {
+  // Written by the worker; the coordinator also clears incarnation_number when it kills one.
+  std::atomic<std::uint32_t> incarnation_number;  // 0 while the node is not a member.
+  std::atomic<std::uint32_t> run_count;
+  bool has_run_load;
+  std::atomic<bool> is_drained;
+  std::atomic<bool> has_finished;
+  std::atomic<MonotonicTime> progress_time;
+  // A ring that the coordinator reads every millisecond.
+  std::atomic<std::uint64_t> event_count;
+  std::array<MembershipEvent, 4096> events;
+  // The null-terminated value of each exchange step that the node has reached.
+  std::atomic<std::uint32_t> exchange_count;
+  std::array<std::array<char, 128>, kMaxExchangeCount> exchange_values;
+
+  // Written by the coordinator.
+  std::atomic<bool> is_suspended;  // Paused or leaving, so its load goes to the others.
+  std::atomic<bool> should_leave;
+  std::atomic<NodeMask> blocked_peers;
+  std::atomic<MonotonicTime> resume_time;
+};
+
+// Valid when all its bytes are zero. A time of zero means "not yet".
+struct RunState {
+  // Incremented after each change that the workers must act on.
+  std::atomic<std::uint32_t> version;
+  std::atomic<MonotonicTime> origin;  // The start of the load.
+  std::atomic<double> check_fraction;
+  std::atomic<bool> is_recovering;
+  std::atomic<MonotonicTime> recovery_end_time;
+  std::atomic<bool> should_stop;
+  std::array<NodeControl, kMaxNodeCount> controls;
+  std::array<Results, kMaxNodeCount> results;
+
+  NodeMask get_member_nodes(std::size_t node_count) const;
+  // The members that are not suspended.
+  NodeMask get_active_nodes(std::size_t node_count) const;
+};
+
+// Owns a mapping of a RunState. Only the pages that are used take memory. Constructors throw.
+class SharedRunState {
+ public:
+  SharedRunState();
+  // Maps the state whose descriptor this process inherited.
+  explicit SharedRunState(int descriptor);
+  SharedRunState(const SharedRunState&) = delete;
+  SharedRunState& operator=(const SharedRunState&) = delete;
+  ~SharedRunState();
+
+  int get_descriptor() const { return file_.get(); }
+  RunState& operator*() const { return *state_; }
+  RunState* operator->() const { return state_; }
+
+ private:
+  posix::FileDescriptor file_;
+  RunState* state_ = nullptr;
+};
+
+}  // namespace interlock::bench

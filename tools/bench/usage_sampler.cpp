@@ -1,0 +1,70 @@
+#include "bench/usage_sampler.hpp"
+
+#include <unistd.h>
+
+#include "bench/clock.hpp"
+#include "bench/process_usage.hpp"
+
+namespace interlock::bench {
+namespace {
+
+constexpr Duration kMinInterval = 1ms;
+constexpr Duration kMaxInterval = 100ms;
+constexpr int kPreferredIntervalCount = 20;
+
+}  // namespace
+
+std::size_t get_sample_count(const Plan& plan) {
+  const Duration length = plan.window_end - plan.window_start;
+  const Duration interval =
+      std::clamp(length / kPreferredIntervalCount, kMinInterval, kMaxInterval);
+  return std::min<std::size_t>((length + interval - 1ns) / interval + 1, kMaxSampleCount);
+}
+
+Duration get_sample_interval(const Plan& plan) {
+  const auto interval_count = static_cast<Duration::rep>(get_sample_count(plan) - 1);
+  // Rounded up, so that the last sample is not before the end of the window.
+  return std::max<Duration>(
+      (plan.window_end - plan.window_start + Duration(interval_count - 1)) / interval_count,
+      kMinInterval);
+}
+
+UsageSampler::UsageSampler(const Plan& plan, Window window, Backend& backend,
+                           const Executor& executor, Results& results)
+    : window_(window),
+      interval_(get_sample_interval(plan)),
+      sample_count_(static_cast<std::int64_t>(get_sample_count(plan))),
+      backend_(backend),
+      executor_(executor),
+      results_(results),
+      previous_(read_counters()) {}
+
+UsageSampler::Counters UsageSampler::read_counters() {
+  const BackendUsage usage = backend_.get_usage();
+  return {usage, read_cpu_time(::getpid()) + usage.server_cpu_time, executor_.get_request_count()};
+}
+
+void UsageSampler::take_sample(MonotonicTime now) {
+  const Counters current = read_counters();
+  const BackendUsage& usage = current.usage;
+  results_.rebuilt_resource_count +=
+      usage.rebuilt_resource_count - previous_.usage.rebuilt_resource_count;
+  if (is_previous_in_window_) {
+    results_.cpu_time += current.cpu_time - previous_.cpu_time;
+    results_.message_count += usage.message_count - previous_.usage.message_count;
+    results_.sampled_request_count += current.request_count - previous_.request_count;
+  }
+  previous_ = current;
+  is_previous_in_window_ = window_.contains(now);
+
+  const Duration offset = now - window_.start;
+  const std::int64_t index = (offset < Duration() ? offset - interval_ + 1ns : offset) / interval_;
+  next_sample_time_ = window_.start + (index + 1) * interval_;
+  if (index >= 0 && index < sample_count_) {
+    results_.samples.at(index) = {read_resident_size(::getpid()) + usage.server_resident_size,
+                                  executor_.get_memory_size() + history::WriterOptions{}.ring_size,
+                                  usage.live_resource_count, usage.lock_count};
+  }
+}
+
+}  // namespace interlock::bench

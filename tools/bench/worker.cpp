@@ -1,0 +1,200 @@
+// A worker's life cycle and the phases before the load. worker_load.cpp runs the load.
+#include "bench/worker.hpp"
+
+#include <sys/prctl.h>
+
+#include <sstream>
+#include <thread>
+
+#include "bench/clock.hpp"
+#include "bench/failure.hpp"
+#include "bench/interruption.hpp"
+#include "bench/workloads/workloads.hpp"
+#include "config/cluster_config.hpp"
+
+namespace interlock::bench {
+namespace {
+
+constexpr Duration kPollInterval = 5ms;
+constexpr Duration kPhaseTimeout = 10min;
+constexpr Duration kCalibrationTime = 300ms;
+// From the last barrier to the load; each node creates its history file meanwhile.
+constexpr Duration kStartDelay = 200ms;
+
+std::string describe_parameters(const Plan& plan) {
+  const Options& options = plan.options;
+  return fmt::format("{} {} {} {} {} {} {} {} {} {}", static_cast<int>(options.workload),
+                     static_cast<int>(options.backend), plan.node_count, plan.session_count,
+                     plan.offered_rate, options.resource_count, options.holder_count, options.seed,
+                     plan.window_start / 1ms, plan.window_end / 1ms);
+}
+
+std::unique_ptr<Backend> make_backend(const Plan& plan, NodeId node_id, std::optional<Node>& node) {
+  if (plan.options.backend == BackendKind::interlock) {
+    return make_interlock_backend(node.value());
+  }
+  const std::string host =
+      plan.is_across_hosts()
+          ? take_value(load_config(plan.config_file)).find_node(node_id)->address.host
+          : "127.0.0.1";
+  return plan.options.backend == BackendKind::valkey ? make_valkey_backend(plan, node_id, host)
+                                                     : make_echo_backend(plan, node_id, host);
+}
+
+SourceList make_source_list(std::unique_ptr<Source> source) {
+  SourceList sources;
+  sources.push_back(std::move(source));
+  return sources;
+}
+
+}  // namespace
+
+Worker::Worker(const Plan& plan, NodeId node, RunState& state)
+    : plan_(plan),
+      node_id_(node),
+      state_(state),
+      control_(state.controls.at(node)),
+      results_(state.results.at(node)) {}
+
+void Worker::run_node() {
+  ::prctl(PR_SET_TIMERSLACK, 1);  // By default a sleep overshoots by 50 microseconds.
+  while (join_cluster()) {
+    if (control_.run_count == 0) {
+      prepare_load();
+    }
+    const LoadEnding ending = run_load();
+    if (ending == LoadEnding::completed) {
+      return;
+    }
+    destroy_node();
+    if (ending == LoadEnding::leaving) {
+      return;
+    }
+  }
+}
+
+bool Worker::join_cluster() {
+  // An isolated node that rejoined would only be evicted again.
+  while ((control_.blocked_peers & state_.get_member_nodes(plan_.node_count)) != 0) {
+    if (state_.should_stop) {
+      return false;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  if (plan_.options.backend == BackendKind::interlock || plan_.is_across_hosts()) {
+    node_ = take_value(Node::open(plan_.config_file, node_id_, {.join_timeout = 2min}));
+  }
+  exchange_ = plan_.is_across_hosts() ? make_cluster_exchange(plan_, node_.value())
+                                      : make_memory_exchange(plan_, node_id_, state_);
+  backend_ = make_backend(plan_, node_id_, node_);
+  control_.is_drained = false;
+  publish_incarnation(node_ ? node_->get_incarnation().number : 1);
+  return true;
+}
+
+void Worker::destroy_node() {
+  publish_incarnation(0);
+  backend_.reset();
+  exchange_.reset();
+  node_.reset();
+}
+
+void Worker::publish_incarnation(std::uint32_t number) {
+  control_.incarnation_number = number;
+  ++state_.version;
+}
+
+std::vector<std::string> Worker::exchange_values(ExchangeStep step, const std::string& value) {
+  return exchange_->exchange_values(step, value, [this](Duration timeout) {
+    require_no_interruption();
+    // No session is running, but the none backend answers other nodes only while it is polled.
+    std::array<Event, 16> events;
+    backend_->poll_events(events, timeout);
+    backend_->run_batch([] {});
+  });
+}
+
+void Worker::prepare_load() {
+  const std::string parameters = describe_parameters(plan_);
+  const std::vector<std::string> all = exchange_values(ExchangeStep::parameters, parameters);
+  if (const auto other = std::find_if(all.begin(), all.end(),
+                                      [&](const std::string& each) { return each != parameters; });
+      other != all.end()) {
+    exchange_values(ExchangeStep::finished);  // Lets every host read the parameters.
+    throw Failure(fmt::format("node {} was started with other options than node {}",
+                              other - all.begin(), node_id_),
+                  StatusCode::invalid_argument);
+  }
+  wait_for_members();
+  backend_->connect_endpoints(exchange_values(ExchangeStep::endpoints, backend_->get_endpoint()));
+
+  const SourceContext context = make_context(read_clock(), kPhaseTimeout);
+  run_until_drained(context, make_source_list(make_resident_source(context, true)));
+  exchange_values(ExchangeStep::preloaded);
+  run_until_drained(context, make_source_list(make_idle_probe_source(context)));
+  exchange_values(ExchangeStep::probed);
+
+  const double own_rate = calibrate_closed_loop();
+  double request_rate = plan_.offered_rate;
+  MonotonicTime origin;
+  for (const std::string& value :
+       exchange_values(ExchangeStep::calibrated,
+                       fmt::format("{} {}", own_rate, read_clock().time_since_epoch().count()))) {
+    double rate = 0;
+    Duration::rep time = 0;
+    std::istringstream(value) >> rate >> time;
+    request_rate += rate;
+    origin = std::max(origin, MonotonicTime(Duration(time)));
+  }
+  state_.check_fraction = select_check_fraction(plan_, request_rate);
+  // Another host's clock means nothing here.
+  state_.origin = (plan_.is_across_hosts() ? read_clock() : origin) + kStartDelay;
+}
+
+void Worker::wait_for_members() {
+  const auto is_settled = [this](const Membership& membership) {
+    return !membership.is_rebuilding && membership.members.size() >= plan_.node_count;
+  };
+  const MonotonicTime deadline = read_clock() + 1min;
+  while (node_ && !is_settled(node_->get_membership())) {
+    if (read_clock() > deadline) {
+      throw Failure(fmt::format("the cluster did not settle with {} members", plan_.node_count));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  mirror_membership();
+}
+
+// The rate of `rows` decides which fraction of its names is recorded, and is not known in advance.
+double Worker::calibrate_closed_loop() {
+  if (plan_.options.workload != WorkloadKind::rows) {
+    return 0;
+  }
+  const SourceContext context = make_context(read_clock(), kCalibrationTime);
+  return static_cast<double>(run_until_drained(context, make_load_sources(context))) /
+         get_seconds(read_clock() - context.origin);
+}
+
+SourceContext Worker::make_context(MonotonicTime origin, Duration length) {
+  return {plan_, node_id_, control_.run_count++, origin, origin, origin + length};
+}
+
+std::uint64_t Worker::run_until_drained(const SourceContext& context, SourceList sources) {
+  Executor executor(context, std::move(sources), *backend_, results_, Window(), nullptr);
+  executor.update_cluster_state({.active_nodes = get_all_nodes(plan_.node_count)});
+  while (!executor.is_drained()) {
+    require_no_interruption();
+    executor.poll_events(kPollInterval);
+    executor.run_sessions();
+    if (executor.is_fenced()) {
+      throw Failure("the node was fenced before the load started");
+    }
+    if (executor.get_time() > context.origin + kPhaseTimeout) {
+      throw Failure(fmt::format("the locks that precede the load were not granted in {} minutes",
+                                kPhaseTimeout / 1min));
+    }
+  }
+  return executor.get_request_count();
+}
+
+}  // namespace interlock::bench

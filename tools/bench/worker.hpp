@@ -1,0 +1,56 @@
+#pragma once
+
+#include "bench/exchange.hpp"
+#include "bench/usage_sampler.hpp"
+
+namespace interlock::bench {
+
+// One node of a run, on the calling thread: it joins, prepares the load together with the other
+// nodes, runs it, and rejoins whenever it is fenced. Methods throw if the run cannot continue.
+class Worker {
+ public:
+  // `plan` and `state` must outlive the worker. Across hosts, no other process shares `state`.
+  Worker(const Plan& plan, NodeId node, RunState& state);
+
+  // Returns when the run has ended, or when the node has left as the coordinator asked.
+  void run_node();
+
+  // As Exchange::exchange_values().
+  std::vector<std::string> exchange_values(ExchangeStep step, const std::string& value = {});
+
+ private:
+  enum class LoadEnding : std::uint8_t { completed, fenced, leaving };
+
+  // Returns false if the run ended first.
+  bool join_cluster();
+  void destroy_node();
+  void publish_incarnation(std::uint32_t number);
+  void prepare_load();
+  void wait_for_members();
+  double calibrate_closed_loop();
+  // Returns the number of requests.
+  std::uint64_t run_until_drained(const SourceContext& context, SourceList sources);
+  SourceContext make_context(MonotonicTime origin, Duration length);
+
+  LoadEnding run_load();
+  LoadEnding drive_executor(Executor& executor, UsageSampler& sampler);
+  void run_iteration(Executor& executor, UsageSampler& sampler);
+  void apply_cluster_state(Executor& executor);
+  void publish_events(std::span<const Event> events, MonotonicTime now);
+  void mirror_membership();
+  MonotonicTime get_drain_deadline() const;
+
+  const Plan& plan_;
+  const NodeId node_id_;
+  RunState& state_;
+  NodeControl& control_;
+  Results& results_;
+  std::optional<Node> node_;  // For the interlock backend, and for every run across hosts.
+  std::unique_ptr<Exchange> exchange_;
+  std::unique_ptr<Backend> backend_;
+  std::uint32_t applied_version_ = 0;
+  MonotonicTime drain_deadline_ = kNever;
+  bool has_abandoned_ = false;
+};
+
+}  // namespace interlock::bench

@@ -1,0 +1,85 @@
+// The three row workloads, and the composition of all.
+#include "bench/workloads/workloads.hpp"
+
+#include "bench/clock.hpp"
+#include "bench/workloads/distinct_indexes.hpp"
+
+namespace interlock::bench {
+namespace {
+
+constexpr std::uint64_t kWorkingSetSize = 5000;
+constexpr std::size_t kAffinityRowCount = 4;
+constexpr double kAffinityFraction = 0.9;
+constexpr double kRowsZipfExponent = 0.99;
+
+std::unique_ptr<Source> make_affinity_source(const SourceContext& context) {
+  const Plan& plan = context.plan;
+  const MonotonicTime rotation_time = context.origin + (plan.window_start + plan.window_end) / 2;
+  const auto generate = [node = context.node, node_count = plan.node_count, rotation_time](
+                            Script& script, Random& random) {
+    const NodeId own_set = node + (script.start_time >= rotation_time ? 1 : 0);
+    const auto draw_row = [&] {
+      const bool is_own = random.draw_fraction() < kAffinityFraction;
+      const std::uint64_t set = own_set + (is_own ? 0 : 1 + random.draw_index(node_count - 1));
+      return set % node_count * kWorkingSetSize + random.draw_index(kWorkingSetSize);
+    };
+    for (const std::uint64_t row : draw_distinct_indexes(kAffinityRowCount, draw_row)) {
+      script.add_lock(Mode::EX, "row/", row);
+    }
+    script.add_think(1ms);
+  };
+  return make_open_loop(context, plan.offered_rate / kAffinityRowCount, plan.session_count,
+                        generate);
+}
+
+std::unique_ptr<Source> make_rows_source(const SourceContext& context) {
+  const ZipfDistribution rows(context.plan.options.resource_count, kRowsZipfExponent);
+  return make_closed_loop(
+      context, context.plan.session_count, [rows](Script& script, Random& random) {
+        script.ownership = Ownership::standalone;
+        script.add_request(StepKind::try_lock, Mode::EX, "row/", rows.draw_index(random));
+      });
+}
+
+std::unique_ptr<Source> make_hot_row_source(const SourceContext& context) {
+  return make_closed_loop(context, context.plan.session_count,
+                          [](Script& script, Random&) { script.add_lock(Mode::EX, "row/hot"); });
+}
+
+std::unique_ptr<Source> make_main_source(const SourceContext& context) {
+  switch (context.plan.options.workload) {
+    case WorkloadKind::affinity:
+      return make_affinity_source(context);
+    case WorkloadKind::rows:
+      return make_rows_source(context);
+    case WorkloadKind::hot_row:
+      return make_hot_row_source(context);
+    case WorkloadKind::trace:
+      return make_trace_source(context);
+    default:
+      return make_ticketing_source(context);
+  }
+}
+
+}  // namespace
+
+SourceList make_load_sources(const SourceContext& context) {
+  const Plan& plan = context.plan;
+  SourceList sources;
+  sources.push_back(make_main_source(context));
+  if (plan.options.workload == WorkloadKind::hot_table) {
+    sources.push_back(make_holder_source(context));
+    sources.push_back(make_group_source(context, make_hot_table_schedule(plan)));
+  }
+  if (plan.options.workload == WorkloadKind::deadlocks) {
+    for (const Category category : {Category::cycle, Category::chain}) {
+      sources.push_back(make_group_source(context, make_wait_group_schedule(plan, category)));
+    }
+  }
+  if (!plan.faults.empty()) {
+    sources.push_back(make_rebuild_probe_source(context));
+  }
+  return sources;
+}
+
+}  // namespace interlock::bench

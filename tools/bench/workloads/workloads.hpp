@@ -1,0 +1,36 @@
+// The workloads of docs/benchmarks.md, as sources for one node.
+#pragma once
+
+#include "bench/workloads/arrivals.hpp"
+
+namespace interlock::bench {
+
+inline constexpr std::string_view kHotTableName = "table/hot";
+inline constexpr std::string_view kHotRowPrefix = "row/hot/";
+inline constexpr std::string_view kCyclePrefix = "cycle/";
+
+// Returns every source of the plan's workload or trace, except the resident locks.
+SourceList make_load_sources(const SourceContext& context);
+
+std::unique_ptr<Source> make_ticketing_source(const SourceContext& context);
+std::unique_ptr<Source> make_trace_source(const SourceContext& context);
+
+// The NL locks on the seats. With `is_preload` it takes this node's share as fast as it can.
+// Otherwise it takes, at a limited rate, the seats of failed nodes, or after a rejoin its own.
+// It has nothing to do in a workload without seats.
+std::unique_ptr<Source> make_resident_source(const SourceContext& context, bool is_preload);
+
+// One group per DDL request: the DDL transaction, and two sets of kUpgraderCount upgraders.
+inline constexpr std::uint32_t kUpgraderCount = 8;
+GroupSchedule make_hot_table_schedule(const Plan& plan);
+std::unique_ptr<Source> make_holder_source(const SourceContext& context);
+
+// `category` is cycle or chain.
+GroupSchedule make_wait_group_schedule(const Plan& plan, Category category);
+
+// On node 0: one request at a time, each of which takes one round trip to another node.
+std::unique_ptr<Source> make_idle_probe_source(const SourceContext& context);
+// During a recovery: requests that never queue, and whose directory and master are survivors.
+std::unique_ptr<Source> make_rebuild_probe_source(const SourceContext& context);
+
+}  // namespace interlock::bench
