@@ -1,4 +1,4 @@
-# The parsers, generators and statistics, which need no cluster.
+# The trace parser and the statistics, which need no cluster.
 interlock_add_component(bench_input
   SOURCES failure.cpp fault.cpp histogram.cpp results.cpp trace/spool.cpp trace/trace_parser.cpp
   LIBRARIES interlock_base)
@@ -15,3 +15,8 @@ interlock_add_component(bench
           workloads/workloads.cpp
   LIBRARIES interlock_bench_input interlock_checker interlock_cluster interlock_history
             interlock_runtime nlohmann_json::nlohmann_json PkgConfig::hiredis)
+
+interlock_add_test(bench
+  SOURCES recovery_tracker_test.cpp statistics_test.cpp trace/trace_parser_test.cpp
+          workloads/workloads_test.cpp
+  LIBRARIES interlock_bench)

@@ -1,0 +1,165 @@
+#include "bench/workloads/workloads.hpp"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "bench/clock.hpp"
+#include "bench/script_text.hpp"
+
+namespace interlock::bench {
+namespace {
+
+constexpr MonotonicTime kOrigin{1h};
+constexpr NodeMask kFourNodes = 0b1111;
+
+Plan make_test_plan(WorkloadKind workload) {
+  return {.options = {.workload = workload, .resource_count = 20'000},
+          .node_count = 4,
+          .session_count = 100,
+          .offered_rate = 60'000,
+          .window_end = 2s,
+          .load_end = 2s};
+}
+
+SourceContext make_context(const Plan& plan, NodeId node) {
+  return {plan, node, 0, kOrigin, kOrigin, kOrigin + 1min};
+}
+
+// Returns the scripts that `source` starts before `end_time`, if each ends at once.
+std::vector<Script> collect_scripts(Source& source, NodeMask active_nodes,
+                                    MonotonicTime end_time = kOrigin + 2s) {
+  std::vector<Script> scripts;
+  source.update_cluster_state({.active_nodes = active_nodes}, kOrigin);
+  while (source.get_next_start() < end_time) {
+    if (Script script; source.fill_script(script, source.get_next_start())) {
+      source.end_script(script, true);
+      scripts.push_back(std::move(script));
+    }
+  }
+  return scripts;
+}
+
+std::vector<Script> collect_main_scripts(const Plan& plan, NodeId node, NodeMask active_nodes) {
+  return collect_scripts(*make_load_sources(make_context(plan, node)).front(), active_nodes);
+}
+
+double count_requests(const std::vector<Script>& scripts) {
+  double count = 0;
+  for (const Script& script : scripts) {
+    count += static_cast<double>(script.steps.size() - 1);
+  }
+  return count;
+}
+
+TEST(TicketingTest, GeneratesTheSpecifiedMix) {
+  const std::vector<std::string> patterns{
+      "L:EX:tx/[0-9]+ L:CW:table/seat L:CW:table/ticket L:PR:fare/[0-9]+"
+      "( L:PR:seat/[0-9]+/[0-9]+ C:EX:seat/[0-9]+/[0-9]+){1,3} W:2000",
+      "L:CR:table/seat L:PR:fare/[0-9]+( L:PR:seat/[0-9]+/[0-9]+){2} W:500",
+      "L:EX:fare/[0-9]+ W:1000"};
+  std::vector<std::string> texts;
+  for (const Script& script : collect_main_scripts(make_test_plan(WorkloadKind::ticketing), 0, 1)) {
+    texts.push_back(format_steps(script));
+  }
+  std::vector<double> counts(patterns.size());
+  std::transform(patterns.begin(), patterns.end(), counts.begin(), [&](const std::string& pattern) {
+    return std::count_if(texts.begin(), texts.end(),
+                         testing::Matches(testing::MatchesRegex(pattern)));
+  });
+  EXPECT_NEAR(counts[0], 10'000, 400);
+  EXPECT_NEAR(counts[1], 10'000, 400);
+  EXPECT_NEAR(counts[2], 20, 15);
+  EXPECT_EQ(counts[0] + counts[1] + counts[2], texts.size());
+}
+
+TEST(TicketingTest, MovesTheLoadOfInactiveNodesToTheOthers) {
+  const Plan plan = make_test_plan(WorkloadKind::ticketing);
+  EXPECT_NEAR(count_requests(collect_main_scripts(plan, 1, kFourNodes)), 30'000, 1500);
+  EXPECT_NEAR(count_requests(collect_main_scripts(plan, 1, 0b0111)), 40'000, 2000);
+  EXPECT_EQ(count_requests(collect_main_scripts(plan, 3, 0b0111)), 0);
+}
+
+TEST(TicketingTest, DerivesNamesFromTheSeedAlone) {
+  Plan plan = make_test_plan(WorkloadKind::ticketing);
+  const auto describe_script = [&] {
+    return format_steps(collect_main_scripts(plan, 2, kFourNodes).at(1000));
+  };
+  const std::string first = describe_script();
+  EXPECT_EQ(describe_script(), first);
+  plan.options.seed = 2;
+  EXPECT_NE(describe_script(), first);
+}
+
+TEST(OpenLoopTest, KeepsTheIntendedStartWhileNoSessionIsFree) {
+  const Plan plan = make_test_plan(WorkloadKind::ticketing);
+  const auto source = make_open_loop(make_context(plan, 0), 1000, 1, [](Script&, Random&) {});
+  source->update_cluster_state({.active_nodes = 1}, kOrigin);
+  Script script;
+  ASSERT_TRUE(source->fill_script(script, kOrigin));
+  EXPECT_EQ(source->get_next_start(), kNever);
+  source->end_script(script, true);
+  ASSERT_TRUE(source->fill_script(script, kOrigin + 30s));
+  EXPECT_LT(script.start_time, kOrigin + 1s);
+}
+
+TEST(ResidentLocksTest, CoversEverySeatOnceBeforeAndAfterAFailure) {
+  const Plan plan = make_test_plan(WorkloadKind::ticketing);
+  std::multiset<std::string> all_locks;
+  std::multiset<std::string> surviving_locks;
+  for (NodeId node = 0; node < plan.node_count; ++node) {
+    const SourceContext context = make_context(plan, node);
+    for (const Script& script : collect_scripts(*make_resident_source(context, true), kFourNodes)) {
+      all_locks.insert(format_steps(script));
+      if (node != 3) {
+        surviving_locks.insert(format_steps(script));
+      }
+    }
+    for (const Script& script :
+         collect_scripts(*make_resident_source(context, false), 0b0111, kNever)) {
+      surviving_locks.insert(format_steps(script));
+    }
+  }
+  EXPECT_EQ(all_locks.size(), 20'000);
+  EXPECT_EQ(std::set(all_locks.begin(), all_locks.end()).size(), 20'000);
+  EXPECT_TRUE(surviving_locks == all_locks);
+}
+
+TEST(AffinityTest, PrefersOneWorkingSetAndRotatesHalfway) {
+  std::array<std::array<double, 4>, 2> request_counts{};
+  for (const Script& script : collect_main_scripts(make_test_plan(WorkloadKind::affinity), 3, 8)) {
+    int previous_row = -1;
+    for (const Step& step : std::span(script.steps).first(4)) {
+      const int row = std::stoi(std::string(script.get_name(step).substr(4)));
+      EXPECT_GT(row, std::exchange(previous_row, row));
+      ++request_counts.at(script.start_time >= kOrigin + 1s ? 1 : 0).at(row / 5000);
+    }
+  }
+  EXPECT_NEAR(request_counts[0][3], 54'000, 2000);
+  EXPECT_NEAR(request_counts[0][0], 2000, 300);
+  EXPECT_NEAR(request_counts[1][0], 54'000, 2000);
+  EXPECT_NEAR(request_counts[1][3], 2000, 300);
+}
+
+TEST(DeadlocksTest, SpreadsEachGroupOverTheNodes) {
+  const Plan plan = make_test_plan(WorkloadKind::deadlocks);
+  std::map<std::uint64_t, std::multiset<NodeId>> nodes_by_group;
+  for (NodeId node = 0; node < plan.node_count; ++node) {
+    const auto source = make_group_source(make_context(plan, node),
+                                          make_wait_group_schedule(plan, Category::cycle));
+    for (const Script& script : collect_scripts(*source, kFourNodes)) {
+      nodes_by_group[script.tag].insert(node);
+    }
+  }
+  EXPECT_EQ(nodes_by_group.size(), 400);
+  std::set<std::size_t> sizes;
+  for (const auto& [group, nodes] : nodes_by_group) {
+    sizes.insert(nodes.size());
+    EXPECT_NE(*nodes.begin(), *nodes.rbegin()) << "group=" << group;
+  }
+  EXPECT_THAT(sizes, testing::ElementsAre(2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16));
+}
+
+}  // namespace
+}  // namespace interlock::bench
