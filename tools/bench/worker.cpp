@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kPhaseTimeout = 10min;
 constexpr Duration kCalibrationTime = 300ms;
+// The calibration records no history. This margin keeps a run below the limit from being sampled.
+constexpr double kRecordedRateFactor = 0.8;
 // From the last barrier to the load; each node creates its history file meanwhile.
 constexpr Duration kStartDelay = 200ms;
 
@@ -171,7 +173,8 @@ double Worker::calibrate_closed_loop() {
     return 0;
   }
   const SourceContext context = make_context(read_clock(), kCalibrationTime);
-  return static_cast<double>(run_until_drained(context, make_load_sources(context))) /
+  const std::uint64_t request_count = run_until_drained(context, make_load_sources(context));
+  return kRecordedRateFactor * static_cast<double>(request_count) /
          get_seconds(read_clock() - context.origin);
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "bench/clock.hpp"
 #include "bench/script_text.hpp"

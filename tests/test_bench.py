@@ -1,0 +1,267 @@
+"""`interlock bench` at small scale. No test asserts a speed."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+
+DEFAULT_BINARY = Path(__file__).parent.parent / "build/bin/interlock"
+BINARY = Path(os.environ.get("INTERLOCK_BINARY", DEFAULT_BINARY)).resolve()
+TIMEOUT_S = 180
+SMALL_LOAD = "--nodes 3 --rate 1200 --resources 3000 --warmup 0.2"
+
+
+def start_bench(arguments, **options):
+    return subprocess.Popen(
+        [BINARY, "bench", *arguments.split()],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        **options,
+    )
+
+
+def finish_bench(process, expected_status=0):
+    with process:
+        try:
+            output, errors = process.communicate(timeout=TIMEOUT_S)
+        finally:
+            process.kill()
+    assert process.returncode == expected_status, output + errors
+    return output or errors
+
+
+def run_report(arguments, expected_status=0):
+    return json.loads(finish_bench(start_bench(arguments + " --json"), expected_status))
+
+
+def write_trace(directory, text):
+    path = directory / "input.trace"
+    path.write_text(text)
+    return path
+
+
+def test_ticketing_reports_every_figure_on_each_backend(tmp_path):
+    report = run_report(
+        f"--workload ticketing {SMALL_LOAD} --duration 1 --history {tmp_path}"
+        " --compare valkey --compare none"
+    )
+    valkey, limit = report["comparisons"]
+    for each in (report, valkey, limit):
+        assert 150 < each["committed_count"] < 260
+        assert each["committed_count"] + each["aborted_count"] == limit["committed_count"]
+        assert 0 < each["transaction_lock_time_us"]["p50"]
+        assert each["request_latency_us"].keys() >= {"p50", "p99", "p999", "max"}
+        assert each["think_overshoot_us"]["count"] == each["committed_count"]
+        assert each["idle_round_trip_us"]["count"] == 1000
+        assert each["messages_per_request"] > 0 and each["cpu_us_per_request"] > 0
+        assert each["eviction_count"] == each["recovery_ms"] == 0
+    for each in (report, valkey):
+        assert 3000 <= each["live_resources"] < 4000
+        assert each["bytes_per_lock"] > 0 and each["memory_timeline"]
+        assert (each["violation_count"], each["checked_fraction"]) == (0, 1)
+        assert each["checked_request_count"] >= each["request_count"]
+    assert limit["violation_count"] is None
+    subprocess.run([BINARY, "check", tmp_path], check=True, timeout=TIMEOUT_S)
+
+
+@pytest.mark.parametrize("backend", ["interlock", "valkey"])
+def test_rows_counts_only_granted_requests(backend):
+    report = run_report(
+        f"--workload rows --backend {backend} --nodes 2 --sessions 16 --resources 4"
+        " --warmup 0 --duration 0.5"
+    )
+    assert report["refused_count"] > 0
+    assert report["request_count"] == report["committed_count"] > 0
+    assert report["requests_per_s"] <= 2 * report["committed_count"]
+
+
+def test_hot_row_reports_handoffs_as_text():
+    text = finish_bench(start_bench("--workload hot-row --nodes 2 --warmup 0 --duration 0.5"))
+    assert "handoff (us)" in text and "0 violations" in text
+
+
+def test_affinity_runs_with_a_policy_setting_and_a_sampled_history():
+    report = run_report(
+        f"--workload affinity {SMALL_LOAD} --duration 1 --check-fraction 0.25"
+        " --set policy.placement=directory_node"
+    )
+    assert report["request_count"] == 4 * report["committed_count"]
+    assert report["checked_fraction"] == 0.25
+    assert 0 < report["checked_request_count"] < report["request_count"]
+
+
+# A stalled node can miss its group's schedule, so these two assert bounds. The history checker
+# judges each victim exactly.
+def test_hot_table_loses_only_upgraders():
+    report = run_report(f"--workload hot-table {SMALL_LOAD} --holders 50 --duration 3")
+    hot_table = report["hot_table"]
+    for key in ("table_victims_per_group", "row_victims_per_group"):
+        assert len(hot_table[key]) == 2 and 0 < max(hot_table[key]) <= 7
+    assert hot_table["other_victim_count"] == 0
+    assert hot_table["ddl_grant_delay_ms"]["count"] > 0
+    assert hot_table["upgrade_resolution_ms"]["count"] > 0
+
+
+def test_deadlocks_loses_one_member_per_cycle_and_none_per_chain():
+    deadlocks = run_report(f"--workload deadlocks {SMALL_LOAD} --duration 1")["deadlocks"]
+    assert deadlocks["cycle_count"] == deadlocks["chain_count"] == 200
+    assert deadlocks["cycles_with_one_victim"] > 0
+    assert deadlocks["cycles_with_several_victims"] == deadlocks["chain_victim_count"] == 0
+    assert deadlocks["cycle_resolution_ms"]["count"] > 0
+
+
+@pytest.mark.parametrize(
+    "fault, undo, eviction_count",
+    [("kill", "restart", 1), ("pause", "resume", 1), ("isolate", "heal", 1), ("leave", "restart", 0)],
+)
+def test_failed_node_is_recovered_and_rejoins(tmp_path, fault, undo, eviction_count):
+    report = run_report(
+        f"--workload ticketing {SMALL_LOAD} --duration 7 --fault {fault}:1@0.5 --fault {undo}:1@4"
+        f" --history {tmp_path} --set policy.placement=directory_node"
+    )
+    assert report["eviction_count"] == eviction_count
+    assert report["recovery_ms"] == report["faults"][0]["recovery_ms"] > 0
+    assert report["rebuilt_resource_count"] > 500
+    assert report["lock_time_after_recovery_us"]["count"] > 0
+    assert report["committed_count"] > 1100
+    assert len(list(tmp_path.glob("node-1-*"))) == 2
+
+
+def test_trace_measures_waits_deadlocks_and_its_window(tmp_path):
+    trace = write_trace(
+        tmp_path,
+        """nodes 2
+        # measurement_window_us 1000 2000000
+        txn 0 0 0 L:EX:held W:1000000
+        txn 1000 0 1 L:EX:a W:1000000 L:EX:b
+        txn 1000 1 1 L:EX:b W:1000000 L:EX:a
+        txn 500000 1 2 T:PR:held C:EX:held U:held L:PR:held C:EX:held U:held W:10
+        txn 2000000 1 3 L:EX:late
+        """,
+    )
+    report = run_report(f"--trace {trace}")
+    assert (report["committed_count"], report["deadlock_count"]) == (2, 1)
+    assert report["request_count"] == 7
+    assert report["transaction_lock_time_us"]["p50"] > 400_000
+    assert report["transaction_lock_time_us"]["p99"] is None
+    assert report["deadlock_resolution_ms"]["count"] == 1
+    assert report["handoff_us"]["count"] == 2
+
+
+def test_waiting_for_a_session_is_lock_time_and_thinking_is_not(tmp_path):
+    trace = write_trace(tmp_path, "nodes 1\n" + "txn 0 0 7 L:EX:a W:1000000\n" * 2)
+    lock_time = run_report(f"--trace {trace}")["transaction_lock_time_us"]
+    assert lock_time["p50"] < 1_000_000 <= lock_time["max"]
+
+
+def test_trace_counts_transactions_on_a_dead_node_apart(tmp_path):
+    trace = write_trace(
+        tmp_path,
+        """nodes 2
+        txn 0 1 0 L:EX:row W:600000000
+        txn 500000 0 0 L:EX:row
+        fault 1000000 kill 1
+        txn 1100000 1 1 L:EX:other
+        """,
+    )
+    report = run_report(f"--trace {trace}")
+    assert (report["committed_count"], report["failed_node_transaction_count"]) == (1, 2)
+    assert report["eviction_count"] == 1
+
+
+def test_trace_line_of_several_megabytes_holds_all_its_locks(tmp_path):
+    steps = " ".join(f"L:NL:@0/{index:0100}" for index in range(30_000))
+    trace = write_trace(tmp_path, f"nodes 1\ntxn 0 0 0 {steps} W:500000")
+    report = run_report(f"--trace {trace}")
+    assert report["request_count"] == report["live_resources"] == 30_000
+
+
+def test_violation_makes_the_exit_status_1(tmp_path):
+    trace = write_trace(tmp_path, "nodes 2\ntxn 0 0 0 T:EX:a W:2000000\ntxn 500000 1 0 T:EX:a W:1\n")
+    report = run_report(f"--trace {trace} --backend valkey --valkey-expiry-ms 1", expected_status=1)
+    assert report["violation_count"] == 1
+    assert report["violations"][0].startswith("exclusion")
+
+
+@pytest.mark.parametrize(
+    "arguments, cause",
+    [
+        ("", "--workload or --trace"),
+        ("--workload flights", "flights is not one of"),
+        ("--workload rows --rate nan", "--rate"),
+        ("--workload rows --fault kill:8@1", "not an integer from 0 to 7"),
+        ("--workload rows --fault kill:1@11", "window ends after 10 s"),
+        ("--workload rows --fault kill:1@1 --backend valkey", "interlock backend"),
+        ("--workload rows --backend valkey --valkey-program missing/server", "not an executable"),
+        ("--workload rows --set policy.colour=red", "colour"),
+        ("--workload rows --set placement", "TABLE.KEY=VALUE"),
+        ("--workload rows --history .", "not an empty directory"),
+        ("--trace missing.trace", "missing.trace"),
+        ("--trace input.trace", "line 3"),
+    ],
+)
+def test_bad_input_is_refused_with_its_cause(tmp_path, arguments, cause):
+    write_trace(tmp_path, "nodes 1\ntxn 0 0 0 L:EX:a\ntxn 0 0 0 L:ZZ:a\n")
+    assert cause in finish_bench(start_bench(arguments, cwd=tmp_path), expected_status=2)
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition was false for {TIMEOUT_S} s"
+        time.sleep(0.01)
+
+
+def test_interrupted_run_removes_its_files():
+    with tempfile.TemporaryDirectory() as name:
+        process = start_bench(
+            f"--workload ticketing {SMALL_LOAD} --duration 600", env=os.environ | {"TMPDIR": name}
+        )
+        wait_until(lambda: list(Path(name).glob("*/history/node-*")))
+        process.send_signal(signal.SIGINT)
+        assert "interrupted" in finish_bench(process, expected_status=1)
+        assert not os.listdir(name)
+
+
+@pytest.fixture
+def config_file():
+    """A configuration of three nodes on loopback. Only its disk runs."""
+    with tempfile.TemporaryDirectory(prefix="interlock-") as name:
+        path = Path(name) / "cluster.toml"
+        command = [BINARY, "cluster", "--nodes", "3", "--directory", name]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as cluster:
+            cluster.stdout.readline()
+            pid_files = [node["pid_file"] for node in tomllib.loads(path.read_text())["node"]]
+            for pid in [int((path.parent / pid_file).read_text()) for pid_file in pid_files]:
+                os.kill(pid, signal.SIGTERM)
+                wait_until(lambda: not Path(f"/proc/{pid}").exists())
+            yield path
+            cluster.terminate()
+
+
+def test_hosts_start_together_and_share_their_results(config_file):
+    arguments = f"--workload ticketing {SMALL_LOAD} --duration 1 --config {config_file} --json"
+    hosts = [
+        start_bench(f"{arguments} --id {node} --compare valkey --compare none") for node in range(3)
+    ]
+    reports = [json.loads(finish_bench(host)) for host in hosts]
+    assert reports[0]["check_scope"] == "each host"
+    for report in reports:
+        for each in (report, *report["comparisons"]):
+            assert each["missing_nodes"] == []
+            assert 150 < each["committed_count"] < 260
+        assert report["transaction_lock_time_us"] == reports[0]["transaction_lock_time_us"]
+
+
+def test_hosts_with_different_options_are_refused(config_file):
+    arguments = f"--workload ticketing {SMALL_LOAD} --config {config_file}"
+    hosts = [start_bench(f"{arguments} --id {node} --seed {node // 2}") for node in range(3)]
+    for host in hosts:
+        assert "other options" in finish_bench(host, expected_status=2)
