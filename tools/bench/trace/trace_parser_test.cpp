@@ -103,7 +103,8 @@ TEST(FaultTest, ParsesTheOptionForm) {
   EXPECT_EQ(fault.action, FaultAction::pause);
   EXPECT_EQ(fault.nodes, get_node_bit(0) | get_node_bit(63));
   EXPECT_EQ(fault.offset, 2500ms);
-  for (const char* text : {"", "kill", "kill:1", "kill:@1", "kill:8@1", "kill:1@-1", "kill:1@nan"}) {
+  for (const char* text :
+       {"", "kill", "kill:1", "kill:@1", "kill:8@1", "kill:1@-1", "kill:1@nan"}) {
     EXPECT_FALSE(parse_fault_option(text, 8).is_ok()) << text;
   }
 }
