@@ -7,11 +7,13 @@
 
 #include "cli/command.hpp"
 #include "cluster/local_cluster.hpp"
+#include "posix/signals.hpp"
 
 namespace interlock::cli {
 namespace {
 
 using namespace std::chrono_literals;
+using posix::TerminationSignals;
 
 constexpr Duration kJoinTimeout = 120s;
 constexpr Duration kJoinPollInterval = 10ms;
@@ -22,28 +24,6 @@ constexpr Duration kNodeStopTimeout = 4s;
 struct ClusterOptions {
   std::size_t node_count = 0;
   std::string directory;
-};
-
-// Blocks the termination signals, so that they are received only by wait_for_signal().
-class TerminationSignals {
- public:
-  TerminationSignals() {
-    sigemptyset(&signals_);
-    sigaddset(&signals_, SIGTERM);
-    sigaddset(&signals_, SIGINT);
-    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
-  }
-
-  // Returns whether a termination signal has arrived, in this call or an earlier one.
-  bool wait_for_signal(Duration timeout) {
-    const timespec interval{timeout / 1s, (timeout % 1s).count()};
-    has_arrived_ = has_arrived_ || sigtimedwait(&signals_, nullptr, &interval) > 0;
-    return has_arrived_;
-  }
-
- private:
-  sigset_t signals_{};
-  bool has_arrived_ = false;
 };
 
 // Returns whether the node's socket answers INFO with `member_count` members.

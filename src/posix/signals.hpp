@@ -5,6 +5,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/time.hpp"
+
 namespace interlock::posix {
 
 // Starts a thread with every signal blocked, so that it takes none of the application's signals,
@@ -22,5 +24,29 @@ std::thread start_thread_without_signals(Function&& function) {
   } const guard;
   return std::thread(std::forward<Function>(function));
 }
+
+// Blocks SIGTERM and SIGINT, so that only wait_for_signal() receives them. Construct it before any
+// thread that does not block them starts.
+class TerminationSignals {
+ public:
+  TerminationSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGTERM);
+    sigaddset(&signals_, SIGINT);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  // Returns whether a termination signal has arrived, in this call or an earlier one.
+  bool wait_for_signal(Duration timeout) {
+    using namespace std::chrono_literals;
+    const timespec interval{timeout / 1s, (timeout % 1s).count()};
+    has_arrived_ = has_arrived_ || sigtimedwait(&signals_, nullptr, &interval) > 0;
+    return has_arrived_;
+  }
+
+ private:
+  sigset_t signals_{};
+  bool has_arrived_ = false;
+};
 
 }  // namespace interlock::posix
