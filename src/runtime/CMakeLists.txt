@@ -3,3 +3,11 @@ interlock_add_component(runtime
           event_queue.cpp event_router.cpp io_driver.cpp node.cpp node_log.cpp operations.cpp
           runtime.cpp transaction.cpp wake_signal.cpp
   LIBRARIES interlock_disk interlock_engine interlock_transport)
+
+interlock_add_test(event_queue SOURCES event_queue_test.cpp LIBRARIES interlock_runtime)
+interlock_add_test(runtime LIBRARIES interlock_runtime interlock_cluster
+                   SOURCES blocking_call_test.cpp completion_queue_test.cpp concurrency_test.cpp
+                           node_test.cpp)
+if(INTERLOCK_BUILD_TESTS)
+  add_dependencies(runtime_test interlock_cli interlock_disk_plugin)
+endif()

@@ -1,0 +1,154 @@
+// Joining, leaving, the lease, fencing and rejoining.
+#include <csignal>
+
+#include "runtime/cluster_fixture.hpp"
+#include "runtime/fault_injection.hpp"
+
+namespace interlock {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using NodeTest = ClusterFixture;
+
+TEST_F(NodeTest, OpenNamesCauseOfFailure) {
+  EXPECT_CODE(Node::open(directory_.get_path() / "missing.toml", 0), invalid_argument);
+  EXPECT_THAT(Node::open(config_file_, 7).get_status().get_message(), HasSubstr("id = 7"));
+  open_nodes();
+  const Lock lock = acquire_lock(0, "row");
+  EXPECT_THAT(Node::open(config_file_, 0).get_status().get_message(), HasSubstr("cannot listen"));
+  EXPECT_FALSE(is_free(1, "row"));
+}
+
+TEST_F(NodeTest, OpenEndsAtTimeoutOrStopRequest) {
+  disk_.reset();
+  EXPECT_CODE(Node::open(config_file_, 0, {.join_timeout = 100ms}), timeout);
+  std::stop_source stop_source;
+  auto opening = std::async(std::launch::async, [&] {
+    return Node::open(
+        config_file_, 0,
+        {.join_timeout = std::chrono::nanoseconds::max(), .stop_token = stop_source.get_token()});
+  });
+  EXPECT_EQ(opening.wait_for(50ms), std::future_status::timeout);
+  stop_source.request_stop();
+  EXPECT_CODE(opening.get(), cancelled);
+}
+
+TEST_F(NodeTest, LeaveEndsCallsAndHandlesOutliveNode) {
+  open_nodes();
+  const Lock holder = acquire_lock(0, "contended");
+  Lock lock = acquire_lock(2, "row");
+  Transaction transaction = begin_transaction(2);
+  CompletionQueue queue = create_queue(2);
+  auto waiter = std::async(std::launch::async,
+                           [&] { return get_code(transaction.acquire("contended", Mode::EX)); });
+  ASSERT_TRUE(wait_until([&] { return nodes_[2].get_statistics().pending_request_count == 1; }));
+
+  EXPECT_OK(nodes_[2].leave());
+  EXPECT_EQ(nodes_[2].get_status().state, NodeState::left);
+  EXPECT_FALSE(nodes_[2].is_lease_valid());
+  nodes_.pop_back();
+  EXPECT_EQ(waiter.get(), StatusCode::fenced);
+  EXPECT_EQ(take_event(queue).type, EventType::fenced);
+  EXPECT_CODE(queue.flush_disk(nullptr), fenced);
+  EXPECT_CODE(transaction.acquire("row", Mode::EX), fenced);
+  EXPECT_CODE(lock.release(), fenced);
+  acquire_lock(1, "row");
+}
+
+TEST_F(NodeTest, LeaveDrainsDiskWrites) {
+  open_nodes();
+  CompletionQueue queue = create_queue(0);
+  const std::string text(1 << 20, 'w');
+  constexpr int kWriteCount = 16;
+  for (int index = 0; index < kWriteCount; ++index) {
+    EXPECT_OK(queue.write_disk(index * text.size(), std::as_bytes(std::span(text)), true, nullptr));
+  }
+  EXPECT_OK(nodes_[0].leave());
+  for (int index = 0; index < kWriteCount; ++index) {
+    const Event event = take_event(queue);
+    EXPECT_EQ(std::pair(event.type, event.status),
+              std::pair(EventType::disk_completed, StatusCode::ok));
+  }
+}
+
+TEST_F(NodeTest, GrantWaitsInQueueWhileLeaseHasLapsed) {
+  open_nodes();
+  const Lock holder = acquire_lock(0, "contended");
+  CompletionQueue queue = create_queue(1);
+  const LockId lock = get_value(queue.request_lock(nullptr, "row", Mode::EX, {}, nullptr));
+  ASSERT_TRUE(is_readable(queue.get_file_descriptor(), kTestTimeout));
+  disk_.value().send_signal(SIGSTOP);
+  ASSERT_TRUE(wait_until([this] { return !nodes_[1].is_lease_valid(); }));
+
+  EXPECT_OK(queue.request_lock(nullptr, "contended", Mode::EX, {.no_wait = true}, nullptr));
+  EXPECT_EQ(take_event(queue).status, StatusCode::conflict);
+  Event event;
+  EXPECT_EQ(queue.poll({&event, 1}, 20ms), 0);
+  EXPECT_FALSE(is_readable(queue.get_file_descriptor()));
+
+  disk_.value().send_signal(SIGCONT);
+  ASSERT_TRUE(is_readable(queue.get_file_descriptor(), kTestTimeout));
+  event = take_event(queue);
+  EXPECT_EQ(std::pair(event.type, event.lock), std::pair(EventType::granted, lock));
+}
+
+TEST_F(NodeTest, ShortIsolationEvictsNobody) {
+  open_nodes();
+  const std::uint32_t epoch = nodes_[0].get_membership().epoch;
+  set_blocked_peers(nodes_[1], ~NodeMask{0});
+  auto waiter = std::async(std::launch::async, [this] { return acquire_lock(1, "@0/row"); });
+  EXPECT_EQ(waiter.wait_for(300ms), std::future_status::timeout);
+  set_blocked_peers(nodes_[1], 0);
+  waiter.get();
+  EXPECT_EQ(nodes_[0].get_membership().epoch, epoch);
+}
+
+TEST_F(NodeTest, IsolatedNodeIsFencedRecoveredAndRejoins) {
+  open_nodes({.has_recovery_handler = true});
+  const Incarnation victim = nodes_[2].get_incarnation();
+  CompletionQueue victim_queue = create_queue(2);
+  EXPECT_OK(victim_queue.request_lock(nullptr, "@0/row", Mode::EX, {}, nullptr));
+  ASSERT_TRUE(is_readable(victim_queue.get_file_descriptor(), kTestTimeout));
+  set_blocked_peers(nodes_[2], ~NodeMask{0});
+
+  ASSERT_TRUE(wait_until([this] { return nodes_[2].get_status().state == NodeState::fenced; }));
+  EXPECT_NE(nodes_[2].get_status().reason, "");
+  const Event unpolled_grant = take_event(victim_queue);
+  EXPECT_EQ(std::pair(unpolled_grant.type, unpolled_grant.status),
+            std::pair(EventType::failed, StatusCode::fenced));
+  EXPECT_EQ(take_event(victim_queue).type, EventType::fenced);
+  EXPECT_CODE(nodes_[2].acquire("other", Mode::NL), fenced);
+  EXPECT_CODE(nodes_[2].flush_disk(), fenced);
+
+  CompletionQueue queue = create_queue(0);
+  EXPECT_OK(queue.subscribe_membership(nullptr));
+  EXPECT_CODE(create_queue(0).subscribe_membership(nullptr), invalid_argument);
+  EXPECT_EQ(skip_to_event(queue, EventType::member_fenced).incarnation, victim);
+  EXPECT_EQ(skip_to_event(queue, EventType::recovery_requested).incarnation, victim);
+  EXPECT_THAT(nodes_[0].get_membership().unrecovered, testing::ElementsAre(victim));
+  const LockId adopted_lock = get_value(queue.adopt_lock(nullptr, "@0/row", Mode::EX, nullptr));
+  EXPECT_EQ(skip_to_event(queue, EventType::granted).lock, adopted_lock);
+  EXPECT_OK(nodes_[0].complete_recovery(victim));
+  EXPECT_OK(nodes_[0].release(adopted_lock));
+
+  nodes_.pop_back();
+  nodes_.push_back(get_value(Node::open(config_file_, 2)));
+  EXPECT_GT(nodes_[2].get_incarnation(), victim);
+  acquire_lock(2, "@0/row");
+}
+
+TEST_F(NodeTest, EmptyDiskStopsNodesAndRefusesRejoin) {
+  open_nodes();
+  disk_.reset();
+  std::filesystem::remove(config_.disk.image_file);
+  start_disk_service();
+  for (const Node& node : nodes_) {
+    EXPECT_TRUE(wait_until([&node] { return node.get_status().state == NodeState::failed; }));
+  }
+  nodes_.clear();
+  EXPECT_CODE(Node::open(config_file_, 0), invalid_argument);
+}
+
+}  // namespace
+}  // namespace interlock
