@@ -308,7 +308,7 @@ class INTERLOCK_API Node {
   Statistics get_statistics() const;
 
   // Drains disk writes, gives up every lock, and leaves the cluster without a lease wait. If the
-  // disk does not answer for 10 s, stops anyway and returns `timeout`; the members then evict it.
+  // disk is silent for seconds, stops anyway and returns `timeout`; the members then evict it.
   Status leave();
 
  private:

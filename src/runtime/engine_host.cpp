@@ -37,7 +37,7 @@ void EngineHost::refresh_membership() {
   }
   const MemberState state = membership_.get_state();
   if (state == MemberState::left) {
-    record_stop(NodeState::left, "the node has left the cluster");
+    record_stop(NodeState::left, membership_.get_state_reason());
   } else if (state == MemberState::fenced || state == MemberState::failed) {
     record_stop(state == MemberState::fenced ? NodeState::fenced : NodeState::failed,
                 membership_.get_state_reason());
@@ -98,9 +98,9 @@ bool EngineHost::wait_for_join_or_stop(MonotonicTime deadline, const std::stop_t
                                    [this] { return get_self() != MemberId::none || is_stopped(); });
 }
 
-bool EngineHost::wait_for_stop(MonotonicTime deadline) {
+void EngineHost::wait_for_stop() {
   std::unique_lock lock(mutex_);
-  return state_changed_.wait_until(lock, deadline, [this] { return is_stopped(); });
+  state_changed_.wait(lock, [this] { return is_stopped(); });
 }
 
 void EngineHost::publish_and_unlock() {
@@ -127,7 +127,7 @@ void EngineHost::publish_and_unlock() {
 void EngineHost::route_events() {
   for (const EngineEvent& event : events_) {
     if (event.queue == 0) [[unlikely]] {
-      log_.log_membership_event(engine_, event.event);
+      log_.log_node_event(event.event);
     }
     router_.route_event(event);
   }

@@ -73,9 +73,9 @@ class EngineHost {
   // Needs is_stopped().
   Status make_stopped_error() const;
 
-  // These block until `deadline` at most, and return whether their condition holds.
+  // Returns false at `deadline` or on a stop request.
   bool wait_for_join_or_stop(MonotonicTime deadline, const std::stop_token& stop_token);
-  bool wait_for_stop(MonotonicTime deadline);
+  void wait_for_stop();
 
  private:
   void publish_and_unlock();

@@ -9,6 +9,7 @@
 #include <future>
 
 #include "base/text.hpp"
+#include "membership/event_text.hpp"
 #include "posix/signals.hpp"
 
 namespace interlock::detail {
@@ -58,23 +59,35 @@ NodeLog::NodeLog(NodeId node) : thread_pool_(start_log_thread()) {
   logger_->set_level(read_log_level());
 }
 
-void NodeLog::log_membership_event(const Engine& /*engine*/, const Event& event) {
-  const auto log_member = [&](spdlog::level::level_enum level, std::string_view text) {
-    logger_->log(level, "node {} incarnation {} {}", event.incarnation.node,
-                 event.incarnation.number, text);
-  };
-  if (event.type == EventType::member_joined) {
-    log_member(spdlog::level::info, "joined");
-  } else if (event.type == EventType::member_left) {
-    log_member(spdlog::level::info, "left");
-  } else if (event.type == EventType::member_fenced) {
-    log_member(spdlog::level::warn, "was evicted and is fenced");
+void NodeLog::log_node_event(const Event& event) {
+  const Incarnation& member = event.incarnation;
+  if (event.type == EventType::member_fenced) {
+    logger_->info("node {} incarnation {} is fenced", member.node, member.number);
   } else if (event.type == EventType::recovery_requested) {
-    log_member(spdlog::level::info, "needs this node's recovery handler");
+    logger_->info("node {} incarnation {} needs this node's recovery handler", member.node,
+                  member.number);
   }
 }
 
+void NodeLog::log_record_events(const MembershipAgent& membership) {
+  const std::vector<MembershipEvent>& events = membership.get_record().events;
+  if (events.empty() || events.back().epoch <= logged_event_epoch_) [[likely]] {
+    return;
+  }
+  const std::uint32_t first_epoch =
+      std::max(logged_event_epoch_ + 1, get_incarnation_number(membership.get_self()));
+  for (const MembershipEvent& event : events) {
+    if (event.epoch >= first_epoch) {
+      const bool is_eviction = event.type == MembershipEventType::evicted;
+      logger_->log(is_eviction ? spdlog::level::warn : spdlog::level::info, "{}",
+                   describe_membership_event(event));
+    }
+  }
+  logged_event_epoch_ = events.back().epoch;
+}
+
 void NodeLog::log_progress(const Engine& engine, MonotonicTime now) {
+  log_record_events(engine.get_membership());
   const View& view = engine.get_membership().get_view();
   const RebuildProgress progress = engine.get_rebuild_progress();
   if (view.epoch == logged_epoch_ && progress.phase == logged_phase_) [[likely]] {
@@ -82,11 +95,16 @@ void NodeLog::log_progress(const Engine& engine, MonotonicTime now) {
   }
   logged_epoch_ = view.epoch;
   logged_phase_ = progress.phase;
-  logger_->info("epoch={} members={} rebuild_phase={} elapsed_ms={:.1f} awaited_nodes={}",
-                view.epoch, format_nodes(view.nodes),
-                kRebuildPhaseNames.at(static_cast<std::size_t>(progress.phase)),
-                std::chrono::duration<double, std::milli>(now - progress.start_time).count(),
-                format_nodes(progress.awaited_nodes));
+  // The phases after a plain join or leave take milliseconds, and tell an operator nothing.
+  const bool is_notable = progress.phase == RebuildPhase::complete ||
+                          std::any_of(view.departures.begin(), view.departures.end(),
+                                      [](const Departure& entry) { return entry.needs_recovery; });
+  logger_->log(is_notable ? spdlog::level::info : spdlog::level::debug,
+               "epoch={} members={} rebuild_phase={} elapsed_ms={:.1f} awaited_nodes={}",
+               view.epoch, format_nodes(view.nodes),
+               kRebuildPhaseNames.at(static_cast<std::size_t>(progress.phase)),
+               std::chrono::duration<double, std::milli>(now - progress.start_time).count(),
+               format_nodes(progress.awaited_nodes));
 }
 
 void NodeLog::log_stop(const NodeStatus& status) {

@@ -23,14 +23,17 @@ class NodeLog {
 
   spdlog::logger& get_logger() { return *logger_; }
 
-  void log_membership_event(const Engine& engine, const Event& event);
-  // Logs the epoch and the rebuild phase, if they have changed.
+  void log_node_event(const Event& event);
+  // Logs the record's new joins, leaves and evictions, and each change of the rebuild phase.
   void log_progress(const Engine& engine, MonotonicTime now);
   void log_stop(const NodeStatus& status);
 
  private:
+  void log_record_events(const MembershipAgent& membership);
+
   std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   std::shared_ptr<spdlog::logger> logger_;
+  std::uint32_t logged_event_epoch_ = 0;
   std::uint32_t logged_epoch_ = 0;
   RebuildPhase logged_phase_ = RebuildPhase::flushing;
 };

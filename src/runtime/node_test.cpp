@@ -72,6 +72,25 @@ TEST_F(NodeTest, LeaveDrainsDiskWrites) {
   }
 }
 
+TEST_F(NodeTest, LeaveWithUndrainedWriteIsNotGraceful) {
+  open_nodes();
+  CompletionQueue observer = create_queue(1);
+  EXPECT_OK(observer.subscribe_membership(nullptr));
+  CompletionQueue queue = create_queue(0);
+  const std::array<std::byte, 8> bytes{};
+  disk_.value().send_signal(SIGSTOP);
+  ASSERT_TRUE(wait_until([this] { return !nodes_[0].is_lease_valid(); }));
+  EXPECT_OK(queue.write_disk(0, bytes, true, nullptr));
+
+  auto leaving = std::async(std::launch::async, [this] { return nodes_[0].leave(); });
+  skip_to_event(queue, EventType::fenced);
+  disk_.value().send_signal(SIGCONT);
+  EXPECT_CODE(leaving.get(), timeout);
+  EXPECT_EQ(take_event(queue).type, EventType::disk_completed);
+  EXPECT_EQ(skip_to_event(observer, EventType::member_fenced).incarnation,
+            nodes_[0].get_incarnation());
+}
+
 TEST_F(NodeTest, GrantWaitsInQueueWhileLeaseHasLapsed) {
   open_nodes();
   const Lock holder = acquire_lock(0, "contended");

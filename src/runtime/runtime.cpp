@@ -10,8 +10,8 @@
 namespace interlock::detail {
 namespace {
 
-// How long leave() waits for the disk, first for the data operations and then for the record.
-constexpr Duration kLeaveTimeout = std::chrono::seconds(10);
+// How long leave() waits for the outstanding disk operations.
+constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 
 // Raises the newest record revision that this process has seen for `cluster_id` to at least
 // `revision`, and returns it. So a rejoin cannot accept a disk that was restored from a backup.
@@ -108,7 +108,7 @@ Status Runtime::join(const NodeOptions& options) {
 
 Status Runtime::leave() {
   const std::lock_guard lock(leave_mutex_);
-  const bool is_drained = disk_.drain(read_clock() + kLeaveTimeout);
+  const bool is_drained = disk_.drain(read_clock() + kDrainTimeout);
   if (!is_drained) {
     // A graceful departure is not fenced, so none may reach the disk while a write can still land.
     driver_.close();
@@ -120,14 +120,16 @@ Status Runtime::leave() {
   }));
   if (is_drained) {
     driver_.flush();
-    host_.wait_for_stop(read_clock() + kLeaveTimeout);
+    host_.wait_for_stop();
   }
-  const bool has_timed_out = !host_.is_stopped();
-  stop("the disk did not answer during leave(); the other members will evict this node");
-  if (has_timed_out) {
-    return {StatusCode::timeout, host_.get_status().reason};
+  stop("disk operations did not drain during leave(); the members will evict this node");
+  if (host_.get_status().state != NodeState::left) {
+    return host_.make_stopped_error();
   }
-  return host_.get_status().state == NodeState::left ? Status() : host_.make_stopped_error();
+  const EngineHost::Guard guard(host_);
+  const MembershipRecord& record = host_.get_engine().get_membership().get_record();
+  const bool is_confirmed = !record.make_view().contains(host_.get_self());
+  return is_confirmed ? Status() : Status(StatusCode::timeout, host_.get_status().reason);
 }
 
 void Runtime::run_background() {

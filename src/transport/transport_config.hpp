@@ -17,7 +17,7 @@ struct TransportTiming {
   Duration tick_interval = std::chrono::milliseconds(25);
   // The longest time between two connection attempts whose SYN is unanswered or refused.
   Duration max_retry_interval = std::chrono::milliseconds(40);
-  // How long an acknowledgement waits for other traffic. Longer than the heartbeat interval.
+  // How long an acknowledgement waits for other traffic.
   Duration acknowledgement_delay = std::chrono::milliseconds(125);
   // Without an acknowledgement or handshake progress for this long, a new connection is tried.
   Duration stall_timeout = std::chrono::milliseconds(200);
