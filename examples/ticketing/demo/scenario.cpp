@@ -1,0 +1,144 @@
+#include "ticketing/demo/scenario.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "cluster/local_cluster.hpp"
+#include "posix/temporary_directory.hpp"
+
+namespace ticketing::demo {
+namespace {
+
+constexpr interlock::NodeId kKilledServer = 2;
+constexpr interlock::NodeId kPausedServer = 5;
+// No buyer competes for these seats, so each booking is certain to reach its fault.
+constexpr Booking kKilledBooking = {1, 3, {0, 1, 2}};
+constexpr Booking kPausedBooking = {2, 3, {3, 4, 5}};
+
+std::vector<Fault> list_faults(Scenario scenario) {
+  const auto make_fault = [](FaultPoint point, int signal_number) {
+    return Fault{point, kKilledBooking.id, kKilledServer, signal_number};
+  };
+  const Fault kill = make_fault(FaultPoint::after_seat, SIGKILL);
+  switch (scenario) {
+    case Scenario::kill_and_pause:
+      return {kill, {FaultPoint::before_ticket, kPausedBooking.id, kPausedServer, SIGSTOP}};
+    case Scenario::kill_during_recovery:
+      return {kill, make_fault(FaultPoint::before_recovery_completion, SIGKILL)};
+    case Scenario::kill_during_repair:
+      return {kill, make_fault(FaultPoint::after_recovery_completion, SIGKILL)};
+    case Scenario::cold_start:
+      break;
+  }
+  return {make_fault(FaultPoint::after_seat, SIGSTOP)};
+}
+
+class Demo {
+ public:
+  Demo(const DemoOptions& options, const Sale::Printer& print_line)
+      : options_(options),
+        print_line_(print_line),
+        config_(require_value(interlock::prepare_local_cluster(directory_.get_path(), kServerCount))),
+        disk_(start_disk()),
+        sale_({directory_.get_path(), options.skips_row_locks, options.skips_recovery,
+               list_faults(options.scenario)},
+              signals_, print_line) {}
+
+  DemoResult run_scenario() {
+    sale_.run_until_all_ready();
+    print_line_(fmt::format("{} servers share one disk, and sell seats", kServerCount));
+    sale_.run_for(options_.duration / 3);
+    if (options_.scenario == Scenario::cold_start) {
+      kill_everything();
+    } else {
+      kill_server();
+    }
+    sale_.run_for(options_.duration / 3);
+    if (options_.scenario == Scenario::kill_and_pause) {
+      pause_server();
+    }
+    sale_.run_for(options_.duration / 3);
+    sale_.stop_servers();
+    print_line_("the servers have left; auditing the disk against the buyers' confirmations");
+    interlock::Node node = require_value(interlock::Node::open(get_config_file(), 0));
+    return {sale_.get_statistics(), audit_disk(node, sale_.get_confirmed_bookings())};
+  }
+
+ private:
+  std::filesystem::path get_config_file() const {
+    return interlock::get_config_file(directory_.get_path());
+  }
+
+  interlock::ChildProcess start_disk() const {
+    return require_value(
+        interlock::start_disk(get_config_file(), directory_.get_path() / "disk.log"));
+  }
+
+  void trigger_fault(interlock::NodeId node, const Booking& booking) {
+    const std::size_t fault_count = sale_.get_statistics().fault_count;
+    sale_.get_server(node).send_order({OrderType::sell_seats, booking});
+    sale_.run_until("the fault", [&] { return sale_.get_statistics().fault_count > fault_count; });
+  }
+
+  // A server is ready only when it holds its log's lock, so by then its bookings are repaired.
+  void kill_server() {
+    trigger_fault(kKilledServer, kKilledBooking);
+    print_line_(fmt::format("FAULT: server {} is killed after writing 1 of a booking's 3 seats",
+                            kKilledServer));
+    sale_.run_until_all_ready();
+  }
+
+  void pause_server() {
+    const auto count_evictions = [&] {
+      const auto& evicted = sale_.get_statistics().evicted_servers;
+      return std::count_if(evicted.begin(), evicted.end(),
+                           [](interlock::Incarnation server) { return server.node == kPausedServer; });
+    };
+    const auto eviction_count = count_evictions();
+    trigger_fault(kPausedServer, kPausedBooking);
+    print_line_(fmt::format("FAULT: server {} is paused between a booking's seats and its ticket",
+                            kPausedServer));
+    sale_.run_until("the eviction", [&] { return count_evictions() > eviction_count; });
+    sale_.run_for(options_.duration / 6);
+    print_line_(fmt::format("server {} resumes; the disk refuses its writes", kPausedServer));
+    sale_.get_server(kPausedServer).send_signal(SIGCONT);
+    sale_.run_until_all_ready();
+  }
+
+  void kill_everything() {
+    trigger_fault(kKilledServer, kKilledBooking);
+    for (interlock::NodeId node = 0; node < kServerCount; ++node) {
+      sale_.get_server(node).send_signal(SIGKILL);
+      sale_.get_server(node).mark_unavailable();
+    }
+    disk_.send_signal(SIGKILL);
+    disk_.stop();
+    print_line_("FAULT: every server and the disk service are killed");
+    disk_ = start_disk();
+    sale_.run_until_all_ready();
+  }
+
+  const DemoOptions& options_;
+  const Sale::Printer& print_line_;
+  interlock::posix::TerminationSignals signals_;
+  // Declared before the processes, so that it is removed after they have ended.
+  const interlock::posix::TemporaryDirectory directory_{"interlock-demo"};
+  const interlock::ClusterConfig config_;
+  interlock::ChildProcess disk_;
+  Sale sale_;
+};
+
+}  // namespace
+
+interlock::Result<DemoResult> run_demo(const DemoOptions& options,
+                                       const Sale::Printer& print_line) {
+  try {
+    return Demo(options, print_line).run_scenario();
+  } catch (const StatusError& error) {
+    return interlock::Status(error.get_code(), error.what());
+  }
+}
+
+}  // namespace ticketing::demo

@@ -1,0 +1,33 @@
+// The course of `interlock demo`: start a cluster, sell through faults, and audit the disk.
+#pragma once
+
+#include "ticketing/audit.hpp"
+#include "ticketing/demo/sale.hpp"
+
+namespace ticketing::demo {
+
+enum class Scenario : std::uint8_t {
+  kill_and_pause,
+  // The server that recovers a killed one is killed too, before or after complete_recovery().
+  kill_during_recovery,
+  kill_during_repair,
+  cold_start,  // Every server and the disk service are killed at once.
+};
+
+struct DemoOptions {
+  Scenario scenario = Scenario::kill_and_pause;
+  interlock::Duration duration = std::chrono::seconds(9);  // Of the sale between the faults.
+  bool skips_row_locks = false;
+  bool skips_recovery = false;
+};
+
+struct DemoResult {
+  SaleStatistics statistics;
+  AuditResult audit;
+};
+
+// Works in a temporary directory, and leaves no file or process behind, also after SIGINT or
+// SIGTERM. The caller must have started no thread.
+interlock::Result<DemoResult> run_demo(const DemoOptions& options, const Sale::Printer& print_line);
+
+}  // namespace ticketing::demo
