@@ -7,7 +7,7 @@
 
 #include "checker/checker.hpp"
 #include "history/history_writer.hpp"
-#include "history/temporary_directory.hpp"
+#include "posix/temporary_directory.hpp"
 
 namespace interlock::checker {
 namespace {

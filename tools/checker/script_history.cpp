@@ -6,7 +6,7 @@
 
 #include "base/check.hpp"
 #include "history/history_writer.hpp"
-#include "history/temporary_directory.hpp"
+#include "posix/temporary_directory.hpp"
 
 namespace interlock::checker {
 namespace {

@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "history/history_reader.hpp"
-#include "history/temporary_directory.hpp"
+#include "posix/temporary_directory.hpp"
 
 namespace interlock::history {
 namespace {

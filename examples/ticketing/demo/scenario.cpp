@@ -122,7 +122,7 @@ class Demo {
 
   const DemoOptions& options_;
   const Sale::Printer& print_line_;
-  interlock::posix::TerminationSignals signals_;
+  TerminationSignals signals_;
   // Declared before the processes, so that it is removed after they have ended.
   const interlock::posix::TemporaryDirectory directory_{"interlock-demo"};
   const interlock::ClusterConfig config_;
