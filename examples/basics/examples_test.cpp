@@ -9,7 +9,7 @@ namespace interlock {
 namespace {
 
 std::string run_example(const std::string& name) {
-  const posix::TemporaryDirectory directory("interlock-example");
+  const posix::TemporaryDirectory directory;
   const std::filesystem::path config_file = get_config_file(directory.get_path());
   const std::filesystem::path output_file = directory.get_path() / "output";
   const ClusterConfig config = *prepare_local_cluster(directory.get_path(), 2);

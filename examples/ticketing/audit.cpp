@@ -25,7 +25,7 @@ std::size_t count_double_sold_seats(const std::map<BookingId, Booking>& bookings
 AuditResult audit_tables(std::span<const BookingId> seats, std::span<const Ticket> tickets,
                          std::span<const Booking> confirmed_bookings) {
   AuditResult result;
-  std::map<BookingId, Booking> bookings;             // From the tickets.
+  std::map<BookingId, Booking> bookings;              // From the tickets.
   std::map<BookingId, std::set<SeatId>> owned_seats;  // From the seats.
   for (const Ticket& ticket : tickets) {
     if (ticket.booking.id != kNoBooking) {

@@ -23,8 +23,9 @@ void validate_booking(const Booking& booking) {
   if (booking.id == kNoBooking || booking.id >= kTickets.row_count || booking.seat_count == 0 ||
       booking.seat_count > kMaxSeatsPerBooking ||
       !std::all_of(booking.get_seats().begin(), booking.get_seats().end(), is_valid_seat)) {
-    throw StatusError({interlock::StatusCode::invalid_argument,
-                       "booking " + std::to_string(booking.id) + " has an invalid ID or seat list"});
+    throw StatusError(
+        {interlock::StatusCode::invalid_argument,
+         "booking " + std::to_string(booking.id) + " has an invalid ID or seat list"});
   }
 }
 

@@ -6,5 +6,5 @@ interlock_add_component(
 interlock_add_test(
   checker
   SOURCES deadlock_test.cpp directory_test.cpp exclusion_test.cpp queue_order_test.cpp
-          script_history.cpp
+          script_history.cpp soundness_test.cpp
   LIBRARIES interlock_checker)

@@ -42,7 +42,7 @@ class DirectoryTest : public testing::Test {
     return check_history(directory_.get_path()).get_status().get_message();
   }
 
-  posix::TemporaryDirectory directory_{"interlock-history"};
+  posix::TemporaryDirectory directory_;
 };
 
 TEST_F(DirectoryTest, RefusesMissingDirectory) {

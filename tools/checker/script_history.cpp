@@ -139,7 +139,7 @@ void write_script(const std::filesystem::path& directory, std::string_view scrip
 }  // namespace
 
 CheckReport check_script(std::string_view script, const CheckOptions& options) {
-  const posix::TemporaryDirectory directory("interlock-history");
+  const posix::TemporaryDirectory directory;
   write_script(directory.get_path(), script);
   const Result<CheckReport> report = check_history(directory.get_path(), options);
   INTERLOCK_CHECK(report.is_ok(), "{}", report.get_status().get_message());

@@ -45,7 +45,7 @@ class HistoryWriterTest : public testing::Test {
     return name;
   }
 
-  posix::TemporaryDirectory directory_{"interlock-history"};
+  posix::TemporaryDirectory directory_;
 };
 
 TEST_F(HistoryWriterTest, KeepsEveryRecordThroughSigkill) {

@@ -8,8 +8,8 @@
 #include <random>
 #include <set>
 
-#include "ticketing/demo/termination_signals.hpp"
 #include "ticketing/demo/server_process.hpp"
+#include "ticketing/demo/termination_signals.hpp"
 
 namespace ticketing::demo {
 

@@ -40,7 +40,8 @@ class Demo {
   Demo(const DemoOptions& options, const Sale::Printer& print_line)
       : options_(options),
         print_line_(print_line),
-        config_(require_value(interlock::prepare_local_cluster(directory_.get_path(), kServerCount))),
+        config_(
+            require_value(interlock::prepare_local_cluster(directory_.get_path(), kServerCount))),
         disk_(start_disk()),
         sale_({directory_.get_path(), options.skips_row_locks, options.skips_recovery,
                list_faults(options.scenario)},
@@ -93,8 +94,9 @@ class Demo {
   void pause_server() {
     const auto count_evictions = [&] {
       const auto& evicted = sale_.get_statistics().evicted_servers;
-      return std::count_if(evicted.begin(), evicted.end(),
-                           [](interlock::Incarnation server) { return server.node == kPausedServer; });
+      return std::count_if(evicted.begin(), evicted.end(), [](interlock::Incarnation server) {
+        return server.node == kPausedServer;
+      });
     };
     const auto eviction_count = count_evictions();
     trigger_fault(kPausedServer, kPausedBooking);
@@ -124,7 +126,7 @@ class Demo {
   const Sale::Printer& print_line_;
   TerminationSignals signals_;
   // Declared before the processes, so that it is removed after they have ended.
-  const interlock::posix::TemporaryDirectory directory_{"interlock-demo"};
+  const interlock::posix::TemporaryDirectory directory_;
   const interlock::ClusterConfig config_;
   interlock::ChildProcess disk_;
   Sale sale_;

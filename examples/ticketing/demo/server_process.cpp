@@ -60,7 +60,8 @@ interlock::ChildProcess ServerProcess::spawn_process(const ServerSettings& setti
     arguments.push_back(fmt::format("--fault={},{},{},{}", static_cast<int>(fault.point),
                                     fault.booking, fault.owner, fault.signal_number));
   }
-  return require_value(interlock::ChildProcess::spawn({arguments, log_file_, {child_socket.get()}}));
+  return require_value(
+      interlock::ChildProcess::spawn({arguments, log_file_, {child_socket.get()}}));
 }
 
 void ServerProcess::send_order(const Order& order) {
