@@ -64,10 +64,9 @@ void adopt_locks(Node& node, interlock::Transaction& transaction,
 
 // Once the fenced server's recovery is complete, nobody looks for its records again. So they must
 // first pass to this server, whose own recovery then covers them, as its locks cover their rows.
-void take_over_records(Node& node, LogRecords records) {
-  for (auto& [index, record] : records) {
-    record.owner = node.get_incarnation();
-    kLogs.write_row(node, index, record);
+void take_over_records(Node& node, const LogRecords& records) {
+  for (const auto& [index, record] : records) {
+    kLogs.write_row(node, index, {.ticket = record.ticket, .owner = node.get_incarnation()});
   }
   require_ok(node.flush_disk());
 }

@@ -89,7 +89,7 @@ TEST_F(DirectoryTest, SamplesTheSameNamesInEveryFile) {
   write_holds(1, 0.25);
   const CheckReport report = *check_history(directory_.get_path());
   EXPECT_EQ(report.checked_fraction, 0.25);
-  EXPECT_NEAR(report.request_count, 2 * kNameCount / 4, 150);
+  EXPECT_NEAR(report.request_count, 2 * kNameCount * 0.25, 150);
   EXPECT_EQ(report.violation_count, report.request_count / 2);
 }
 
