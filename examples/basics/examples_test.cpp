@@ -9,6 +9,7 @@ namespace interlock {
 namespace {
 
 std::string run_example(const std::string& name) {
+  setenv("INTERLOCK_LOG_LEVEL", "off", /*replace=*/1);
   const posix::TemporaryDirectory directory;
   const std::filesystem::path config_file = get_config_file(directory.get_path());
   const std::filesystem::path output_file = directory.get_path() / "output";

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.hpp"
@@ -70,6 +71,8 @@ void print_result(const demo::DemoResult& result) {
 int run_demo_command(DemoCommandOptions options) {
   // A closed pipe on standard output must not prevent the cleanup.
   std::signal(SIGPIPE, SIG_IGN);
+  // The audit joins the cluster from this process, and would log among the progress lines.
+  setenv("INTERLOCK_LOG_LEVEL", "warning", /*replace=*/0);
   options.demo.scenario = list_scenarios().at(options.scenario);
   options.demo.duration =
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.duration_s));
