@@ -1,0 +1,11 @@
+interlock_add_component(resp SOURCES resp_parser.cpp resp_writer.cpp
+                        LIBRARIES interlock_base PkgConfig::hiredis)
+interlock_add_test(resp SOURCES resp_parser_test.cpp LIBRARIES interlock_resp)
+
+interlock_add_component(server
+  SOURCES command_arguments.cpp command_table.cpp connection.cpp connection_commands.cpp
+          connection_set.cpp
+          disk_commands.cpp info_command.cpp listener.cpp lock_commands.cpp node_joiner.cpp
+          node_server.cpp session.cpp session_events.cpp transaction_commands.cpp
+  LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)
+target_compile_definitions(interlock_server PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,83 @@
+#include "server/command_arguments.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "base/text.hpp"
+
+namespace interlock::server {
+namespace {
+
+constexpr std::size_t kMaxQuotedSize = 64;
+// A longer timeout never expires, and would overflow a deadline in nanoseconds.
+constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::years(100);
+
+Status parse_timeout(std::string_view text, RequestOptions& options) {
+  const Result<std::int64_t> timeout_ms = parse_integer("TIMEOUT", text);
+  if (timeout_ms.is_ok()) {
+    options.timeout = std::min(std::chrono::milliseconds(*timeout_ms), kMaxTimeout);
+  }
+  return timeout_ms.get_status();
+}
+
+Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments& request) {
+  if (matches_keyword(text, "NOWAIT")) {
+    request.options.no_wait = true;
+  } else if (matches_keyword(text, "NOTIFY")) {
+    request.options.notify_blockers = true;
+  } else if (syntax.allows_notxn && matches_keyword(text, "NOTXN")) {
+    request.is_transactional = false;
+  } else if (syntax.allows_async && matches_keyword(text, "ASYNC")) {
+    request.is_async = true;
+  } else {
+    return {StatusCode::invalid_argument,
+            fmt::format("unknown option {}: expected {}{}NOWAIT, NOTIFY or TIMEOUT ms",
+                        quote_argument(text), syntax.allows_async ? "ASYNC, " : "",
+                        syntax.allows_notxn ? "NOTXN, " : "")};
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string quote_argument(std::string_view text) {
+  return fmt::format("'{}{}'", escape_bytes(text.substr(0, kMaxQuotedSize)),
+                     text.size() > kMaxQuotedSize ? "..." : "");
+}
+
+Result<std::int64_t> parse_integer(std::string_view argument_name, std::string_view text,
+                                   std::int64_t maximum) {
+  std::int64_t value = 0;
+  const char* end = text.data() + text.size();
+  const auto result = std::from_chars(text.data(), end, value);
+  if (result.ec != std::errc{} || result.ptr != end || value < 0 || value > maximum) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("{} must be an integer from 0 to {}, got {}", argument_name, maximum,
+                              quote_argument(text)));
+  }
+  return value;
+}
+
+Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyntax syntax) {
+  const std::optional<Mode> mode = parse_mode(arguments.front());
+  if (!mode) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("unknown mode {}: expected NL, CR, CW, PR, PW or EX",
+                              quote_argument(arguments.front())));
+  }
+  RequestArguments request{.mode = *mode};
+  for (std::size_t index = 1; index < arguments.size(); ++index) {
+    const bool is_timeout = matches_keyword(arguments[index], "TIMEOUT");
+    const Status status =
+        is_timeout
+            ? parse_timeout(++index < arguments.size() ? arguments[index] : "", request.options)
+            : parse_flag(arguments[index], syntax, request);
+    if (!status.is_ok()) {
+      return status;
+    }
+  }
+  return request;
+}
+
+}  // namespace interlock::server

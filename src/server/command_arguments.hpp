@@ -1,0 +1,44 @@
+// Parsing of command arguments. Every error names the argument and its value.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <interlock/types.hpp>
+#include <string>
+
+#include "server/resp_parser.hpp"
+
+namespace interlock::server {
+
+// Compares without regard to ASCII letter case. `keyword` is in upper case.
+inline bool matches_keyword(std::string_view text, std::string_view keyword) {
+  return std::equal(text.begin(), text.end(), keyword.begin(), keyword.end(),
+                    [](char byte, char expected) {
+                      return (byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte) == expected;
+                    });
+}
+
+// Returns the start of `text`, escaped and in quotes, for an error message.
+std::string quote_argument(std::string_view text);
+
+// Accepts a decimal integer from 0 to `maximum`.
+Result<std::int64_t> parse_integer(std::string_view argument_name, std::string_view text,
+                                   std::int64_t maximum = INT64_MAX);
+
+struct RequestArguments {
+  Mode mode = Mode::NL;
+  RequestOptions options;
+  bool is_transactional = true;
+  bool is_async = false;
+};
+
+// The options that only some commands accept.
+struct RequestSyntax {
+  bool allows_notxn = false;
+  bool allows_async = false;
+};
+
+// Parses `mode [option]...`.
+Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyntax syntax);
+
+}  // namespace interlock::server

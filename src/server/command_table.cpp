@@ -1,0 +1,106 @@
+#include <fmt/core.h>
+
+#include <array>
+
+#include "server/command_arguments.hpp"
+#include "server/commands.hpp"
+#include "server/limits.hpp"
+
+namespace interlock::server {
+namespace {
+
+// What a command needs from the node.
+enum class Requirement : std::uint8_t {
+  none,
+  member,   // An unfenced connection. It waits while the membership is in doubt.
+  request,  // The same, but the handler decides whether to wait, since a timeout must not.
+};
+
+struct Command {
+  std::string_view name;
+  std::string_view usage;
+  std::size_t min_argument_count;
+  std::size_t max_argument_count;
+  Progress (*run)(Session& session, Arguments arguments);
+  Requirement requirement = Requirement::member;
+  // The strictest overlap under which it may start.
+  Overlap overlap = Overlap::any;
+};
+
+constexpr std::size_t kAny = kMaxArgumentCount;
+
+// The most frequent commands come first.
+constexpr auto kCommands = std::to_array<Command>({
+    {"LOCK", " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [NOTXN] [ASYNC]", 2, kAny, run_lock,
+     Requirement::request, Overlap::locks},
+    {"UNLOCK", " lock_id", 1, 1, run_unlock, Requirement::member, Overlap::releases_and_locks},
+    {"UNLOCKALL", "", 0, 0, run_unlock_all, Requirement::member, Overlap::releases_and_locks},
+    {"CONVERT", " lock_id mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [ASYNC]", 2, kAny, run_convert,
+     Requirement::request},
+    {"PING", " [message]", 0, 1, run_ping, Requirement::none},
+    {"LOCK.ATLEAST", " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms]", 2, kAny, run_lock_at_least,
+     Requirement::request},
+    {"CANCEL", " lock_id", 1, 1, run_cancel},
+    {"VALUE.GET", " lock_id", 1, 1, run_value_get},
+    {"VALUE.SET", " lock_id bytes", 2, 2, run_value_set},
+    {"DISK.READ", " offset length", 2, 2, run_disk_read},
+    {"DISK.WRITE", " offset bytes", 2, 2, run_disk_write},
+    {"DISK.SIZE", "", 0, 0, run_disk_size},
+    {"LOCATE", " name", 1, 1, run_locate},
+    {"TXN.END", "", 0, 0, run_transaction_end, Requirement::member, Overlap::releases_and_locks},
+    {"TXN.ID", "", 0, 0, run_transaction_id},
+    {"TXN.JOIN", " id", 1, 1, run_transaction_join},
+    {"TXN.LABEL", " label", 1, 1, run_transaction_label},
+    {"TXN.COST", " cost", 1, 1, run_transaction_cost},
+    {"TXN.ATTACH", " lock_id", 1, 1, run_transaction_attach},
+    {"TXN.DETACH", " lock_id", 1, 1, run_transaction_detach},
+    {"HELLO", " [2|3 [SETNAME name]]", 0, kAny, run_hello, Requirement::none},
+    {"INFO", " [section]...", 0, kAny, run_info, Requirement::none},
+    {"ECHO", " message", 1, 1, run_ping, Requirement::none},
+    {"CLIENT", " ID|GETNAME|SETNAME name|SETINFO key value", 1, 3, run_client, Requirement::none},
+    {"SELECT", " 0", 1, 1, run_select, Requirement::none},
+    {"CONFIG", " GET parameter", 2, 2, run_config, Requirement::none},
+    {"COMMAND", " [subcommand]...", 0, kAny, run_command_documentation, Requirement::none},
+    {"QUIT", "", 0, 0, run_quit, Requirement::none},
+});
+
+Progress refuse_command(Session& session, StatusCode code) {
+  session.get_writer().write_error(code);
+  return Progress::done;
+}
+
+}  // namespace
+
+Progress run_command(Session& session, Arguments arguments) {
+  const auto* command = std::find_if(kCommands.begin(), kCommands.end(), [&](const Command& entry) {
+    return matches_keyword(arguments.front(), entry.name);
+  });
+  if (command == kCommands.end()) {
+    return session.reply_with_error("unknown command " + quote_argument(arguments.front()));
+  }
+  if (session.get_overlap() > command->overlap) {
+    return Progress::blocked;
+  }
+  const std::size_t argument_count = arguments.size() - 1;
+  if (argument_count < command->min_argument_count ||
+      argument_count > command->max_argument_count) {
+    return session.reply_with_error(
+        fmt::format("wrong number of arguments: expected {}{}", command->name, command->usage));
+  }
+  if (command->requirement != Requirement::none) {
+    const ServerState& server = session.get_server();
+    if (session.is_fenced()) {
+      return refuse_command(session, StatusCode::fenced);
+    }
+    if (server.is_membership_in_doubt &&
+        (command->requirement == Requirement::member || !server.service)) {
+      return Progress::blocked;
+    }
+    if (!server.service) {
+      return refuse_command(session, StatusCode::retryable);
+    }
+  }
+  return command->run(session, arguments.subspan(1));
+}
+
+}  // namespace interlock::server

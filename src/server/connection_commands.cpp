@@ -1,0 +1,129 @@
+// The Redis commands that clients and tools send to set up a connection.
+#include <fmt/core.h>
+
+#include "server/command_arguments.hpp"
+#include "server/commands.hpp"
+
+namespace interlock::server {
+namespace {
+
+Status set_client_name(Session& session, std::string_view name) {
+  if (name.size() > kMaxLabelSize) {
+    return {StatusCode::invalid_argument,
+            fmt::format("the name has {} bytes; the limit is {}", name.size(), kMaxLabelSize)};
+  }
+  session.get_client_name() = name;
+  return {};
+}
+
+Status apply_hello_options(Session& session, Arguments options) {
+  if (options.empty()) {
+    return {};
+  }
+  if (options.size() == 2 && matches_keyword(options[0], "SETNAME")) {
+    return set_client_name(session, options[1]);
+  }
+  return {StatusCode::invalid_argument,
+          fmt::format("unknown HELLO option {}: expected SETNAME name; the socket has no password",
+                      quote_argument(options[0]))};
+}
+
+void write_server_description(Session& session) {
+  RespWriter& writer = session.get_writer();
+  writer.begin_map(7);
+  for (const char* text : {"server", "interlock", "version", INTERLOCK_VERSION, "proto"}) {
+    writer.write_string(text);
+  }
+  writer.write_integer(writer.is_resp3() ? 3 : 2);
+  writer.write_string("id");
+  writer.write_integer(static_cast<std::int64_t>(session.get_id()));
+  for (const char* text : {"mode", "standalone", "role", "master", "modules"}) {
+    writer.write_string(text);
+  }
+  writer.begin_array(0);
+}
+
+}  // namespace
+
+Progress run_ping(Session& session, Arguments arguments) {
+  if (arguments.empty()) {
+    session.get_writer().write_status("PONG");
+  } else {
+    session.get_writer().write_string(arguments[0]);
+  }
+  return Progress::done;
+}
+
+Progress run_hello(Session& session, Arguments arguments) {
+  if (!arguments.empty()) {
+    const Result<std::int64_t> version = parse_integer("the protocol version", arguments[0]);
+    if (version.is_ok() && *version != 2 && *version != 3) {
+      session.get_writer().write_error("NOPROTO", "unsupported protocol version: expected 2 or 3");
+      return Progress::done;
+    }
+    const Status status =
+        version.is_ok() ? apply_hello_options(session, arguments.subspan(1)) : version.get_status();
+    if (!status.is_ok()) {
+      return session.reply_with_status(status);
+    }
+    session.get_writer().set_resp3(*version == 3);
+  }
+  write_server_description(session);
+  return Progress::done;
+}
+
+Progress run_client(Session& session, Arguments arguments) {
+  const auto is_subcommand = [arguments](std::string_view name, std::size_t argument_count) {
+    return matches_keyword(arguments[0], name) && arguments.size() == 1 + argument_count;
+  };
+  RespWriter& writer = session.get_writer();
+  if (is_subcommand("SETNAME", 1)) {
+    return session.reply_with_status(set_client_name(session, arguments[1]));
+  }
+  if (is_subcommand("SETINFO", 2)) {
+    writer.write_ok();
+  } else if (is_subcommand("ID", 0)) {
+    writer.write_integer(static_cast<std::int64_t>(session.get_id()));
+  } else if (!is_subcommand("GETNAME", 0)) {
+    return session.reply_with_error("unknown CLIENT subcommand or wrong number of arguments: " +
+                                    quote_argument(arguments[0]));
+  } else if (session.get_client_name().empty()) {
+    writer.write_null();
+  } else {
+    writer.write_string(session.get_client_name());
+  }
+  return Progress::done;
+}
+
+Progress run_select(Session& session, Arguments arguments) {
+  return session.reply_with_status(parse_integer("the database", arguments[0], 0).get_status());
+}
+
+// redis-benchmark asks for the two persistence settings, and warns if it gets no value.
+Progress run_config(Session& session, Arguments arguments) {
+  if (!matches_keyword(arguments[0], "GET")) {
+    return session.reply_with_error("unknown CONFIG subcommand " + quote_argument(arguments[0]));
+  }
+  RespWriter& writer = session.get_writer();
+  const bool is_append_only = matches_keyword(arguments[1], "APPENDONLY");
+  const bool is_known = is_append_only || matches_keyword(arguments[1], "SAVE");
+  writer.begin_map(is_known ? 1 : 0);
+  if (is_known) {
+    writer.write_string(arguments[1]);
+    writer.write_string(is_append_only ? "no" : "");
+  }
+  return Progress::done;
+}
+
+// An interactive redis-cli asks for COMMAND DOCS. The empty answer turns its Redis hints off.
+Progress run_command_documentation(Session& session, Arguments /*arguments*/) {
+  session.get_writer().begin_array(0);
+  return Progress::done;
+}
+
+Progress run_quit(Session& session, Arguments /*arguments*/) {
+  session.end_input();
+  return session.reply_with_status({});
+}
+
+}  // namespace interlock::server

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "server/connection.hpp"
+
+namespace interlock::server {
+
+// Owns a node's connections, and gives turns to those that have work, in round-robin order. The
+// cost of a round does not depend on the number of idle connections. Not thread-safe.
+class ConnectionSet {
+ public:
+  // The longest time for which a reply waits for later replies of its pipeline.
+  static constexpr Duration kMaxOutputDelay = std::chrono::milliseconds(1);
+
+  ConnectionSet(ServerState& server, int epoll) : server_(server), epoll_(epoll) {}
+
+  // Refuses the connection with TRYAGAIN if the server has max_connection_count of them.
+  void add_connection(posix::FileDescriptor socket);
+  void record_readiness(ConnectionId id, std::uint32_t epoll_events);
+  void dispatch_event(const Event& event);
+  void schedule_all();
+  void fence_all();
+  // Writes what the sockets accept, and closes them. The locks stay held.
+  void close_all();
+
+  // Gives each runnable connection one turn, and writes the output that is due.
+  void run_round(MonotonicTime now);
+  bool has_runnable_connections() const { return !runnable_.empty(); }
+  bool has_deferred_output() const { return !deferred_.empty(); }
+
+ private:
+  Connection* find_connection(ConnectionId id);
+  void schedule_connection(Connection& connection);
+  void run_turns();
+  void finish_turn(Connection& connection, MonotonicTime now);
+  void flush_deferred_output();
+
+  ServerState& server_;
+  int epoll_;
+  boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;
+  std::vector<Connection*> runnable_;
+  std::vector<Connection*> running_;
+  std::vector<ConnectionId> deferred_;
+  MonotonicTime flush_deadline_ = kNever;  // Of the oldest deferred output.
+};
+
+}  // namespace interlock::server

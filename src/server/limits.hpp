@@ -1,0 +1,25 @@
+// The bounds of one connection to the node socket. docs/socket-protocol.md lists them.
+#pragma once
+
+#include <cstddef>
+
+namespace interlock::server {
+
+inline constexpr std::size_t kMaxArgumentCount = 256;
+// The longest argument, and the longest DISK.READ.
+inline constexpr std::size_t kMaxArgumentSize = std::size_t{16} << 20;
+inline constexpr std::size_t kMaxInlineCommandSize = std::size_t{64} << 10;
+inline constexpr std::size_t kMaxCommandSize = kMaxArgumentSize + kMaxInlineCommandSize;
+
+// Input buffered behind a command that waits. Beyond it, the client's send() blocks.
+inline constexpr std::size_t kMaxReadAheadSize = std::size_t{4} << 20;
+// With this much unsent output, no further command starts.
+inline constexpr std::size_t kMaxUnsentOutputSize = std::size_t{16} << 20;
+
+// Commands that one connection runs before the others get their turn.
+inline constexpr std::size_t kMaxCommandsPerTurn = 256;
+// Names that one connection's try-locks and releases may have in flight together.
+inline constexpr std::size_t kMaxOverlappedNameCount = 256;
+inline constexpr std::size_t kMaxLocksPerConnection = 4'000'000;
+
+}  // namespace interlock::server

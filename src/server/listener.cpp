@@ -1,0 +1,72 @@
+#include "server/listener.hpp"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <climits>
+#include <cstdio>
+
+#include "base/text.hpp"
+#include "posix/files.hpp"
+
+namespace interlock::server {
+namespace {
+
+constexpr std::string_view kTemporarySuffix = "~";
+constexpr std::size_t kMaxSocketPathSize =
+    sizeof(sockaddr_un::sun_path) - kTemporarySuffix.size() - 1;
+
+// Returns 0 if the file does not exist.
+ino_t get_inode(const std::filesystem::path& path) {
+  struct stat attributes {};
+  return ::lstat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+}
+
+}  // namespace
+
+Listener::~Listener() {
+  for (const PublishedFile& file : files_) {
+    if (get_inode(file.path) == file.inode) {
+      ::unlink(file.path.c_str());
+    }
+  }
+}
+
+Status Listener::check_socket_path(const std::filesystem::path& socket_file) {
+  const std::string& path = socket_file.native();
+  if (path.size() <= kMaxSocketPathSize) {
+    return {};
+  }
+  return {StatusCode::invalid_argument,
+          fmt::format("socket_file {} has {} bytes; the limit for a Unix socket is {}",
+                      escape_bytes(path), path.size(), kMaxSocketPathSize)};
+}
+
+Status Listener::publish_files(const std::filesystem::path& socket_file,
+                               const std::filesystem::path& pid_file) {
+  if (Status status = posix::write_pid_file(pid_file, ::getpid()); !status.is_ok()) {
+    return status;
+  }
+  files_.push_back({pid_file, get_inode(pid_file)});
+
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::string temporary_path = socket_file.native() + std::string(kTemporarySuffix);
+  temporary_path.copy(address.sun_path, sizeof(address.sun_path) - 1);
+  ::unlink(address.sun_path);
+  socket_ = posix::FileDescriptor(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // No client can connect before listen(). The kernel lowers the backlog to net.core.somaxconn.
+  if (!socket_.is_open() ||
+      ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
+      ::chmod(address.sun_path, S_IRUSR | S_IWUSR) != 0 || ::listen(socket_.get(), INT_MAX) != 0 ||
+      std::rename(address.sun_path, socket_file.c_str()) != 0) {
+    Status error = posix::make_file_error("listen on", socket_file);
+    ::unlink(address.sun_path);
+    return error;
+  }
+  files_.push_back({socket_file, get_inode(socket_file)});
+  return {};
+}
+
+}  // namespace interlock::server

@@ -1,0 +1,55 @@
+#include "server/node_joiner.hpp"
+
+#include <cstdio>
+
+namespace interlock::server {
+namespace {
+
+constexpr auto kRetryDelay = std::chrono::milliseconds(100);
+
+JoinResult open_service(const std::filesystem::path& config_file, NodeId id,
+                        const std::stop_token& stop_token) {
+  Result<Node> node = Node::open(config_file, id, {.stop_token = stop_token});
+  Result<CompletionQueue> queue = node.is_ok() ? node->create_queue() : node.get_status();
+  if (!queue.is_ok()) {
+    return queue.get_status();
+  }
+  return std::make_unique<LockService>(std::move(*node), std::move(*queue));
+}
+
+JoinResult join_cluster(const std::filesystem::path& config_file, NodeId id, bool is_rejoin,
+                        const std::stop_token& stop_token) {
+  while (true) {
+    JoinResult result = open_service(config_file, id, stop_token);
+    const StatusCode code = result.get_status().get_code();
+    const bool should_retry =
+        code == StatusCode::fenced || (is_rejoin && code == StatusCode::timeout);
+    if (!should_retry || stop_token.stop_requested()) {
+      return result;
+    }
+    std::fprintf(stderr, "interlock: node %u has not joined yet, and tries again: %s\n", id,
+                 result.get_status().get_message().c_str());
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
+}  // namespace
+
+NodeJoiner::NodeJoiner(std::filesystem::path config_file, NodeId id,
+                       std::unique_ptr<LockService> fenced_service) {
+  std::packaged_task<JoinResult(const std::stop_token&)> task(
+      [config_file = std::move(config_file), id,
+       service = std::move(fenced_service)](const std::stop_token& token) mutable {
+        const bool is_rejoin = service != nullptr;
+        service.reset();
+        return join_cluster(config_file, id, is_rejoin, token);
+      });
+  result_ = task.get_future();
+  thread_ = std::jthread(std::move(task));
+}
+
+bool NodeJoiner::is_finished() const {
+  return result_.wait_for(Duration::zero()) == std::future_status::ready;
+}
+
+}  // namespace interlock::server

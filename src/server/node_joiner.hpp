@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <memory>
+#include <thread>
+
+#include "server/server_state.hpp"
+
+namespace interlock::server {
+
+using JoinResult = Result<std::unique_ptr<LockService>>;
+
+// Opens a new incarnation on a thread of its own, so that the socket stays served meanwhile.
+// The destructor aborts the join.
+class NodeJoiner {
+ public:
+  // Destroys `fenced_service` first, which frees the node's ports. A first join, for which it is
+  // null, fails on its timeout. A rejoin continues for as long as another attempt can succeed.
+  NodeJoiner(std::filesystem::path config_file, NodeId id,
+             std::unique_ptr<LockService> fenced_service);
+
+  bool is_finished() const;
+  // Blocks until is_finished(). Call it once.
+  JoinResult take_result() { return result_.get(); }
+
+ private:
+  std::future<JoinResult> result_;
+  std::jthread thread_;
+};
+
+}  // namespace interlock::server

@@ -1,0 +1,230 @@
+#include "server/node_server.hpp"
+
+#include <fmt/core.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "posix/files.hpp"
+#include "server/connection_set.hpp"
+#include "server/listener.hpp"
+#include "server/node_joiner.hpp"
+
+namespace interlock::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Every other epoll tag is a ConnectionId.
+constexpr std::uint64_t kListenerTag = UINT64_MAX;
+constexpr std::uint64_t kStopTag = UINT64_MAX - 1;
+
+// Clients never get these descriptors, so that the node can always reconnect to its peers.
+constexpr rlim_t kReservedDescriptorCount = 256;
+constexpr std::size_t kMaxAcceptsPerIteration = 64;
+
+// How long lock commands wait for the membership to be settled. A node that resumes after a pause
+// learns of its fence within one disk round trip, and a rejoin takes about one lease period.
+constexpr Duration kLapsedLeaseDelay = 500ms;
+constexpr Duration kRejoinDelay = 5s;
+
+// The lease and the join have no descriptor, so they are checked at these intervals.
+constexpr Duration kIdleInterval = 100ms;
+constexpr Duration kUnsettledInterval = 5ms;
+// While events keep coming, the sockets are polled this often, to save system calls.
+constexpr Duration kBusySocketInterval = 20us;
+
+// Returns the number of clients that the raised limit allows.
+rlim_t raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur - std::min(kReservedDescriptorCount, limit.rlim_cur / 2);
+}
+
+class NodeServer {
+ public:
+  explicit NodeServer(const NodeServerOptions& options)
+      : options_(options),
+        epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+        state_{.node_id = options.node_id,
+               .start_time = std::chrono::steady_clock::now(),
+               .max_connection_count = raise_descriptor_limit()},
+        connections_(state_, epoll_.get()) {}
+
+  Status run() {
+    result_ = watch_descriptor(options_.stop_descriptor, kStopTag);
+    joiner_.emplace(options_.config_file, options_.node_id, nullptr);
+    while (result_.is_ok() && !is_stop_requested_) {
+      wait_for_work();
+      if (joiner_ && joiner_->is_finished()) {
+        result_ = complete_join();
+      }
+      update_membership_flags();
+      accept_connections();
+      connections_.run_round(now_);
+    }
+    stop_serving();
+    return result_;
+  }
+
+ private:
+  Status watch_descriptor(int descriptor, std::uint64_t tag) {
+    epoll_event event{.events = EPOLLET | EPOLLIN, .data = {.u64 = tag}};
+    if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      return posix::make_file_error("set up epoll for", options_.socket_file);
+    }
+    return {};
+  }
+
+  Duration get_wait_timeout() const {
+    if (connections_.has_runnable_connections() || can_accept()) {
+      return Duration::zero();
+    }
+    if (connections_.has_deferred_output()) {
+      return ConnectionSet::kMaxOutputDelay;
+    }
+    return state_.is_lease_valid ? kIdleInterval : kUnsettledInterval;
+  }
+
+  void wait_for_work() {
+    if (!state_.service) {
+      poll_sockets(get_wait_timeout());
+      now_ = std::chrono::steady_clock::now();
+      return;
+    }
+    const std::size_t event_count = state_.service->queue.poll(events_, get_wait_timeout());
+    now_ = std::chrono::steady_clock::now();
+    if (event_count == 0 || now_ >= next_socket_poll_time_) {
+      poll_sockets(Duration::zero());
+      next_socket_poll_time_ = now_ + kBusySocketInterval;
+    }
+    for (const Event& event : std::span(events_).first(event_count)) {
+      if (event.type == EventType::fenced) {
+        handle_fence();
+        return;
+      }
+      connections_.dispatch_event(event);
+    }
+  }
+
+  void poll_sockets(Duration timeout) {
+    const int count = ::epoll_wait(epoll_.get(), socket_events_.data(), socket_events_.size(),
+                                   static_cast<int>(timeout / 1ms));
+    for (const epoll_event& event : std::span(socket_events_).first(std::max(count, 0))) {
+      if (event.data.u64 == kStopTag) {
+        is_stop_requested_ = true;
+      } else if (event.data.u64 == kListenerTag) {
+        next_accept_time_ = MonotonicTime::min();
+      } else {
+        connections_.record_readiness(event.data.u64, event.events);
+      }
+    }
+  }
+
+  void handle_fence() {
+    connections_.fence_all();
+    const NodeStatus status = state_.service->node.get_status();
+    if (status.state != NodeState::fenced) {
+      result_ = {StatusCode::io_error,
+                 fmt::format("node {} stopped: {}", options_.node_id, status.reason)};
+      return;
+    }
+    ++state_.rejoin_count;
+    doubt_deadline_ = now_ + kRejoinDelay;
+    joiner_.emplace(options_.config_file, options_.node_id, std::move(state_.service));
+  }
+
+  Status complete_join() {
+    JoinResult service = joiner_->take_result();
+    joiner_.reset();
+    if (!service.is_ok()) {
+      return service.get_status();
+    }
+    state_.service = std::move(*service);
+    doubt_deadline_ = now_ + kLapsedLeaseDelay;
+    connections_.schedule_all();
+    // A node that is fenced already fails here, and is handled when its event arrives.
+    Status status = state_.service->queue.watch_descriptor(epoll_.get());
+    if (!status.is_ok() && status.get_code() != StatusCode::fenced) {
+      return status;
+    }
+    return listener_ ? Status() : start_listening();
+  }
+
+  Status start_listening() {
+    Status status = listener_.emplace().publish_files(options_.socket_file, options_.pid_file);
+    return status.is_ok() ? watch_descriptor(listener_->get_descriptor(), kListenerTag) : status;
+  }
+
+  void update_membership_flags() {
+    const bool is_lease_valid = state_.service && state_.service->node.is_lease_valid();
+    if (state_.service && state_.is_lease_valid && !is_lease_valid) {
+      doubt_deadline_ = now_ + kLapsedLeaseDelay;
+    }
+    const bool is_in_doubt = !is_lease_valid && now_ < doubt_deadline_;
+    if (is_lease_valid != state_.is_lease_valid || is_in_doubt != state_.is_membership_in_doubt) {
+      state_.is_lease_valid = is_lease_valid;
+      state_.is_membership_in_doubt = is_in_doubt;
+      connections_.schedule_all();
+    }
+  }
+
+  // A client that connects to a node whose fence is imminent is left to the next incarnation.
+  bool can_accept() const {
+    return now_ >= next_accept_time_ && !(state_.service && state_.is_membership_in_doubt);
+  }
+
+  void accept_connections() {
+    for (std::size_t count = 0; count < kMaxAcceptsPerIteration && listener_ && can_accept();
+         ++count) {
+      posix::FileDescriptor socket(
+          ::accept4(listener_->get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket.is_open()) {
+        connections_.add_connection(std::move(socket));
+      } else {
+        // Without descriptors or memory, the client stays in the backlog until the next attempt.
+        next_accept_time_ = errno == EAGAIN ? kNever : now_ + kIdleInterval;
+      }
+    }
+  }
+
+  // Clients learn that their locks are gone before another node can get them.
+  void stop_serving() {
+    listener_.reset();
+    if (state_.service) {
+      connections_.fence_all();
+    }
+    connections_.close_all();
+    if (state_.service && result_.is_ok()) {
+      result_ = state_.service->node.leave();
+    }
+  }
+
+  const NodeServerOptions& options_;
+  posix::FileDescriptor epoll_;  // Outlives the queue that watches it.
+  ServerState state_;
+  ConnectionSet connections_;
+  std::optional<NodeJoiner> joiner_;
+  std::optional<Listener> listener_;
+  std::array<Event, 1024> events_;
+  std::array<epoll_event, 1024> socket_events_{};
+  MonotonicTime now_;
+  MonotonicTime doubt_deadline_;
+  MonotonicTime next_accept_time_ = kNever;
+  MonotonicTime next_socket_poll_time_;
+  bool is_stop_requested_ = false;
+  Status result_;
+};
+
+}  // namespace
+
+Status run_node_server(const NodeServerOptions& options) {
+  Status status = Listener::check_socket_path(options.socket_file);
+  return status.is_ok() ? NodeServer(options).run() : status;
+}
+
+}  // namespace interlock::server

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <interlock/types.hpp>
+#include <string_view>
+
+#include "transport/byte_queue.hpp"
+
+namespace interlock::server {
+
+// Returns the first word of an error reply, such as "DEADLOCK".
+std::string_view get_error_code(StatusCode code);
+
+// Encodes RESP2 or RESP3 values into the output buffer that it owns. Not thread-safe.
+class RespWriter {
+ public:
+  transport::ByteQueue& get_buffer() { return buffer_; }
+  bool is_resp3() const { return is_resp3_; }
+  void set_resp3(bool is_resp3) { is_resp3_ = is_resp3; }
+
+  // Writes a simple string. `text` must not contain CR or LF.
+  void write_status(std::string_view text) { write_line("+", text); }
+  void write_ok() { buffer_.append("+OK\r\n"); }
+  // Writes `code` and `sentence`, whose line breaks become spaces.
+  void write_error(std::string_view code, std::string_view sentence);
+  // Writes the error of `code` with its standard sentence.
+  void write_error(StatusCode code);
+  void write_integer(std::int64_t value) { write_number(':', value); }
+  void write_lock_id(LockId lock) { write_integer(static_cast<std::int64_t>(lock)); }
+  void write_string(std::string_view bytes);
+  void write_null() { buffer_.append(is_resp3_ ? "_\r\n" : "$-1\r\n"); }
+
+  // The caller then writes the elements.
+  void begin_array(std::int64_t element_count) { write_number('*', element_count); }
+  void begin_map(std::int64_t entry_count);
+  // Writes the first element, `name`. Needs RESP3.
+  void begin_push(std::string_view name, std::int64_t argument_count);
+
+ private:
+  void write_line(std::string_view prefix, std::string_view text);
+  void write_number(char type, std::int64_t value);
+
+  transport::ByteQueue buffer_;
+  bool is_resp3_ = false;
+};
+
+}  // namespace interlock::server

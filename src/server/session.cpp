@@ -1,0 +1,208 @@
+// The part of Session that commands use. session_events.cpp has the part that events drive.
+#include "server/session.hpp"
+
+#include <algorithm>
+
+#include "server/limits.hpp"
+
+namespace interlock::server {
+namespace {
+
+constexpr ReleaseOptions kAcknowledgedRelease{.acknowledge = true};
+constexpr ReleaseOptions kAbandonedRelease{.invalidate_value = true};
+
+// A lock whose request has just failed is already gone, and counts as released.
+void count_release(const Status& status, PendingReply& reply) {
+  if (status.is_ok()) {
+    ++reply.awaited_event_count;
+  } else if (status.get_code() != StatusCode::invalid_argument) {
+    reply.status = status.get_code();
+  }
+}
+
+}  // namespace
+
+bool Session::can_request_name(std::uint32_t name_hash) const {
+  // Two messages about one name may take different routes, so they must not travel together.
+  return overlap_ != Overlap::none &&
+         std::count(overlapped_name_hashes_.begin(), overlapped_name_hashes_.end(), name_hash) == 0;
+}
+
+void Session::track_name(std::uint32_t name_hash) {
+  if (overlapped_name_hashes_.size() + 1 < kMaxOverlappedNameCount) {
+    overlapped_name_hashes_.push_back(name_hash);
+  } else {
+    overlap_ = Overlap::none;
+  }
+}
+
+PendingReply& Session::prepare_reply(ReplyType type) {
+  std::list<PendingReply>& spare_replies = get_service().spare_replies;
+  if (spare_replies.empty()) {
+    spare_replies.emplace_back();
+  }
+  return spare_replies.front() = {.connection = id_, .type = type};
+}
+
+void Session::await_reply(PendingReply& reply, std::uint32_t event_count, Overlap overlap) {
+  std::list<PendingReply>& spare_replies = get_service().spare_replies;
+  reply.awaited_event_count += event_count;
+  replies_.splice(replies_.end(), spare_replies, spare_replies.begin());
+  overlap_ =
+      replies_.size() < kMaxOverlappedNameCount ? std::max(overlap_, overlap) : Overlap::none;
+}
+
+Progress Session::await_single_event(const Status& status, PendingReply& reply) {
+  if (!status.is_ok()) {
+    return reply_with_status(status);
+  }
+  await_reply(reply, 1, Overlap::none);
+  return Progress::done;
+}
+
+Progress Session::reply_with_status(const Status& status) {
+  if (has_pending_replies()) {
+    return Progress::blocked;
+  }
+  if (status.is_ok()) {
+    writer_.write_ok();
+  } else {
+    writer_.write_error(get_error_code(status.get_code()), status.get_message());
+  }
+  return Progress::done;
+}
+
+Progress Session::reply_with_error(std::string message) {
+  return reply_with_status({StatusCode::invalid_argument, std::move(message)});
+}
+
+TransactionOptions Session::make_transaction_options() {
+  // An ID instead of an address, since an abort request may arrive after the session has ended.
+  void* context = reinterpret_cast<void*>(id_);  // NOLINT(performance-no-int-to-ptr)
+  return {.label = client_name_, .notice_queue = &get_service().queue, .notice_context = context};
+}
+
+Result<Transaction*> Session::get_transaction() {
+  if (!transaction_) {
+    Result<Transaction> transaction =
+        get_service().node.begin_transaction(make_transaction_options());
+    if (!transaction.is_ok()) {
+      return transaction.get_status();
+    }
+    transaction_ = std::move(*transaction);
+  }
+  return &*transaction_;
+}
+
+Status Session::join_transaction(TransactionId id) {
+  if (std::any_of(locks_.begin(), locks_.end(),
+                  [this](LockId lock) { return find_lock(lock)->is_transactional; })) {
+    return {StatusCode::invalid_argument,
+            "the connection's transaction already has locks; send TXN.JOIN before LOCK"};
+  }
+  Result<Transaction> transaction =
+      get_service().node.join_transaction(id, make_transaction_options());
+  if (transaction.is_ok()) {
+    transaction_ = std::move(*transaction);
+  }
+  return transaction.get_status();
+}
+
+LockRecord* Session::find_lock(LockId lock) {
+  auto& locks = get_service().locks;
+  const auto entry = locks.find(lock);
+  return entry != locks.end() && entry->second.connection == id_ ? &entry->second : nullptr;
+}
+
+LockRecord& Session::add_lock(LockId lock, std::uint32_t name_hash, bool is_transactional) {
+  const LockRecord record{.connection = id_,
+                          .index = static_cast<std::uint32_t>(locks_.size()),
+                          .name_hash = name_hash,
+                          .is_transactional = is_transactional};
+  locks_.push_back(lock);
+  return get_service().locks.emplace(lock, record).first->second;
+}
+
+void Session::remove_lock(LockId lock) {
+  auto& locks = get_service().locks;
+  const auto entry = locks.find(lock);
+  const std::uint32_t index = entry->second.index;
+  locks.erase(entry);
+  if (locks_.back() != lock) {
+    locks_[index] = locks_.back();
+    find_lock(locks_[index])->index = index;
+  }
+  locks_.pop_back();
+}
+
+void Session::await_request(LockId lock, LockRecord& record, PendingReply& reply, Overlap overlap) {
+  reply.lock = lock;
+  record.reply = &reply;
+  track_name(record.name_hash);
+  await_reply(reply, 1, overlap);
+}
+
+void Session::begin_release(LockId lock, bool is_ended_with_transaction, PendingReply& reply) {
+  const LockRecord& record = *find_lock(lock);
+  reply.integer += record.is_held ? 1 : 0;
+  if (record.has_async_request) {
+    // The library's own event will find no record.
+    push_lock_event("failed", lock, get_error_code(StatusCode::cancelled));
+  }
+  track_name(record.name_hash);
+  remove_lock(lock);
+  if (!is_ended_with_transaction) {
+    count_release(get_service().queue.release(lock, kAcknowledgedRelease, &reply), reply);
+  }
+}
+
+void Session::release_lock(LockId lock) {
+  PendingReply& reply = prepare_reply(ReplyType::ok);
+  begin_release(lock, false, reply);
+  await_reply(reply, 0, Overlap::releases_and_locks);
+}
+
+void Session::end_transaction(bool includes_other_locks) {
+  PendingReply& reply = prepare_reply(ReplyType::integer);
+  // Backwards, since a removal moves the last lock into the free position.
+  for (std::size_t index = locks_.size(); index-- > 0;) {
+    const bool is_transactional = find_lock(locks_[index])->is_transactional;
+    if (is_transactional || includes_other_locks) {
+      begin_release(locks_[index], is_transactional, reply);
+    }
+  }
+  if (transaction_) {
+    count_release(get_service().queue.end_transaction(*transaction_, kAcknowledgedRelease, &reply),
+                  reply);
+    transaction_.reset();
+  }
+  await_reply(reply, 0, Overlap::releases_and_locks);
+}
+
+void Session::close() {
+  is_closed_ = true;
+  const bool has_disk_operation = !replies_.empty() && !replies_.back().bytes.empty();
+  if (!has_disk_operation) {
+    release_abandoned_locks();
+    return;
+  }
+  for (const LockId lock : locks_) {
+    if (find_lock(lock)->has_async_request) {
+      static_cast<void>(get_service().node.cancel(lock));
+    }
+  }
+}
+
+// A release fails only if its lock is already gone, so the statuses are ignored.
+void Session::release_abandoned_locks() {
+  transaction_.reset();
+  while (!locks_.empty()) {
+    const LockId lock = locks_.back();
+    if (!find_lock(lock)->is_transactional) {
+      static_cast<void>(get_service().queue.release(lock, kAbandonedRelease, nullptr));
+    }
+    remove_lock(lock);
+  }
+}
+
+}  // namespace interlock::server

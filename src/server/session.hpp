@@ -1,0 +1,133 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "server/resp_writer.hpp"
+#include "server/server_state.hpp"
+
+namespace interlock::server {
+
+// What a command did. A `blocked` command changed nothing, and runs again later.
+enum class Progress : std::uint8_t { done, blocked };
+
+// Which commands may start while earlier ones still await their replies, from most to fewest.
+enum class Overlap : std::uint8_t {
+  any,                 // No reply is pending.
+  releases_and_locks,  // Only releases are in flight.
+  locks,               // Requests that cannot queue are in flight too.
+  none,                // A request that may queue, or any other command, is in flight.
+};
+
+// Returns the connection that `event` concerns, or 0 if it concerns none.
+ConnectionId find_event_connection(const LockService& service, const Event& event);
+
+// The protocol state of one connection: its transaction, its locks and its replies. It does no
+// socket I/O.
+//
+// Invariants:
+//   1. Replies are written in command order. A push never precedes the reply that reports its
+//      lock or its grant.
+//   2. locks_ lists exactly the records of LockService::locks that name this connection.
+//   3. A fenced session has no locks and no pending replies.
+//
+// Not thread-safe. It may be destroyed once is_finished(), or after fence().
+class Session {
+ public:
+  Session(ConnectionId id, ServerState& server) : id_(id), server_(server) {}
+
+  ConnectionId get_id() const { return id_; }
+  ServerState& get_server() { return server_; }
+  // Needs an unfenced session on a node that is a member, as do all lock methods below.
+  LockService& get_service() { return *server_.service; }
+  RespWriter& get_writer() { return writer_; }
+  // The default label of the connection's transactions.
+  std::string& get_client_name() { return client_name_; }
+  bool is_fenced() const { return is_fenced_; }
+
+  // After QUIT or a protocol error: no further command runs.
+  void end_input() { has_input_ended_ = true; }
+  bool has_input_ended() const { return has_input_ended_; }
+
+  // Replies.
+
+  Overlap get_overlap() const { return overlap_; }
+  bool has_pending_replies() const { return !replies_.empty(); }
+  bool is_waiting_in_queue() const { return !replies_.empty() && replies_.back().is_queued; }
+  // Whether a request for the name may start now.
+  bool can_request_name(std::uint32_t name_hash) const;
+  // Returns the context for a library call. It is valid until the next call, unless awaited.
+  PendingReply& prepare_reply(ReplyType type);
+  // Awaits the one event of a library call that returned `status`, or replies with its error.
+  Progress await_single_event(const Status& status, PendingReply& reply);
+  // Writes the completed replies at the front.
+  void write_completed_replies();
+  // Write an immediate reply, unless earlier replies are pending.
+  Progress reply_with_status(const Status& status);
+  Progress reply_with_error(std::string message);
+
+  // Transactions.
+
+  // Begins the transaction if this is its first use.
+  Result<Transaction*> get_transaction();
+  Status join_transaction(TransactionId id);
+
+  // Locks. A record's address is valid until a lock is added on any connection.
+
+  std::size_t get_lock_count() const { return locks_.size(); }
+  // Returns null if the lock is unknown or another connection's.
+  LockRecord* find_lock(LockId lock);
+  LockRecord& add_lock(LockId lock, std::uint32_t name_hash, bool is_transactional);
+  // Makes `reply` the reply to the pending request of `lock`.
+  void await_request(LockId lock, LockRecord& record, PendingReply& reply, Overlap overlap);
+  // These reply once the releases are acknowledged.
+  void release_lock(LockId lock);
+  void end_transaction(bool includes_other_locks);
+
+  // Events and the end of the connection.
+
+  void handle_event(const Event& event);
+  // Returns whether a push was written since the last call.
+  bool take_push_flag() { return std::exchange(has_new_push_, false); }
+  // Ends every pending request with FENCED, and forgets the locks. Needs the fenced service.
+  void fence();
+  // Cancels the requests now, and releases the locks once no disk operation is in flight.
+  void close();
+  bool is_finished() const { return is_closed_ && replies_.empty(); }
+
+ private:
+  TransactionOptions make_transaction_options();
+  void await_reply(PendingReply& reply, std::uint32_t event_count, Overlap overlap);
+  void track_name(std::uint32_t name_hash);
+  void remove_lock(LockId lock);
+  // Removes `lock`, whose release `reply` awaits, and releases it unless its transaction will.
+  void begin_release(LockId lock, bool is_ended_with_transaction, PendingReply& reply);
+  void release_abandoned_locks();
+
+  void handle_request_event(const Event& event);
+  void handle_blocking_event(const Event& event);
+  void complete_reply(PendingReply& reply, const Event& event);
+  void write_reply(PendingReply& reply);
+  void write_reply_value(const PendingReply& reply);
+  bool begin_push(std::string_view name, std::int64_t argument_count);
+  void push_lock_event(std::string_view name, LockId lock, std::string_view argument);
+
+  ConnectionId id_;
+  ServerState& server_;
+  RespWriter writer_;
+  std::string client_name_;
+  std::optional<Transaction> transaction_;
+  std::vector<LockId> locks_;
+  std::list<PendingReply> replies_;
+  Overlap overlap_ = Overlap::any;
+  std::vector<std::uint32_t> overlapped_name_hashes_;  // Since replies_ was last empty.
+  bool has_new_push_ = false;
+  bool has_input_ended_ = false;
+  bool is_fenced_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace interlock::server
