@@ -1,0 +1,445 @@
+/* The C API of Interlock. It mirrors <interlock/interlock.hpp>.
+ *
+ * Errors: a function that can fail returns an interlock_status, and interlock_get_last_error()
+ * then describes the cause. A null handle or output pointer gives INTERLOCK_INVALID_ARGUMENT.
+ * Output values are unspecified after a failure, except that an output handle is then NULL. No C++
+ * exception leaves the library.
+ *
+ * Thread safety: every function may be called from any thread, except that a handle must not be
+ * destroyed or ended while another thread uses it, one thread at a time polls a queue, and a batch
+ * ends on the thread that began it.
+ *
+ * Ownership: the caller destroys each handle once, in any order; destroying NULL does nothing. A
+ * handle that outlives its node returns INTERLOCK_FENCED. Names, labels, values and options are
+ * copied before the call returns. Only the buffers of asynchronous disk operations are borrowed.
+ *
+ * Versioning: set the `size` field of a struct to its sizeof, and zero the fields that you do not
+ * set. Zero selects each default, and a NULL options pointer selects all of them:
+ *
+ *   interlock_request_options options = {.size = sizeof options, .no_wait = true};
+ *
+ * Later versions only append fields. A library that does not know a field refuses a non-zero value
+ * in it, and zeroes it in output.
+ */
+#ifndef INTERLOCK_INTERLOCK_H
+#define INTERLOCK_INTERLOCK_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#pragma GCC visibility push(default)
+
+/* Values. */
+
+#define INTERLOCK_MAX_NODE_COUNT 64
+#define INTERLOCK_MAX_NAME_SIZE 255
+#define INTERLOCK_MAX_VALUE_SIZE 64
+#define INTERLOCK_MAX_LABEL_SIZE 255
+/* 32 hexadecimal digits and a terminating zero. */
+#define INTERLOCK_TRANSACTION_ID_TEXT_SIZE 33
+
+typedef int32_t interlock_status;
+enum {
+  INTERLOCK_OK,
+  INTERLOCK_CONFLICT,         /* A try-lock would have had to wait. */
+  INTERLOCK_TIMEOUT,          /* The timeout expired. */
+  INTERLOCK_CANCELLED,        /* The owner or an operator cancelled the request. */
+  INTERLOCK_DEADLOCK,         /* The request was the victim of a deadlock cycle. */
+  INTERLOCK_RETRYABLE,        /* A limit was reached, or a rebuild delayed the request too long. */
+  INTERLOCK_FENCED,           /* This incarnation is no longer a member; its locks are lost. */
+  INTERLOCK_INVALID_ARGUMENT, /* Bad input. Nothing was changed. */
+  INTERLOCK_IO_ERROR          /* The disk or the operating system reported an error. */
+};
+
+/* Null, concurrent read, concurrent write, protected read, protected write, exclusive. */
+typedef int32_t interlock_mode;
+enum { INTERLOCK_NL, INTERLOCK_CR, INTERLOCK_CW, INTERLOCK_PR, INTERLOCK_PW, INTERLOCK_EX };
+
+/* Names one lock on the node that issued it. Never 0. */
+typedef uint64_t interlock_lock_id;
+
+/* Names one transaction in the whole cluster. Never reused. Its layout is fixed. */
+typedef struct interlock_transaction_id {
+  uint64_t origin;
+  uint64_t sequence;
+} interlock_transaction_id;
+
+/* One run of a node, from its join to its eviction or leave. Its layout is fixed. */
+typedef struct interlock_incarnation {
+  uint32_t node;
+  uint32_t number;
+} interlock_incarnation;
+
+/* Its layout is fixed. */
+typedef struct interlock_location {
+  int32_t directory;
+  int32_t master; /* -1 if the resource has none. */
+} interlock_location;
+
+/* One lock of a call that requests several. Its layout is fixed. */
+typedef struct interlock_lock_specification {
+  const char* name;
+  size_t name_size;
+  interlock_mode mode;
+} interlock_lock_specification;
+
+typedef struct interlock_node interlock_node;
+typedef struct interlock_queue interlock_queue;
+typedef struct interlock_transaction interlock_transaction;
+typedef struct interlock_lock interlock_lock;
+typedef struct interlock_batch interlock_batch;
+typedef struct interlock_stop_source interlock_stop_source;
+
+typedef struct interlock_request_options {
+  size_t size;
+  int64_t timeout_ns; /* With has_timeout. Must not be negative. */
+  bool has_timeout;
+  bool no_wait;         /* Fail with INTERLOCK_CONFLICT instead of waiting. */
+  bool notify_blockers; /* With no_wait: send blocking notices to the conflicting holders. */
+  bool acknowledge;     /* Complete a down-conversion only when every later request sees it. */
+} interlock_request_options;
+
+typedef struct interlock_release_options {
+  size_t size;
+  bool acknowledge;      /* Complete only when every later try-lock sees the release. */
+  bool invalidate_value; /* Flag the value block of each PW or EX lock invalid. */
+} interlock_release_options;
+
+typedef struct interlock_transaction_options {
+  size_t size;
+  const char* label; /* Shown to operators. */
+  size_t label_size;
+  /* Receives ABORT_REQUESTED, and BLOCKING for locks taken by the blocking calls. */
+  interlock_queue* notice_queue;
+  void* notice_context;
+  uint32_t victim_cost; /* Among equal candidates, the lowest cost is the deadlock victim. */
+} interlock_transaction_options;
+
+typedef struct interlock_node_options {
+  size_t size;
+  int64_t join_timeout_ns;            /* 0 selects 30 s. */
+  interlock_stop_source* stop_source; /* A stop request makes the join fail with CANCELLED. */
+  /* The application handles RECOVERY_REQUESTED. The locks of a fenced incarnation then exclude
+   * everyone until interlock_node_complete_recovery(). */
+  bool has_recovery_handler;
+} interlock_node_options;
+
+/* What "hold at least this mode" found. */
+typedef struct interlock_hold_result {
+  size_t size;
+  interlock_lock_id lock;
+  interlock_mode prior_mode; /* With has_prior_mode. */
+  bool has_prior_mode;       /* False if the transaction had no lock on the name. */
+} interlock_hold_result;
+
+typedef struct interlock_value_block {
+  size_t size;
+  size_t byte_count;
+  char bytes[INTERLOCK_MAX_VALUE_SIZE];
+  bool is_valid; /* False when the latest value may have been lost. */
+} interlock_value_block;
+
+typedef int32_t interlock_event_type;
+enum {
+  INTERLOCK_EVENT_QUEUED,             /* The request waits, and its position is guaranteed. */
+  INTERLOCK_EVENT_GRANTED,            /* The lock is now held in `mode`. */
+  INTERLOCK_EVENT_FAILED,             /* The request ended with `status`. A new lock is void. */
+  INTERLOCK_EVENT_BLOCKING,           /* The lock blocks a request for `mode`. */
+  INTERLOCK_EVENT_RELEASED,           /* An acknowledged release ended with `status`. */
+  INTERLOCK_EVENT_ABORT_REQUESTED,    /* An operator asks the transaction to roll back. */
+  INTERLOCK_EVENT_LOCATED,            /* The answer is in `location`. */
+  INTERLOCK_EVENT_DISK_COMPLETED,     /* A disk operation ended with `status`. */
+  INTERLOCK_EVENT_MEMBER_JOINED,      /* `incarnation` joined. */
+  INTERLOCK_EVENT_MEMBER_LEFT,        /* `incarnation` left gracefully. */
+  INTERLOCK_EVENT_MEMBER_FENCED,      /* `incarnation` was evicted, and cannot reach the disk. */
+  INTERLOCK_EVENT_REBUILD_COMPLETED,  /* This node grants on all its resources again. */
+  INTERLOCK_EVENT_RECOVERY_REQUESTED, /* This node must recover `incarnation`. */
+  INTERLOCK_EVENT_FENCED              /* This node is no longer a member. Sent to every queue. */
+};
+
+/* Versioned by the event_size argument of interlock_queue_poll(). */
+typedef struct interlock_event {
+  interlock_event_type type;
+  interlock_status status;
+  interlock_lock_id lock;
+  void* context;
+  interlock_incarnation incarnation;
+  interlock_location location;
+  interlock_mode mode;
+} interlock_event;
+
+typedef int32_t interlock_node_state;
+enum {
+  INTERLOCK_NODE_MEMBER,
+  INTERLOCK_NODE_LEFT,
+  INTERLOCK_NODE_FENCED, /* Evicted. A new node may rejoin. */
+  INTERLOCK_NODE_FAILED  /* The disk is another cluster's, or an older copy. Do not rejoin. */
+};
+
+typedef struct interlock_node_status {
+  size_t size;
+  interlock_node_state state;
+  char reason[512]; /* Why the node is no longer a member. Zero-terminated; may be truncated. */
+} interlock_node_status;
+
+typedef struct interlock_membership {
+  size_t size;
+  uint32_t epoch;
+  uint32_t member_count;
+  /* Evicted incarnations whose locks are still in force. The array holds the first of them. */
+  uint32_t unrecovered_count;
+  interlock_incarnation members[INTERLOCK_MAX_NODE_COUNT];
+  interlock_incarnation unrecovered[INTERLOCK_MAX_NODE_COUNT];
+  bool is_rebuilding;
+} interlock_membership;
+
+/* Counters since the node joined, and current sizes. */
+typedef struct interlock_statistics {
+  size_t size;
+  uint64_t request_count; /* New locks and conversions. */
+  uint64_t grant_count;
+  uint64_t local_grant_count; /* Grants that needed no answer from a master. */
+  uint64_t queued_count;
+  uint64_t conflict_count;
+  uint64_t timeout_count;
+  uint64_t cancelled_count;
+  uint64_t deadlock_count;
+  uint64_t retryable_count;
+  uint64_t sent_message_count;
+  uint64_t recall_count;
+  uint64_t remastered_resource_count;
+  uint64_t rebuilt_resource_count;
+  uint64_t rebuild_count;
+  uint64_t lock_count; /* This node's locks, held or pending. */
+  uint64_t pending_request_count;
+  uint64_t transaction_count;
+  uint64_t delegation_count;
+  uint64_t live_resource_count; /* Mastered here, with at least one lock. */
+  uint64_t idle_resource_count;
+  uint64_t mastered_lock_count;
+  uint64_t directory_entry_count;
+} interlock_statistics;
+
+/* The message of this thread's latest failed call. Valid until its next failed call. */
+const char* interlock_get_last_error(void);
+/* These return a static string, such as "deadlock" or "EX", or NULL for an unknown value. */
+const char* interlock_get_status_name(interlock_status status);
+const char* interlock_get_mode_name(interlock_mode mode);
+/* Accepts both spellings (CW or SX) in any letter case. */
+interlock_status interlock_parse_mode(const char* text, interlock_mode* mode);
+interlock_status interlock_format_transaction_id(interlock_transaction_id id,
+                                                 char text[INTERLOCK_TRANSACTION_ID_TEXT_SIZE]);
+interlock_status interlock_parse_transaction_id(const char* text, interlock_transaction_id* id);
+
+/* Nodes. A node is one incarnation of a member. After it is fenced, destroy it and open another. */
+
+/* Lets one thread abort another thread's interlock_node_open(). */
+interlock_status interlock_stop_source_create(interlock_stop_source** source);
+interlock_status interlock_stop_source_request_stop(interlock_stop_source* source);
+void interlock_stop_source_destroy(interlock_stop_source* source);
+
+/* Blocks until the node is a member. Fails with TIMEOUT after the join timeout, with IO_ERROR if
+ * the node's port is taken, and with INVALID_ARGUMENT for a wrong configuration, key or disk. */
+interlock_status interlock_node_open(const char* config_path, uint32_t node_id,
+                                     const interlock_node_options* options, interlock_node** node);
+/* Drains disk writes, gives up every lock, and leaves the cluster without a lease wait. */
+interlock_status interlock_node_leave(interlock_node* node);
+/* Leaves the cluster first, if the node is a member. */
+void interlock_node_destroy(interlock_node* node);
+
+/* Whether the node's locks are certainly still in force. One atomic load and one clock read. */
+bool interlock_node_is_lease_valid(const interlock_node* node);
+interlock_status interlock_node_get_status(const interlock_node* node,
+                                           interlock_node_status* status);
+interlock_status interlock_node_get_incarnation(const interlock_node* node,
+                                                interlock_incarnation* incarnation);
+interlock_status interlock_node_get_membership(const interlock_node* node,
+                                               interlock_membership* membership);
+interlock_status interlock_node_get_statistics(const interlock_node* node,
+                                               interlock_statistics* statistics);
+/* Reports that the data of `incarnation` is repaired or covered by adopted locks. */
+interlock_status interlock_node_complete_recovery(interlock_node* node,
+                                                  interlock_incarnation incarnation);
+
+/* Until the batch ends, the messages of this thread's calls may be held back to travel together.
+ * Blocking calls and polls send them first. Nested batches end in reverse order. */
+interlock_status interlock_node_begin_batch(interlock_node* node, interlock_batch** batch);
+/* Sends the messages, and destroys `batch`. */
+void interlock_batch_end(interlock_batch* batch);
+
+/* Blocking calls on locks. */
+
+/* Blocks until a lock outside any transaction is granted. Its blocking notices go to
+ * `notice_queue`, if that is not NULL. */
+interlock_status interlock_node_acquire(interlock_node* node, const char* name, size_t name_size,
+                                        interlock_mode mode,
+                                        const interlock_request_options* options,
+                                        interlock_queue* notice_queue, void* notice_context,
+                                        interlock_lock** lock);
+/* Returns 0 for NULL or a released lock. */
+interlock_lock_id interlock_lock_get_id(const interlock_lock* lock);
+/* The handle must still be destroyed. */
+interlock_status interlock_lock_release(interlock_lock* lock,
+                                        const interlock_release_options* options);
+/* Releases the lock first, if it is held. */
+void interlock_lock_destroy(interlock_lock* lock);
+
+/* Blocks until the conversion ends. After a failure the lock keeps its mode. */
+interlock_status interlock_node_convert(interlock_node* node, interlock_lock_id lock,
+                                        interlock_mode mode,
+                                        const interlock_request_options* options);
+/* Also cancels the lock's pending request. Blocks only with `acknowledge`. No release waits for
+ * disk writes: first await the completion of each write that the lock covers. */
+interlock_status interlock_node_release(interlock_node* node, interlock_lock_id lock,
+                                        const interlock_release_options* options);
+/* A request that was pending ends with CANCELLED. */
+interlock_status interlock_node_cancel(interlock_node* node, interlock_lock_id lock,
+                                       bool* was_pending);
+/* The value block as read with the lock's latest grant. */
+interlock_status interlock_node_get_value(interlock_node* node, interlock_lock_id lock,
+                                          interlock_value_block* value);
+/* Needs PW or EX. The value is written when the lock is released or converted down. */
+interlock_status interlock_node_set_value(interlock_node* node, interlock_lock_id lock,
+                                          const void* bytes, size_t byte_count);
+interlock_status interlock_node_locate(interlock_node* node, const char* name, size_t name_size,
+                                       interlock_location* location);
+
+/* Blocking fenced disk I/O, at any byte offset. */
+
+interlock_status interlock_node_read_disk(interlock_node* node, uint64_t offset, void* buffer,
+                                          size_t byte_count);
+/* With is_durable, success means that the bytes survive a power loss. */
+interlock_status interlock_node_write_disk(interlock_node* node, uint64_t offset, const void* bytes,
+                                           size_t byte_count, bool is_durable);
+/* Makes every completed write durable. */
+interlock_status interlock_node_flush_disk(interlock_node* node);
+interlock_status interlock_node_get_disk_size(const interlock_node* node, uint64_t* byte_count);
+
+/* Transactions. A handle is this node's part of a transaction, and owns its locks. */
+
+interlock_status interlock_node_begin_transaction(interlock_node* node,
+                                                  const interlock_transaction_options* options,
+                                                  interlock_transaction** transaction);
+/* Takes part in a transaction that began on any node. */
+interlock_status interlock_node_join_transaction(interlock_node* node, interlock_transaction_id id,
+                                                 const interlock_transaction_options* options,
+                                                 interlock_transaction** transaction);
+/* Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
+ * `acknowledge`. The handle must still be destroyed. */
+interlock_status interlock_transaction_end(interlock_transaction* transaction,
+                                           const interlock_release_options* options);
+/* Ends the transaction first, with invalidate_value, if it has not ended. */
+void interlock_transaction_destroy(interlock_transaction* transaction);
+
+interlock_status interlock_transaction_get_id(const interlock_transaction* transaction,
+                                              interlock_transaction_id* id);
+interlock_status interlock_transaction_set_label(interlock_transaction* transaction,
+                                                 const char* label, size_t label_size);
+interlock_status interlock_transaction_set_victim_cost(interlock_transaction* transaction,
+                                                       uint32_t cost);
+/* Blocks until a new lock is granted. */
+interlock_status interlock_transaction_acquire(interlock_transaction* transaction, const char* name,
+                                               size_t name_size, interlock_mode mode,
+                                               const interlock_request_options* options,
+                                               interlock_lock_id* lock);
+/* Requests `count` locks in one round trip. If one fails, releases the others. They are granted in
+ * any order, so two callers can deadlock even if both sort their names. */
+interlock_status interlock_transaction_acquire_all(
+    interlock_transaction* transaction, const interlock_lock_specification* specifications,
+    size_t count, const interlock_request_options* options, interlock_lock_id* locks);
+/* Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock. */
+interlock_status interlock_transaction_hold_at_least(interlock_transaction* transaction,
+                                                     const char* name, size_t name_size,
+                                                     interlock_mode mode,
+                                                     const interlock_request_options* options,
+                                                     interlock_hold_result* result);
+/* Counts a lock taken outside any transaction as this one's in deadlock detection, until it is
+ * detached or the transaction ends. */
+interlock_status interlock_transaction_attach(interlock_transaction* transaction,
+                                              interlock_lock_id lock);
+interlock_status interlock_transaction_detach(interlock_transaction* transaction,
+                                              interlock_lock_id lock);
+
+/* Completion queues. A call that returns an error produces no event. An accepted lock request ends
+ * in exactly one GRANTED or FAILED, after at most one QUEUED. Events carry the call's `context`. */
+
+interlock_status interlock_node_create_queue(interlock_node* node, interlock_queue** queue);
+/* Waits for the queue's disk operations. It cancels no request and releases no lock. */
+void interlock_queue_destroy(interlock_queue* queue);
+
+/* `transaction` may be NULL. Blocking notices come to this queue. */
+interlock_status interlock_queue_request_lock(interlock_queue* queue,
+                                              interlock_transaction* transaction, const char* name,
+                                              size_t name_size, interlock_mode mode,
+                                              const interlock_request_options* options,
+                                              void* context, interlock_lock_id* lock);
+/* Accepts all `count` requests or none. Each then has its own events and outcome. */
+interlock_status interlock_queue_request_locks(interlock_queue* queue,
+                                               interlock_transaction* transaction,
+                                               const interlock_lock_specification* specifications,
+                                               size_t count,
+                                               const interlock_request_options* options,
+                                               void* context, interlock_lock_id* locks);
+interlock_status interlock_queue_request_conversion(interlock_queue* queue, interlock_lock_id lock,
+                                                    interlock_mode mode,
+                                                    const interlock_request_options* options,
+                                                    void* context);
+/* Produces GRANTED even if nothing changes. */
+interlock_status interlock_queue_request_at_least(interlock_queue* queue,
+                                                  interlock_transaction* transaction,
+                                                  const char* name, size_t name_size,
+                                                  interlock_mode mode,
+                                                  const interlock_request_options* options,
+                                                  void* context, interlock_hold_result* result);
+/* These two produce RELEASED only with `acknowledge`. */
+interlock_status interlock_queue_release(interlock_queue* queue, interlock_lock_id lock,
+                                         const interlock_release_options* options, void* context);
+interlock_status interlock_queue_end_transaction(interlock_queue* queue,
+                                                 interlock_transaction* transaction,
+                                                 const interlock_release_options* options,
+                                                 void* context);
+/* For the recovery handler: takes over a lock of a fenced incarnation, ahead of every waiter.
+ * `transaction` may be NULL. */
+interlock_status interlock_queue_adopt_lock(interlock_queue* queue,
+                                            interlock_transaction* transaction, const char* name,
+                                            size_t name_size, interlock_mode mode, void* context,
+                                            interlock_lock_id* lock);
+interlock_status interlock_queue_locate(interlock_queue* queue, const char* name, size_t name_size,
+                                        void* context);
+
+/* Buffers must stay valid until DISK_COMPLETED. A completed write can no longer change the disk. */
+interlock_status interlock_queue_read_disk(interlock_queue* queue, uint64_t offset, void* buffer,
+                                           size_t byte_count, void* context);
+interlock_status interlock_queue_write_disk(interlock_queue* queue, uint64_t offset,
+                                            const void* bytes, size_t byte_count, bool is_durable,
+                                            void* context);
+interlock_status interlock_queue_flush_disk(interlock_queue* queue, void* context);
+
+/* Delivers the MEMBER_*, REBUILD_COMPLETED and RECOVERY_REQUESTED events. One queue per node. */
+interlock_status interlock_queue_subscribe_membership(interlock_queue* queue, void* context);
+
+/* Stores up to `capacity` events and their number, waiting up to timeout_ns for the first. A
+ * negative timeout_ns waits without limit. Pass sizeof(interlock_event) as event_size. A grant is
+ * handed over only while the node's lease is valid. */
+interlock_status interlock_queue_poll(interlock_queue* queue, interlock_event* events,
+                                      size_t event_size, size_t capacity, int64_t timeout_ns,
+                                      size_t* event_count);
+/* Makes the current or the next poll return at once. */
+interlock_status interlock_queue_wake(interlock_queue* queue);
+/* The descriptor is readable while the queue has events. The queue owns it. */
+interlock_status interlock_queue_get_file_descriptor(interlock_queue* queue, int* descriptor);
+/* Makes a poll also return while `descriptor` is readable. One per queue; -1 removes it. */
+interlock_status interlock_queue_watch_descriptor(interlock_queue* queue, int descriptor);
+
+#pragma GCC visibility pop
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* INTERLOCK_INTERLOCK_H */

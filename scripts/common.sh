@@ -1,0 +1,39 @@
+# shellcheck shell=bash
+# Shared by the scripts, which source it. Sets `root` to the top of the checkout.
+
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+
+# Prints how many jobs can run at once, if each needs $1 cores and $2 MiB of memory.
+get_job_count() {
+  local by_cores=$(($(nproc) / $1)) by_memory
+  by_memory=$(awk -v size="$2" '/^MemAvailable:/ { print int($2 / 1024 / size) }' /proc/meminfo)
+  local count=$((by_cores < by_memory ? by_cores : by_memory))
+  echo $((count > 1 ? count : 1))
+}
+
+# Installs the missing packages of the groups that the regular expression $1 matches.
+install_packages() {
+  local package group missing=() sudo=()
+  while read -r package group; do
+    if [[ $group =~ ^($1)$ ]] &&
+      [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>&1) != installed ]]; then
+      missing+=("$package")
+    fi
+  done <"$root/scripts/packages.txt"
+  ((${#missing[@]} > 0)) || return 0
+  echo "Installing ${missing[*]}" >&2
+  ((EUID == 0)) || sudo=(sudo)
+  "${sudo[@]}" apt-get update -qq
+  "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -y -qq --no-install-recommends "${missing[@]}"
+}
+
+# Configures the build directory $1, relative to the checkout, with the CMake options that follow.
+configure_build() {
+  cmake -S "$root" -B "$root/$1" -G Ninja --log-level=WARNING "${@:2}"
+}
+
+# Builds every target in the build directory $1.
+run_build() {
+  cmake --build "$root/$1" --parallel "$(get_job_count 1 1024)"
+}
