@@ -1,6 +1,8 @@
 // The C API's error message and text forms.
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/text.hpp"
 #include "c_api/conversions.hpp"
 

@@ -8,15 +8,10 @@
 #include <climits>
 #include <cstdio>
 
-#include "base/text.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::server {
 namespace {
-
-constexpr std::string_view kTemporarySuffix = "~";
-constexpr std::size_t kMaxSocketPathSize =
-    sizeof(sockaddr_un::sun_path) - kTemporarySuffix.size() - 1;
 
 // Returns 0 if the file does not exist.
 ino_t get_inode(const std::filesystem::path& path) {
@@ -34,16 +29,6 @@ Listener::~Listener() {
   }
 }
 
-Status Listener::check_socket_path(const std::filesystem::path& socket_file) {
-  const std::string& path = socket_file.native();
-  if (path.size() <= kMaxSocketPathSize) {
-    return {};
-  }
-  return {StatusCode::invalid_argument,
-          fmt::format("socket_file {} has {} bytes; the limit for a Unix socket is {}",
-                      escape_bytes(path), path.size(), kMaxSocketPathSize)};
-}
-
 Status Listener::publish_files(const std::filesystem::path& socket_file,
                                const std::filesystem::path& pid_file) {
   if (Status status = posix::write_pid_file(pid_file, ::getpid()); !status.is_ok()) {
@@ -52,8 +37,11 @@ Status Listener::publish_files(const std::filesystem::path& socket_file,
   files_.push_back({pid_file, get_inode(pid_file)});
 
   sockaddr_un address{.sun_family = AF_UNIX};
-  const std::string temporary_path = socket_file.native() + std::string(kTemporarySuffix);
-  temporary_path.copy(address.sun_path, sizeof(address.sun_path) - 1);
+  // The name is short, since the final path may already fill the address.
+  const std::string temporary_path = socket_file.parent_path() / fmt::format("~{:x}", ::getpid());
+  if (temporary_path.copy(address.sun_path, sizeof(address.sun_path) - 1) < temporary_path.size()) {
+    return posix::make_file_error("listen on", socket_file, ENAMETOOLONG);
+  }
   ::unlink(address.sun_path);
   socket_ = posix::FileDescriptor(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // No client can connect before listen(). The kernel lowers the backlog to net.core.somaxconn.

@@ -19,9 +19,6 @@ class Listener {
   Listener& operator=(const Listener&) = delete;
   ~Listener();
 
-  // Fails if `socket_file` is too long for a socket address.
-  static Status check_socket_path(const std::filesystem::path& socket_file);
-
   // Atomically replaces `pid_file` and then `socket_file`. The socket is non-blocking and
   // owner-only, and it accepts connections from the moment that it appears.
   Status publish_files(const std::filesystem::path& socket_file,

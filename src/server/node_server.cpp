@@ -222,9 +222,6 @@ class NodeServer {
 
 }  // namespace
 
-Status run_node_server(const NodeServerOptions& options) {
-  Status status = Listener::check_socket_path(options.socket_file);
-  return status.is_ok() ? NodeServer(options).run() : status;
-}
+Status run_node_server(const NodeServerOptions& options) { return NodeServer(options).run(); }
 
 }  // namespace interlock::server

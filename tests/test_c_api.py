@@ -1,0 +1,14 @@
+"""Runs the C API's test program, src/c_api/c_api_test.c, against a disk service."""
+
+import subprocess
+
+from support.cluster import BINARY, TOLERANT_TIMING
+from support.waiting import TIMEOUT
+
+
+def test_c_program_passes(create_cluster):
+    cluster = create_cluster(2, TOLERANT_TIMING)
+    cluster.start_disk()
+    result = subprocess.run([BINARY.with_name("c_api_test"), cluster.config_file],
+                            capture_output=True, text=True, timeout=2 * TIMEOUT, check=False)
+    assert (result.returncode, result.stdout) == (0, "passed\n"), result.stderr
