@@ -81,6 +81,13 @@ I expected the two searches to meet after about the square root of the vertices.
 third of the steps. That changes neither the growth nor the miss of the 2 s bound, and needs reversed
 edges, so I removed it (it is in commit fef5f66) and kept the doubling. The limit is in the manual.
 
+## Planted bugs
+
+Eight guards were removed one at a time: the version comparison, the name comparison, the epoch
+check, each of the two `VictimRegistry` rules, the request for a round from a node with no wait, the
+wait for every member in a new epoch, and the omission of a cycle that needs another victim's mode.
+The tests caught six. The last two got tests of their own, which catch them.
+
 ## Wrong guesses
 
 - The pause after a round was 50 ns per step, and did not count the resolver's own answers to the

@@ -227,6 +227,29 @@ TEST_F(DeadlockDetectorTest, IgnoresCancelOfAnEarlierEpoch) {
   expect_final_victims({kSecondWait});
 }
 
+TEST_F(DeadlockDetectorTest, StartsNoRoundUntilEveryMemberIsInTheEpoch) {
+  cluster_.pause_node(3, 500ms);
+  cluster_.change_epoch(kAllNodes);
+  cluster_.add_scenario(make_ring(1, 2));
+  cluster_.run_for(400ms);
+  EXPECT_THAT(cluster_.get_victims(), IsEmpty());
+  expect_final_victims({kSecondWait});
+}
+
+// The cycle of transactions 1 and 3 exists only while transaction 1 waits for EX on "t". That
+// request is the victim of the cycle with transaction 2, whose confirmation takes longer.
+TEST_F(DeadlockDetectorTest, TakesNoVictimFromACycleThatNeedsAnotherVictimsMode) {
+  Scenario scenario{make_wait(1, "t"),          make_hold(2, "t", Mode::PR), make_hold(1, "b"),
+                    make_wait(2, "b"),          make_hold(3, "a"),           make_wait(1, "a"),
+                    make_wait(3, "t", Mode::PR)};
+  for (LockSpec& lock : scenario) {
+    lock.victim_cost = lock.transaction;
+  }
+  cluster_.set_node_delay(2, 5ms);
+  cluster_.add_scenario(scenario);
+  expect_final_victims({0});
+}
+
 TEST(DeadlockFailoverTest, TakesOneVictimWheneverTheResolverStops) {
   for (Duration delay = 0us; delay < 8ms; delay += 50us) {
     FakeCluster cluster;
