@@ -6,7 +6,7 @@ namespace interlock {
 namespace {
 
 // A partition decision waits for members that pause repeatedly at most this many timeouts.
-constexpr int kMaxDeferralTimeoutCount = 3;
+constexpr int kMaxDeferralTimeoutCount = 2;
 
 class EvictionDecider {
  public:
@@ -86,12 +86,12 @@ class EvictionDecider {
     const NodeMask unsettled_nodes = select_peers([&](NodeId node) {
       return input_.heartbeats.get_running_duration(node).value_or(Duration::zero()) < timeout / 2;
     });
-    if (unsettled_nodes == 0) {
-      return true;
-    }
-    const Duration deferral_limit = kMaxDeferralTimeoutCount * timeout;
-    return input_.heartbeats.get_observed_duration() >= deferral_limit &&
-           input_.peers.get_silent_nodes(input_.now, nodes_ & ~own_bit_, deferral_limit) != 0;
+    Duration failure_duration{};
+    visit_nodes(nodes_, [&](NodeId node) {
+      failure_duration =
+          std::max(failure_duration, input_.heartbeats.get_link_failure_duration(node));
+    });
+    return unsettled_nodes == 0 || failure_duration >= kMaxDeferralTimeoutCount * timeout;
   }
 
   // The established members decide among themselves, so no number of newcomers displaces one.

@@ -14,9 +14,9 @@ void HeartbeatMonitor::track_member(NodeId node, MemberId member) {
 
 void HeartbeatMonitor::restart_observation() {
   has_read_ = false;
-  restart_clock_ = clock_;
   for (Entry& entry : entries_) {
     entry.change_clock = clock_;
+    entry.link_failure_clock = clock_;
     entry.running_since_clock.reset();
   }
 }
@@ -52,6 +52,9 @@ void HeartbeatMonitor::record_slot(Entry& entry, std::string_view bytes) const {
   if (!entry.running_since_clock || clock_ - entry.change_clock > timing_.get_pause_threshold()) {
     entry.running_since_clock = clock_;
   }
+  if (entry.slot.timed_out_nodes == 0) {
+    entry.link_failure_clock = clock_;
+  }
   entry.slot = *slot;
   entry.change_clock = clock_;
 }
@@ -71,6 +74,11 @@ std::optional<Duration> HeartbeatMonitor::get_running_duration(NodeId node) cons
     return std::nullopt;
   }
   return entry.change_clock - *entry.running_since_clock;
+}
+
+Duration HeartbeatMonitor::get_link_failure_duration(NodeId node) const {
+  const Entry& entry = entries_[node];
+  return entry.slot.timed_out_nodes != 0 ? clock_ - entry.link_failure_clock : Duration::zero();
 }
 
 }  // namespace interlock

@@ -26,12 +26,12 @@ class HeartbeatMonitor {
 
   // Whether the newest read is recent enough to justify an eviction.
   bool is_current(MonotonicTime now) const;
-  // The observation time since the last restart.
-  Duration get_observed_duration() const { return clock_ - restart_clock_; }
   // A lower bound on the time for which the member had not renewed when the newest read ran.
   Duration get_age(NodeId node) const;
   // How long the member has been seen renewing with no pause. Nothing if it may be paused now.
   std::optional<Duration> get_running_duration(NodeId node) const;
+  // For how long the member has been seen reporting some timed-out link.
+  Duration get_link_failure_duration(NodeId node) const;
   // The member's newest slot. Its sequence is 0 if none has been read.
   const HeartbeatSlot& get_slot(NodeId node) const { return entries_[node].slot; }
 
@@ -40,6 +40,7 @@ class HeartbeatMonitor {
     HeartbeatSlot slot;
     Duration change_clock{};
     std::optional<Duration> running_since_clock;
+    Duration link_failure_clock{};
   };
 
   void record_slot(Entry& entry, std::string_view bytes) const;
@@ -47,7 +48,6 @@ class HeartbeatMonitor {
   MembershipTiming timing_;
   std::array<Entry, kMaxNodeCount> entries_;
   Duration clock_{};
-  Duration restart_clock_{};
   bool has_read_ = false;  // Since the last restart.
   MonotonicTime last_send_time_;
   MonotonicTime last_reply_time_;
