@@ -16,7 +16,7 @@ enum class Placement : std::uint8_t {
 
 // Choices that affect speed only. Nodes with different policies work together.
 struct MasterPolicy {
-  Placement placement = Placement::first_requester;
+  Placement placement = Placement::adaptive;
   // The lead in requests that a node needs to become master, from 1 to 100.
   std::uint32_t remaster_threshold = 4;
   // How long a resource without locks keeps its master, and how many such resources a node keeps.
@@ -24,7 +24,7 @@ struct MasterPolicy {
   std::uint32_t max_idle_resource_count = 65536;
 
   // Lets nodes grant a hot shared mode locally.
-  bool is_delegation_enabled = false;
+  bool is_delegation_enabled = true;
   // Consecutive shared grants that make a resource hot, from 1 to 255. Doubles with each recall.
   std::uint32_t delegation_threshold = 8;
   // How long a node keeps a delegation that it does not use, and how many it keeps.
@@ -32,7 +32,7 @@ struct MasterPolicy {
   std::uint32_t max_delegation_count = 65536;
 
   // Lets the only holder of a resource convert up without a message.
-  bool is_local_upgrade_enabled = false;
+  bool is_local_upgrade_enabled = true;
 };
 
 }  // namespace interlock
