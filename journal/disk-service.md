@@ -85,3 +85,13 @@ unchanged, while a 60,000-byte swap, a fence and a restart succeeded.
 Probing for a free port and closing it leaves the port to any other cluster until the node binds it, and again while
 the node is down. A socket that is bound with `SO_REUSEADDR` and never listens keeps other clusters' probes out,
 lets the node listen, and still refuses connections while the node is down, which failure detection needs.
+
+## Starting a local cluster
+
+The first `interlock cluster` started every node at once. That took 0.34 s for 8 nodes, but 74 s for 64, which
+passed through 389 epochs instead of 64: every join makes every member rebuild, the host saturated, and members
+were evicted and rejoined. Starting each node after the previous rebuild takes 0.36 s and 9.9 s, in 64 epochs. Both
+runs shared the host with other work (load average 45 to 66 afterwards).
+
+With real nodes, a 3 s pause of the service and a kill with a 3 s outage changed no epoch, at 8 and at 64 nodes. An
+idle node of 8 cost 1.2 to 1.3% of a core, plus 0.3 to 0.4% in the service. One of 64 cost 2.6 to 3.1%, plus 0.4 to 0.5%.

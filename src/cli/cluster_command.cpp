@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <span>
 
 #include "cli/command.hpp"
 #include "cluster/local_cluster.hpp"
@@ -16,7 +17,7 @@ using namespace std::chrono_literals;
 using posix::TerminationSignals;
 
 constexpr Duration kJoinTimeout = 120s;
-constexpr Duration kJoinPollInterval = 10ms;
+constexpr Duration kJoinPollInterval = 5ms;
 constexpr Duration kExitPollInterval = 500ms;
 // A graceful leave needs the disk. With the disk down, the nodes are killed after this long.
 constexpr Duration kNodeStopTimeout = 4s;
@@ -26,7 +27,7 @@ struct ClusterOptions {
   std::string directory;
 };
 
-// Returns whether the node's socket answers INFO with `member_count` members.
+// Returns whether the node's socket answers INFO with member_count members and no rebuild.
 bool has_joined(const NodeConfig& node, std::size_t member_count) {
   constexpr timeval kTimeout{1, 0};
   const std::unique_ptr<redisContext, decltype(&redisFree)> connection(
@@ -37,9 +38,12 @@ bool has_joined(const NodeConfig& node, std::size_t member_count) {
   }
   const std::unique_ptr<redisReply, decltype(&freeReplyObject)> reply(
       static_cast<redisReply*>(redisCommand(connection.get(), "INFO")), freeReplyObject);
-  return reply && reply->type == REDIS_REPLY_STRING &&
-         std::string_view(reply->str, reply->len)
-                 .find(fmt::format("\nmembers:{}\r\n", member_count)) != std::string_view::npos;
+  if (!reply || reply->type != REDIS_REPLY_STRING) {
+    return false;
+  }
+  const std::string_view info(reply->str, reply->len);
+  return info.find(fmt::format("\nmembers:{}\r\n", member_count)) != std::string_view::npos &&
+         info.find("\nrebuilding:0\r\n") != std::string_view::npos;
 }
 
 // Starts the processes of one local cluster, and stops them on destruction.
@@ -55,7 +59,9 @@ class ClusterSupervisor {
     }
   }
 
-  Status start_processes() {
+  // Each join makes every member rebuild. Nodes join one at a time, because 64 simultaneous joins
+  // can saturate a host until members evict each other. Returns ok also after a termination signal.
+  Status start_processes(TerminationSignals& signals) {
     Result<ChildProcess> disk = start_disk(get_config_file(directory_), directory_ / "disk.log");
     if (!disk.is_ok()) {
       return disk.get_status();
@@ -70,23 +76,9 @@ class ClusterSupervisor {
         return process.get_status();
       }
       running_[name] = &nodes_.emplace_back(*std::move(process));
-    }
-    return {};
-  }
-
-  // Returns ok also when a termination signal ends the wait.
-  Status wait_until_joined(TerminationSignals& signals) {
-    const auto deadline = std::chrono::steady_clock::now() + kJoinTimeout;
-    for (const NodeConfig& node : config_.nodes) {
-      while (!signals.wait_for_signal(0s) && !has_joined(node, nodes_.size())) {
-        if (const std::optional<std::string> description = collect_exit()) {
-          return {StatusCode::io_error, "the cluster did not start: " + *description};
-        }
-        if (std::chrono::steady_clock::now() > deadline) {
-          return {StatusCode::timeout, fmt::format("node {} did not see {} members within {} s",
-                                                   node.id, nodes_.size(), kJoinTimeout / 1s)};
-        }
-        signals.wait_for_signal(kJoinPollInterval);
+      if (Status status = wait_until_joined(signals);
+          !status.is_ok() || signals.wait_for_signal(0s)) {
+        return status;
       }
     }
     return {};
@@ -104,6 +96,24 @@ class ClusterSupervisor {
   }
 
  private:
+  // Waits for the nodes that were started, or for a termination signal.
+  Status wait_until_joined(TerminationSignals& signals) {
+    const auto deadline = std::chrono::steady_clock::now() + kJoinTimeout;
+    for (const NodeConfig& node : std::span(config_.nodes).first(nodes_.size())) {
+      while (!signals.wait_for_signal(0s) && !has_joined(node, nodes_.size())) {
+        if (const std::optional<std::string> description = collect_exit()) {
+          return {StatusCode::io_error, "the cluster did not start: " + *description};
+        }
+        if (std::chrono::steady_clock::now() > deadline) {
+          return {StatusCode::timeout, fmt::format("node {} did not see {} members within {} s",
+                                                   node.id, nodes_.size(), kJoinTimeout / 1s)};
+        }
+        signals.wait_for_signal(kJoinPollInterval);
+      }
+    }
+    return {};
+  }
+
   std::filesystem::path directory_;
   ClusterConfig config_;
   std::optional<ChildProcess> disk_;
@@ -120,10 +130,7 @@ Status run_cluster(const ClusterOptions& options) {
     return config.get_status();
   }
   ClusterSupervisor supervisor(directory, *std::move(config));
-  Status status = supervisor.start_processes();
-  if (status.is_ok()) {
-    status = supervisor.wait_until_joined(signals);
-  }
+  Status status = supervisor.start_processes(signals);
   if (!status.is_ok() || signals.wait_for_signal(0s)) {
     return status;
   }
