@@ -191,7 +191,8 @@ class INTERLOCK_API CompletionQueue {
   Status locate(std::string_view name, void* context);
 
   // Fenced disk I/O at any byte offset. Buffers must stay valid until `disk_completed`. When a
-  // write completes, with any status, it can no longer change the disk.
+  // write completes, it can no longer change the disk. After `fenced` that holds from the node's
+  // fence on, which precedes every new grant of its locks. Concurrent operations run in any order.
   Status read_disk(std::uint64_t offset, std::span<std::byte> buffer, void* context);
   // With is_durable, success means that the bytes survive a power loss.
   Status write_disk(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,

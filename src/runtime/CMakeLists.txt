@@ -9,5 +9,9 @@ interlock_add_test(runtime LIBRARIES interlock_runtime interlock_cluster
                    SOURCES blocking_call_test.cpp completion_queue_test.cpp concurrency_test.cpp
                            node_test.cpp)
 if(INTERLOCK_BUILD_TESTS)
-  add_dependencies(runtime_test interlock_cli interlock_disk_plugin)
+  add_executable(call_benchmark call_benchmark.cpp)
+  target_link_libraries(call_benchmark PRIVATE interlock_runtime interlock_cluster
+                                               benchmark::benchmark_main)
+  add_dependencies(runtime_test interlock_cli)
+  add_dependencies(call_benchmark interlock_cli)
 endif()

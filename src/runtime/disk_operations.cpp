@@ -44,7 +44,7 @@ Status DiskOperations::submit(const Operation& operation, EventTarget target, St
 bool DiskOperations::drain(MonotonicTime deadline) {
   std::unique_lock lock(count_mutex_);
   is_draining_ = true;
-  return queue_drained_.wait_until(lock, deadline, [this] { return outstanding_count_ == 0; });
+  return queue_drained_.wait_until(lock, deadline, [this] { return counts_by_queue_.empty(); });
 }
 
 void DiskOperations::wait_for_queue(std::uint32_t queue) {
@@ -57,19 +57,12 @@ Status DiskOperations::add_operation(std::uint32_t queue) {
   if (is_draining_) {
     return {StatusCode::fenced, "the node is leaving the cluster"};
   }
-  if (outstanding_count_ == kMaxOutstandingCount) {
-    return {StatusCode::retryable,
-            fmt::format("{} disk operations are outstanding, which is the limit",
-                        kMaxOutstandingCount)};
-  }
-  ++outstanding_count_;
   ++counts_by_queue_[queue];
   return {};
 }
 
 void DiskOperations::remove_operation(std::uint32_t queue) {
   const std::lock_guard lock(count_mutex_);
-  --outstanding_count_;
   if (--counts_by_queue_[queue] == 0) {
     counts_by_queue_.erase(queue);
     queue_drained_.notify_all();

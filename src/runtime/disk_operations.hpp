@@ -14,9 +14,6 @@ namespace interlock::detail {
 // Thread-safe.
 class DiskOperations {
  public:
-  // Beyond this many outstanding operations, a new one gets `retryable`.
-  static constexpr std::size_t kMaxOutstandingCount = 65536;
-
   // Starts one operation on the client, and returns the client's result.
   using Operation = std::function<Status(DiskDataClient&, DiskDataClient::CompletionCallback)>;
 
@@ -43,7 +40,6 @@ class DiskOperations {
   std::mutex count_mutex_;
   std::condition_variable queue_drained_;
   boost::unordered_flat_map<std::uint32_t, std::size_t> counts_by_queue_;  // No zero entries.
-  std::size_t outstanding_count_ = 0;
   bool is_draining_ = false;
 
   std::mutex client_mutex_;  // Never taken by a callback.

@@ -31,8 +31,9 @@ class NodeLog {
  private:
   void log_record_events(const MembershipAgent& membership);
 
-  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   std::shared_ptr<spdlog::logger> logger_;
+  // Destroyed first: its thread writes the pending lines, and exits.
+  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   std::uint32_t logged_event_epoch_ = 0;
   std::uint32_t logged_epoch_ = 0;
   RebuildPhase logged_phase_ = RebuildPhase::flushing;
