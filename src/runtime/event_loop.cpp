@@ -6,40 +6,103 @@
 
 namespace interlock::detail {
 
+template <typename Sleep>
+void EventLoop::sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& signal,
+                               Sleep&& sleep) {
+  {
+    const EngineHost::Guard guard(host_);
+    if (poll.queue.get_change_count() != poll.change_count) {
+      return;
+    }
+    poll.queue.begin_sleep(signal);
+  }
+  sleep();
+  const EngineHost::Guard guard(host_);
+  poll.queue.end_sleep();
+}
+
 void EventLoop::run_background() {
-  std::array<pollfd, 2> descriptors{
-      {{driver_.get_descriptor(), POLLIN}, {stop_signal_->get_descriptor(), POLLIN}}};
   while (!host_.is_stopped()) {
-    poll(descriptors.data(), descriptors.size(), -1);
+    ownership_.wait_in_background();
     driver_.run_iteration();
   }
 }
 
 std::size_t EventLoop::poll_queue(EventQueue& queue, std::span<Event> events, Duration timeout) {
   driver_.flush();
-  MonotonicTime deadline = kNever;
-  bool is_watched_readable = false;
-  for (bool has_slept = false;; has_slept = true) {
-    MonotonicTime now;
-    int watched_descriptor = -1;
-    {
-      const EngineHost::Guard guard(host_);
-      now = read_clock();
-      if (has_slept) {
-        queue.end_sleep();
-      } else {
-        deadline = add_timeout(now, timeout);
-      }
-      const std::size_t count = queue.take_events(events, host_.get_lease_state(now));
-      if (queue.consume_interrupt() || count != 0 || now >= deadline || is_watched_readable ||
-          events.empty()) {
-        return count;
-      }
-      queue.begin_sleep(queue.get_signal());
-      watched_descriptor = queue.get_watched_descriptor();
-    }
-    is_watched_readable = queue.get_signal()->wait(deadline - now, watched_descriptor);
+  const MonotonicTime start_time = read_clock();
+  Poll poll{queue, events, start_time, add_timeout(start_time, timeout)};
+  // An application that waits on the exported descriptor leaves the loop to the background thread.
+  if (take_events(poll) || events.empty() || (poll.is_exported && timeout <= Duration::zero())) {
+    return poll.event_count;
   }
+  if (ownership_.try_acquire(poll.now)) {
+    const bool is_complete = wait_as_owner(poll);
+    ownership_.release(poll.now);
+    if (is_complete) {
+      return poll.event_count;
+    }
+  }
+  wait_as_follower(poll);
+  return poll.event_count;
+}
+
+bool EventLoop::take_events(Poll& poll) {
+  const EngineHost::Guard guard(host_);
+  poll.now = read_clock();
+  poll.event_count = poll.queue.take_events(poll.events, host_.get_lease_state(poll.now));
+  poll.change_count = poll.queue.get_change_count();
+  poll.watched_descriptor = poll.queue.get_watched_descriptor();
+  poll.is_exported = poll.queue.is_exported();
+  return poll.queue.consume_interrupt() || poll.event_count != 0;
+}
+
+bool EventLoop::finish_wait(Poll& poll) {
+  return take_events(poll) || poll.is_watched_readable || poll.now >= poll.deadline;
+}
+
+bool EventLoop::wait_as_owner(Poll& poll) {
+  do {
+    poll.is_loop_readable = false;
+    if (poll.now >= poll.deadline) {
+      poll_descriptors(poll, false);
+    } else {
+      sleep_on_queue(poll, owner_signal_, [&] {
+        owner_timer_.set_deadline(poll.deadline);
+        poll_descriptors(poll, true);
+        poll.now = read_clock();
+      });
+    }
+    if (poll.is_loop_readable) {
+      driver_.run_iteration();
+    }
+    if (finish_wait(poll)) {
+      return true;
+    }
+  } while (!ownership_.should_yield(poll.now));
+  return false;
+}
+
+void EventLoop::wait_as_follower(Poll& poll) {
+  const std::shared_ptr<WakeSignal>& signal = poll.queue.get_signal();
+  while (poll.now < poll.deadline) {
+    sleep_on_queue(poll, signal, [&] {
+      poll.is_watched_readable = signal->wait(poll.deadline - poll.now, poll.watched_descriptor);
+    });
+    if (finish_wait(poll)) {
+      return;
+    }
+  }
+}
+
+void EventLoop::poll_descriptors(Poll& poll, bool blocks) {
+  std::array<pollfd, 4> requests{{{driver_.get_descriptor(), POLLIN},
+                                  {poll.watched_descriptor, POLLIN},
+                                  {owner_signal_->get_descriptor(), POLLIN},
+                                  {owner_timer_.get_descriptor(), POLLIN}}};
+  ::poll(requests.data(), blocks ? requests.size() : 2, blocks ? -1 : 0);
+  poll.is_loop_readable = requests[0].revents != 0;
+  poll.is_watched_readable = requests[1].revents != 0;
 }
 
 }  // namespace interlock::detail

@@ -74,6 +74,7 @@ int EventQueue::export_descriptor(WakeList& wake_list) {
 }
 
 void EventQueue::notify_consumer(WakeList& wake_list) {
+  change_count_.store(get_change_count() + 1, std::memory_order_relaxed);
   if (is_exported_) {
     set_signal(signal_, wake_list);
   }

@@ -50,11 +50,14 @@ class EventQueue {
   void interrupt(WakeList& wake_list);
   bool consume_interrupt() { return std::exchange(is_interrupted_, false); }
 
+  // Changes with each new event or interrupt. May be read without the mutex.
+  std::uint32_t get_change_count() const { return change_count_.load(std::memory_order_relaxed); }
   const std::shared_ptr<WakeSignal>& get_signal() const { return signal_; }
   // Between these two calls, a new event or an interrupt sets `signal`.
   void begin_sleep(const std::shared_ptr<WakeSignal>& signal) { sleep_signal_ = &signal; }
   void end_sleep();
   int export_descriptor(WakeList& wake_list);
+  bool is_exported() const { return is_exported_; }
 
   int get_watched_descriptor() const { return watched_descriptor_; }
   void set_watched_descriptor(int descriptor) { watched_descriptor_ = descriptor; }
@@ -74,6 +77,7 @@ class EventQueue {
   std::vector<Event> held_events_;
   boost::unordered_flat_set<LockId> held_locks_;
 
+  std::atomic<std::uint32_t> change_count_ = 0;
   std::shared_ptr<WakeSignal> signal_;
   const std::shared_ptr<WakeSignal>* sleep_signal_ = nullptr;
   int watched_descriptor_ = -1;

@@ -1,0 +1,43 @@
+// Decides whether a waiting caller or the background thread runs the event loop.
+#pragma once
+
+#include <atomic>
+
+#include "runtime/adaptive_mutex.hpp"
+#include "runtime/timer.hpp"
+
+namespace interlock::detail {
+
+// At most one caller owns the loop at a time. The background thread sleeps on an epoll instance, in
+// which the loop's descriptor is enabled only while no caller is responsible for it. So ownership
+// changes in either direction without a wake-up.
+// Thread-safe.
+class LoopOwnership {
+ public:
+  // The background thread also wakes while `stop_descriptor` is readable. Throws std::system_error.
+  LoopOwnership(int loop_descriptor, int stop_descriptor);
+
+  // Fails if another caller owns the loop.
+  bool try_acquire(MonotonicTime now);
+  void release(MonotonicTime now);
+  // Whether the owner should release the loop to a caller that has since asked for it.
+  bool should_yield(MonotonicTime now) const;
+
+  bool is_background_enabled() const { return is_background_enabled_.load(); }
+  // Blocks the background thread until the loop or the stop descriptor may be readable.
+  void wait_in_background();
+
+ private:
+  bool has_recent_contender(MonotonicTime now) const;
+  void set_background_enabled(bool is_enabled);
+
+  const int loop_descriptor_;
+  posix::FileDescriptor epoll_;
+  AdaptiveMutex mutex_;
+  bool is_owned_ = false;
+  MonotonicTime acquire_time_;
+  std::atomic<MonotonicTime> contention_time_{};
+  std::atomic<bool> is_background_enabled_ = true;
+};
+
+}  // namespace interlock::detail
