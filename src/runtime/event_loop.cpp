@@ -31,6 +31,10 @@ void EventLoop::run_background() {
 std::size_t EventLoop::poll_queue(EventQueue& queue, std::span<Event> events, Duration timeout) {
   driver_.flush();
   const MonotonicTime start_time = read_clock();
+  if (ownership_.is_neglected(start_time) && ownership_.try_acquire(start_time)) {
+    driver_.run_iteration();
+    ownership_.release(read_clock());
+  }
   Poll poll{queue, events, start_time, add_timeout(start_time, timeout)};
   // An application that waits on the exported descriptor leaves the loop to the background thread.
   if (take_events(poll) || events.empty() || (poll.is_exported && timeout <= Duration::zero())) {

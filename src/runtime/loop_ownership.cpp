@@ -7,6 +7,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// An absence of callers beyond this costs packets more than the background thread's wake-up would.
+constexpr Duration kLongAbsence = 200us;
+// After a long absence, release() is eager for this many times its length, up to kMaxEagerPeriod.
+constexpr int kEagerPeriodFactor = 10;
+constexpr Duration kMaxEagerPeriod = 100ms;
+// A caller that keeps finding events in its queue still runs the loop this often.
+constexpr Duration kMaxIterationInterval = 20us;
 // A caller that has waited longer than this is considered idle, as an owner and as a contender.
 constexpr Duration kIdleWait = 1ms;
 
@@ -21,7 +28,7 @@ int control_epoll(const posix::FileDescriptor& epoll, int operation, int descrip
 LoopOwnership::LoopOwnership(int loop_descriptor, int stop_descriptor)
     : loop_descriptor_(loop_descriptor),
       epoll_(posix::check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
-  for (const int descriptor : {loop_descriptor, stop_descriptor}) {
+  for (const int descriptor : {loop_descriptor, stop_descriptor, watchdog_.get_descriptor()}) {
     posix::check_result(control_epoll(epoll_, EPOLL_CTL_ADD, descriptor, EPOLLIN), "epoll_ctl");
   }
 }
@@ -32,15 +39,29 @@ bool LoopOwnership::try_acquire(MonotonicTime now) {
     contention_time_.store(now, std::memory_order_relaxed);
     return false;
   }
+  if (const Duration absence = now - release_time_; absence > kLongAbsence) {
+    const Duration period = std::min(absence, kMaxEagerPeriod / kEagerPeriodFactor);
+    eager_end_time_ = std::max(eager_end_time_, now + kEagerPeriodFactor * period);
+  }
   acquire_time_ = now;
+  neglect_time_.store(kNever, std::memory_order_relaxed);
   set_background_enabled(false);
   return true;
 }
 
-void LoopOwnership::release(MonotonicTime /*now*/) {
+void LoopOwnership::release(MonotonicTime now) {
   const std::lock_guard lock(mutex_);
   is_owned_ = false;
-  set_background_enabled(true);
+  release_time_ = now;
+  if (now < eager_end_time_ || has_recent_contender(now)) {
+    set_background_enabled(true);
+    return;
+  }
+  neglect_time_.store(now + kMaxIterationInterval, std::memory_order_relaxed);
+  const MonotonicTime watchdog_time = watchdog_.get_deadline();
+  if (watchdog_time == kNever || watchdog_time < now + kMaxTakeoverDelay / 2) {
+    watchdog_.set_deadline(now + kMaxTakeoverDelay);
+  }
 }
 
 bool LoopOwnership::should_yield(MonotonicTime now) const {
@@ -50,16 +71,30 @@ bool LoopOwnership::should_yield(MonotonicTime now) const {
 
 void LoopOwnership::wait_in_background() {
   epoll_event event{};
-  epoll_wait(epoll_.get(), &event, 1, -1);
+  while (epoll_wait(epoll_.get(), &event, 1, -1) == 1 &&
+         event.data.fd == watchdog_.get_descriptor()) {
+    handle_watchdog();
+  }
 }
 
 bool LoopOwnership::has_recent_contender(MonotonicTime now) const {
   return now - contention_time_.load(std::memory_order_relaxed) < kIdleWait;
 }
 
+void LoopOwnership::handle_watchdog() {
+  const std::lock_guard lock(mutex_);
+  if (read_clock() >= watchdog_.get_deadline()) {
+    watchdog_.set_deadline(kNever);
+    if (!is_owned_) {
+      set_background_enabled(true);
+    }
+  }
+}
+
 void LoopOwnership::set_background_enabled(bool is_enabled) {
   if (is_background_enabled() != is_enabled) {
     is_background_enabled_ = is_enabled;
+    neglect_time_.store(kNever, std::memory_order_relaxed);
     control_epoll(epoll_, EPOLL_CTL_MOD, loop_descriptor_, is_enabled ? std::uint32_t{EPOLLIN} : 0);
   }
 }

@@ -11,15 +11,22 @@ namespace interlock::detail {
 // At most one caller owns the loop at a time. The background thread sleeps on an epoll instance, in
 // which the loop's descriptor is enabled only while no caller is responsible for it. So ownership
 // changes in either direction without a wake-up.
-// Thread-safe.
+//
+// A caller that leaves enables the background thread at once, unless callers have been returning
+// quickly. In that case it only keeps a watchdog timer ahead of the clock, and packets wait for the
+// next poll(), or kMaxTakeoverDelay at most. See journal/threads.md. Thread-safe.
 class LoopOwnership {
  public:
+  static constexpr Duration kMaxTakeoverDelay = std::chrono::milliseconds(1);
+
   // The background thread also wakes while `stop_descriptor` is readable. Throws std::system_error.
   LoopOwnership(int loop_descriptor, int stop_descriptor);
 
   // Fails if another caller owns the loop.
   bool try_acquire(MonotonicTime now);
   void release(MonotonicTime now);
+  // Whether the background thread is disabled, and no caller has owned the loop for a while.
+  bool is_neglected(MonotonicTime now) const { return now >= neglect_time_.load(); }
   // Whether the owner should release the loop to a caller that has since asked for it.
   bool should_yield(MonotonicTime now) const;
 
@@ -29,14 +36,19 @@ class LoopOwnership {
 
  private:
   bool has_recent_contender(MonotonicTime now) const;
+  void handle_watchdog();
   void set_background_enabled(bool is_enabled);
 
   const int loop_descriptor_;
   posix::FileDescriptor epoll_;
   AdaptiveMutex mutex_;
+  Timer watchdog_;
   bool is_owned_ = false;
   MonotonicTime acquire_time_;
+  MonotonicTime release_time_;
+  MonotonicTime eager_end_time_;  // Until then, release() enables the background thread.
   std::atomic<MonotonicTime> contention_time_{};
+  std::atomic<MonotonicTime> neglect_time_ = kNever;
   std::atomic<bool> is_background_enabled_ = true;
 };
 
