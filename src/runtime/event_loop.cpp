@@ -1,6 +1,7 @@
 #include "runtime/event_loop.hpp"
 
 #include <poll.h>
+#include <sched.h>
 
 #include <array>
 
@@ -21,9 +22,31 @@ void EventLoop::sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& si
   poll.queue.end_sleep();
 }
 
+template <typename Condition>
+bool EventLoop::spin_until(SpinPolicy& policy, MonotonicTime& now, Condition&& is_ready) {
+  while (policy.should_spin(now, driver_.get_send_time())) {
+    if (is_ready()) {
+      return true;
+    }
+    sched_yield();
+    const MonotonicTime start_time = std::exchange(now, read_clock());
+    policy.record_step(start_time, now);
+  }
+  return false;
+}
+
 void EventLoop::run_background() {
+  SpinPolicy policy;
+  pollfd request{driver_.get_descriptor(), POLLIN};
   while (!host_.is_stopped()) {
-    ownership_.wait_in_background();
+    MonotonicTime now = read_clock();
+    spin_until(policy, now,
+               [&] { return !ownership_.is_background_enabled() || ::poll(&request, 1, 0) == 1; });
+    if (std::exchange(request.revents, 0) == 0) {
+      ownership_.wait_in_background();
+      now = read_clock();
+    }
+    policy.record_input(now);
     driver_.run_iteration();
   }
 }
@@ -66,16 +89,24 @@ bool EventLoop::finish_wait(Poll& poll) {
 }
 
 bool EventLoop::wait_as_owner(Poll& poll) {
+  const auto is_ready = [&] {
+    poll_descriptors(poll, false);
+    return poll.is_loop_readable || poll.is_watched_readable || poll.now >= poll.deadline ||
+           poll.queue.get_change_count() != poll.change_count;
+  };
   do {
     poll.is_loop_readable = false;
     if (poll.now >= poll.deadline) {
       poll_descriptors(poll, false);
-    } else {
+    } else if (!spin_until(owner_spin_policy_, poll.now, is_ready)) {
       sleep_on_queue(poll, owner_signal_, [&] {
         owner_timer_.set_deadline(poll.deadline);
         poll_descriptors(poll, true);
         poll.now = read_clock();
       });
+    }
+    if (poll.is_loop_readable || poll.is_watched_readable) {
+      owner_spin_policy_.record_input(poll.now);
     }
     if (poll.is_loop_readable) {
       driver_.run_iteration();

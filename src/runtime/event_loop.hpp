@@ -5,6 +5,7 @@
 
 #include "runtime/io_driver.hpp"
 #include "runtime/loop_ownership.hpp"
+#include "runtime/spin_policy.hpp"
 
 namespace interlock::detail {
 
@@ -48,6 +49,9 @@ class EventLoop {
   // Calls sleep() unless the queue has changed. A change meanwhile sets `signal`.
   template <typename Sleep>
   void sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& signal, Sleep&& sleep);
+  // Calls is_ready() for as long as `policy` allows. Returns whether it became true.
+  template <typename Condition>
+  bool spin_until(SpinPolicy& policy, MonotonicTime& now, Condition&& is_ready);
   // Updates the readiness flags of `poll`. With `blocks`, first waits for them, owner_signal_ or
   // owner_timer_.
   void poll_descriptors(Poll& poll, bool blocks);
@@ -59,6 +63,7 @@ class EventLoop {
   // Used by the caller that owns the loop.
   std::shared_ptr<WakeSignal> owner_signal_ = WakeSignal::create_pollable();
   Timer owner_timer_;
+  SpinPolicy owner_spin_policy_;
 };
 
 }  // namespace interlock::detail

@@ -115,6 +115,7 @@ void IoDriver::send_output(MonotonicTime now, bool runs_timers) {
   for (const EngineOutput::Slice& slice : output_.slices) {
     transport_->send_messages(now, slice.node, bytes.substr(0, slice.size));
     bytes.remove_prefix(slice.size);
+    send_time_.store(now, std::memory_order_relaxed);
   }
   for (ControlRequest& request : output_.control_requests) {
     control_client_->submit(std::move(request));

@@ -33,6 +33,9 @@ class IoDriver final : public transport::TransportListener, public transport::Po
     }
   }
 
+  // When this node last sent to a peer.
+  MonotonicTime get_send_time() const { return send_time_.load(std::memory_order_relaxed); }
+
   void set_blocked_nodes(NodeMask nodes);
   // Sends the last output, and closes the port and every connection. Idempotent.
   void close();
@@ -52,6 +55,7 @@ class IoDriver final : public transport::TransportListener, public transport::Po
   transport::Poller poller_;
   Timer timer_;
   MonotonicTime iteration_time_;
+  std::atomic<MonotonicTime> send_time_{};
   EngineOutput output_;
   // Both are null after close().
   std::unique_ptr<transport::Transport> transport_;
