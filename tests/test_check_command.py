@@ -1,12 +1,10 @@
 """`interlock check` on files that are encoded here from docs/history-checker.md alone."""
 
 import json
-import os
 import struct
-import subprocess
-from pathlib import Path
 
-BINARY = os.environ.get("INTERLOCK_BINARY", Path(__file__).parents[1] / "build/bin/interlock")
+from support.cluster import run_interlock
+
 REQUEST, GRANTED, RELEASE, CLOSE = 0, 3, 5, 9
 MODE_EX = 5
 RING_SIZE = 4096
@@ -25,15 +23,10 @@ def write_hold(directory, node, grant_time_ns, hold_duration_ns):
     (directory / f"{node}.history").write_bytes(header.ljust(4096 + RING_SIZE, b"\0") + records)
 
 
-def run_check(directory, *arguments):
-    return subprocess.run([BINARY, "check", directory, *arguments], capture_output=True,
-                          text=True, timeout=120)
-
-
 def test_consecutive_holds_pass(tmp_path):
     write_hold(tmp_path, 0, grant_time_ns=10, hold_duration_ns=10)
     write_hold(tmp_path, 1, grant_time_ns=21, hold_duration_ns=10)
-    result = run_check(tmp_path, "--json")
+    result = run_interlock("check", tmp_path, "--json")
     assert result.returncode == 0
     report = json.loads(result.stdout)
     assert (report["violation_count"], report["request_count"]) == (0, 2)
@@ -43,15 +36,15 @@ def test_consecutive_holds_pass(tmp_path):
 def test_overlapping_holds_fail(tmp_path):
     write_hold(tmp_path, 0, grant_time_ns=10, hold_duration_ns=10)
     write_hold(tmp_path, 1, grant_time_ns=19, hold_duration_ns=10)
-    result = run_check(tmp_path)
+    result = run_interlock("check", tmp_path)
     assert result.returncode == 1
     assert 'exclusion: lock 1 of node 1 incarnation 1 holds "seat" in EX' in result.stdout
-    report = json.loads(run_check(tmp_path, "--json").stdout)
+    report = json.loads(run_interlock("check", tmp_path, "--json").stdout)
     assert report["violation_counts"]["exclusion"] == 1
     assert [violation["promise"] for violation in report["violations"]] == ["exclusion"]
 
 
 def test_empty_directory_is_a_usage_error(tmp_path):
-    result = run_check(tmp_path)
+    result = run_interlock("check", tmp_path)
     assert result.returncode == 2
     assert "no client's *.history file" in result.stderr

@@ -4,12 +4,12 @@ import json
 import os
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
+from support.cluster import BINARY
+from support.waiting import wait_until
 
-BINARY = os.environ.get("INTERLOCK_BINARY", Path(__file__).parents[1] / "build/bin/interlock")
 ERROR_KEYS = ("double_sold_seat_count", "damaged_confirmed_count", "partial_unconfirmed_count")
 TIMEOUT_S = 300
 
@@ -41,10 +41,7 @@ def start_demo(tmp_path):
         process.kill()
         process.communicate()
     assert list(tmp_path.iterdir()) == []
-    deadline = time.monotonic() + 30
-    while list_processes_using(tmp_path) and time.monotonic() < deadline:
-        time.sleep(0.1)
-    assert list_processes_using(tmp_path) == []
+    wait_until(lambda: not list_processes_using(tmp_path), "the demo's processes have ended")
 
 
 @pytest.fixture
@@ -52,7 +49,7 @@ def run_demo(start_demo):
     def run_to_end(*arguments, expected_status=0):
         process = start_demo("--json", "--duration", "2", *arguments)
         output, progress = process.communicate(timeout=TIMEOUT_S)
-        assert process.returncode == expected_status, output + progress
+        assert process.returncode == expected_status and output, output + progress
         result = json.loads(output)
         assert result["passed"] == (expected_status == 0)
         assert result["passed"] == all(result[key] == 0 for key in ERROR_KEYS)

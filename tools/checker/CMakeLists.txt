@@ -3,8 +3,9 @@ interlock_add_component(
   SOURCES checker.cpp deadlock_checker.cpp duration_histogram.cpp file_survey.cpp findings.cpp
           lock_tracker.cpp resource_checker.cpp timeline.cpp wait_graph.cpp
   LIBRARIES interlock_history)
-interlock_add_test(
-  checker
-  SOURCES deadlock_test.cpp directory_test.cpp exclusion_test.cpp queue_order_test.cpp
-          script_history.cpp soundness_test.cpp
-  LIBRARIES interlock_checker)
+interlock_add_test(checker
+                   SOURCES checker_test.cpp directory_test.cpp script_history.cpp soundness_test.cpp
+                   LIBRARIES interlock_checker)
+set_source_files_properties(
+  checker_test.cpp PROPERTIES COMPILE_DEFINITIONS
+                              CHECKER_TESTDATA_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/testdata")

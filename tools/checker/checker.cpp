@@ -40,7 +40,8 @@ std::vector<FileSurvey> survey_directory(const std::filesystem::path& directory,
                                          TransactionFilter& waiting_transactions) {
   std::vector<std::filesystem::path> paths;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == history::kFileExtension) {
+    // A file is empty if its writer was killed while creating it.
+    if (entry.path().extension() == history::kFileExtension && entry.file_size() > 0) {
       paths.push_back(entry.path());
     }
   }
@@ -183,7 +184,9 @@ CheckReport check_directory(const std::filesystem::path& directory, const CheckO
   }
   CheckReport report = summarize_surveys(timeline);
   Findings findings;
-  timeline.check_evictions(findings);
+  if (!options.is_partial) {
+    timeline.check_evictions(findings);
+  }
   SecondPass(timeline, waiting_transactions, options, report.checked_fraction < 1, findings)
       .check_all_windows(report);
   findings.fill_report(report);

@@ -57,8 +57,8 @@ struct DeadlockSample {
 };
 
 struct CheckOptions {
-  // Some clients or names are missing from the directory, so no check may rely on the absence of a
-  // lock. Sampling by WriterOptions::sampled_fraction is detected, and does not need this.
+  // Some clients, names or faults are missing from the directory, so no check may rely on their
+  // absence. Sampling by WriterOptions::sampled_fraction is detected, and does not need this.
   bool is_partial = false;
   // Optional. Called on the caller's thread; a sample's name is valid during the call.
   std::function<void(const HandoffSample&)> on_handoff;

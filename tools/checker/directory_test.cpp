@@ -62,6 +62,12 @@ TEST_F(DirectoryTest, RefusesFileOfAnotherFormat) {
   EXPECT_THAT(get_error(), HasSubstr("notes.history: the file does not start with a history"));
 }
 
+TEST_F(DirectoryTest, IgnoresFileWhoseWriterDiedBeforeTheHeader) {
+  write_holds(0, 1);
+  std::ofstream(directory_.get_path() / "empty.history").close();
+  EXPECT_EQ(check_history(directory_.get_path())->file_count, 1);
+}
+
 TEST_F(DirectoryTest, RefusesTruncatedFile) {
   write_holds(0, 1);
   std::filesystem::resize_file(get_only_file(), 10'000);

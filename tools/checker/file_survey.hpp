@@ -19,12 +19,12 @@ std::uint64_t get_transaction_key(const history::Record& request, std::size_t fi
 // time but changes no verdict. Thread-safe.
 class TransactionFilter {
  public:
-  void insert(std::uint64_t key) { get_word(key).fetch_or(get_bit(key)); }
-  bool contains(std::uint64_t key) const { return (get_word(key) & get_bit(key)) != 0; }
+  void insert(std::uint64_t key) { get_word(key).fetch_or(get_bit_mask(key)); }
+  bool contains(std::uint64_t key) const { return (get_word(key) & get_bit_mask(key)) != 0; }
 
  private:
   // Both bits of a key are in one word, so a lookup is one cache miss.
-  static std::uint64_t get_bit(std::uint64_t key) {
+  static std::uint64_t get_bit_mask(std::uint64_t key) {
     return std::uint64_t{1} << (key & 63) | std::uint64_t{1} << (key >> 6 & 63);
   }
   std::atomic<std::uint64_t>& get_word(std::uint64_t key) const {

@@ -146,13 +146,4 @@ CheckReport check_script(std::string_view script, const CheckOptions& options) {
   return *report;
 }
 
-std::vector<std::string> list_violations(std::string_view script, const CheckOptions& options) {
-  std::vector<std::string> lines;
-  for (const Violation& violation : check_script(script, options).violations) {
-    lines.push_back(
-        fmt::format("{}: {}", get_promise_name(violation.promise), violation.description));
-  }
-  return lines;
-}
-
 }  // namespace interlock::checker

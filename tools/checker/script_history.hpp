@@ -11,8 +11,6 @@
 // Other files are closed 1 ms after the script's last time.
 #pragma once
 
-#include <gmock/gmock.h>
-
 #include <string_view>
 
 #include "checker/checker.hpp"
@@ -20,13 +18,5 @@
 namespace interlock::checker {
 
 CheckReport check_script(std::string_view script, const CheckOptions& options = {});
-
-// Returns "PROMISE: DESCRIPTION" for each violation.
-std::vector<std::string> list_violations(std::string_view script, const CheckOptions& options = {});
-
-// Matches a list with exactly one violation, which matches the regular expression `pattern`.
-inline auto is_one_violation(const std::string& pattern) {
-  return testing::ElementsAre(testing::ContainsRegex(pattern));
-}
 
 }  // namespace interlock::checker

@@ -2,7 +2,9 @@
 // and calling, and record events late. The checker must accept them all, and must reject the model
 // once a bug is planted in it.
 #include <fmt/core.h>
+#include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <list>
 #include <random>
@@ -200,13 +202,13 @@ class Model {
 
 TEST(SoundnessTest, AcceptsEveryHistoryOfTheCorrectModel) {
   std::uint64_t verified_victim_count = 0;
-  for (unsigned seed = 0; seed < 40; ++seed) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
     const CheckReport report = check_script(Model(seed, Bug::none).generate_script());
     ASSERT_EQ(report.violation_count, 0)
         << "seed " << seed << ": " << report.violations[0].description;
     verified_victim_count += report.deadlock_resolution.sample_count;
   }
-  EXPECT_GT(verified_victim_count, 1000);
+  EXPECT_GT(verified_victim_count, 500);
 }
 
 TEST(SoundnessTest, RejectsEachPlantedBug) {

@@ -23,7 +23,8 @@ static_assert(kTickets.row_count + kChoiceCount <= kSeats.row_count);
 
 }  // namespace
 
-Sale::Sale(ServerSettings settings, TerminationSignals& signals, Printer print_line)
+Sale::Sale(ServerSettings settings, interlock::posix::TerminationSignals& signals,
+           Printer print_line)
     : settings_(std::move(settings)),
       signals_(signals),
       print_line_(std::move(print_line)),

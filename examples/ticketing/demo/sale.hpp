@@ -8,8 +8,8 @@
 #include <random>
 #include <set>
 
+#include "posix/signals.hpp"
 #include "ticketing/demo/server_process.hpp"
-#include "ticketing/demo/termination_signals.hpp"
 
 namespace ticketing::demo {
 
@@ -34,7 +34,7 @@ class Sale {
   using Printer = std::function<void(std::string_view line)>;
 
   // Starts the servers.
-  Sale(ServerSettings settings, TerminationSignals& signals, Printer print_line);
+  Sale(ServerSettings settings, interlock::posix::TerminationSignals& signals, Printer print_line);
 
   ServerProcess& get_server(interlock::NodeId node) { return servers_[node]; }
   const SaleStatistics& get_statistics() const { return statistics_; }
@@ -56,7 +56,7 @@ class Sale {
   void print_progress();
 
   const ServerSettings settings_;
-  TerminationSignals& signals_;
+  interlock::posix::TerminationSignals& signals_;
   const Printer print_line_;
   std::vector<ServerProcess> servers_;
   std::set<interlock::NodeId> joined_nodes_;

@@ -124,7 +124,7 @@ class Demo {
 
   const DemoOptions& options_;
   const Sale::Printer& print_line_;
-  TerminationSignals signals_;
+  interlock::posix::TerminationSignals signals_;
   // Declared before the processes, so that it is removed after they have ended.
   const interlock::posix::TemporaryDirectory directory_;
   const interlock::ClusterConfig config_;

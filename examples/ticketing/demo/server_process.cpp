@@ -14,8 +14,6 @@ namespace {
 using interlock::StatusCode;
 
 constexpr int kExitStatusAfterSigkill = 128 + SIGKILL;
-constexpr std::size_t kMaxLogSize = std::size_t{16} << 20;
-constexpr std::size_t kQuotedLogSize = 2000;
 
 }  // namespace
 
@@ -93,11 +91,8 @@ void ServerProcess::check_exit_status() {
   const int exit_status =
       process_.wait_for_exit(interlock::ChildProcess::kDefaultStopTimeout).value_or(-1);
   if (exit_status != 0 && exit_status != kExitStatusAfterSigkill) {
-    const std::string log = require_value(interlock::posix::read_file(log_file_, kMaxLogSize));
-    throw StatusError({StatusCode::io_error,
-                       fmt::format("a server exited with status {}; {} ends with:\n{}", exit_status,
-                                   log_file_.filename().string(),
-                                   log.substr(log.size() - std::min(log.size(), kQuotedLogSize)))});
+    throw StatusError({StatusCode::io_error, interlock::describe_exit(log_file_.stem().string(),
+                                                                      exit_status, log_file_)});
   }
 }
 
