@@ -1,0 +1,25 @@
+if(NOT INTERLOCK_BUILD_TESTS)
+  return()
+endif()
+
+interlock_add_component(simulator
+  SOURCES batch.cpp simulation.cpp
+          checks/contention_checker.cpp checks/deadlock_checker.cpp checks/exclusion_checker.cpp
+          checks/fault_log.cpp checks/history.cpp checks/notice_checker.cpp
+          checks/order_checker.cpp checks/outcome_checker.cpp checks/value_checker.cpp
+          checks/wait_graph.cpp
+          cluster/message_text.cpp cluster/simulated_cluster.cpp cluster/simulated_disk.cpp
+          cluster/simulated_network.cpp
+          scenario/checked_cluster.cpp scenario/client.cpp scenario/fault_injector.cpp
+          scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
+          scenario/workload_profile.cpp scenario/scripted_cluster.cpp
+  LIBRARIES interlock_engine Threads::Threads)
+
+add_executable(interlock-simulator main.cpp)
+target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI11)
+
+interlock_add_test(simulator_history SOURCES tests/history_test.cpp LIBRARIES interlock_simulator)
+interlock_add_test(prior_art SOURCES tests/prior_art_test.cpp LIBRARIES interlock_simulator)
+interlock_add_test(simulation SOURCES tests/simulation_test.cpp LIBRARIES interlock_simulator)
+target_compile_definitions(simulation_test PRIVATE
+  INTERLOCK_SIMULATOR_SEED_COUNT=$<IF:$<BOOL:${INTERLOCK_SANITIZER}>,400,2000>)

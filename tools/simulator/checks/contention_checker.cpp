@@ -1,0 +1,124 @@
+#include "simulator/checks/checker.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+// A mode that a master may have on record for a lock: from the request until its end is known to
+// have reached the master.
+struct Claim {
+  const Lock* lock = nullptr;
+  Mode mode = Mode::NL;
+  // Set while the claim stands for a request that may be queued.
+  std::optional<RequestKind> queue;
+  std::optional<Instant> withdrawn;
+  std::optional<Step> acknowledged_step;
+};
+
+class ContentionChecker : public Checker {
+ public:
+  using Checker::Checker;
+
+  void handle_request(const Lock& lock, const Request& request) override {
+    get_claims(lock).push_back({.lock = &lock, .mode = request.mode});
+    if (request.can_wait()) {
+      get_claims(lock).push_back({.lock = &lock, .mode = request.mode, .queue = request.kind});
+    }
+  }
+
+  // A rebuild may queue a request that it cannot yet decide.
+  void handle_queued(const Lock& lock, const Request& request) override {
+    if (model_.has_propagated({}, request.submitted.time) && !could_be_blocked(lock, request)) {
+      throw Violation("contention", "{} was queued although nothing could block it",
+                      format_lock(lock));
+    }
+  }
+
+  void handle_grant(const Lock& lock, const Request& request) override {
+    withdraw_claims(lock, request.mode);
+  }
+
+  void handle_failure(const Lock& lock, const Request& request, StatusCode status) override {
+    if (status == StatusCode::conflict && request.kind != RequestKind::adoption &&
+        !could_be_blocked(lock, request)) {
+      throw Violation("contention", "{} conflicted although nothing could block it",
+                      format_lock(lock));
+    }
+    withdraw_claims(lock, lock.held_mode);
+  }
+
+  void handle_release(const Lock& lock, Mode, bool) override {
+    withdraw_claims(lock, std::nullopt);
+  }
+
+  void handle_loss(const Lock& lock, Mode) override { withdraw_claims(lock, std::nullopt); }
+
+  void handle_acknowledgement(const Lock& lock) override {
+    for (Claim& claim : get_claims(lock)) {
+      if (claim.lock == &lock && claim.withdrawn && !claim.acknowledged_step) {
+        claim.acknowledged_step = model_.now.step;
+      }
+    }
+  }
+
+  // Forgets the claims that no pending or future request can meet.
+  void check_deadlines() override {
+    for (std::size_t index = 0; index < claims_.size(); ++index) {
+      Instant oldest = model_.now;
+      for (const Lock* lock : model_.resources[index].locks) {
+        if (lock->request && !lock->request->queued &&
+            lock->request->submitted.step < oldest.step) {
+          oldest = lock->request->submitted;
+        }
+      }
+      std::erase_if(claims_[index], [&](const Claim& claim) { return has_ended(claim, oldest); });
+    }
+  }
+
+ private:
+  std::vector<Claim>& get_claims(const Lock& lock) {
+    return get_or_create(claims_, lock.resource->index);
+  }
+
+  void withdraw_claims(const Lock& lock, std::optional<Mode> kept_mode) {
+    for (Claim& claim : get_claims(lock)) {
+      if (claim.lock == &lock && !claim.withdrawn && (claim.queue || claim.mode != kept_mode)) {
+        claim.withdrawn = model_.now;
+      }
+    }
+  }
+
+  bool has_ended(const Claim& claim, Instant instant) const {
+    return (claim.acknowledged_step && *claim.acknowledged_step < instant.step) ||
+           (claim.withdrawn && model_.has_propagated(claim.withdrawn->time, instant.time));
+  }
+
+  // Whether a lock other than `lock` may have had a mode in conflict with `mode` since `instant`.
+  bool has_conflicting_claim(const Lock& lock, Mode mode, Instant instant) {
+    const std::vector<Claim>& claims = get_claims(lock);
+    return std::any_of(claims.rbegin(), claims.rend(), [&](const Claim& claim) {
+      return claim.lock != &lock && are_in_conflict(claim.mode, mode) && !has_ended(claim, instant);
+    });
+  }
+
+  bool could_be_blocked(const Lock& lock, const Request& request) {
+    const std::vector<Claim>& claims = get_claims(lock);
+    const auto may_be_queued_ahead = [&](const Claim& claim) {
+      return claim.lock != &lock && claim.queue &&
+             (claim.queue == RequestKind::conversion || request.kind == RequestKind::new_lock) &&
+             !has_ended(claim, request.submitted) &&
+             has_conflicting_claim(*claim.lock, claim.mode, request.submitted);
+    };
+    return has_conflicting_claim(lock, request.mode, request.submitted) ||
+           std::any_of(claims.rbegin(), claims.rend(), may_be_queued_ahead);
+  }
+
+  std::vector<std::vector<Claim>> claims_;  // By resource.
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> make_contention_checker(const Model& model) {
+  return std::make_unique<ContentionChecker>(model);
+}
+
+}  // namespace interlock::simulator

@@ -1,0 +1,56 @@
+#include "simulator/checks/checker.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+class ExclusionChecker : public Checker {
+ public:
+  using Checker::Checker;
+
+  void handle_grant(const Lock& lock, const Request& request) override {
+    if (request.kind == RequestKind::down_conversion) {
+      return;
+    }
+    const std::optional<TrueTime> fence_time = lock.owner->fence_time;
+    if (fence_time &&
+        model_.now.time > *fence_time + model_.get_max_true_duration(model_.options.lease_period)) {
+      throw Violation("lease", "{} was granted {:.3f} s after its fence", format_lock(lock),
+                      get_seconds(model_.now.time - *fence_time));
+    }
+    for (const Lock* holder : lock.resource->locks) {
+      if (holder == &lock || !holder->blocks(request.mode)) {
+        continue;
+      }
+      if (const auto reason = find_reason_to_exclude(*holder->owner, request)) {
+        throw Violation("exclusion", "{} was granted against {}, whose owner {}", format_lock(lock),
+                        format_lock(*holder), *reason);
+      }
+    }
+  }
+
+ private:
+  // Empty if the locks of `holder` no longer exclude `request`.
+  std::optional<std::string_view> find_reason_to_exclude(const Member& holder,
+                                                         const Request& request) const {
+    if (!holder.fence_time) {
+      return "is not fenced";
+    }
+    if (model_.now.time <
+        *holder.fence_time + model_.get_min_true_duration(model_.options.lease_period)) {
+      return "was fenced less than a lease period ago";
+    }
+    if (model_.options.has_recovery_handlers && !holder.is_recovered &&
+        request.kind != RequestKind::adoption) {
+      return "is not recovered";
+    }
+    return std::nullopt;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> make_exclusion_checker(const Model& model) {
+  return std::make_unique<ExclusionChecker>(model);
+}
+
+}  // namespace interlock::simulator

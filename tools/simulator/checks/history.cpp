@@ -1,0 +1,329 @@
+#include "simulator/checks/history.hpp"
+
+#include "base/text.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+Request& get_pending_request(Lock& lock, std::string_view event_name) {
+  if (!lock.request) {
+    throw Violation("outcome", "{} got `{}` with no request pending", format_lock(lock),
+                    event_name);
+  }
+  return *lock.request;
+}
+
+}  // namespace
+
+std::string format_lock(const Lock& lock) {
+  return fmt::format("lock {} of {} on {} ({}{}{})", lock.index, format_member(lock.owner->id),
+                     escape_bytes(lock.resource->name),
+                     lock.held_mode ? get_mode_name(*lock.held_mode) : "", lock.request ? "->" : "",
+                     lock.request ? get_mode_name(lock.request->mode) : "");
+}
+
+History::History(const Scheduler& scheduler, const ModelOptions& options)
+    : scheduler_(scheduler), model_{.options = options} {
+  for (const auto make_checker :
+       {make_exclusion_checker, make_order_checker, make_outcome_checker, make_contention_checker,
+        make_notice_checker, make_value_checker, make_deadlock_checker}) {
+    checkers_.push_back(make_checker(model_));
+  }
+}
+
+Lock& History::record_request(MemberId owner, TransactionNumber transaction, std::string_view name,
+                              Mode mode, const RequestOptions& options, bool is_adoption) {
+  begin_step();
+  Lock& lock = model_.locks.emplace_back(Lock{.index = model_.locks.size(),
+                                              .owner = &get_member(owner),
+                                              .resource = &get_resource(name),
+                                              .transaction = transaction});
+  lock.resource->locks.push_back(&lock);
+  submit_request(lock, is_adoption ? RequestKind::adoption : RequestKind::new_lock, mode, options);
+  return lock;
+}
+
+void History::record_conversion(Lock& lock, Mode mode, const RequestOptions& options) {
+  begin_step();
+  if (!lock.held_mode || lock.request) {
+    throw Violation("outcome", "{} accepted a conversion", format_lock(lock));
+  }
+  const Mode held_mode = *lock.held_mode;
+  if (!is_as_strong_as(held_mode, mode)) {
+    submit_request(lock, RequestKind::conversion, mode, options);
+    return;
+  }
+  if (mode != held_mode) {
+    notify_checkers(&Checker::handle_release, lock, held_mode, false);
+    lock.staged_value.reset();
+    change_held_mode(lock, mode);
+  }
+  submit_request(lock, RequestKind::down_conversion, mode, options);
+}
+
+void History::record_cancel(Lock& lock) {
+  if (lock.request) {
+    lock.request->is_cancelled = true;
+  }
+}
+
+void History::record_release(Lock& lock, bool invalidates_value) {
+  begin_step();
+  record_cancel(lock);
+  if (lock.held_mode) {
+    INTERLOCK_TRACE(scheduler_, "  {} is released, invalidates_value={}", format_lock(lock),
+                    invalidates_value);
+    notify_checkers(&Checker::handle_release, lock, *lock.held_mode, invalidates_value);
+    change_held_mode(lock, std::nullopt);
+    finish_change(*lock.resource);
+  }
+}
+
+void History::record_acknowledgement(const Lock& lock) {
+  begin_step();
+  INTERLOCK_TRACE(scheduler_, "  {} is acknowledged", format_lock(lock));
+  notify_checkers(&Checker::handle_acknowledgement, lock);
+}
+
+void History::record_attachment(Lock& lock, TransactionNumber transaction) {
+  begin_step();
+  INTERLOCK_TRACE(scheduler_, "  {} moves to transaction {}", format_lock(lock), transaction);
+  lock.transaction = transaction;
+  lock.held_since = model_.now;
+  finish_change(*lock.resource);
+}
+
+void History::record_queued(Lock& lock, std::uint64_t sequence) {
+  begin_step();
+  INTERLOCK_TRACE(scheduler_, "  {} is queued, sequence={:#x}", format_lock(lock), sequence);
+  Request& request = get_pending_request(lock, "queued");
+  if (request.queued || !request.can_wait()) {
+    throw Violation("outcome", "{} was queued twice, or cannot wait", format_lock(lock));
+  }
+  request.queued = model_.now;
+  request.sequence = sequence;
+  notify_checkers(&Checker::handle_queued, lock, request);
+  finish_change(*lock.resource);
+}
+
+void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock>& value) {
+  begin_step();
+  INTERLOCK_TRACE(
+      scheduler_, "  {} is granted, value={}", format_lock(lock),
+      !value ? "unread" : (value->is_valid ? escape_bytes(value->get_bytes()) : "invalid"));
+  const Request& request = get_pending_request(lock, "granted");
+  if (mode != request.mode) {
+    throw Violation("outcome", "{} was granted in {}", format_lock(lock), get_mode_name(mode));
+  }
+  // The exclusion check must see the departed members' locks, and the other checks their end.
+  checkers_.front()->handle_grant(lock, request);
+  for (Lock* other : lock.resource->locks) {
+    if (other != &lock && other->blocks(mode) && request.kind != RequestKind::down_conversion) {
+      end_departed_lock(*other, request.kind == RequestKind::adoption);
+    }
+  }
+  notify_checkers(&Checker::handle_grant, lock, request);
+  if (value) {
+    notify_checkers(&Checker::handle_read, lock, request, *value);
+  }
+  if (request.kind != RequestKind::down_conversion) {
+    change_held_mode(lock, mode);
+  } else if (request.options.acknowledge) {
+    notify_checkers(&Checker::handle_acknowledgement, lock);
+  }
+  end_request(lock);
+}
+
+void History::record_failure(Lock& lock, StatusCode status) {
+  begin_step();
+  INTERLOCK_TRACE(scheduler_, "  {} fails with {}", format_lock(lock),
+                  get_status_code_name(status));
+  notify_checkers(&Checker::handle_failure, lock, get_pending_request(lock, "failed"), status);
+  end_request(lock);
+}
+
+void History::record_notice(const Lock& lock, Mode blocked_mode) {
+  begin_step();
+  INTERLOCK_TRACE(scheduler_, "  {} blocks {}", format_lock(lock), get_mode_name(blocked_mode));
+  notify_checkers(&Checker::handle_notice, lock, blocked_mode);
+}
+
+void History::record_view(std::uint32_t epoch, const std::vector<MemberId>& members) {
+  begin_step();
+  model_.faults.record_convergence(model_.now.time, false);
+  model_.epoch = std::max(model_.epoch, epoch);
+  for (const MemberId member : members) {
+    get_member(member);
+  }
+  for (const auto& [id, member] : model_.members) {
+    if (get_incarnation_number(id) < epoch &&
+        std::find(members.begin(), members.end(), id) == members.end()) {
+      record_eviction(id);
+    }
+  }
+}
+
+void History::record_eviction(MemberId id) {
+  Member& member = get_member(id);
+  if (member.is_live()) {
+    model_.faults.check_eviction(get_node(id));
+  }
+  if (!std::exchange(member.is_evicted, true)) {
+    record_departure();
+  }
+}
+
+void History::record_lease_lapse(MemberId member) {
+  get_member(member).suspended_time = scheduler_.get_time();
+}
+
+void History::record_fence(MemberId member) {
+  begin_step();
+  get_member(member);
+  for (auto& [id, other] : model_.members) {
+    if (get_node(id) == get_node(member) && id <= member && !other.fence_time) {
+      other.fence_time = model_.now.time;
+    }
+  }
+}
+
+void History::record_pause(MemberId member, bool is_paused) {
+  get_member(member).is_paused = is_paused;
+  get_member(member).resume_time = scheduler_.get_time();
+  get_member(member).suspended_time = scheduler_.get_time();
+}
+
+void History::record_leave(MemberId member) {
+  get_member(member).is_leaving = true;
+  visit_locks([&](Lock& lock) {
+    if (lock.owner->id == member) {
+      record_release(lock, true);
+    }
+  });
+  record_departure();
+}
+
+void History::record_exit(MemberId member) {
+  begin_step();
+  get_member(member).has_exited = true;
+  visit_locks([&](Lock& lock) {
+    if (lock.owner->id == member && lock.request) {
+      record_failure(lock, StatusCode::fenced);
+    }
+  });
+  record_departure();
+}
+
+void History::record_recovery(MemberId member) { get_member(member).is_recovered = true; }
+
+void History::check_deadlines(bool is_converged) {
+  begin_step();
+  model_.faults.record_convergence(model_.now.time, is_converged);
+  if (has_recent_failure_ && model_.faults.get_stable_since()) {
+    has_recent_failure_ = false;
+    visit_locks([this](Lock& lock) {
+      if (lock.owner->has_exited) {
+        end_departed_lock(lock, false);
+        finish_change(*lock.resource);
+      }
+    });
+  }
+  notify_checkers(&Checker::check_deadlines);
+}
+
+void History::begin_step() {
+  model_.now = {model_.now.step + 1, scheduler_.get_time()};
+  if (has_recent_failure_) {
+    model_.last_failure_step = model_.now.step;
+  }
+}
+
+Member& History::get_member(MemberId id) {
+  return model_.members.try_emplace(id, Member{.id = id}).first->second;
+}
+
+Resource& History::get_resource(std::string_view name) {
+  if (const auto found = resources_by_name_.find(name); found != resources_by_name_.end()) {
+    return *found->second;
+  }
+  Resource& resource = model_.resources.emplace_back(
+      Resource{.index = model_.resources.size(), .name = std::string(name)});
+  resources_by_name_.emplace(name, &resource);
+  return resource;
+}
+
+void History::submit_request(Lock& lock, RequestKind kind, Mode mode,
+                             const RequestOptions& options) {
+  const Request& request = lock.request.emplace(Request{.kind = kind,
+                                                        .mode = mode,
+                                                        .options = options,
+                                                        .submitted = model_.now,
+                                                        .unblocked = model_.now,
+                                                        .last_blocked_step = model_.now.step});
+  INTERLOCK_TRACE(
+      scheduler_, "  {} is requested in transaction {}{}{}{}{}", format_lock(lock),
+      lock.transaction, kind == RequestKind::adoption ? ", adoption" : "",
+      options.no_wait ? ", no_wait" : "", options.acknowledge ? ", acknowledge" : "",
+      options.timeout ? fmt::format(", timeout={} s", get_seconds(*options.timeout)) : "");
+  notify_checkers(&Checker::handle_request, lock, request);
+  finish_change(*lock.resource);
+}
+
+void History::change_held_mode(Lock& lock, std::optional<Mode> mode) {
+  for (Lock* other : lock.resource->locks) {
+    if (other != &lock && other->request && lock.blocks(other->request->mode)) {
+      other->request->unblocked = model_.now;
+      if (lock.owner->is_live()) {
+        other->request->last_blocked_step = model_.now.step;
+      }
+    }
+  }
+  lock.held_mode = mode;
+  lock.held_since = model_.now;
+}
+
+void History::end_request(Lock& lock) {
+  const bool can_wait = lock.request && lock.request->is_subject_to_queue();
+  lock.request.reset();
+  for (Lock* other : lock.resource->locks) {
+    if (other->request && can_wait) {
+      other->request->unblocked = model_.now;
+    }
+  }
+  finish_change(*lock.resource);
+}
+
+// An adopted lock still excludes the other requests until the recovery is complete.
+void History::end_departed_lock(Lock& lock, bool is_adopted) {
+  if (lock.held_mode) {
+    notify_checkers(&Checker::handle_loss, lock, *lock.held_mode);
+    if (!is_adopted) {
+      change_held_mode(lock, std::nullopt);
+    }
+  }
+}
+
+void History::finish_change(Resource& resource) {
+  std::erase_if(resource.locks,
+                [](const Lock* lock) { return !lock->held_mode && !lock->request; });
+  notify_checkers(&Checker::handle_change, resource);
+}
+
+void History::record_departure() {
+  has_recent_failure_ = true;
+  begin_step();
+  model_.faults.record_convergence(model_.now.time, false);
+  for (Resource& resource : model_.resources) {
+    finish_change(resource);
+  }
+}
+
+void History::visit_locks(const std::function<void(Lock&)>& visit) {
+  for (const Resource& resource : model_.resources) {
+    for (Lock* lock : std::vector(resource.locks)) {
+      visit(*lock);
+    }
+  }
+}
+
+}  // namespace interlock::simulator

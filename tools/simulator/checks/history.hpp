@@ -1,0 +1,77 @@
+// Records what the applications do and are told, and checks the promises at each step. It knows
+// nothing of the engine. Every method may throw Violation. Not thread-safe.
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "simulator/checks/checker.hpp"
+
+namespace interlock::simulator {
+
+class History {
+ public:
+  History(const Scheduler& scheduler, const ModelOptions& options);
+
+  TransactionNumber allocate_transaction() { return ++transaction_count_; }
+  Lock& record_request(MemberId owner, TransactionNumber transaction, std::string_view name,
+                       Mode mode, const RequestOptions& options = {}, bool is_adoption = false);
+  void record_conversion(Lock& lock, Mode mode, const RequestOptions& options = {});
+  // The pending request, if there is one, must now fail with `cancelled`.
+  void record_cancel(Lock& lock);
+  // Includes a cancel.
+  void record_release(Lock& lock, bool invalidates_value = false);
+  void record_acknowledgement(const Lock& lock);
+  void record_attachment(Lock& lock, TransactionNumber transaction);
+
+  void record_queued(Lock& lock, std::uint64_t sequence);
+  void record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock>& value = {});
+  void record_failure(Lock& lock, StatusCode status);
+  void record_notice(const Lock& lock, Mode blocked_mode);
+
+  // Some node installed the view of `epoch`.
+  void record_view(std::uint32_t epoch, const std::vector<MemberId>& members);
+  void record_eviction(MemberId member);
+  void record_lease_lapse(MemberId member);
+  void record_fence(MemberId member);
+  void record_pause(MemberId member, bool is_paused);
+  void record_leave(MemberId member);
+  void record_exit(MemberId member);
+  void record_recovery(MemberId member);
+
+  // To be called periodically.
+  void check_deadlines(bool is_converged);
+
+  FaultLog& get_faults() { return model_.faults; }
+  const Model& get_model() const { return model_; }
+
+ private:
+  template <typename Method, typename... Arguments>
+  void notify_checkers(Method method, const Arguments&... arguments) {
+    for (const auto& checker : checkers_) {
+      ((*checker).*method)(arguments...);
+    }
+  }
+
+  void begin_step();
+  Member& get_member(MemberId id);
+  Resource& get_resource(std::string_view name);
+  void submit_request(Lock& lock, RequestKind kind, Mode mode, const RequestOptions& options);
+  void change_held_mode(Lock& lock, std::optional<Mode> mode);
+  void end_request(Lock& lock);
+  void end_departed_lock(Lock& lock, bool is_adopted);
+  void finish_change(Resource& resource);
+  void record_departure();
+  // The visitor may change the lock.
+  void visit_locks(const std::function<void(Lock&)>& visit);
+
+  const Scheduler& scheduler_;
+  Model model_;
+  std::map<std::string, Resource*, std::less<>> resources_by_name_;
+  std::vector<std::unique_ptr<Checker>> checkers_;
+  TransactionNumber transaction_count_ = 0;
+  bool has_recent_failure_ = false;
+};
+
+}  // namespace interlock::simulator

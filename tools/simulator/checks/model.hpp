@@ -1,0 +1,148 @@
+// The state of the cluster as its applications see it: what they asked for and what they were
+// told. History writes it, and the checkers read it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulator/checks/compatibility.hpp"
+#include "simulator/checks/fault_log.hpp"
+
+namespace interlock::simulator {
+
+// Numbers the recorded operations and events in the order in which they happened.
+using Step = std::uint64_t;
+
+struct Instant {
+  Step step = 0;
+  TrueTime time{};
+};
+
+// Names a transaction on all nodes. A lock outside any transaction has a number of its own.
+using TransactionNumber = std::uint32_t;
+
+struct Member {
+  MemberId id = MemberId::none;
+  bool is_paused = false;
+  bool has_exited = false;
+  bool is_leaving = false;
+  bool is_evicted = false;  // Some node has installed a view without it.
+  bool is_recovered = false;
+  TrueTime resume_time{};
+  // The latest time at which it was paused, or waited only for its lease.
+  TrueTime suspended_time{};
+  std::optional<TrueTime> fence_time;
+
+  bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
+};
+
+enum class RequestKind : std::uint8_t { new_lock, conversion, down_conversion, adoption };
+
+struct Request {
+  RequestKind kind = RequestKind::new_lock;
+  Mode mode = Mode::NL;
+  RequestOptions options;
+  Instant submitted;  // Its step identifies the request.
+  std::optional<Instant> queued;
+  std::uint64_t sequence = 0;  // The position that the engine reported when it was queued.
+  // The latest instant at which it was submitted, or a lock that may have blocked it changed.
+  Instant unblocked;
+  Step last_blocked_step = 0;  // No master can have granted it before this step.
+  bool is_cancelled = false;
+
+  // Whether the grant rule can refuse to grant it at once.
+  bool is_subject_to_queue() const {
+    return kind == RequestKind::conversion || (kind == RequestKind::new_lock && mode != Mode::NL);
+  }
+  bool can_wait() const { return is_subject_to_queue() && !options.no_wait; }
+};
+
+struct Resource;
+
+struct Lock {
+  std::size_t index = 0;
+  Member* owner = nullptr;
+  Resource* resource = nullptr;
+  TransactionNumber transaction = 0;  // The one to which it is attached, if any.
+  std::optional<Mode> held_mode;
+  Instant held_since;  // The latest change of held_mode or transaction.
+  std::optional<Request> request;
+  std::optional<std::string> staged_value;
+
+  bool blocks(Mode mode) const { return held_mode && are_in_conflict(*held_mode, mode); }
+};
+
+struct Resource {
+  std::size_t index = 0;
+  std::string name;
+  std::vector<Lock*> locks;  // Held or pending, oldest first.
+};
+
+struct ModelOptions {
+  Duration lease_period = 300ms;
+  std::int64_t max_clock_drift_ppm = 0;
+  // In a cluster without faults, every consequence of an operation happens within this time.
+  Duration propagation_time = 20ms;
+  bool has_recovery_handlers = false;
+};
+
+// Elements never move, and are kept until the model is destroyed.
+struct Model {
+  ModelOptions options;
+  Instant now;
+  std::map<MemberId, Member> members;
+  std::deque<Resource> resources;
+  std::deque<Lock> locks;
+  FaultLog faults;
+  // From the departure of a member until the cluster is stable again, this equals now.step.
+  Step last_failure_step = 0;
+  std::uint32_t epoch = 0;
+
+  // The bounds of the true duration in which a drifting clock advances by `duration`.
+  Duration get_min_true_duration(Duration duration) const {
+    return duration - duration * options.max_clock_drift_ppm / 900'000;
+  }
+  Duration get_max_true_duration(Duration duration) const {
+    return 2 * duration - get_min_true_duration(duration);
+  }
+
+  // Whether the consequences of an operation at `start_time` were certainly complete at `end_time`.
+  bool has_propagated(TrueTime start_time, TrueTime end_time) const {
+    const std::optional<TrueTime> stable_since = faults.get_stable_since();
+    return stable_since &&
+           std::max(start_time, *stable_since) + options.propagation_time <= end_time;
+  }
+
+  template <typename Visitor>
+  void visit_pending_locks(Visitor&& visit) const {
+    for (const Resource& resource : resources) {
+      for (const Lock* lock : resource.locks) {
+        if (lock->request) {
+          visit(*lock, *lock->request);
+        }
+      }
+    }
+  }
+};
+
+// Whether `first` is queued, and the grant rule serves it before `second` on the same resource.
+inline bool is_ahead_of(const Request& first, const Request& second) {
+  if (!first.queued || &first == &second) {
+    return false;
+  }
+  if (first.kind != second.kind && first.kind != RequestKind::conversion) {
+    return false;
+  }
+  if (!second.queued) {
+    return first.queued->step < second.submitted.step;
+  }
+  return first.kind != second.kind || first.sequence < second.sequence;
+}
+
+// Returns a description such as "lock 7 of 1.2 on r0 (PR->EX)".
+std::string format_lock(const Lock& lock);
+
+}  // namespace interlock::simulator

@@ -1,0 +1,88 @@
+#include "simulator/checks/checker.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+bool has_live_blocker(const Lock& lock, Mode mode) {
+  return std::any_of(lock.resource->locks.begin(), lock.resource->locks.end(),
+                     [&](const Lock* holder) {
+                       return holder != &lock && holder->owner->is_live() && holder->blocks(mode);
+                     });
+}
+
+class OrderChecker : public Checker {
+ public:
+  using Checker::Checker;
+
+  // Reported positions must agree with the order that the applications can observe.
+  void handle_queued(const Lock& lock, const Request& request) override {
+    visit_queued_rivals(lock, [&](const Lock& rival, const Request& earlier) {
+      if (earlier.kind == request.kind && earlier.queued->step < request.submitted.step &&
+          earlier.sequence >= request.sequence) {
+        throw Violation("order", "{} got a position ahead of {}", format_lock(lock),
+                        format_lock(rival));
+      }
+    });
+  }
+
+  // A rival whose grant may be in flight proves nothing, unless that grant would conflict.
+  void handle_grant(const Lock& lock, const Request& request) override {
+    if (!request.is_subject_to_queue()) {
+      return;
+    }
+    visit_queued_rivals(lock, [&](const Lock& rival, const Request& earlier) {
+      if (was_ahead_at_grant(earlier, request) &&
+          (are_in_conflict(earlier.mode, request.mode) || has_live_blocker(rival, earlier.mode))) {
+        throw Violation("order", "{} overtook {}", format_lock(lock), format_lock(rival));
+      }
+    });
+  }
+
+  void check_deadlines() override {
+    model_.visit_pending_locks([this](const Lock& lock, const Request& request) {
+      const TrueTime start_time = std::max(request.unblocked.time, lock.owner->suspended_time);
+      const bool is_overdue = model_.has_propagated(start_time, model_.now.time) ||
+                              (lock.owner->is_live() && !lock.owner->is_paused &&
+                               model_.now.time > start_time + kMaxRebuildDelay);
+      if (request.queued && is_overdue && !has_live_blocker(lock, request.mode) &&
+          !may_have_predecessor(lock, request)) {
+        throw Violation("liveness", "{} waits although nothing blocks it", format_lock(lock));
+      }
+    });
+  }
+
+ private:
+  template <typename Visitor>
+  static void visit_queued_rivals(const Lock& lock, Visitor&& visit) {
+    for (const Lock* rival : lock.resource->locks) {
+      if (rival != &lock && rival->request && rival->request->queued && rival->owner->is_live() &&
+          lock.owner->is_live()) {
+        visit(*rival, *rival->request);
+      }
+    }
+  }
+
+  // A conversion is ahead of a new request only if it arrived before the master granted that one.
+  static bool was_ahead_at_grant(const Request& earlier, const Request& granted) {
+    if (earlier.kind == RequestKind::conversion && granted.kind == RequestKind::new_lock) {
+      return earlier.queued && earlier.queued->step < granted.last_blocked_step;
+    }
+    return is_ahead_of(earlier, granted);
+  }
+
+  static bool may_have_predecessor(const Lock& lock, const Request& request) {
+    return std::any_of(lock.resource->locks.begin(), lock.resource->locks.end(),
+                       [&](const Lock* rival) {
+                         return rival != &lock && rival->request &&
+                                (!rival->request->queued || is_ahead_of(*rival->request, request));
+                       });
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> make_order_checker(const Model& model) {
+  return std::make_unique<OrderChecker>(model);
+}
+
+}  // namespace interlock::simulator

@@ -1,0 +1,90 @@
+#include "simulator/checks/checker.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+// Covers the slices of background work that precede a timer.
+constexpr Duration kTimerTolerance = 3ms;
+
+class OutcomeChecker : public Checker {
+ public:
+  using Checker::Checker;
+
+  void handle_grant(const Lock& lock, const Request& request) override {
+    if (request.is_cancelled) {
+      throw Violation("outcome", "{} was granted after its cancel", format_lock(lock));
+    }
+    check_request_deadlines(lock, request);
+  }
+
+  void handle_failure(const Lock& lock, const Request& request, StatusCode status) override {
+    if (!has_cause(lock, request, status)) {
+      throw Violation("outcome", "{} failed with `{}` without a cause", format_lock(lock),
+                      get_status_code_name(status));
+    }
+    check_request_deadlines(lock, request);
+  }
+
+  void check_deadlines() override {
+    model_.visit_pending_locks([this](const Lock& lock, const Request& request) {
+      if (request.is_cancelled) {
+        throw Violation("outcome", "{} is still pending after its cancel", format_lock(lock));
+      }
+      if (!request.queued && model_.has_propagated(request.submitted.time, model_.now.time)) {
+        throw Violation("liveness", "{} has no answer in a stable cluster", format_lock(lock));
+      }
+      check_request_deadlines(lock, request);
+    });
+  }
+
+ private:
+  bool has_cause(const Lock& lock, const Request& request, StatusCode status) const {
+    const std::optional<TrueTime> stable_since = model_.faults.get_stable_since();
+    switch (status) {
+      case StatusCode::conflict:
+        return request.kind == RequestKind::adoption ||
+               (request.options.no_wait && request.is_subject_to_queue());
+      case StatusCode::timeout:
+        return request.options.timeout &&
+               model_.now.time >=
+                   request.submitted.time + model_.get_min_true_duration(*request.options.timeout);
+      case StatusCode::cancelled:
+        return request.is_cancelled;
+      case StatusCode::deadlock:
+        return request.can_wait();
+      case StatusCode::retryable:
+        return !stable_since || !model_.has_propagated(*stable_since, model_.now.time);
+      case StatusCode::fenced:
+        return !lock.owner->is_live();
+      default:
+        return false;
+    }
+  }
+
+  void check_request_deadlines(const Lock& lock, const Request& request) const {
+    if (request.options.timeout &&
+        is_overdue(lock, request.submitted.time, *request.options.timeout)) {
+      throw Violation("timeout", "{} outlasted timeout={} s", format_lock(lock),
+                      get_seconds(*request.options.timeout));
+    }
+    if (!request.queued &&
+        is_overdue(lock, std::max(request.submitted.time, lock.owner->suspended_time),
+                   kMaxRebuildDelay)) {
+      throw Violation("delay", "{} had no answer for 10 s", format_lock(lock));
+    }
+  }
+
+  bool is_overdue(const Lock& lock, TrueTime start_time, Duration limit) const {
+    const TrueTime deadline = start_time + model_.get_max_true_duration(limit);
+    return !lock.owner->is_paused &&
+           model_.now.time > std::max(deadline, lock.owner->resume_time) + kTimerTolerance;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> make_outcome_checker(const Model& model) {
+  return std::make_unique<OutcomeChecker>(model);
+}
+
+}  // namespace interlock::simulator

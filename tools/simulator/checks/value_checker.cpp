@@ -1,0 +1,122 @@
+#include <set>
+
+#include "base/text.hpp"
+#include "simulator/checks/checker.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+// One state of a value block. Writers exclude each other, so the states are totally ordered.
+struct Version {
+  std::optional<std::string> bytes;  // Empty if invalid.
+  Instant written;
+  const Lock* writer = nullptr;
+  Mode writer_mode = Mode::NL;
+  // Requests submitted after this step see this version or a later one.
+  Step visible_step = UINT64_MAX;
+};
+
+struct ValueState {
+  std::vector<Version> versions{{.bytes = "", .visible_step = 0}};
+  // The value need not outlive the last lock that a live member holds.
+  Step last_unheld_step = 0;
+  bool is_held = false;
+};
+
+class ValueChecker : public Checker {
+ public:
+  using Checker::Checker;
+
+  void handle_release(const Lock& lock, Mode held_mode, bool invalidates_value) override {
+    if (is_writer_mode(held_mode) && (invalidates_value || lock.staged_value) &&
+        !lost_locks_.contains(lock.index)) {
+      get_state(*lock.resource)
+          .versions.push_back({.bytes = invalidates_value ? std::nullopt : lock.staged_value,
+                               .written = model_.now,
+                               .writer = &lock,
+                               .writer_mode = held_mode});
+    }
+  }
+
+  void handle_loss(const Lock& lock, Mode held_mode) override {
+    if (is_writer_mode(held_mode) && lost_locks_.insert(lock.index).second) {
+      get_state(*lock.resource)
+          .versions.push_back({.written = lock.held_since, .writer_mode = held_mode});
+    }
+  }
+
+  void handle_acknowledgement(const Lock& lock) override {
+    std::vector<Version>& versions = get_state(*lock.resource).versions;
+    const auto version = std::find_if(versions.rbegin(), versions.rend(),
+                                      [&](const Version& other) { return other.writer == &lock; });
+    if (version != versions.rend()) {
+      version->visible_step = std::min(version->visible_step, model_.now.step);
+    }
+  }
+
+  void handle_read(const Lock& lock, const Request& request, const ValueBlock& value) override {
+    if (lock.owner->is_live() && !lock.staged_value) {
+      check_read(lock, request,
+                 value.is_valid ? std::optional(std::string(value.get_bytes())) : std::nullopt);
+    }
+  }
+
+  void handle_change(const Resource& resource) override {
+    ValueState& state = get_state(resource);
+    const bool was_held = state.is_held;
+    state.is_held = std::any_of(resource.locks.begin(), resource.locks.end(), [](const Lock* lock) {
+      return lock->held_mode && lock->owner->is_live();
+    });
+    if (!was_held || !state.is_held) {
+      state.last_unheld_step = model_.now.step;
+    }
+  }
+
+ private:
+  ValueState& get_state(const Resource& resource) { return get_or_create(states_, resource.index); }
+
+  bool must_be_visible(const Version& version, const Request& request) const {
+    return are_in_conflict(version.writer_mode, request.mode) ||
+           version.visible_step < request.submitted.step ||
+           model_.has_propagated(version.written.time, request.submitted.time);
+  }
+
+  void check_read(const Lock& lock, const Request& request,
+                  const std::optional<std::string>& bytes) {
+    ValueState& state = get_state(*lock.resource);
+    auto oldest = std::prev(state.versions.end());
+    while (!must_be_visible(*oldest, request)) {
+      --oldest;
+    }
+    const auto match = std::find_if(oldest, state.versions.end(),
+                                    [&](const Version& version) { return version.bytes == bytes; });
+    const bool may_be_reset = !state.is_held || state.last_unheld_step >= oldest->written.step;
+    const bool may_be_lost = model_.last_failure_step > oldest->written.step;
+    if (match == state.versions.end() && !(bytes ? bytes->empty() && may_be_reset : may_be_lost)) {
+      throw Violation("value", "{} read {}, expected {} or later", format_lock(lock),
+                      format_value(bytes), format_value(oldest->bytes));
+    }
+    if (are_in_conflict(request.mode, Mode::PW)) {
+      // No writer is concurrent, so this is the current state.
+      state.versions.push_back(
+          {.bytes = bytes, .written = request.submitted, .visible_step = model_.now.step});
+    } else if (bytes && !bytes->empty()) {
+      match->visible_step = std::min(match->visible_step, model_.now.step);
+    }
+  }
+
+  static std::string format_value(const std::optional<std::string>& bytes) {
+    return bytes ? fmt::format("\"{}\"", escape_bytes(*bytes)) : "an invalid value";
+  }
+
+  std::vector<ValueState> states_;  // By resource.
+  std::set<std::size_t> lost_locks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> make_value_checker(const Model& model) {
+  return std::make_unique<ValueChecker>(model);
+}
+
+}  // namespace interlock::simulator

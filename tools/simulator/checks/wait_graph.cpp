@@ -1,0 +1,117 @@
+#include "simulator/checks/wait_graph.hpp"
+
+#include <bit>
+
+#include "base/check.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+template <typename Predicate>
+VertexMask select_vertices(const WaitGraph& graph, Predicate&& is_selected) {
+  VertexMask vertices = 0;
+  for (std::size_t index = 0; index < graph.vertices.size(); ++index) {
+    vertices |= is_selected(graph.vertices[index]) ? VertexMask{1} << index : 0;
+  }
+  return vertices;
+}
+
+VertexMask find_lock_vertex(const WaitGraph& graph, const Lock& lock) {
+  return select_vertices(graph, [&](const auto& vertex) { return vertex.lock == &lock; });
+}
+
+VertexMask find_transaction_vertices(const WaitGraph& graph, const Lock& lock) {
+  return select_vertices(
+      graph, [&](const auto& vertex) { return vertex.lock->transaction == lock.transaction; });
+}
+
+VertexMask find_successors(const WaitGraph& graph, const WaitScope& scope, const Lock& lock) {
+  const Request& request = lock.request.value();
+  VertexMask successors = 0;
+  for (const Lock* other : lock.resource->locks) {
+    if (other == &lock) {
+      continue;
+    }
+    Mode effective_mode =
+        scope.includes_hold(*other) ? other->held_mode.value_or(Mode::NL) : Mode::NL;
+    if (scope.includes_request(*other) && is_ahead_of(other->request.value(), request)) {
+      successors |= find_lock_vertex(graph, *other);
+      effective_mode = other->request.value().mode;
+    }
+    if (are_in_conflict(effective_mode, request.mode)) {
+      successors |= find_transaction_vertices(graph, *other);
+    }
+  }
+  return successors;
+}
+
+// Applies the grant rule in the state in which only the requests of `pending` still wait.
+bool is_grantable(const WaitGraph& graph, const WaitScope& scope, const Lock& lock,
+                  VertexMask pending) {
+  const Request& request = lock.request.value();
+  return std::none_of(
+      lock.resource->locks.begin(), lock.resource->locks.end(), [&](const Lock* other) {
+        if (other == &lock || (find_transaction_vertices(graph, *other) & pending) == 0) {
+          return false;
+        }
+        const VertexMask vertex = find_lock_vertex(graph, *other);
+        if (vertex != 0 && (vertex & pending) == 0) {
+          return are_in_conflict(other->request.value().mode, request.mode);
+        }
+        return (vertex != 0 && is_ahead_of(other->request.value(), request)) ||
+               (scope.includes_hold(*other) && other->blocks(request.mode));
+      });
+}
+
+// Returns the largest subset of all vertices that `select_remaining` leaves unchanged.
+template <typename Selector>
+VertexMask find_fixed_point(const WaitGraph& graph, Selector&& select_remaining) {
+  VertexMask remaining = select_vertices(graph, [](const auto&) { return true; });
+  for (VertexMask previous = 0; previous != remaining;) {
+    previous = remaining;
+    remaining &= select_vertices(
+        graph, [&](const WaitGraph::Vertex& vertex) { return select_remaining(vertex, previous); });
+  }
+  return remaining;
+}
+
+}  // namespace
+
+VertexMask WaitGraph::find_deadlocked_vertices() const {
+  return find_fixed_point(*this, [](const Vertex& vertex, VertexMask remaining) {
+    return (vertex.successors & remaining) != 0;
+  });
+}
+
+bool WaitGraph::is_on_cycle(std::size_t vertex, VertexMask excluded_vertices) const {
+  VertexMask reached = vertices[vertex].successors & ~excluded_vertices;
+  for (VertexMask expanded = 0; expanded != reached;) {
+    const int index = std::countr_zero(reached & ~expanded);
+    expanded |= VertexMask{1} << index;
+    reached |= vertices[index].successors & ~excluded_vertices;
+  }
+  return (reached >> vertex & 1) != 0;
+}
+
+WaitGraph build_wait_graph(const Model& model, const WaitScope& scope) {
+  WaitGraph graph;
+  model.visit_pending_locks([&](const Lock& lock, const Request& request) {
+    if (scope.includes_request(lock)) {
+      graph.vertices.push_back({.lock = &lock, .request_step = request.submitted.step});
+    }
+  });
+  INTERLOCK_CHECK(graph.vertices.size() <= kMaxVertexCount, "vertex_count={}",
+                  graph.vertices.size());
+  for (WaitGraph::Vertex& vertex : graph.vertices) {
+    vertex.successors = find_successors(graph, scope, *vertex.lock);
+  }
+  return graph;
+}
+
+VertexMask find_ungrantable_vertices(const WaitGraph& graph, const WaitScope& scope) {
+  return find_fixed_point(graph, [&](const WaitGraph::Vertex& vertex, VertexMask pending) {
+    return !is_grantable(graph, scope, *vertex.lock, pending);
+  });
+}
+
+}  // namespace interlock::simulator

@@ -1,0 +1,62 @@
+// The deadlock oracle: the wait-for graph of the specification, and a brute-force execution of the
+// grant rule that must agree with it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "simulator/checks/model.hpp"
+
+namespace interlock::simulator {
+
+// Bit i stands for vertex i.
+using VertexMask = std::uint64_t;
+
+inline constexpr std::size_t kMaxVertexCount = 64;
+
+// The locks that an analysis covers. Requests and held modes newer than `latest_time` are ignored.
+struct WaitScope {
+  TrueTime latest_time = kEndOfTime;
+  bool includes_evicted_members = false;
+
+  bool includes_member(const Member& member) const {
+    return includes_evicted_members
+               ? !member.has_exited
+               : member.is_live() && !member.is_paused && member.resume_time <= latest_time;
+  }
+  bool includes_hold(const Lock& lock) const {
+    return lock.held_mode && lock.held_since.time <= latest_time && includes_member(*lock.owner);
+  }
+  bool includes_request(const Lock& lock) const {
+    return lock.request && lock.request->can_wait() && !lock.request->is_cancelled &&
+           lock.request->submitted.time <= latest_time && lock.held_since.time <= latest_time &&
+           includes_member(*lock.owner);
+  }
+};
+
+struct WaitGraph {
+  struct Vertex {
+    const Lock* lock = nullptr;
+    Step request_step = 0;
+    VertexMask successors = 0;
+
+    bool operator==(const Vertex&) const = default;
+  };
+
+  std::vector<Vertex> vertices;
+
+  bool operator==(const WaitGraph&) const = default;
+
+  // Returns the vertices from which a cycle can be reached.
+  VertexMask find_deadlocked_vertices() const;
+  bool is_on_cycle(std::size_t vertex, VertexMask excluded_vertices) const;
+};
+
+// The vertices are the requests that can wait, at most kMaxVertexCount.
+WaitGraph build_wait_graph(const Model& model, const WaitScope& scope);
+
+// Ends each transaction that has no request pending, grants what the grant rule allows, and
+// repeats. Returns the vertices that are never granted. Every vertex must be queued.
+VertexMask find_ungrantable_vertices(const WaitGraph& graph, const WaitScope& scope);
+
+}  // namespace interlock::simulator

@@ -1,0 +1,340 @@
+#include "simulator/cluster/simulated_cluster.hpp"
+
+#include <utility>
+
+#include "simulator/cluster/message_text.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr std::int64_t kMillion = 1'000'000;
+// The true time that passes before a slice of background work that is already due.
+constexpr Duration kMaxSliceDuration = 10us;
+constexpr std::uint32_t kMaxBusyAdvanceCount = 20'000;
+// Keeps the conversion between clocks within 64 bits.
+constexpr Duration kMaxTimerDelay = 60s;
+
+bool is_final(MemberState state) {
+  return state == MemberState::left || state == MemberState::fenced || state == MemberState::failed;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
+    : options_(options),
+      random_(options.seed),
+      nodes_(options.node_count),
+      network_(scheduler_, random_, *this, options.node_count, options.network),
+      disk_(scheduler_, random_, options.disk,
+            [this](const ControlRequest& request) { handle_disk_effect(request); }) {}
+
+void SimulatedCluster::start_cluster() {
+  for (NodeId node = 0; node < get_node_count(); ++node) {
+    start_node(node);
+    if (!scheduler_.run_until([this] { return is_converged(); }, 30s)) {
+      throw Violation("liveness", "node {} did not join within 30 s", node);
+    }
+  }
+}
+
+void SimulatedCluster::start_node(NodeId node) {
+  INTERLOCK_CHECK(!is_running(node), "node={}", node);
+  INTERLOCK_TRACE(scheduler_, "node {} starts", node);
+  Node& state = nodes_[node];
+  state = {.start_count = state.start_count + 1,
+           .clock_offset = random_.draw_duration(0s, 1000s),
+           .clock_drift_ppm =
+               random_.draw_integer(-options_.max_clock_drift_ppm, options_.max_clock_drift_ppm),
+           .record_revision = state.record_revision,
+           .events = std::move(state.events)};
+  EngineConfig config = options_.engine;
+  config.membership.cluster_id = "simulated";
+  config.membership.node = node;
+  config.membership.address = fmt::format("node-{}:1", node);
+  config.membership.wall_clock_offset = 1'000'000s - state.clock_offset;
+  config.membership.random_seed = random_.draw_bits();
+  config.membership.minimum_revision = state.record_revision;
+  if (options_.customize_engine) {
+    options_.customize_engine(config);
+  }
+  state.engine = std::make_unique<Engine>(config, read_clock(node));
+  collect_output(node);
+}
+
+void SimulatedCluster::crash_node(NodeId node, bool refuses_connections) {
+  INTERLOCK_CHECK(is_running(node), "node={}", node);
+  INTERLOCK_TRACE(scheduler_, "node {} crashes, refuses_connections={}", node, refuses_connections);
+  nodes_[node].record_revision = 0;
+  exit_process(node, refuses_connections);
+}
+
+void SimulatedCluster::pause_node(NodeId node) {
+  INTERLOCK_TRACE(scheduler_, "node {} pauses", node);
+  nodes_[node].is_paused = is_running(node);
+}
+
+void SimulatedCluster::resume_node(NodeId node) {
+  Node& state = nodes_[node];
+  if (!std::exchange(state.is_paused, false)) {
+    return;
+  }
+  INTERLOCK_TRACE(scheduler_, "node {} resumes", node);
+  for (auto& input : std::exchange(state.paused_inputs, {})) {
+    scheduler_.schedule_after(random_.draw_duration({}, kMaxSliceDuration),
+                              [this, node, count = state.start_count, input = std::move(input)] {
+                                deliver_input(node, count, input);
+                              });
+  }
+  network_.resume_delivery(node);
+  schedule_timer(node);
+}
+
+void SimulatedCluster::leave_cluster(NodeId node) {
+  INTERLOCK_TRACE(scheduler_, "node {} leaves", node);
+  prepare_engine(node).leave();
+  collect_output(node);
+}
+
+std::vector<EngineEvent> SimulatedCluster::take_events(NodeId node) {
+  return std::exchange(nodes_[node].events, {});
+}
+
+bool SimulatedCluster::is_active_member(NodeId node) const {
+  return is_running(node) && !is_paused(node) &&
+         get_engine(node).get_membership().get_state() == MemberState::member;
+}
+
+bool SimulatedCluster::is_converged() const {
+  bool has_running_node = false;
+  for (NodeId node = 0; node < get_node_count(); ++node) {
+    if (!is_running(node)) {
+      continue;
+    }
+    has_running_node = true;
+    const MembershipAgent& membership = get_engine(node).get_membership();
+    if (!is_active_member(node) || nodes_[node].phase != RebuildPhase::complete ||
+        !membership.get_view().departures.empty() ||
+        read_clock(node) >= membership.get_lease_expiry()) {
+      return false;
+    }
+    for (NodeId peer = 0; peer < get_node_count(); ++peer) {
+      if (membership.get_view().members[peer] != get_member(peer) ||
+          (is_running(peer) && nodes_[peer].epoch != nodes_[node].epoch)) {
+        return false;
+      }
+    }
+  }
+  return has_running_node;
+}
+
+LockDescription SimulatedCluster::describe_lock(NodeId node, LockId lock) const {
+  LockDescription description;
+  for (std::optional<std::uint32_t> cursor = 0; cursor;) {
+    cursor = get_engine(node).scan_locks(*cursor, 64, [&](const LockDescription& other) {
+      description = other.lock == lock ? other : description;
+    });
+  }
+  return description;
+}
+
+MemberId SimulatedCluster::get_member(NodeId node) const {
+  return is_running(node) ? get_engine(node).get_membership().get_self() : MemberId::none;
+}
+
+MonotonicTime SimulatedCluster::read_clock(NodeId node) const {
+  const Node& state = nodes_[node];
+  const TrueTime time = scheduler_.get_time();
+  return MonotonicTime(state.clock_offset + time + time * state.clock_drift_ppm / kMillion);
+}
+
+// A joining process does not know yet which messages are addressed to it.
+bool SimulatedCluster::can_receive(NodeId node) const {
+  return !is_running(node) || (!is_paused(node) && get_member(node) != MemberId::none);
+}
+
+void SimulatedCluster::receive_messages(MemberId sender, MemberId receiver,
+                                        std::string_view bytes) {
+  const NodeId node = get_node(receiver);
+  if (get_member(node) != receiver) {
+    report_refusal(get_node(sender), receiver);
+    return;
+  }
+  const Status status = prepare_engine(node).receive_messages(sender, bytes);
+  if (!status.is_ok()) {
+    throw Violation("protocol", "{} refused a message from {}: {}", format_member(receiver),
+                    format_member(sender), status.get_message());
+  }
+  collect_output(node);
+}
+
+Engine& SimulatedCluster::prepare_engine(NodeId node) {
+  INTERLOCK_CHECK(is_running(node) && !is_paused(node), "node={}", node);
+  nodes_[node].engine->set_time(read_clock(node));
+  return *nodes_[node].engine;
+}
+
+// Drops `input` if the process that `start_count` names has exited.
+template <typename Input>
+void SimulatedCluster::deliver_input(NodeId node, std::uint32_t start_count, Input&& input) {
+  if (!is_running(node) || nodes_[node].start_count != start_count) {
+    return;
+  }
+  if (is_paused(node)) {
+    nodes_[node].paused_inputs.emplace_back(std::forward<Input>(input));
+    return;
+  }
+  input(prepare_engine(node));
+  collect_output(node);
+}
+
+void SimulatedCluster::report_refusal(NodeId node, MemberId peer) {
+  const NodeId peer_node = get_node(peer);
+  if (!nodes_[peer_node].refuses_connections || network_.is_link_held(node, peer_node) ||
+      network_.is_link_held(peer_node, node)) {
+    return;
+  }
+  scheduler_.schedule_after(
+      random_.draw_duration(options_.network.min_delay, options_.network.max_delay),
+      [this, node, peer, count = nodes_[node].start_count] {
+        deliver_input(node, count,
+                      [peer](Engine& engine) { engine.record_connection_refused(peer); });
+      });
+}
+
+void SimulatedCluster::handle_disk_effect(const ControlRequest& request) {
+  if (request.operation == ControlOperation::swap_record) {
+    INTERLOCK_TRACE(scheduler_, "disk: {} writes revision {}", format_member(request.issuer),
+                    request.revision + 1);
+  } else if (request.operation == ControlOperation::fence) {
+    INTERLOCK_TRACE(scheduler_, "disk: {} fences {}", format_member(request.issuer),
+                    format_member(request.target));
+    for (ClusterObserver* observer : observers_) {
+      observer->handle_fence(request.target);
+    }
+  }
+}
+
+void SimulatedCluster::collect_output(NodeId node) {
+  report_progress(node);
+  report_events(node);
+  send_messages(node);
+  send_control_requests(node);
+  const MembershipAgent& membership = get_engine(node).get_membership();
+  if (!is_final(membership.get_state())) {
+    schedule_timer(node);
+    return;
+  }
+  INTERLOCK_TRACE(scheduler_, "node {} stops: {}", node, membership.get_state_reason());
+  if (membership.get_state() == MemberState::failed) {
+    throw Violation("membership", "node {} failed: {}", node, membership.get_state_reason());
+  }
+  nodes_[node].record_revision = membership.get_record_revision();
+  exit_process(node, random_.draw_chance(50));
+}
+
+void SimulatedCluster::report_progress(NodeId node) {
+  Node& state = nodes_[node];
+  const View& view = state.engine->get_membership().get_view();
+  if (view.epoch != state.epoch && view.contains(get_member(node))) {
+    state.epoch = view.epoch;
+    INTERLOCK_TRACE(scheduler_, "node {} installs {}", node, format_view(view));
+    network_.resume_delivery(node);
+    for (ClusterObserver* observer : observers_) {
+      observer->handle_epoch_change(node, view);
+    }
+  }
+  const RebuildPhase phase = state.engine->get_rebuild_progress().phase;
+  if (std::exchange(state.phase, phase) != phase) {
+    INTERLOCK_TRACE(scheduler_, "node {} enters phase {}", node, get_phase_name(phase));
+    for (ClusterObserver* observer : observers_) {
+      observer->handle_phase_change(node, phase);
+    }
+  }
+}
+
+void SimulatedCluster::report_events(NodeId node) {
+  for (const EngineEvent& event : std::exchange(nodes_[node].engine->get_events(), {})) {
+    if (observers_.empty()) {
+      nodes_[node].events.push_back(event);
+    }
+    for (ClusterObserver* observer : observers_) {
+      observer->handle_event(node, event);
+    }
+  }
+}
+
+void SimulatedCluster::send_messages(NodeId node) {
+  Engine& engine = *nodes_[node].engine;
+  visit_nodes(engine.get_outbox().get_pending_nodes(), [&](NodeId peer) {
+    const MemberId receiver = engine.get_membership().get_view().members[peer];
+    const std::string_view bytes = engine.get_outbox().take_bytes(peer);
+    if (receiver != MemberId::none && peer != node) {
+      network_.send_messages(get_member(node), receiver, bytes);
+    }
+  });
+}
+
+void SimulatedCluster::send_control_requests(NodeId node) {
+  std::vector<ControlRequest>& requests = nodes_[node].engine->get_control_requests();
+  for (ControlRequest& request : requests) {
+    disk_.submit_request(node, std::move(request),
+                         [this, node, count = nodes_[node].start_count](ControlReply reply) {
+                           deliver_input(node, count, [moved = std::move(reply)](Engine& engine) {
+                             engine.receive_control_reply(moved);
+                           });
+                         });
+  }
+  requests.clear();
+}
+
+void SimulatedCluster::schedule_timer(NodeId node) {
+  Node& state = nodes_[node];
+  const MonotonicTime now = read_clock(node);
+  const MonotonicTime deadline = std::min(state.engine->get_next_deadline(), now + kMaxTimerDelay);
+  const Duration delay =
+      deadline <= now ? random_.draw_duration(1us, kMaxSliceDuration)
+                      : (deadline - now) * kMillion / (kMillion + state.clock_drift_ppm) + 2ns;
+  if (scheduler_.get_time() + delay < state.timer_time) {
+    state.timer_time = scheduler_.get_time() + delay;
+    scheduler_.schedule_after(delay, [this, node] { run_timer(node); });
+  }
+}
+
+void SimulatedCluster::run_timer(NodeId node) {
+  Node& state = nodes_[node];
+  if (state.timer_time != scheduler_.get_time()) {
+    return;
+  }
+  state.timer_time = kEndOfTime;
+  if (!is_running(node) || is_paused(node)) {
+    return;
+  }
+  Engine& engine = prepare_engine(node);
+  if (engine.get_next_deadline() <= read_clock(node)) {
+    engine.advance();
+  }
+  const bool is_busy = engine.get_next_deadline() <= read_clock(node);
+  state.busy_advance_count = is_busy ? state.busy_advance_count + 1 : 0;
+  if (state.busy_advance_count > kMaxBusyAdvanceCount) {
+    throw Violation("liveness", "node {} still has work after {} consecutive calls of advance()",
+                    node, kMaxBusyAdvanceCount);
+  }
+  collect_output(node);
+}
+
+void SimulatedCluster::exit_process(NodeId node, bool refuses_connections) {
+  Node& state = nodes_[node];
+  const MemberId member = get_member(node);
+  for (ClusterObserver* observer : observers_) {
+    observer->handle_process_exit(node, *state.engine);
+  }
+  state.engine.reset();
+  state.is_paused = false;
+  state.refuses_connections = refuses_connections;
+  network_.resume_delivery(node);
+  for (NodeId peer = 0; peer < get_node_count() && member != MemberId::none; ++peer) {
+    report_refusal(peer, member);
+  }
+}
+
+}  // namespace interlock::simulator

@@ -1,0 +1,153 @@
+// Real engines on a simulated network, disk and clocks. Equal options and calls give equal runs.
+//
+//   SimulatedCluster cluster({.node_count = 3});
+//   cluster.start_cluster();
+//   auto lock = cluster.call_engine(0, [](Engine& engine) { return engine.request_lock(...); });
+//   cluster.get_scheduler().run_for(10ms);
+//   auto events = cluster.take_events(0);
+//
+// Methods throw Violation when an engine breaks its contract with the driver. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "engine/engine.hpp"
+#include "simulator/cluster/simulated_disk.hpp"
+#include "simulator/cluster/simulated_network.hpp"
+
+namespace interlock::simulator {
+
+struct ClusterOptions {
+  NodeId node_count = 3;
+  std::uint64_t seed = 0;
+  // The cluster sets the node, address, cluster ID, seed, wall clock and minimum revision.
+  EngineConfig engine;
+  // If set, adjusts the configuration of each new incarnation.
+  std::function<void(EngineConfig&)> customize_engine;
+  NetworkOptions network;
+  DiskOptions disk;
+  // Each clock runs fast or slow by a random constant of at most this many parts per million.
+  std::int64_t max_clock_drift_ppm = 0;
+};
+
+// Called between calls of an engine. To act on the cluster, an observer schedules an action.
+class ClusterObserver {
+ public:
+  virtual ~ClusterObserver() = default;
+
+  virtual void handle_event(NodeId /*node*/, const EngineEvent& /*event*/) {}
+  // `node` installed a view with a new epoch. Precedes the events of that view.
+  virtual void handle_epoch_change(NodeId /*node*/, const View& /*view*/) {}
+  virtual void handle_phase_change(NodeId /*node*/, RebuildPhase /*phase*/) {}
+  // The disk refuses `member`, and every earlier incarnation of its node, from now on.
+  virtual void handle_fence(MemberId /*member*/) {}
+  // The process crashed, or its engine reached a final state. The engine is destroyed next.
+  virtual void handle_process_exit(NodeId /*node*/, const Engine& /*engine*/) {}
+};
+
+class SimulatedCluster : private NetworkEndpoints {
+ public:
+  explicit SimulatedCluster(const ClusterOptions& options);
+
+  // The observer must outlive every later call. With an observer, take_events() returns nothing.
+  void add_observer(ClusterObserver& observer) { observers_.push_back(&observer); }
+
+  // Starts the nodes one after another, so node 0 is the oldest member, and runs until
+  // is_converged().
+  void start_cluster();
+  // Starts a new incarnation of a node that is not running.
+  void start_node(NodeId node);
+  // Messages in flight still arrive, unless the caller truncates their links. With
+  // `refuses_connections` the peers learn of the crash at once, else they must time out.
+  void crash_node(NodeId node, bool refuses_connections);
+  // A paused node's clock keeps running, and its input waits.
+  void pause_node(NodeId node);
+  void resume_node(NodeId node);
+
+  // Returns operation(engine) for a node that runs and is not paused. Then calls
+  // handle_result(result), and only then passes on the engine's output.
+  template <typename Operation, typename ResultHandler>
+  auto call_engine(NodeId node, Operation&& operation, ResultHandler&& handle_result) {
+    auto result = operation(prepare_engine(node));
+    handle_result(result);
+    collect_output(node);
+    return result;
+  }
+  template <typename Operation>
+  auto call_engine(NodeId node, Operation&& operation) {
+    return call_engine(node, operation, [](const auto&) {});
+  }
+  void leave_cluster(NodeId node);
+  std::vector<EngineEvent> take_events(NodeId node);
+
+  NodeId get_node_count() const { return options_.node_count; }
+  // A node runs from start_node() until it crashes or its engine reaches a final state.
+  bool is_running(NodeId node) const { return nodes_[node].engine != nullptr; }
+  bool is_paused(NodeId node) const { return nodes_[node].is_paused; }
+  // Whether the node runs, is not paused, and believes that it is a member.
+  bool is_active_member(NodeId node) const;
+  // Whether all running nodes are active members of one view that has no other member, with valid
+  // leases and no rebuild in progress.
+  bool is_converged() const;
+  // The node must be running.
+  const Engine& get_engine(NodeId node) const { return *nodes_[node].engine; }
+  // Unlike call_engine(), an observer may call these two. An unknown lock has an empty description.
+  LockDescription describe_lock(NodeId node, LockId lock) const;
+  Result<ValueBlock> read_value(NodeId node, LockId lock) {
+    return nodes_[node].engine->get_value(lock);
+  }
+  // MemberId::none unless the node runs and has joined.
+  MemberId get_member(NodeId node) const;
+  MonotonicTime read_clock(NodeId node) const;
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  SimulatedNetwork& get_network() { return network_; }
+  SimulatedDisk& get_disk() { return disk_; }
+
+ private:
+  struct Node {
+    std::unique_ptr<Engine> engine;
+    std::uint32_t start_count = 0;
+    bool is_paused = false;
+    bool refuses_connections = false;
+    Duration clock_offset{};
+    std::int64_t clock_drift_ppm = 0;
+    TrueTime timer_time = kEndOfTime;
+    std::uint32_t busy_advance_count = 0;
+    std::uint32_t epoch = 0;
+    RebuildPhase phase = RebuildPhase::flushing;
+    std::uint64_t record_revision = 0;
+    std::vector<std::function<void(Engine&)>> paused_inputs;
+    std::vector<EngineEvent> events;
+  };
+
+  bool can_receive(NodeId node) const override;
+  void receive_messages(MemberId sender, MemberId receiver, std::string_view bytes) override;
+
+  Engine& prepare_engine(NodeId node);
+  template <typename Input>
+  void deliver_input(NodeId node, std::uint32_t start_count, Input&& input);
+  void report_refusal(NodeId node, MemberId peer);
+  void handle_disk_effect(const ControlRequest& request);
+
+  void collect_output(NodeId node);
+  void report_progress(NodeId node);
+  void report_events(NodeId node);
+  void send_messages(NodeId node);
+  void send_control_requests(NodeId node);
+  void schedule_timer(NodeId node);
+  void run_timer(NodeId node);
+  void exit_process(NodeId node, bool refuses_connections);
+
+  ClusterOptions options_;
+  Scheduler scheduler_;
+  Random random_;
+  std::vector<Node> nodes_;
+  SimulatedNetwork network_;
+  SimulatedDisk disk_;
+  std::vector<ClusterObserver*> observers_;
+};
+
+}  // namespace interlock::simulator

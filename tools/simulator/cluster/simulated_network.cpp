@@ -1,0 +1,133 @@
+#include "simulator/cluster/simulated_network.hpp"
+
+#include <boost/container_hash/hash.hpp>
+
+#include "protocol/frame.hpp"
+#include "simulator/cluster/message_text.hpp"
+
+namespace interlock::simulator {
+
+SimulatedNetwork::SimulatedNetwork(Scheduler& scheduler, Random& random,
+                                   NetworkEndpoints& endpoints, NodeId node_count,
+                                   const NetworkOptions& options)
+    : scheduler_(scheduler),
+      random_(random),
+      endpoints_(endpoints),
+      node_count_(node_count),
+      options_(options),
+      links_(node_count * node_count) {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    links_[index].destination = index % node_count;
+  }
+}
+
+void SimulatedNetwork::send_messages(MemberId sender, MemberId receiver, std::string_view bytes) {
+  Link& link = links_[get_link_index(get_node(sender), get_node(receiver))];
+  const auto draw_arrival_time = [&] {
+    return scheduler_.get_time() +
+           random_.draw_duration(options_.min_delay, options_.max_delay + link.extra_delay);
+  };
+  TrueTime arrival_time = draw_arrival_time();
+  while (!bytes.empty()) {
+    const std::size_t size = get_message_size(bytes);
+    link.messages.push_back({arrival_time, sender, receiver, std::string(bytes.substr(0, size))});
+    bytes.remove_prefix(size);
+    if (!bytes.empty() && random_.draw_chance(options_.split_percent)) {
+      arrival_time = std::max(arrival_time + 1us, draw_arrival_time());
+    }
+  }
+  schedule_delivery(link);
+}
+
+void SimulatedNetwork::hold_link(NodeId source, NodeId destination) {
+  ++links_[get_link_index(source, destination)].hold_count;
+}
+
+void SimulatedNetwork::release_link(NodeId source, NodeId destination) {
+  Link& link = links_[get_link_index(source, destination)];
+  --link.hold_count;
+  schedule_delivery(link);
+}
+
+bool SimulatedNetwork::is_link_held(NodeId source, NodeId destination) const {
+  return links_[get_link_index(source, destination)].hold_count != 0;
+}
+
+bool SimulatedNetwork::deliver_next_message(NodeId source, NodeId destination) {
+  Link& link = links_[get_link_index(source, destination)];
+  if (link.messages.empty() || !endpoints_.can_receive(destination)) {
+    return false;
+  }
+  deliver_messages(link, 1, kEndOfTime);
+  return true;
+}
+
+void SimulatedNetwork::truncate_link(NodeId source, NodeId destination, std::size_t kept_count) {
+  auto& messages = links_[get_link_index(source, destination)].messages;
+  messages.resize(std::min(kept_count, messages.size()));
+}
+
+std::size_t SimulatedNetwork::get_message_count(NodeId source, NodeId destination) const {
+  return links_[get_link_index(source, destination)].messages.size();
+}
+
+void SimulatedNetwork::add_link_delay(NodeId source, NodeId destination, Duration delay) {
+  links_[get_link_index(source, destination)].extra_delay += delay;
+}
+
+void SimulatedNetwork::resume_delivery(NodeId destination) {
+  for (NodeId source = 0; source < node_count_; ++source) {
+    schedule_delivery(links_[get_link_index(source, destination)]);
+  }
+}
+
+bool SimulatedNetwork::is_deliverable(const Link& link) const {
+  return !link.messages.empty() && link.hold_count == 0 && endpoints_.can_receive(link.destination);
+}
+
+void SimulatedNetwork::schedule_delivery(Link& link) {
+  if (link.is_scheduled || !is_deliverable(link)) {
+    return;
+  }
+  Duration delay = link.messages.front().arrival_time - scheduler_.get_time();
+  if (delay < Duration::zero()) {
+    // The backlogs of several links drain in a random order.
+    delay = random_.draw_duration({}, options_.min_delay);
+  }
+  link.is_scheduled = true;
+  scheduler_.schedule_after(delay, [this, &link] {
+    link.is_scheduled = false;
+    if (is_deliverable(link)) {
+      const bool is_split = random_.draw_chance(options_.split_percent);
+      deliver_messages(link, is_split ? 1 + random_.draw_index(link.messages.size()) : SIZE_MAX,
+                       scheduler_.get_time());
+      schedule_delivery(link);
+    }
+  });
+}
+
+// Delivers one batch, whose messages share their sender and receiver.
+void SimulatedNetwork::deliver_messages(Link& link, std::size_t max_count,
+                                        TrueTime latest_arrival_time) {
+  const MemberId sender = link.messages.front().sender;
+  const MemberId receiver = link.messages.front().receiver;
+  std::string bytes;
+  for (; max_count != 0 && !link.messages.empty(); --max_count) {
+    const Message& message = link.messages.front();
+    if (message.arrival_time > latest_arrival_time || message.sender != sender ||
+        message.receiver != receiver) {
+      break;
+    }
+    INTERLOCK_TRACE(scheduler_, "    {} > {} {}", format_member(sender), format_member(receiver),
+                    format_message(message.bytes));
+    bytes += message.bytes;
+    link.messages.pop_front();
+  }
+  if (!bytes.empty()) {
+    delivered_byte_count_ += bytes.size();
+    boost::hash_combine(digest_, std::hash<std::string>{}(bytes) + scheduler_.get_time().count());
+    endpoints_.receive_messages(sender, receiver, bytes);
+  }
+}
+
+}  // namespace interlock::simulator

@@ -1,0 +1,92 @@
+// One FIFO link for each ordered pair of nodes. A link never loses, duplicates or reorders the
+// messages of a running sender, so a partition or a connection reset is a link that is held.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "simulator/cluster/random.hpp"
+#include "simulator/cluster/scheduler.hpp"
+
+namespace interlock::simulator {
+
+struct NetworkOptions {
+  Duration min_delay = 20us;
+  Duration max_delay = 200us;
+  // The chance that a message arrives later than its predecessor in the same send.
+  std::uint32_t split_percent = 0;
+};
+
+class NetworkEndpoints {
+ public:
+  virtual ~NetworkEndpoints() = default;
+
+  // While this is false, messages to `node` stay in their links.
+  virtual bool can_receive(NodeId node) const = 0;
+  virtual void receive_messages(MemberId sender, MemberId receiver, std::string_view bytes) = 0;
+};
+
+// Not thread-safe. The scheduler must not run after the network is destroyed.
+class SimulatedNetwork {
+ public:
+  SimulatedNetwork(Scheduler& scheduler, Random& random, NetworkEndpoints& endpoints,
+                   NodeId node_count, const NetworkOptions& options);
+
+  // `bytes` holds whole messages.
+  void send_messages(MemberId sender, MemberId receiver, std::string_view bytes);
+
+  // A link delivers nothing by itself until each hold has been released.
+  void hold_link(NodeId source, NodeId destination);
+  void release_link(NodeId source, NodeId destination);
+  bool is_link_held(NodeId source, NodeId destination) const;
+  // Delivers the oldest message now, even on a held link. Returns false if there is none, or if
+  // `destination` cannot receive.
+  bool deliver_next_message(NodeId source, NodeId destination);
+  // Loses all but the oldest `kept_count` messages. Valid only after the sender has stopped.
+  void truncate_link(NodeId source, NodeId destination, std::size_t kept_count);
+  std::size_t get_message_count(NodeId source, NodeId destination) const;
+  // Adds `delay`, which may be negative to undo an earlier call, to the link's maximum delay.
+  void add_link_delay(NodeId source, NodeId destination, Duration delay);
+  // can_receive(destination) became true.
+  void resume_delivery(NodeId destination);
+
+  std::size_t get_delivered_byte_count() const { return delivered_byte_count_; }
+  // A hash of every delivery and its time.
+  std::size_t get_digest() const { return digest_; }
+
+ private:
+  struct Message {
+    TrueTime arrival_time;
+    MemberId sender;
+    MemberId receiver;
+    std::string bytes;
+  };
+
+  struct Link {
+    NodeId destination = 0;
+    std::deque<Message> messages;
+    std::uint32_t hold_count = 0;
+    Duration extra_delay{};
+    bool is_scheduled = false;
+  };
+
+  std::size_t get_link_index(NodeId source, NodeId destination) const {
+    return source * node_count_ + destination;
+  }
+  bool is_deliverable(const Link& link) const;
+  void schedule_delivery(Link& link);
+  void deliver_messages(Link& link, std::size_t max_count, TrueTime latest_arrival_time);
+
+  Scheduler& scheduler_;
+  Random& random_;
+  NetworkEndpoints& endpoints_;
+  NodeId node_count_;
+  NetworkOptions options_;
+  std::vector<Link> links_;
+  std::size_t delivered_byte_count_ = 0;
+  std::size_t digest_ = 0;
+};
+
+}  // namespace interlock::simulator

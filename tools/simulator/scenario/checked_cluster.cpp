@@ -1,0 +1,152 @@
+#include "simulator/scenario/checked_cluster.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr Duration kCheckInterval = 25ms;
+constexpr Duration kMaxConvergenceTime = 20s;
+
+struct StatisticField {
+  std::string_view name;
+  std::uint64_t Statistics::*field;
+};
+
+constexpr std::array<StatisticField, 5> kCounters{{
+    {"local_grant", &Statistics::local_grant_count},
+    {"recall", &Statistics::recall_count},
+    {"remastered_resource", &Statistics::remastered_resource_count},
+    {"rebuilt_resource", &Statistics::rebuilt_resource_count},
+    {"rebuild", &Statistics::rebuild_count},
+}};
+
+constexpr std::array<StatisticField, 8> kTableSizes{{
+    {"lock_count", &Statistics::lock_count},
+    {"pending_request_count", &Statistics::pending_request_count},
+    {"transaction_count", &Statistics::transaction_count},
+    {"delegation_count", &Statistics::delegation_count},
+    {"live_resource_count", &Statistics::live_resource_count},
+    {"idle_resource_count", &Statistics::idle_resource_count},
+    {"mastered_lock_count", &Statistics::mastered_lock_count},
+    {"directory_entry_count", &Statistics::directory_entry_count},
+}};
+
+ModelOptions make_model_options(const ClusterOptions& options) {
+  return {.lease_period = options.engine.membership.timing.lease_period,
+          .max_clock_drift_ppm = options.max_clock_drift_ppm,
+          .propagation_time = 5ms + 20 * options.network.max_delay,
+          .has_recovery_handlers = options.engine.membership.has_recovery_handler};
+}
+
+void add_statistics(const Engine& engine, Coverage& coverage) {
+  const Statistics statistics = engine.get_statistics();
+  for (const StatisticField& counter : kCounters) {
+    coverage[{"engine", counter.name}] += statistics.*counter.field;
+  }
+}
+
+}  // namespace
+
+CheckedCluster::CheckedCluster(const ClusterOptions& options)
+    : SimulatedCluster(options), history_(get_scheduler(), make_model_options(options)) {
+  add_observer(*this);
+  check_deadlines();
+}
+
+void CheckedCluster::wait_until_stable() {
+  const auto is_stable = [this] { return history_.get_faults().get_stable_since().has_value(); };
+  if (!get_scheduler().run_until(is_stable, kMaxConvergenceTime)) {
+    throw Violation("liveness", "the cluster did not converge within {} s",
+                    get_seconds(kMaxConvergenceTime));
+  }
+}
+
+void CheckedCluster::wait_until_empty(Duration timeout) {
+  const TrueTime deadline = get_scheduler().get_time() + timeout;
+  while (const std::optional<std::string> leak = find_leak()) {
+    if (get_scheduler().get_time() > deadline) {
+      throw Violation("leak", "{}", *leak);
+    }
+    get_scheduler().run_for(kCheckInterval);
+  }
+}
+
+Coverage CheckedCluster::get_coverage() const {
+  Coverage coverage = coverage_;
+  for (NodeId node = 0; node < get_node_count(); ++node) {
+    if (is_running(node)) {
+      add_statistics(get_engine(node), coverage);
+    }
+  }
+  return coverage;
+}
+
+void CheckedCluster::handle_event(NodeId node, const EngineEvent& event) {
+  if (get_engine(node).get_membership().get_state() == MemberState::fenced &&
+      get_member(node) != MemberId::none) {
+    history_.record_eviction(get_member(node));
+  }
+  const EventType type = event.event.type;
+  if (type != EventType::member_fenced && type != EventType::recovery_requested) {
+    return;
+  }
+  const MemberId member =
+      make_member_id(event.event.incarnation.node, event.event.incarnation.number);
+  if (!get_disk().get_storage().is_fenced(member)) {
+    throw Violation("fence", "node {} reported {} as fenced, but the disk still accepts it", node,
+                    format_member(member));
+  }
+}
+
+void CheckedCluster::handle_epoch_change(NodeId, const View& view) {
+  std::vector<MemberId> members;
+  visit_nodes(view.nodes, [&](NodeId node) { members.push_back(view.members[node]); });
+  history_.record_view(view.epoch, members);
+}
+
+void CheckedCluster::handle_fence(MemberId member) { history_.record_fence(member); }
+
+void CheckedCluster::handle_process_exit(NodeId, const Engine& engine) {
+  add_statistics(engine, coverage_);
+  if (engine.get_membership().get_state() == MemberState::fenced) {
+    increment_counter("engine", "fenced_while_running");
+  }
+  if (const MemberId member = engine.get_membership().get_self(); member != MemberId::none) {
+    history_.record_exit(member);
+  }
+}
+
+// A lapsed lease delays grants without bound, unless a member has failed too.
+bool CheckedCluster::is_waiting_for_lease(NodeId node) const {
+  if (!is_active_member(node)) {
+    return false;
+  }
+  const MembershipAgent& membership = get_engine(node).get_membership();
+  return read_clock(node) >= membership.get_lease_expiry() &&
+         get_engine(node).get_rebuild_progress().phase == RebuildPhase::complete &&
+         membership.get_silent_nodes(read_clock(node), 500ms) == 0;
+}
+
+void CheckedCluster::check_deadlines() {
+  for (NodeId node = 0; node < get_node_count(); ++node) {
+    if (is_waiting_for_lease(node)) {
+      history_.record_lease_lapse(get_member(node));
+    }
+  }
+  history_.check_deadlines(is_converged());
+  get_scheduler().schedule_after(kCheckInterval, [this] { check_deadlines(); });
+}
+
+std::optional<std::string> CheckedCluster::find_leak() const {
+  for (NodeId node = 0; node < get_node_count(); ++node) {
+    const Statistics statistics =
+        is_running(node) ? get_engine(node).get_statistics() : Statistics{};
+    for (const StatisticField& size : kTableSizes) {
+      if (statistics.*size.field != 0) {
+        return fmt::format("node {} has {}={}", node, size.name, statistics.*size.field);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace interlock::simulator

@@ -1,0 +1,393 @@
+#include "simulator/scenario/client.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+// The queue number tells the type of an event's context.
+constexpr EventTarget kLockTarget{.queue = 1};
+constexpr std::uint32_t kQueryQueue = 2;
+constexpr std::uint32_t kTransactionQueue = 3;
+
+const Status& get_status(const Status& status) { return status; }
+template <typename Value>
+const Status& get_status(const Result<Value>& result) {
+  return result.get_status();
+}
+
+LockRequest make_lock_request(const ClientTransaction* transaction, std::string_view name,
+                              Mode mode, const RequestOptions& options) {
+  return {.transaction = transaction ? transaction->started.handle : TransactionHandle::none,
+          .name = name,
+          .mode = mode,
+          .options = options,
+          .target = kLockTarget,
+          .notice_target = kLockTarget};
+}
+
+void remove_from_transaction(ClientLock& lock) {
+  if (lock.transaction != nullptr) {
+    std::erase(std::exchange(lock.transaction, nullptr)->locks, &lock);
+  }
+}
+
+}  // namespace
+
+Client::Client(CheckedCluster& cluster) : cluster_(cluster), history_(cluster.get_history()) {
+  cluster.add_observer(*this);
+}
+
+bool Client::can_call(MemberId member) const {
+  return cluster_.is_active_member(get_node(member)) &&
+         cluster_.get_member(get_node(member)) == member;
+}
+
+template <typename Operation, typename Recorder>
+void Client::call_engine(MemberId member, std::string_view operation_name, Operation&& operation,
+                         Recorder&& record) {
+  std::ignore = cluster_.call_engine(get_node(member), operation, [&](const auto& result) {
+    const Status& status = get_status(result);
+    if (status.is_ok()) {
+      cluster_.increment_counter("operation", operation_name);
+      record(result);
+    } else if (status.get_code() == StatusCode::retryable &&
+               (operation_name == "begin_transaction" || operation_name == "request_lock" ||
+                operation_name == "request_at_least" || operation_name == "adopt_lock")) {
+      cluster_.increment_counter("outcome", "refused_at_limit");
+    } else {
+      throw Violation("operation", "{} on {} failed with `{}`: {}", operation_name,
+                      format_member(member), get_status_code_name(status.get_code()),
+                      status.get_message());
+    }
+  });
+}
+
+ClientTransaction* Client::begin_transaction(NodeId node, const ClientTransaction* joined) {
+  ClientTransaction& transaction = transactions_.emplace_back();
+  transaction.owner = cluster_.get_member(node);
+  const TransactionRequest request{
+      .joined_id = joined ? std::optional(joined->started.id) : std::nullopt,
+      .notice_target = {&transaction, kTransactionQueue}};
+  call_engine(
+      transaction.owner, "begin_transaction",
+      [&](Engine& engine) { return engine.begin_transaction(request); },
+      [&](const Result<StartedTransaction>& started) {
+        transaction.started = *started;
+        transaction.number = joined ? joined->number : history_.allocate_transaction();
+      });
+  return transaction.number != 0 ? &transaction : nullptr;
+}
+
+void Client::end_transaction(ClientTransaction& transaction, const ReleaseOptions& options) {
+  std::vector<ClientLock*> own_locks = transaction.locks;
+  std::erase_if(own_locks, [](const ClientLock* lock) { return lock->own_number.has_value(); });
+  const EventTarget target = make_release_target(transaction.owner, options, own_locks);
+  call_engine(
+      transaction.owner, "end_transaction",
+      [&](Engine& engine) {
+        return engine.end_transaction(transaction.started.handle, options, target);
+      },
+      [&](const Status&) {
+        for (ClientLock* lock : own_locks) {
+          history_.record_cancel(*lock->model);
+        }
+        for (ClientLock* lock : std::vector(transaction.locks)) {
+          if (lock->own_number) {
+            record_detachment(*lock);
+          } else {
+            history_.record_release(*lock->model, options.invalidate_value);
+            remove_from_transaction(*lock);
+          }
+        }
+      });
+}
+
+void Client::describe_transaction(const ClientTransaction& transaction, std::uint32_t victim_cost) {
+  call_engine(
+      transaction.owner, "describe_transaction",
+      [&](Engine& engine) {
+        const Status status =
+            engine.set_label(transaction.started.handle, std::to_string(transaction.number));
+        return status.is_ok() ? engine.set_victim_cost(transaction.started.handle, victim_cost)
+                              : status;
+      },
+      [](const Status&) {});
+}
+
+void Client::abort_transaction(const ClientTransaction& transaction) {
+  call_engine(
+      transaction.owner, "abort_transaction",
+      [&](Engine& engine) { return Result(engine.abort_transaction(transaction.started.id)); },
+      [&](const Result<std::size_t>&) {
+        for (const ClientTransaction& part : transactions_) {
+          if (part.number == transaction.number && part.owner == transaction.owner) {
+            for (ClientLock* lock : part.locks) {
+              record_cancel(*lock);
+            }
+          }
+        }
+      });
+  if (!transaction.is_abort_requested) {
+    throw Violation("outcome", "transaction {} got no abort_requested", transaction.number);
+  }
+}
+
+ClientLock* Client::request_lock(NodeId node, ClientTransaction* transaction, std::string_view name,
+                                 Mode mode, const RequestOptions& options, bool is_adoption) {
+  const MemberId owner = cluster_.get_member(node);
+  LockRequest request = make_lock_request(transaction, name, mode, options);
+  request.is_adoption = is_adoption;
+  ClientLock* lock = nullptr;
+  call_engine(
+      owner, is_adoption ? "adopt_lock" : "request_lock",
+      [&](Engine& engine) { return engine.request_lock(request); },
+      [&](const Result<LockId>& id) { lock = &add_lock(owner, *id, transaction, request); });
+  return lock;
+}
+
+void Client::request_at_least(ClientTransaction& transaction, std::string_view name, Mode mode,
+                              const RequestOptions& options) {
+  const LockRequest request = make_lock_request(&transaction, name, mode, options);
+  const bool has_lock =
+      std::any_of(transaction.locks.begin(), transaction.locks.end(),
+                  [&](const ClientLock* lock) { return lock->model->resource->name == name; });
+  call_engine(
+      transaction.owner, "request_at_least",
+      [&](Engine& engine) { return engine.request_at_least(request); },
+      [&](const Result<HoldResult>& result) {
+        if (!result->prior_mode && !has_lock) {
+          add_lock(transaction.owner, result->lock, &transaction, request);
+          return;
+        }
+        ClientLock& lock = get_lock(transaction.owner, result->lock);
+        if (!result->prior_mode || lock.model->held_mode != result->prior_mode ||
+            lock.transaction != &transaction || lock.model->resource->name != name) {
+          throw Violation("outcome", "request_at_least misreported {}", format_lock(*lock.model));
+        }
+        lock.outcome.reset();
+        lock.is_reused = is_as_strong_as(*result->prior_mode, mode);
+        history_.record_conversion(
+            *lock.model, get_upper_bound(*result->prior_mode, mode),
+            {options.no_wait, options.notify_blockers, false, options.timeout});
+      });
+}
+
+void Client::request_conversion(ClientLock& lock, Mode mode, const RequestOptions& options) {
+  call_engine(
+      lock.owner, "request_conversion",
+      [&](Engine& engine) {
+        return engine.request_conversion(lock.id, mode, options, kLockTarget);
+      },
+      [&](const Status&) {
+        lock.outcome.reset();
+        lock.is_reused = false;
+        history_.record_conversion(*lock.model, mode, options);
+      });
+}
+
+void Client::cancel_request(ClientLock& lock) {
+  call_engine(
+      lock.owner, "cancel_request", [&](Engine& engine) { return engine.cancel_request(lock.id); },
+      [&](const Result<bool>& was_pending) {
+        if (*was_pending != lock.is_cancellable()) {
+          throw Violation("outcome", "the cancel of {} returned {}", format_lock(*lock.model),
+                          *was_pending);
+        }
+        record_cancel(lock);
+      });
+}
+
+void Client::release_lock(ClientLock& lock, const ReleaseOptions& options) {
+  const EventTarget target = make_release_target(lock.owner, options, {&lock});
+  call_engine(
+      lock.owner, "release_lock",
+      [&](Engine& engine) { return engine.release_lock(lock.id, options, target); },
+      [&](const Status&) {
+        history_.record_release(*lock.model, options.invalidate_value);
+        remove_from_transaction(lock);
+      });
+}
+
+void Client::attach_lock(ClientTransaction& transaction, ClientLock& lock) {
+  call_engine(
+      lock.owner, "attach_lock",
+      [&](Engine& engine) { return engine.attach_lock(transaction.started.handle, lock.id); },
+      [&](const Status&) {
+        lock.transaction = &transaction;
+        transaction.locks.push_back(&lock);
+        history_.record_attachment(*lock.model, transaction.number);
+      });
+}
+
+void Client::detach_lock(ClientLock& lock) {
+  call_engine(
+      lock.owner, "detach_lock",
+      [&](Engine& engine) { return engine.detach_lock(lock.transaction->started.handle, lock.id); },
+      [&](const Status&) { record_detachment(lock); });
+}
+
+void Client::set_value(ClientLock& lock, std::string_view bytes) {
+  call_engine(
+      lock.owner, "set_value", [&](Engine& engine) { return engine.set_value(lock.id, bytes); },
+      [&](const Status&) { lock.model->staged_value = bytes; });
+}
+
+void Client::use_stale_lock(const ClientLock& lock) {
+  const auto is_refused = [&](Engine& engine) {
+    return engine.release_lock(lock.id, {}, {}).get_code() == StatusCode::invalid_argument &&
+           engine.request_conversion(lock.id, Mode::EX, {}, kLockTarget).get_code() ==
+               StatusCode::invalid_argument;
+  };
+  if (!cluster_.call_engine(get_node(lock.owner), is_refused)) {
+    throw Violation("operation", "the ended {} accepted an operation", format_lock(*lock.model));
+  }
+}
+
+const std::optional<ResourceLocation>& Client::locate(NodeId node, std::string_view name) {
+  Query& query = queries_.emplace_back(Query{.owner = cluster_.get_member(node)});
+  call_engine(
+      query.owner, "locate",
+      [&](Engine& engine) {
+        return engine.locate(name, {&query, kQueryQueue});
+      },
+      [](const Status&) {});
+  return query.location;
+}
+
+// The engine refuses the call if the recovery has meanwhile been completed or reassigned.
+void Client::complete_recovery(NodeId node, MemberId recovered_member) {
+  INTERLOCK_TRACE(cluster_.get_scheduler(), "node {} completes the recovery of {}", node,
+                  format_member(recovered_member));
+  history_.record_recovery(recovered_member);
+  const Status status = cluster_.call_engine(
+      node, [&](Engine& engine) { return engine.complete_recovery(recovered_member); });
+  cluster_.increment_counter("operation", status.is_ok() ? "complete_recovery" : "late_recovery");
+}
+
+bool Client::has_unanswered_query() const {
+  return std::any_of(queries_.begin(), queries_.end(), [this](const Query& query) {
+    return !query.is_answered && can_call(query.owner);
+  });
+}
+
+void Client::handle_event(NodeId node, const EngineEvent& event) {
+  if (event.queue == kLockTarget.queue) {
+    handle_lock_event(node, event.event);
+  } else if (event.queue == kQueryQueue) {
+    handle_answer(*static_cast<Query*>(event.event.context), event.event);
+  } else if (event.queue == kTransactionQueue) {
+    static_cast<ClientTransaction*>(event.event.context)->is_abort_requested = true;
+  }
+}
+
+void Client::handle_lock_event(NodeId node, const Event& event) {
+  ClientLock& lock = get_lock(cluster_.get_member(node), event.lock);
+  if (event.type == EventType::queued) {
+    handle_queued(lock);
+  } else if (event.type == EventType::blocking) {
+    cluster_.increment_counter("event", "blocking");
+    lock.blocked_modes.push_back(event.mode);
+    history_.record_notice(*lock.model, event.mode);
+  } else if (event.type == EventType::granted) {
+    handle_grant(lock, event.mode);
+  } else {
+    cluster_.increment_counter("outcome", get_status_code_name(event.status));
+    lock.outcome = event.status;
+    history_.record_failure(*lock.model, event.status);
+    if (!lock.exists()) {
+      remove_from_transaction(lock);
+    }
+  }
+}
+
+void Client::handle_answer(Query& query, const Event& event) {
+  if (std::exchange(query.is_answered, true)) {
+    throw Violation("outcome", "{} answered a release or locate twice", format_member(query.owner));
+  }
+  if (event.status != StatusCode::ok) {
+    return;
+  }
+  query.location = event.location;
+  for (const Lock* lock : query.released_locks) {
+    cluster_.increment_counter("event", "released");
+    history_.record_acknowledgement(*lock);
+  }
+}
+
+// The engine no longer reports the position of a request that ended within the same call.
+void Client::handle_queued(ClientLock& lock) {
+  cluster_.increment_counter("event", "queued");
+  const LockDescription description = cluster_.describe_lock(get_node(lock.owner), lock.id);
+  if (!lock.model->request || description.held_mode != lock.model->request->mode) {
+    history_.record_queued(*lock.model,
+                           description.sequence != 0 ? description.sequence : UINT64_MAX);
+  }
+}
+
+void Client::handle_grant(ClientLock& lock, Mode mode) {
+  cluster_.increment_counter("outcome", "granted");
+  lock.outcome = StatusCode::ok;
+  if (lock.is_reused || !can_call(lock.owner)) {
+    history_.record_grant(*lock.model, mode);
+    return;
+  }
+  const Result<ValueBlock> value = cluster_.read_value(get_node(lock.owner), lock.id);
+  if (!value.is_ok()) {
+    throw Violation("value", "{}: {}", format_lock(*lock.model), value.get_status().get_message());
+  }
+  cluster_.increment_counter(
+      "value", !value->is_valid ? "invalid" : (value->size != 0 ? "written" : "empty"));
+  history_.record_grant(*lock.model, mode, *value);
+}
+
+void Client::record_cancel(ClientLock& lock) {
+  if (lock.is_cancellable()) {
+    history_.record_cancel(*lock.model);
+  }
+}
+
+ClientLock& Client::add_lock(MemberId owner, LockId id, ClientTransaction* transaction,
+                             const LockRequest& request) {
+  ClientLock& lock =
+      locks_.emplace_back(ClientLock{.owner = owner, .id = id, .transaction = transaction});
+  if (!locks_by_id_.emplace(std::pair(owner, id), &lock).second) {
+    throw Violation("outcome", "{} issued a lock ID twice", format_member(owner));
+  }
+  const TransactionNumber number =
+      transaction ? transaction->number : lock.own_number.emplace(history_.allocate_transaction());
+  if (transaction != nullptr) {
+    transaction->locks.push_back(&lock);
+  }
+  lock.model = &history_.record_request(owner, number, request.name, request.mode, request.options,
+                                        request.is_adoption);
+  INTERLOCK_TRACE(cluster_.get_scheduler(), "  lock {} has ID #{:x}", lock.model->index,
+                  static_cast<std::uint64_t>(id));
+  return lock;
+}
+
+ClientLock& Client::get_lock(MemberId owner, LockId id) {
+  const auto found = locks_by_id_.find({owner, id});
+  if (found == locks_by_id_.end()) {
+    throw Violation("outcome", "{} named the unknown lock ID {:#x}", format_member(owner),
+                    static_cast<std::uint64_t>(id));
+  }
+  return *found->second;
+}
+
+void Client::record_detachment(ClientLock& lock) {
+  remove_from_transaction(lock);
+  history_.record_attachment(*lock.model, lock.own_number.value());
+}
+
+EventTarget Client::make_release_target(MemberId owner, const ReleaseOptions& options,
+                                        const std::vector<ClientLock*>& locks) {
+  if (!options.acknowledge) {
+    return {};
+  }
+  Query& query = queries_.emplace_back(Query{.owner = owner});
+  for (const ClientLock* lock : locks) {
+    query.released_locks.push_back(lock->model);
+  }
+  return {&query, kQueryQueue};
+}
+
+}  // namespace interlock::simulator

@@ -1,0 +1,149 @@
+#include "simulator/scenario/fault_injector.hpp"
+
+#include <bit>
+
+namespace interlock::simulator {
+namespace {
+
+// Calls visit(source, destination) for each pair of different nodes.
+template <typename Visitor>
+void visit_links(NodeMask sources, NodeMask destinations, const Visitor& visit) {
+  visit_nodes(sources, [&](NodeId source) {
+    visit_nodes(destinations & ~get_node_bit(source),
+                [&](NodeId destination) { visit(source, destination); });
+  });
+}
+
+Fault make_node_failure(NodeId node, Duration silence) {
+  return {FaultSeverity::node_failure, silence, get_node_bit(node), 1};
+}
+
+}  // namespace
+
+void FaultInjector::record_fault(std::string_view name, const Fault& fault, Duration duration,
+                                 std::function<void()> undo) {
+  Scheduler& scheduler = cluster_.get_scheduler();
+  INTERLOCK_TRACE(scheduler, "fault {} begins, duration={:.3f} s suspect_nodes={:#b}", name,
+                  get_seconds(duration), fault.suspect_nodes);
+  cluster_.increment_counter("fault", name);
+  cluster_.get_history().get_faults().begin_fault(fault);
+  scheduler.schedule_after(duration, [this, name, undo = std::move(undo)] {
+    INTERLOCK_TRACE(cluster_.get_scheduler(), "fault {} ends", name);
+    if (undo) {
+      undo();
+    }
+    cluster_.get_history().get_faults().end_fault();
+  });
+}
+
+void FaultInjector::crash_node(NodeId node, bool refuses_connections) {
+  if (!cluster_.is_running(node)) {
+    return;
+  }
+  record_fault(refuses_connections ? "crash" : "silent_crash", {FaultSeverity::node_failure}, {});
+  SimulatedNetwork& network = cluster_.get_network();
+  visit_links(get_node_bit(node), get_all_nodes(), [&](NodeId source, NodeId destination) {
+    network.truncate_link(source, destination,
+                          random_.draw_index(network.get_message_count(source, destination) + 1));
+  });
+  cluster_.crash_node(node, refuses_connections);
+}
+
+void FaultInjector::start_node(NodeId node) {
+  if (cluster_.is_running(node)) {
+    return;
+  }
+  // A node that joins during a fault may fail again.
+  const bool is_benign = !cluster_.get_history().get_faults().has_active_fault();
+  record_fault("join", {is_benign ? FaultSeverity::benign : FaultSeverity::severe}, {});
+  cluster_.start_node(node);
+}
+
+void FaultInjector::leave_cluster(NodeId node) {
+  if (!cluster_.is_active_member(node)) {
+    return;
+  }
+  record_fault("leave", {FaultSeverity::node_failure}, {});
+  cluster_.get_history().record_leave(cluster_.get_member(node));
+  cluster_.leave_cluster(node);
+}
+
+void FaultInjector::pause_node(NodeId node, Duration duration) {
+  if (!cluster_.is_running(node) || cluster_.is_paused(node)) {
+    return;
+  }
+  const MemberId member = cluster_.get_member(node);
+  const auto record_pause = [this, member](bool is_paused) {
+    if (member != MemberId::none) {
+      cluster_.get_history().record_pause(member, is_paused);
+    }
+  };
+  record_fault("pause", make_node_failure(node, duration), duration, [=, this] {
+    if (cluster_.get_member(node) == member) {
+      record_pause(false);
+      cluster_.resume_node(node);
+    }
+  });
+  record_pause(true);
+  cluster_.pause_node(node);
+}
+
+void FaultInjector::cut_links(NodeMask sources, NodeMask destinations, bool is_two_way,
+                              Duration duration) {
+  const auto change_links = [=, this](void (SimulatedNetwork::*change)(NodeId, NodeId)) {
+    visit_links(sources, destinations, [&](NodeId source, NodeId destination) {
+      (cluster_.get_network().*change)(source, destination);
+      if (is_two_way) {
+        (cluster_.get_network().*change)(destination, source);
+      }
+    });
+  };
+  const std::uint32_t smaller_size = std::min(std::popcount(sources), std::popcount(destinations));
+  const bool is_partition = (sources | destinations) == get_all_nodes();
+  const Fault fault{is_partition && is_two_way && smaller_size == 1 ? FaultSeverity::node_failure
+                                                                    : FaultSeverity::severe,
+                    duration, sources | destinations, smaller_size};
+  const std::string_view name = !is_partition ? "link_stall"
+                                : is_two_way  ? "partition"
+                                              : "one_way_partition";
+  record_fault(name, fault, duration, [=] { change_links(&SimulatedNetwork::release_link); });
+  change_links(&SimulatedNetwork::hold_link);
+}
+
+void FaultInjector::delay_links(NodeMask sources, Duration delay, Duration duration) {
+  const auto add_delay = [=, this](Duration change) {
+    visit_links(sources, get_all_nodes(), [&](NodeId source, NodeId destination) {
+      cluster_.get_network().add_link_delay(source, destination, change);
+    });
+  };
+  // The fault lasts until the last delayed message has arrived.
+  record_fault("delay", {FaultSeverity::severe, delay, get_all_nodes(), cluster_.get_node_count()},
+               duration + delay);
+  add_delay(delay);
+  cluster_.get_scheduler().schedule_after(duration, [=] { add_delay(-delay); });
+}
+
+void FaultInjector::disconnect_from_disk(NodeId node, Duration duration) {
+  record_fault("disk_disconnect", make_node_failure(node, duration), duration,
+               [=, this] { cluster_.get_disk().reconnect_node(node); });
+  cluster_.get_disk().disconnect_node(node);
+}
+
+void FaultInjector::stop_disk(Duration duration, bool is_restart) {
+  SimulatedDisk& disk = cluster_.get_disk();
+  record_fault(is_restart ? "disk_restart" : "disk_outage", {}, duration, [=, this, &disk] {
+    if (is_restart) {
+      disk.get_storage().restart();
+    }
+    visit_nodes(get_all_nodes(), [&](NodeId node) { disk.reconnect_node(node); });
+  });
+  visit_nodes(get_all_nodes(), [&](NodeId node) { disk.disconnect_node(node); });
+}
+
+void FaultInjector::lose_disk_replies(int percent, Duration duration) {
+  record_fault("disk_reply_loss", {}, duration,
+               [=, this] { cluster_.get_disk().add_reply_loss(-percent); });
+  cluster_.get_disk().add_reply_loss(percent);
+}
+
+}  // namespace interlock::simulator

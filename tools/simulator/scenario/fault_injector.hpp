@@ -1,0 +1,40 @@
+// Applies faults to a cluster, and tells its FaultLog what each one excuses.
+#pragma once
+
+#include "simulator/scenario/checked_cluster.hpp"
+
+namespace interlock::simulator {
+
+// A fault with a `duration` ends by itself. A method does nothing if the state of its node rules
+// the fault out. Not thread-safe.
+class FaultInjector {
+ public:
+  FaultInjector(CheckedCluster& cluster, Random& random) : cluster_(cluster), random_(random) {}
+
+  // Loses a random suffix of the messages that the node has in flight.
+  void crash_node(NodeId node, bool refuses_connections);
+  void start_node(NodeId node);
+  void leave_cluster(NodeId node);
+  void pause_node(NodeId node, Duration duration);
+
+  // Stalls the links from `sources` to `destinations`, and with `is_two_way` those back too.
+  void cut_links(NodeMask sources, NodeMask destinations, bool is_two_way, Duration duration);
+  // Delays the messages that `sources` send by up to `delay`.
+  void delay_links(NodeMask sources, Duration delay, Duration duration);
+
+  void disconnect_from_disk(NodeId node, Duration duration);
+  // With `is_restart`, the heartbeat slots are lost.
+  void stop_disk(Duration duration, bool is_restart);
+  void lose_disk_replies(int percent, Duration duration);
+
+  // Records a fault, and calls `undo` after `duration`.
+  void record_fault(std::string_view name, const Fault& fault, Duration duration,
+                    std::function<void()> undo = {});
+  NodeMask get_all_nodes() const { return get_node_bit(cluster_.get_node_count()) - 1; }
+
+ private:
+  CheckedCluster& cluster_;
+  Random& random_;
+};
+
+}  // namespace interlock::simulator

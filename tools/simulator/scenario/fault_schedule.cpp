@@ -1,0 +1,125 @@
+#include "simulator/scenario/fault_schedule.hpp"
+
+#include "simulator/cluster/message_text.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+enum class FaultClass : std::uint8_t { crash, pause, leave, join, cold_start, network, disk };
+constexpr std::array<std::uint32_t, 7> kFaultWeights{30, 12, 8, 5, 2, 28, 15};
+
+}  // namespace
+
+FaultSchedule::FaultSchedule(CheckedCluster& cluster, FaultInjector& injector, Workload& workload,
+                             Random& random)
+    : cluster_(cluster), injector_(injector), workload_(workload), random_(random) {
+  cluster.add_observer(*this);
+}
+
+void FaultSchedule::run_faults() {
+  Scheduler& scheduler = cluster_.get_scheduler();
+  for (int count = random_.draw_choice({0, 1, 1, 1, 2, 2, 3, 3, 4, 6}); count != 0; --count) {
+    // Each fault meets messages in flight.
+    scheduler.run_for(random_.draw_duration({}, workload_.start_burst()));
+    if (random_.draw_chance(40)) {
+      target_phase_ = static_cast<RebuildPhase>(
+          random_.draw_index(static_cast<std::size_t>(RebuildPhase::complete) + 1));
+    }
+    inject_fault(draw_node());
+    scheduler.run_for(random_.draw_duration({}, random_.draw_choice({5ms, 500ms, 1500ms, 3000ms})));
+  }
+  scheduler.run_for(random_.draw_duration(200ms, 1500ms));
+  is_finishing_ = true;
+  const FaultLog& faults = cluster_.get_history().get_faults();
+  if (!scheduler.run_until([&] { return !faults.has_active_fault(); }, 120s)) {
+    throw Violation("liveness", "a recovery did not complete within 120 s");
+  }
+  visit_nodes(injector_.get_all_nodes(), [this](NodeId node) { injector_.start_node(node); });
+  cluster_.wait_until_stable();
+}
+
+void FaultSchedule::handle_phase_change(NodeId node, RebuildPhase phase) {
+  if (phase != target_phase_ || is_finishing_) {
+    return;
+  }
+  target_phase_.reset();
+  cluster_.increment_counter("fault_in_phase", get_phase_name(phase));
+  const NodeId target_node = random_.draw_chance(50) ? node : draw_node();
+  const Duration delay = random_.draw_duration({}, random_.draw_choice({0us, 100us, 2000us}));
+  cluster_.get_scheduler().schedule_after(delay, [=, this] { inject_fault(target_node); });
+}
+
+void FaultSchedule::handle_process_exit(NodeId node, const Engine&) {
+  if (is_finishing_ || random_.draw_chance(80)) {
+    cluster_.get_scheduler().schedule_after(
+        random_.draw_duration({}, random_.draw_choice({1ms, 300ms, 2000ms})),
+        [this, node] { injector_.start_node(node); });
+  }
+}
+
+void FaultSchedule::inject_fault(NodeId node) {
+  switch (static_cast<FaultClass>(random_.draw_weighted_index(kFaultWeights))) {
+    case FaultClass::crash:
+      return injector_.crash_node(node, random_.draw_chance(70));
+    case FaultClass::pause:
+      return injector_.pause_node(node, draw_fault_duration());
+    case FaultClass::leave:
+      return injector_.leave_cluster(node);
+    case FaultClass::join:
+      return visit_nodes(injector_.get_all_nodes(),
+                         [this](NodeId other) { injector_.start_node(other); });
+    case FaultClass::cold_start:
+      cluster_.increment_counter("fault", "cold_start");
+      return visit_nodes(injector_.get_all_nodes(), [this](NodeId other) {
+        injector_.crash_node(other, random_.draw_chance(50));
+      });
+    case FaultClass::network:
+      return inject_network_fault(node);
+    case FaultClass::disk:
+      return inject_disk_fault(node);
+  }
+}
+
+void FaultSchedule::inject_network_fault(NodeId node) {
+  const NodeMask all_nodes = injector_.get_all_nodes();
+  const NodeMask side =
+      get_node_bit(node) | (random_.draw_chance(50) ? random_.draw_bits() & all_nodes : 0);
+  const NodeMask peer = get_node_bit(draw_node()) & ~get_node_bit(node);
+  const Duration duration = draw_fault_duration();
+  const std::uint32_t kind = random_.draw_index(5);
+  if (kind == 0 || side == all_nodes) {
+    const Duration delay = random_.draw_choice({2ms, 20ms, 150ms});
+    injector_.delay_links(side, delay, duration);
+  } else if (kind == 1 && peer != 0) {
+    injector_.cut_links(get_node_bit(node), peer, random_.draw_chance(50), duration);
+  } else if (kind == 2) {
+    const NodeMask sources = random_.draw_chance(50) ? side : all_nodes & ~side;
+    injector_.cut_links(sources, all_nodes & ~sources, false, duration);
+  } else {
+    injector_.cut_links(side, all_nodes & ~side, true, duration);
+  }
+}
+
+void FaultSchedule::inject_disk_fault(NodeId node) {
+  const Duration duration = draw_fault_duration();
+  const std::uint32_t kind = random_.draw_index(4);
+  if (kind == 0) {
+    injector_.disconnect_from_disk(node, duration);
+  } else if (kind == 1) {
+    injector_.lose_disk_replies(random_.draw_choice({10, 50}), duration);
+  } else {
+    injector_.stop_disk(duration, kind == 2);
+  }
+}
+
+// The ranges lie below the lease, below and around the suspicion timeout, beyond an eviction, and
+// beyond the bound on a rebuild's delay.
+Duration FaultSchedule::draw_fault_duration() {
+  constexpr std::array<std::pair<Duration, Duration>, 5> kRanges{
+      {{1ms, 200ms}, {200ms, 800ms}, {900ms, 1400ms}, {1400ms, 3s}, {10s, 12s}}};
+  constexpr std::array<std::uint32_t, kRanges.size()> kWeights{20, 18, 25, 35, 2};
+  const auto [minimum, maximum] = kRanges[random_.draw_weighted_index(kWeights)];
+  return random_.draw_duration(minimum, maximum);
+}
+
+}  // namespace interlock::simulator

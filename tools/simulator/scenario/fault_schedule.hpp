@@ -1,0 +1,36 @@
+// Injects random faults, and restarts the nodes that exit, as a process supervisor would.
+#pragma once
+
+#include "simulator/scenario/fault_injector.hpp"
+#include "simulator/scenario/workload.hpp"
+
+namespace interlock::simulator {
+
+class FaultSchedule : private ClusterObserver {
+ public:
+  FaultSchedule(CheckedCluster& cluster, FaultInjector& injector, Workload& workload,
+                Random& random);
+
+  // Runs the simulation until every fault has ended, every node runs and the cluster is stable.
+  void run_faults();
+
+ private:
+  void handle_phase_change(NodeId node, RebuildPhase phase) override;
+  void handle_process_exit(NodeId node, const Engine& engine) override;
+
+  void inject_fault(NodeId node);
+  void inject_network_fault(NodeId node);
+  void inject_disk_fault(NodeId node);
+  Duration draw_fault_duration();
+  NodeId draw_node() { return random_.draw_index(cluster_.get_node_count()); }
+
+  CheckedCluster& cluster_;
+  FaultInjector& injector_;
+  Workload& workload_;
+  Random& random_;
+  // The next node to enter this phase triggers a fault.
+  std::optional<RebuildPhase> target_phase_;
+  bool is_finishing_ = false;
+};
+
+}  // namespace interlock::simulator

@@ -1,0 +1,58 @@
+#include "simulator/scenario/workload_profile.hpp"
+
+#include <fmt/core.h>
+
+namespace interlock::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+// By mode: NL, CR, CW, PR, PW, EX.
+constexpr std::array<std::array<std::uint32_t, kModes.size()>, 8> kModeMixes{{
+    {1, 1, 1, 1, 1, 1},
+    {1, 1, 1, 1, 1, 1},
+    {0, 0, 0, 0, 0, 1},    // A row that is only written.
+    {1, 0, 0, 8, 0, 1},    // A row that is read, then upgraded.
+    {0, 6, 40, 1, 0, 1},   // A table with occasional DDL.
+    {1, 4, 0, 40, 1, 1},   // A read-mostly row.
+    {2, 30, 1, 1, 3, 1},   // Readers beside a writer of the value block.
+    {1, 2, 10, 10, 1, 0},  // The incomparable modes.
+}};
+
+NameProfile draw_name_profile(Random& random, std::uint32_t index, NodeId node_count) {
+  std::string name = fmt::format("r{}", index);
+  if (random.draw_chance(25)) {
+    name = fmt::format("@{}/{}", random.draw_index(node_count + 1), name);
+  }
+  if (random.draw_chance(5)) {
+    name.resize(random.draw_choice<std::size_t>({24, 60, kMaxNameSize}), '_');
+  }
+  return {name, random.draw_element(kModeMixes), random.draw_chance(60)};
+}
+
+}  // namespace
+
+WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay) {
+  WorkloadProfile profile{.session_count = random.draw_choice({2U, 3U, 5U, 8U, 12U, 20U}),
+                          .affinity_percent = random.draw_choice({0U, 0U, 80U, 97U}),
+                          .concurrency_percent = random.draw_choice({0U, 0U, 3U, 20U}),
+                          .no_wait_percent = random.draw_choice({0U, 10U, 10U, 60U}),
+                          .timeout_percent = random.draw_choice({0U, 0U, 10U, 50U}),
+                          .acknowledge_percent = random.draw_choice({0U, 30U, 100U}),
+                          .invalidate_percent = random.draw_choice({0U, 0U, 10U}),
+                          .burst_interval = network_delay / random.draw_choice({1, 2, 8}),
+                          .idle_interval = random.draw_choice({8ms, 20ms, 60ms})};
+  const std::uint32_t name_count = random.draw_choice({1, 2, 3, 3, 5, 8, 16, 40});
+  for (std::uint32_t index = 0; index < name_count; ++index) {
+    profile.names.push_back(draw_name_profile(random, index, node_count));
+  }
+  for (std::uint32_t& weight : profile.operation_weights) {
+    weight = random.draw_choice({0, 0, 1, 3, 10});
+  }
+  profile.operation_weights[static_cast<std::size_t>(Operation::request_lock)] = 30;
+  profile.operation_weights[static_cast<std::size_t>(Operation::end_transaction)] =
+      random.draw_choice({5, 15, 30});
+  return profile;
+}
+
+}  // namespace interlock::simulator

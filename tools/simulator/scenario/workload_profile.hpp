@@ -1,0 +1,61 @@
+// The random parameters of one seed's workload. Most seeds leave out several operations, so that
+// the remaining ones are not drowned out.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "simulator/checks/compatibility.hpp"
+#include "simulator/cluster/random.hpp"
+
+namespace interlock::simulator {
+
+enum class Operation : std::uint8_t {
+  request_lock,
+  end_transaction,
+  request_at_least,
+  convert_lock,
+  upgrade_lock,
+  cancel_request,
+  release_lock,
+  set_value,
+  join_transaction,
+  request_cached_lock,
+  attach_lock,
+  detach_lock,
+  locate,
+  abort_transaction,
+  describe_transaction,
+  use_stale_lock,
+};
+
+inline constexpr std::size_t kOperationCount =
+    static_cast<std::size_t>(Operation::use_stale_lock) + 1;
+
+struct NameProfile {
+  std::string name;
+  std::array<std::uint32_t, kModes.size()> mode_weights{};
+  bool uses_value = false;
+};
+
+struct WorkloadProfile {
+  std::vector<NameProfile> names;
+  std::array<std::uint32_t, kOperationCount> operation_weights{};
+  std::uint32_t session_count = 0;
+  // The chance that a session picks one of its node's own names.
+  std::uint32_t affinity_percent = 0;
+  // The chance that a session acts while one of its requests is pending.
+  std::uint32_t concurrency_percent = 0;
+  std::uint32_t no_wait_percent = 0;
+  std::uint32_t timeout_percent = 0;
+  std::uint32_t acknowledge_percent = 0;
+  std::uint32_t invalidate_percent = 0;
+  // The longest intervals between two operations.
+  Duration burst_interval{};
+  Duration idle_interval{};
+};
+
+WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay);
+
+}  // namespace interlock::simulator

@@ -1,0 +1,99 @@
+#include "simulator/simulation.hpp"
+
+#include "simulator/scenario/fault_schedule.hpp"
+#include "simulator/scenario/recovery_handler.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr Duration kMaxLifetime = 1500ms;
+
+Duration draw_lifetime(Random& random) {
+  return random.draw_choice<Duration>({0ms, 1ms, 10ms, 100ms, 400ms, kMaxLifetime});
+}
+
+void randomize_engine(Random& random, EngineConfig& config) {
+  config.slice_size = random.draw_choice({1, 2, 7, 1024});
+  config.policy = {
+      .placement = random.draw_choice({Placement::first_requester, Placement::directory_node,
+                                       Placement::adaptive, Placement::adaptive}),
+      .remaster_threshold = random.draw_choice({1U, 2U, 4U}),
+      .idle_resource_lifetime = draw_lifetime(random),
+      .max_idle_resource_count = random.draw_choice({0U, 1U, 4U, 65536U, 65536U}),
+      .is_delegation_enabled = random.draw_chance(70),
+      .delegation_threshold = random.draw_choice({1U, 1U, 2U, 8U}),
+      .delegation_lifetime = draw_lifetime(random),
+      .max_delegation_count = random.draw_choice({1U, 2U, 65536U, 65536U}),
+      .is_local_upgrade_enabled = random.draw_chance(70)};
+  config.limits = {};
+  if (random.draw_chance(10)) {
+    config.limits = {.max_lock_count = random.draw_choice({4U, 16U}),
+                     .max_transaction_count = random.draw_choice({2U, 8U}),
+                     .max_unanswered_request_count = random.draw_choice({1U, 4U})};
+  }
+}
+
+ClusterOptions draw_cluster_options(Random& random) {
+  const Duration network_delay = random.draw_choice<Duration>({50us, 300us, 300us, 3ms});
+  const Duration disk_delay = random.draw_choice<Duration>({100us, 1ms, 8ms});
+  ClusterOptions options{.node_count = random.draw_choice(
+                             {1U, 2U, 2U, 3U, 3U, 3U, 3U, 4U, 4U, 4U, 5U, 5U, 6U, 7U, 8U}),
+                         .seed = random.draw_bits(),
+                         .network = {network_delay / random.draw_choice({2, 50}), network_delay,
+                                     random.draw_choice({0U, 20U, 80U})},
+                         .disk = {disk_delay / 10, disk_delay},
+                         .max_clock_drift_ppm = random.draw_choice({0, 100, 10'000})};
+  options.engine.membership.has_recovery_handler = random.draw_chance(50);
+  randomize_engine(random, options.engine);
+  if (random.draw_chance(30)) {
+    options.customize_engine = [&random](EngineConfig& config) {
+      randomize_engine(random, config);
+    };
+  }
+  return options;
+}
+
+void run_scenario(CheckedCluster& cluster, Random& random, Duration network_delay) {
+  Client client(cluster);
+  FaultInjector injector(cluster, random);
+  Workload workload(cluster, client, random,
+                    draw_workload_profile(random, cluster.get_node_count(), network_delay));
+  const RecoveryHandler recovery_handler(cluster, client, injector, workload, random);
+  FaultSchedule schedule(cluster, injector, workload, random);
+
+  for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
+    if (node == 0 || random.draw_chance(92)) {
+      injector.start_node(node);
+    }
+  }
+  cluster.wait_until_stable();
+  schedule.run_faults();
+  cluster.get_scheduler().run_for(workload.start_burst() + 100ms);
+  workload.drain_sessions();
+  // A delegation expires first, and then its resource. Either may take two sweeps.
+  cluster.wait_until_empty(4 * kMaxLifetime + 2s);
+}
+
+}  // namespace
+
+SeedResult run_seed(std::uint64_t seed, bool is_traced) {
+  Random random(seed);
+  const ClusterOptions options = draw_cluster_options(random);
+  CheckedCluster cluster(options);
+  if (is_traced) {
+    cluster.get_scheduler().enable_trace();
+  }
+  SeedResult result;
+  try {
+    run_scenario(cluster, random, options.network.max_delay);
+  } catch (const std::exception& error) {
+    result.failure = fmt::format("{} (at {:.6f} s)", error.what(),
+                                 get_seconds(cluster.get_scheduler().get_time()));
+  }
+  result.coverage = cluster.get_coverage();
+  result.coverage[{"run", "simulated_ms"}] = cluster.get_scheduler().get_time() / 1ms;
+  result.digest = cluster.get_network().get_digest();
+  return result;
+}
+
+}  // namespace interlock::simulator

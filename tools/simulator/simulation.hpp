@@ -1,0 +1,42 @@
+// Runs seeds. A seed decides the configuration, the workload, the faults and every delay.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "simulator/scenario/coverage.hpp"
+
+namespace interlock::simulator {
+
+struct SeedResult {
+  std::optional<std::string> failure;
+  Coverage coverage;
+  std::size_t digest = 0;  // Of every message delivery and its time.
+};
+
+// With `is_traced`, prints each operation, event, message and fault to standard output.
+SeedResult run_seed(std::uint64_t seed, bool is_traced = false);
+
+struct BatchOptions {
+  std::uint64_t first_seed = 0;
+  std::uint64_t seed_count = 1;
+  std::uint32_t thread_count = 1;
+  std::size_t max_failure_count = 10;  // No further seed starts after this many failures.
+  bool is_traced = false;
+};
+
+struct BatchResult {
+  std::uint64_t seed_count = 0;
+  std::map<std::uint64_t, std::string> failures;  // By seed.
+  Coverage coverage;
+};
+
+// Installs handlers of SIGABRT and SIGSEGV that print the command for the seed that raised them.
+BatchResult run_batch(const BatchOptions& options);
+
+// Returns the lines that describe a failure and how to reproduce it.
+std::string format_failure(std::uint64_t seed, std::string_view failure);
+
+}  // namespace interlock::simulator

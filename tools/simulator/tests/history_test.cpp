@@ -1,0 +1,246 @@
+// Shows that each check can fail, and that it accepts the nearest legal history.
+#include "simulator/checks/history.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace interlock::simulator {
+namespace {
+
+constexpr MemberId kFirst = make_member_id(0, 1);
+constexpr MemberId kSecond = make_member_id(1, 2);
+
+ValueBlock make_value(std::string_view bytes) {
+  ValueBlock value{.size = static_cast<std::uint8_t>(bytes.size())};
+  std::copy(bytes.begin(), bytes.end(), value.bytes.begin());
+  return value;
+}
+
+#define EXPECT_VIOLATION(statement, text) \
+  EXPECT_THAT([&] { statement; }, testing::ThrowsMessage<Violation>(testing::HasSubstr(text)))
+
+class HistoryTest : public testing::Test {
+ protected:
+  HistoryTest() {
+    history_.record_view(2, {kFirst, kSecond});
+    advance_time(1s);
+    advance_time(1s);
+  }
+
+  // Transaction 0 stands for a new one.
+  Lock& request_lock(MemberId owner, Mode mode, const RequestOptions& options = {},
+                     TransactionNumber transaction = 0, std::string_view name = "row") {
+    return history_.record_request(
+        owner, transaction != 0 ? transaction : 100 + history_.allocate_transaction(), name, mode,
+        options);
+  }
+  Lock& hold_lock(MemberId owner, Mode mode, TransactionNumber transaction = 0,
+                  std::string_view name = "row") {
+    Lock& lock = request_lock(owner, mode, {}, transaction, name);
+    history_.record_grant(lock, mode);
+    return lock;
+  }
+  Lock& queue_lock(MemberId owner, Mode mode, TransactionNumber transaction = 0,
+                   std::string_view name = "row") {
+    Lock& lock = request_lock(owner, mode, {}, transaction, name);
+    history_.record_queued(lock, ++last_sequence_);
+    return lock;
+  }
+  // Returns the two requests of a cycle whose holders have had their notices.
+  std::array<Lock*, 2> close_cycle() {
+    const std::array holders{&hold_lock(kFirst, Mode::EX, 1, "a"),
+                             &hold_lock(kSecond, Mode::EX, 2, "b")};
+    const std::array requests{&queue_lock(kFirst, Mode::EX, 1, "b"),
+                              &queue_lock(kSecond, Mode::EX, 2, "a")};
+    for (const Lock* holder : holders) {
+      history_.record_notice(*holder, Mode::EX);
+    }
+    return requests;
+  }
+  void write_value(std::string_view bytes) {
+    Lock& writer = hold_lock(kFirst, Mode::EX);
+    writer.staged_value = bytes;
+    history_.record_release(writer);
+  }
+  void read_value(const ValueBlock& value) {
+    history_.record_grant(request_lock(kFirst, Mode::PR), Mode::PR, value);
+  }
+  void crash_second_member() {
+    history_.record_exit(kSecond);
+    history_.record_view(3, {kFirst});
+    history_.record_fence(kSecond);
+  }
+  void advance_time(Duration duration, bool is_converged = true) {
+    scheduler_.run_for(duration);
+    history_.check_deadlines(is_converged);
+  }
+
+  Scheduler scheduler_;
+  History history_{scheduler_, {.has_recovery_handlers = true}};
+  std::uint64_t last_sequence_ = 0;
+};
+
+TEST_F(HistoryTest, RejectsIncompatibleGrant) {
+  hold_lock(kFirst, Mode::CW);
+  hold_lock(kSecond, Mode::CW);
+  EXPECT_VIOLATION(hold_lock(kSecond, Mode::PR), "is not fenced");
+}
+
+TEST_F(HistoryTest, KeepsDeadMembersLockUntilLeaseAndRecoveryEnd) {
+  hold_lock(kSecond, Mode::EX);
+  crash_second_member();
+  Lock& lock = request_lock(kFirst, Mode::EX);
+  EXPECT_VIOLATION(history_.record_grant(lock, Mode::EX), "less than a lease period");
+  advance_time(300ms, false);
+  EXPECT_VIOLATION(history_.record_grant(lock, Mode::EX), "is not recovered");
+  history_.record_recovery(kSecond);
+  EXPECT_NO_THROW(history_.record_grant(lock, Mode::EX));
+}
+
+TEST_F(HistoryTest, RejectsGrantAfterFenceAndLease) {
+  history_.record_fence(kSecond);
+  advance_time(299ms, false);
+  hold_lock(kSecond, Mode::PR);
+  advance_time(2ms, false);
+  EXPECT_VIOLATION(hold_lock(kSecond, Mode::PR), "after its fence");
+}
+
+TEST_F(HistoryTest, RejectsSecondOutcome) {
+  Lock& lock = hold_lock(kFirst, Mode::EX);
+  EXPECT_VIOLATION(history_.record_failure(lock, StatusCode::timeout), "no request pending");
+}
+
+TEST_F(HistoryTest, RejectsFailureWithoutCause) {
+  Lock& lock = request_lock(kFirst, Mode::EX, {.timeout = 1s});
+  for (const StatusCode status : {StatusCode::conflict, StatusCode::timeout, StatusCode::cancelled,
+                                  StatusCode::retryable, StatusCode::fenced}) {
+    EXPECT_VIOLATION(history_.record_failure(lock, status), "without a cause");
+  }
+}
+
+TEST_F(HistoryTest, RejectsLateTimeout) {
+  request_lock(kFirst, Mode::EX, {.timeout = 1s});
+  advance_time(1s, false);
+  EXPECT_VIOLATION(advance_time(10ms, false), "outlasted timeout");
+}
+
+TEST_F(HistoryTest, RejectsLateCancel) {
+  history_.record_cancel(request_lock(kFirst, Mode::EX));
+  EXPECT_VIOLATION(advance_time(1ms), "still pending after its cancel");
+}
+
+TEST_F(HistoryTest, RejectsRebuildDelayOverTenSeconds) {
+  request_lock(kFirst, Mode::EX);
+  advance_time(10s, false);
+  EXPECT_VIOLATION(advance_time(10ms, false), "no answer for 10 s");
+}
+
+TEST_F(HistoryTest, RejectsCompatibleRequestThatOvertakesWaiter) {
+  hold_lock(kFirst, Mode::PR);
+  queue_lock(kSecond, Mode::EX);
+  hold_lock(kFirst, Mode::NL);
+  EXPECT_VIOLATION(hold_lock(kFirst, Mode::PR), "overtook");
+}
+
+TEST_F(HistoryTest, LetsOnlyConversionOvertakeWaiter) {
+  Lock& holder = hold_lock(kFirst, Mode::PR);
+  queue_lock(kSecond, Mode::EX);
+  Lock& later_waiter = queue_lock(kSecond, Mode::EX);
+  history_.record_conversion(holder, Mode::EX);
+  history_.record_grant(holder, Mode::EX);
+  history_.record_release(holder);
+  EXPECT_VIOLATION(history_.record_grant(later_waiter, Mode::EX), "overtook");
+}
+
+TEST_F(HistoryTest, RejectsWaitWithoutBlocker) {
+  Lock& holder = hold_lock(kFirst, Mode::EX);
+  queue_lock(kSecond, Mode::EX);
+  history_.record_release(holder);
+  EXPECT_VIOLATION(advance_time(1s), "nothing blocks it");
+}
+
+TEST_F(HistoryTest, RejectsConflictAfterAcknowledgedRelease) {
+  const auto fail_try_lock = [this] {
+    history_.record_failure(request_lock(kSecond, Mode::EX, {.no_wait = true}),
+                            StatusCode::conflict);
+  };
+  Lock& holder = hold_lock(kFirst, Mode::CR);
+  history_.record_release(holder);
+  fail_try_lock();
+  history_.record_acknowledgement(holder);
+  advance_time(1s);
+  EXPECT_VIOLATION(fail_try_lock(), "nothing could block it");
+}
+
+TEST_F(HistoryTest, RejectsNoticeBeforeGrant) {
+  hold_lock(kFirst, Mode::EX);
+  const Lock& waiter = queue_lock(kSecond, Mode::EX);
+  EXPECT_VIOLATION(history_.record_notice(waiter, Mode::EX), "while it was not held");
+}
+
+TEST_F(HistoryTest, RequiresNoticeOfStrongerMode) {
+  const Lock& holder = hold_lock(kFirst, Mode::EX);
+  queue_lock(kSecond, Mode::PR);
+  history_.record_notice(holder, Mode::PR);
+  advance_time(1s);
+  queue_lock(kSecond, Mode::EX);
+  EXPECT_VIOLATION(advance_time(1s), "got no notice");
+}
+
+TEST_F(HistoryTest, RejectsStaleValue) {
+  hold_lock(kSecond, Mode::NL);
+  write_value("old");
+  write_value("new");
+  read_value(make_value("new"));
+  EXPECT_VIOLATION(read_value(make_value("old")), "read \"old\"");
+  EXPECT_VIOLATION(read_value(make_value("")), "read \"\"");
+  EXPECT_VIOLATION(read_value({.is_valid = false}), "read an invalid value");
+}
+
+TEST_F(HistoryTest, AcceptsEmptyValueAfterLastLockEnds) {
+  write_value("old");
+  EXPECT_NO_THROW(read_value(make_value("")));
+}
+
+TEST_F(HistoryTest, RequiresInvalidValueAfterDeathOfWriter) {
+  hold_lock(kFirst, Mode::NL);
+  write_value("old");
+  hold_lock(kSecond, Mode::PW);
+  crash_second_member();
+  advance_time(1s);
+  EXPECT_VIOLATION(read_value(make_value("old")), "expected an invalid value");
+  EXPECT_NO_THROW(read_value({.is_valid = false}));
+}
+
+TEST_F(HistoryTest, RejectsVictimOutsideCycle) {
+  close_cycle();
+  Lock& bystander = queue_lock(kFirst, Mode::EX, 3, "a");
+  EXPECT_VIOLATION(history_.record_failure(bystander, StatusCode::deadlock), "never on a cycle");
+}
+
+TEST_F(HistoryTest, RejectsSecondVictimOfCycle) {
+  const std::array requests = close_cycle();
+  history_.record_failure(*requests[0], StatusCode::deadlock);
+  EXPECT_VIOLATION(history_.record_failure(*requests[1], StatusCode::deadlock), "already lost");
+}
+
+TEST_F(HistoryTest, RejectsCycleThatLastsTwoSecondsThroughOneFailure) {
+  close_cycle();
+  history_.get_faults().begin_fault({FaultSeverity::node_failure});
+  advance_time(1999ms);
+  EXPECT_VIOLATION(advance_time(2ms), "on a cycle for 2 s");
+}
+
+TEST_F(HistoryTest, RejectsEvictionAfterShortPause) {
+  history_.get_faults().begin_fault({FaultSeverity::node_failure, 500ms, get_node_bit(1), 1});
+  EXPECT_VIOLATION(history_.record_view(3, {kFirst}), "node 1 was evicted");
+}
+
+TEST_F(HistoryTest, RejectsSecondEvictionForOneLink) {
+  history_.get_faults().begin_fault({FaultSeverity::severe, 2s, 0b11, 1});
+  history_.record_eviction(kSecond);
+  EXPECT_VIOLATION(history_.record_eviction(kFirst), "exceeds max_eviction_count");
+}
+
+}  // namespace
+}  // namespace interlock::simulator

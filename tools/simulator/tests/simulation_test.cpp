@@ -1,0 +1,64 @@
+#include "simulator/simulation.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <thread>
+
+namespace interlock::simulator {
+namespace {
+
+// Each must occur in the fixed seeds, or the checks that depend on it prove nothing.
+const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverage{
+    {"engine",
+     {"fenced_while_running", "local_grant", "rebuild", "rebuilt_resource", "recall",
+      "remastered_resource"}},
+    {"event", {"blocking", "queued", "released"}},
+    {"fault",
+     {"cold_start", "crash", "delay", "disk_disconnect", "disk_outage", "disk_reply_loss",
+      "disk_restart", "join", "leave", "link_stall", "one_way_partition", "partition", "pause",
+      "silent_crash", "slow_recovery"}},
+    {"fault_in_phase",
+     {"flushing", "registering", "restoring", "fencing", "recovering", "resuming", "complete"}},
+    {"operation",
+     {"abort_transaction", "adopt_lock", "attach_lock", "cancel_request", "complete_recovery",
+      "detach_lock", "locate", "release_lock", "request_at_least", "request_conversion",
+      "set_value"}},
+    {"outcome",
+     {"cancelled", "conflict", "deadlock", "fenced", "granted", "refused_at_limit", "retryable",
+      "timeout"}},
+    {"value", {"empty", "invalid", "written"}},
+};
+
+TEST(SimulationTest, KeepsEveryPromiseOnFixedSeeds) {
+  BatchResult result =
+      run_batch({.seed_count = INTERLOCK_SIMULATOR_SEED_COUNT,
+                 .thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U)});
+
+  for (const auto& [seed, failure] : result.failures) {
+    ADD_FAILURE() << format_failure(seed, failure);
+  }
+  for (const auto& [group, names] : kRequiredCoverage) {
+    for (const std::string_view name : names) {
+      EXPECT_GT((result.coverage[{group, name}]), 0) << group << "." << name;
+    }
+  }
+}
+
+TEST(SimulationTest, RepeatsRunOfEqualSeed) {
+  std::size_t previous_digest = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    const SeedResult first = run_seed(seed);
+    SeedResult second;
+    // Another thread has other stack and heap addresses.
+    std::thread([&] { second = run_seed(seed); }).join();
+
+    EXPECT_EQ(first.digest, second.digest) << "seed=" << seed;
+    EXPECT_EQ(first.coverage, second.coverage) << "seed=" << seed;
+    EXPECT_TRUE(first.digest != previous_digest || first.digest == 0) << "seed=" << seed;
+    previous_digest = first.digest;
+  }
+}
+
+}  // namespace
+}  // namespace interlock::simulator
