@@ -21,5 +21,8 @@ target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI
 interlock_add_test(simulator_history SOURCES tests/history_test.cpp LIBRARIES interlock_simulator)
 interlock_add_test(prior_art SOURCES tests/prior_art_test.cpp LIBRARIES interlock_simulator)
 interlock_add_test(simulation SOURCES tests/simulation_test.cpp LIBRARIES interlock_simulator)
-target_compile_definitions(simulation_test PRIVATE
-  INTERLOCK_SIMULATOR_SEED_COUNT=$<IF:$<BOOL:${INTERLOCK_SANITIZER}>,400,2000>)
+set(seed_count 5000)
+if(INTERLOCK_SANITIZER)
+  set(seed_count 400)
+endif()
+target_compile_definitions(simulation_test PRIVATE INTERLOCK_SIMULATOR_SEED_COUNT=${seed_count})

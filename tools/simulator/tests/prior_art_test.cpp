@@ -18,11 +18,14 @@ constexpr std::uint32_t kSliceSize = 16;
 
 // Returns the `index`th name whose directory node is kMaster, and kNextMaster once that has died.
 std::string make_name(int index) {
+  ShardMap members;
+  members.assign_shards(get_node_bit(kNodeCount) - 1);
   ShardMap survivors;
   survivors.assign_shards(get_node_bit(kMaster) - 1);
   for (int suffix = 0;; ++suffix) {
-    std::string name = fmt::format("@{}/row-{}-{}", kMaster, index, suffix);
-    if (survivors.get_directory_node(HashedName(name)) == kNextMaster) {
+    std::string name = fmt::format("row-{}-{}", index, suffix);
+    if (members.get_directory_node(HashedName(name)) == kMaster &&
+        survivors.get_directory_node(HashedName(name)) == kNextMaster) {
       return name;
     }
   }
