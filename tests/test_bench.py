@@ -1,12 +1,13 @@
 """`interlock bench` at small scale. No test asserts a speed."""
 
+import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import tempfile
 import time
-import tomllib
 from pathlib import Path
 
 import pytest
@@ -232,18 +233,19 @@ def test_interrupted_run_removes_its_files():
 
 @pytest.fixture
 def config_file():
-    """A configuration of three nodes on loopback. Only its disk runs."""
-    with tempfile.TemporaryDirectory(prefix="interlock-") as name:
-        path = Path(name) / "cluster.toml"
-        command = [BINARY, "cluster", "--nodes", "3", "--directory", name]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as cluster:
-            cluster.stdout.readline()
-            pid_files = [node["pid_file"] for node in tomllib.loads(path.read_text())["node"]]
-            for pid in [int((path.parent / pid_file).read_text()) for pid_file in pid_files]:
-                os.kill(pid, signal.SIGTERM)
-                wait_until(lambda: not Path(f"/proc/{pid}").exists())
-            yield path
-            cluster.terminate()
+    """The output of `interlock init` for three nodes on loopback, with its disk running."""
+    with contextlib.ExitStack() as stack:
+        path = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster.toml"
+        arguments = []
+        for option in ("--disk", "--node", "--node", "--node"):
+            reservation = stack.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            arguments += [option, f"127.0.0.1:{reservation.getsockname()[1]}"]
+        subprocess.run([BINARY, "init", "--config", path, *arguments], check=True)
+        disk = stack.enter_context(subprocess.Popen([BINARY, "disk", "--config", path]))
+        stack.callback(disk.terminate)
+        yield path
 
 
 def test_hosts_start_together_and_share_their_results(config_file):
@@ -265,3 +267,20 @@ def test_hosts_with_different_options_are_refused(config_file):
     hosts = [start_bench(f"{arguments} --id {node} --seed {node // 2}") for node in range(3)]
     for host in hosts:
         assert "other options" in finish_bench(host, expected_status=2)
+
+
+def test_hosts_report_without_a_host_that_died(config_file, tmp_path):
+    arguments = f"--workload ticketing {SMALL_LOAD} --duration 3 --config {config_file} --json"
+    hosts = [
+        start_bench(
+            f"{arguments} --id {node} --history {tmp_path}/{node}",
+            env=os.environ | {"TMPDIR": str(config_file.parent)},
+        )
+        for node in range(3)
+    ]
+    wait_until(lambda: len(list(tmp_path.glob("*/node-*"))) == 3)
+    hosts[2].kill()
+    finish_bench(hosts[2], expected_status=-signal.SIGKILL)
+    for host in hosts[:2]:
+        report = json.loads(finish_bench(host))
+        assert (report["missing_nodes"], report["eviction_count"]) == ([2], 1)

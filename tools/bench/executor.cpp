@@ -93,7 +93,8 @@ void Executor::expire_timers() {
     if (session.step_index < session.script.steps.size()) {  // Otherwise it waited to commit.
       ++session.step_index;
       session.think_time += now_ - session.step_start_time;
-      if (session.is_measured) {
+      // A pause that outlasts the lease is a fault, not the load generator's error.
+      if (session.is_measured && (node_ == nullptr || node_->is_lease_valid())) {
         results_.think_overshoot.record_duration(now_ - timer.deadline);
       }
     }

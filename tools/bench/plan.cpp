@@ -89,8 +89,10 @@ void count_measured_transactions(Plan& plan) {
       }
     }
   }
-  plan.offered_rate =
-      static_cast<double>(request_count) / get_seconds(plan.window_end - plan.window_start);
+  if (plan.has_window_end) {
+    plan.offered_rate =
+        static_cast<double>(request_count) / get_seconds(plan.window_end - plan.window_start);
+  }
 }
 
 void plan_trace(Plan& plan) {
@@ -180,8 +182,9 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
 }
 
 double select_check_fraction(const Plan& plan, double request_rate) {
+  // A trace's size bounds its history, and a burst in it says nothing of the achieved rate.
   return plan.options.check_fraction.value_or(
-      request_rate <= kMaxFullyCheckedRate
+      plan.is_trace() || request_rate <= kMaxFullyCheckedRate
           ? 1
           : std::max(kMinCheckFraction, kSampledRequestRate / request_rate));
 }

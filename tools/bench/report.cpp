@@ -46,9 +46,9 @@ void add_load(json& report, const Plan& plan, const Results& results) {
   for (std::size_t index = 0; index < kLoadCategoryCount; ++index) {
     total->merge_results(results.categories.at(index));
   }
-  const Duration window = plan.window_end - plan.window_start;
   const double seconds =
-      get_seconds(plan.has_window_end ? window : std::max(window, results.last_completion_offset));
+      get_seconds(plan.has_window_end ? plan.window_end - plan.window_start
+                                      : std::max(plan.load_end, results.last_completion_offset));
   const std::uint64_t aborted_count =
       total->deadlock_count + total->retryable_count + total->error_count + total->unfinished_count;
   const std::uint64_t started_count =
