@@ -41,26 +41,26 @@ class MemoryExchange final : public Exchange {
 
 // A value is split into value blocks, which the publisher's NL locks keep alive. Block 0 holds the
 // number of the others, and is written last. Names contain the publisher's incarnation, so a block
-// of an earlier run is never read.
+// of an earlier run is never read. A node withdraws its parameters once all have read them, so a
+// node that shows parameters later has gone on to another run.
 class ClusterExchange final : public Exchange {
  public:
   ClusterExchange(const Plan& plan, Node& node)
       : node_count_(plan.node_count),
         node_(node),
-        published_blocks_(take_value(node.begin_transaction({.label = "bench exchange"}))) {}
+        parameter_blocks_(take_value(node.begin_transaction({.label = "bench parameters"}))),
+        other_blocks_(take_value(node.begin_transaction({.label = "bench exchange"}))) {}
 
   std::vector<std::string> exchange_values(ExchangeStep step, const std::string& value,
                                            const Waiter& wait) override {
+    if (step == ExchangeStep::preloaded) {
+      require_ok(parameter_blocks_.end({.acknowledge = true}));
+    }
     publish_value(step, value);
     const MonotonicTime deadline = read_clock() + kStartTimeout;
     std::vector<std::string> values(node_count_);
     for (NodeId peer = 0; peer < node_count_; ++peer) {
-      for (;; wait(kPollInterval)) {
-        const std::optional<Incarnation> publisher = find_member(peer);
-        if (publisher ? read_value(step, *publisher, values[peer])
-                      : step != ExchangeStep::parameters) {
-          break;
-        }
+      for (; !receive_value(step, peer, values[peer]); wait(kPollInterval)) {
         if (step == ExchangeStep::parameters && read_clock() > deadline) {
           throw Failure(fmt::format("node {} did not start `interlock bench` within {} minutes",
                                     peer, kStartTimeout / 1min));
@@ -85,10 +85,22 @@ class ClusterExchange final : public Exchange {
     return std::nullopt;
   }
 
+  // Returns whether the wait for `peer` is over: it has a value, or is no longer in this run.
+  bool receive_value(ExchangeStep step, NodeId peer, std::string& value) {
+    const std::optional<Incarnation> publisher = find_member(peer);
+    if (!publisher) {
+      return step != ExchangeStep::parameters;
+    }
+    return read_value(step, *publisher, value) ||
+           (step > ExchangeStep::preloaded &&
+            read_blocks(ExchangeStep::parameters, *publisher, 0, 1));
+  }
+
   void publish_value(ExchangeStep step, std::string_view value) {
+    Transaction& owner = step == ExchangeStep::parameters ? parameter_blocks_ : other_blocks_;
     const auto write_block = [&](std::size_t index, std::string_view bytes) {
-      const LockId lock = take_value(published_blocks_.acquire(
-          get_block_name(step, node_.get_incarnation(), index), Mode::EX));
+      const LockId lock =
+          take_value(owner.acquire(get_block_name(step, node_.get_incarnation(), index), Mode::EX));
       require_ok(node_.set_value(lock, bytes));
       require_ok(node_.convert(lock, Mode::NL));
     };
@@ -137,7 +149,8 @@ class ClusterExchange final : public Exchange {
 
   std::uint32_t node_count_;
   Node& node_;
-  Transaction published_blocks_;
+  Transaction parameter_blocks_;
+  Transaction other_blocks_;
 };
 
 }  // namespace

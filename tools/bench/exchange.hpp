@@ -8,7 +8,7 @@
 
 namespace interlock::bench {
 
-// In the order in which every node takes them. The last two happen only across hosts.
+// In the order in which every node takes them. The last three happen only across hosts.
 enum class ExchangeStep : std::uint8_t {
   parameters,
   endpoints,

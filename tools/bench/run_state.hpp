@@ -32,7 +32,7 @@ struct NodeControl {
   std::array<MembershipEvent, 4096> events;
   // The null-terminated value of each exchange step that the node has reached.
   std::atomic<std::uint32_t> exchange_count;
-  std::array<std::array<char, 128>, kMaxExchangeCount> exchange_values;
+  std::array<std::array<char, 256>, kMaxExchangeCount> exchange_values;
 
   // Written by the coordinator.
   std::atomic<bool> is_suspended;  // Paused or leaving, so its load goes to the others.

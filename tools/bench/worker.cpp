@@ -25,10 +25,11 @@ constexpr Duration kStartDelay = 200ms;
 
 std::string describe_parameters(const Plan& plan) {
   const Options& options = plan.options;
-  return fmt::format("{} {} {} {} {} {} {} {} {} {}", static_cast<int>(options.workload),
-                     static_cast<int>(options.backend), plan.node_count, plan.session_count,
-                     plan.offered_rate, options.resource_count, options.holder_count, options.seed,
-                     plan.window_start / 1ms, plan.window_end / 1ms);
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
+                     static_cast<int>(options.workload), static_cast<int>(options.backend),
+                     plan.node_count, plan.session_count, plan.offered_rate, options.resource_count,
+                     options.holder_count, options.seed, plan.window_start / 1ms,
+                     plan.window_end / 1ms);
 }
 
 std::unique_ptr<Backend> make_backend(const Plan& plan, NodeId node_id, std::optional<Node>& node) {
@@ -122,10 +123,11 @@ void Worker::prepare_load() {
   if (const auto other = std::find_if(all.begin(), all.end(),
                                       [&](const std::string& each) { return each != parameters; });
       other != all.end()) {
-    exchange_values(ExchangeStep::finished);  // Lets every host read the parameters.
-    throw Failure(fmt::format("node {} was started with other options than node {}",
-                              other - all.begin(), node_id_),
-                  StatusCode::invalid_argument);
+    exchange_values(ExchangeStep::endpoints);  // Lets every host read the parameters.
+    throw Failure(
+        fmt::format("node {} was started with other options or another version than node {}",
+                    other - all.begin(), node_id_),
+        StatusCode::invalid_argument);
   }
   wait_for_members();
   backend_->connect_endpoints(exchange_values(ExchangeStep::endpoints, backend_->get_endpoint()));
