@@ -4,16 +4,15 @@ import contextlib
 import json
 import os
 import signal
-import socket
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
 
-DEFAULT_BINARY = Path(__file__).parent.parent / "build/bin/interlock"
-BINARY = Path(os.environ.get("INTERLOCK_BINARY", DEFAULT_BINARY)).resolve()
+from support.cluster import BINARY, reserve_port
+from support.waiting import wait_until
+
 TIMEOUT_S = 180
 SMALL_LOAD = "--nodes 3 --rate 1200 --resources 3000 --warmup 0.2"
 
@@ -120,7 +119,12 @@ def test_deadlocks_loses_one_member_per_cycle_and_none_per_chain():
 
 @pytest.mark.parametrize(
     "fault, undo, eviction_count",
-    [("kill", "restart", 1), ("pause", "resume", 1), ("isolate", "heal", 1), ("leave", "restart", 0)],
+    [
+        ("kill", "restart", 1),
+        ("pause", "resume", 1),
+        ("isolate", "heal", 1),
+        ("leave", "restart", 0),
+    ],
 )
 def test_failed_node_is_recovered_and_rejoins(tmp_path, fault, undo, eviction_count):
     report = run_report(
@@ -185,7 +189,7 @@ def test_trace_line_of_several_megabytes_holds_all_its_locks(tmp_path):
 
 
 def test_violation_makes_the_exit_status_1(tmp_path):
-    trace = write_trace(tmp_path, "nodes 2\ntxn 0 0 0 T:EX:a W:2000000\ntxn 500000 1 0 T:EX:a W:1\n")
+    trace = write_trace(tmp_path, "nodes 2\ntxn 0 0 0 T:EX:a W:2000000\ntxn 500000 1 0 T:EX:a W:1")
     report = run_report(f"--trace {trace} --backend valkey --valkey-expiry-ms 1", expected_status=1)
     assert report["violation_count"] == 1
     assert report["violations"][0].startswith("exclusion")
@@ -213,19 +217,12 @@ def test_bad_input_is_refused_with_its_cause(tmp_path, arguments, cause):
     assert cause in finish_bench(start_bench(arguments, cwd=tmp_path), expected_status=2)
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition was false for {TIMEOUT_S} s"
-        time.sleep(0.01)
-
-
 def test_interrupted_run_removes_its_files():
     with tempfile.TemporaryDirectory() as name:
         process = start_bench(
             f"--workload ticketing {SMALL_LOAD} --duration 600", env=os.environ | {"TMPDIR": name}
         )
-        wait_until(lambda: list(Path(name).glob("*/history/node-*")))
+        wait_until(lambda: list(Path(name).glob("*/history/node-*")), "the load starts")
         process.send_signal(signal.SIGINT)
         assert "interrupted" in finish_bench(process, expected_status=1)
         assert not os.listdir(name)
@@ -238,9 +235,7 @@ def config_file():
         path = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster.toml"
         arguments = []
         for option in ("--disk", "--node", "--node", "--node"):
-            reservation = stack.enter_context(socket.socket())
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind(("127.0.0.1", 0))
+            reservation = stack.enter_context(reserve_port())
             arguments += [option, f"127.0.0.1:{reservation.getsockname()[1]}"]
         subprocess.run([BINARY, "init", "--config", path, *arguments], check=True)
         disk = stack.enter_context(subprocess.Popen([BINARY, "disk", "--config", path]))
@@ -278,7 +273,7 @@ def test_hosts_report_without_a_host_that_died(config_file, tmp_path):
         )
         for node in range(3)
     ]
-    wait_until(lambda: len(list(tmp_path.glob("*/node-*"))) == 3)
+    wait_until(lambda: len(list(tmp_path.glob("*/node-*"))) == 3, "the load starts")
     hosts[2].kill()
     finish_bench(hosts[2], expected_status=-signal.SIGKILL)
     for host in hosts[:2]:

@@ -6,33 +6,10 @@
 #include "bench/interruption.hpp"
 #include "bench/report.hpp"
 #include "bench/worker.hpp"
-#include "posix/files.hpp"
+#include "posix/temporary_directory.hpp"
 
 namespace interlock::bench {
 namespace {
-
-// A new directory in TMPDIR, which the destructor removes with its contents.
-class TemporaryDirectory {
- public:
-  TemporaryDirectory() {
-    std::string pattern = absolute(std::filesystem::temp_directory_path()) / "interlock-XXXXXX";
-    if (::mkdtemp(pattern.data()) == nullptr) {
-      require_ok(posix::make_file_error("create the directory", pattern));
-    }
-    path_ = pattern;
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() {
-    std::error_code error;
-    std::filesystem::remove_all(path_, error);
-  }
-
-  const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
 
 nlohmann::json run_plan(const Plan& plan) {
   std::filesystem::create_directories(plan.history_directory);
@@ -45,7 +22,7 @@ nlohmann::json run_plan(const Plan& plan) {
 Result<nlohmann::json> run_benchmark(const Options& options) {
   install_interruption_handler();
   try {
-    const TemporaryDirectory directory;
+    const posix::TemporaryDirectory directory;
     Plan plan = make_plan(options, directory.get_path());
     nlohmann::json report = run_plan(plan);
     int run_index = 0;

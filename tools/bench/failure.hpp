@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <interlock/types.hpp>
 #include <stdexcept>
-#include <system_error>
 
 namespace interlock::bench {
 
@@ -29,15 +28,6 @@ template <typename Value>
 Value take_value(Result<Value> result) {
   require_ok(result.get_status());
   return *std::move(result);
-}
-
-// Returns `result` of the system call `name`, or throws with errno if it is negative.
-template <typename Integer>
-Integer require_system_call(Integer result, const char* name) {
-  if (result < 0) {
-    throw std::system_error(errno, std::generic_category(), name);
-  }
-  return result;
 }
 
 // Returns the last lines of a process's log, escaped and indented, for an error message.

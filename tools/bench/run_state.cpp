@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include "bench/failure.hpp"
+#include "posix/system_call.hpp"
 
 namespace interlock::bench {
 
@@ -23,14 +23,14 @@ NodeMask RunState::get_active_nodes(std::size_t node_count) const {
 
 SharedRunState::SharedRunState()
     : SharedRunState(
-          require_system_call(::memfd_create("interlock-bench", MFD_CLOEXEC), "memfd_create")) {
-  require_system_call(::ftruncate(file_.get(), sizeof(RunState)), "ftruncate");
+          posix::check_result(::memfd_create("interlock-bench", MFD_CLOEXEC), "memfd_create")) {
+  posix::check_result(::ftruncate(file_.get(), sizeof(RunState)), "ftruncate");
 }
 
 SharedRunState::SharedRunState(int descriptor) : file_(descriptor) {
   void* mapping =
       ::mmap(nullptr, sizeof(RunState), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-  require_system_call(mapping == MAP_FAILED ? -1 : 0, "mmap");
+  posix::check_result(mapping == MAP_FAILED ? -1 : 0, "mmap");
   state_ = static_cast<RunState*>(mapping);
 }
 

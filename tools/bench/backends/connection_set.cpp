@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "bench/clock.hpp"
-#include "bench/failure.hpp"
+#include "posix/system_call.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -21,7 +21,7 @@ constexpr Duration kSendRetryInterval = 100us;
 
 ConnectionSet::ConnectionSet(std::size_t node_count, Duration spin_time)
     : spin_time_(spin_time),
-      epoll_(require_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      epoll_(posix::check_result(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       sockets_(node_count),
       outputs_(node_count),
       input_(kInputSize) {}
@@ -30,7 +30,7 @@ void ConnectionSet::add_connection(NodeId node, posix::FileDescriptor socket) {
   const int is_enabled = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
   epoll_event event{EPOLLIN, {.u32 = node}};
-  require_system_call(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &event), "epoll_ctl");
+  posix::check_result(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &event), "epoll_ctl");
   sockets_.at(node) = std::move(socket);
 }
 
@@ -45,7 +45,7 @@ void ConnectionSet::flush_output() {
     if (size < 0 && errno == EAGAIN) {
       return;
     }
-    const std::size_t unsent_size = output.size() - require_system_call(size, "send");
+    const std::size_t unsent_size = output.size() - posix::check_result(size, "send");
     std::memmove(output.data(), output.data() + size, unsent_size);
     output.resize(unsent_size);
     unsent_nodes_ &= unsent_size == 0 ? ~get_node_bit(node) : ~NodeMask{0};
@@ -65,7 +65,7 @@ void ConnectionSet::receive_input(Duration timeout, const Receiver& receive) {
     const timespec wait{wait_time / 1s, (wait_time % 1s).count()};
     event_count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait, nullptr);
     if (event_count < 0 && errno != EINTR) {
-      require_system_call(event_count, "epoll_pwait2");
+      posix::check_result(event_count, "epoll_pwait2");
     }
     if (event_count > 0 || (now = read_clock()) >= deadline) {
       break;

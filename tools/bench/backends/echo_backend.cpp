@@ -5,6 +5,7 @@
 #include "bench/backends/socket_backend.hpp"
 #include "bench/backends/sockets.hpp"
 #include "bench/failure.hpp"
+#include "posix/system_call.hpp"
 #include "bench/parsing.hpp"
 
 namespace interlock::bench {
@@ -29,7 +30,7 @@ class EchoBackend final : public SocketBackend {
     // Accepted sockets inherit the timeout.
     ::setsockopt(listener_.socket.get(), SOL_SOCKET, SO_RCVTIMEO, &kAcceptTimeout,
                  sizeof(kAcceptTimeout));
-    require_system_call(::listen(listener_.socket.get(), kMaxNodeCount), "listen");
+    posix::check_result(::listen(listener_.socket.get(), kMaxNodeCount), "listen");
   }
 
   std::string get_endpoint() const override { return format_address(listener_.address); }
@@ -37,15 +38,15 @@ class EchoBackend final : public SocketBackend {
   void connect_endpoints(const std::vector<std::string>& endpoints) override {
     for (NodeId peer = node_ + 1; peer < node_count_; ++peer) {
       posix::FileDescriptor socket = connect_socket(take_value(parse_address(endpoints[peer])));
-      require_system_call(socket.get(), "connect");
-      require_system_call(::send(socket.get(), &node_, sizeof(node_), MSG_NOSIGNAL), "send");
+      posix::check_result(socket.get(), "connect");
+      posix::check_result(::send(socket.get(), &node_, sizeof(node_), MSG_NOSIGNAL), "send");
       connections_.add_connection(peer, std::move(socket));
     }
     for (NodeId count = 0; count < node_; ++count) {
-      posix::FileDescriptor socket(require_system_call(
+      posix::FileDescriptor socket(posix::check_result(
           ::accept4(listener_.socket.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept"));
       NodeId peer = kMaxNodeCount;
-      require_system_call(::recv(socket.get(), &peer, sizeof(peer), MSG_WAITALL), "recv");
+      posix::check_result(::recv(socket.get(), &peer, sizeof(peer), MSG_WAITALL), "recv");
       if (peer >= node_) {
         throw Failure("a connection to the none backend did not start with a node ID");
       }

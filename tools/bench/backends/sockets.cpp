@@ -1,55 +1,58 @@
 #include "bench/backends/sockets.hpp"
 
-#include <fmt/core.h>
-#include <netdb.h>
+#include <arpa/inet.h>
 
-#include "base/text.hpp"
 #include "bench/failure.hpp"
+#include "posix/system_call.hpp"
+#include "transport/socket.hpp"
 
 namespace interlock::bench {
 namespace {
 
-using AddressList = std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)>;
-
-AddressList resolve_address(const Address& address) {
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* list = nullptr;
-  const int error =
-      ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list);
-  if (error != 0) {
-    throw Failure(
-        fmt::format("cannot resolve {}: {}", escape_bytes(address.host), ::gai_strerror(error)));
+// A host often resolves its own name to a loopback address, which other hosts cannot reach.
+std::string select_interface(const std::string& host) {
+  in6_addr address{};
+  if (::inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+      ::inet_pton(AF_INET6, host.c_str(), &address) == 1) {
+    return host;
   }
-  return {list, ::freeaddrinfo};
+  return host == "localhost" ? "127.0.0.1" : "0.0.0.0";
 }
 
-posix::FileDescriptor create_socket(const addrinfo& address) {
-  return posix::FileDescriptor(
-      require_system_call(::socket(address.ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
-}
+struct ResolvedSocket {
+  explicit ResolvedSocket(const Address& name)
+      : address(take_value(transport::begin_resolution(name).get())),
+        socket(posix::check_result(
+            ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")) {}
+
+  sockaddr* get_address() { return reinterpret_cast<sockaddr*>(&address.storage); }
+
+  transport::SocketAddress address;
+  posix::FileDescriptor socket;
+};
 
 }  // namespace
 
 BoundSocket bind_free_port(const std::string& host) {
-  const AddressList address = resolve_address({host, 0});
-  posix::FileDescriptor socket = create_socket(*address);
+  const std::string interface = select_interface(host);
+  ResolvedSocket resolved({interface, 0});
+  const int socket = resolved.socket.get();
   const int is_enabled = 1;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  require_system_call(::bind(socket.get(), address->ai_addr, address->ai_addrlen), "bind");
-  require_system_call(::getsockname(socket.get(), address->ai_addr, &address->ai_addrlen),
+  ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  posix::check_result(::bind(socket, resolved.get_address(), resolved.address.size), "bind");
+  posix::check_result(::getsockname(socket, resolved.get_address(), &resolved.address.size),
                       "getsockname");
   // The port has the same offset in sockaddr_in and sockaddr_in6.
-  const std::uint16_t port = ntohs(reinterpret_cast<sockaddr_in*>(address->ai_addr)->sin_port);
-  return {std::move(socket), {host, port}};
+  const std::uint16_t port = ntohs(reinterpret_cast<sockaddr_in*>(resolved.get_address())->sin_port);
+  return {std::move(resolved.socket), {host, port}, interface};
 }
 
 posix::FileDescriptor connect_socket(const Address& address) {
-  const AddressList resolved = resolve_address(address);
-  posix::FileDescriptor socket = create_socket(*resolved);
-  if (::connect(socket.get(), resolved->ai_addr, resolved->ai_addrlen) != 0) {
+  ResolvedSocket resolved(address);
+  if (::connect(resolved.socket.get(), resolved.get_address(), resolved.address.size) != 0) {
     return {};
   }
-  return socket;
+  return std::move(resolved.socket);
 }
 
 }  // namespace interlock::bench

@@ -9,6 +9,7 @@ namespace interlock::bench {
 struct BoundSocket {
   posix::FileDescriptor socket;
   Address address;
+  std::string interface;  // The numeric address that is bound: every interface for a host name.
 };
 
 // Binds a free port of `host`. Until this socket listens, it only reserves the port for a server

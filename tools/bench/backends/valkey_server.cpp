@@ -22,14 +22,13 @@ std::filesystem::path get_log_file(const Plan& plan, NodeId node) {
 }
 
 // The password goes in a file, because every user can read a command line.
-ChildProcess spawn_server(const Plan& plan, NodeId node, const Address& address,
-                          const std::string& password) {
+ChildProcess spawn_server(const Plan& plan, NodeId node, const BoundSocket& port, const std::string& password) {
   const auto config_file =
-      plan.work_directory / fmt::format("valkey-{}-{}.conf", node, address.port);
+      plan.work_directory / fmt::format("valkey-{}-{}.conf", node, port.address.port);
   require_ok(posix::create_file(config_file, fmt::format("requirepass {}\n", password), 0600));
   return take_value(
-      ChildProcess::spawn({{plan.options.valkey_program, config_file, "--bind", address.host,
-                            "--port", std::to_string(address.port), "--dir", plan.work_directory,
+      ChildProcess::spawn({{plan.options.valkey_program, config_file, "--bind", port.interface,
+                            "--port", std::to_string(port.address.port), "--dir", plan.work_directory,
                             "--save", "", "--appendonly", "no"},
                            get_log_file(plan, node)}));
 }
@@ -78,7 +77,7 @@ std::filesystem::path find_valkey_program(const std::filesystem::path& program) 
 ValkeyServer::ValkeyServer(const Plan& plan, NodeId node, const std::string& host)
     : port_reservation_(bind_free_port(host)),
       password_(generate_random_hexadecimal(16)),
-      process_(spawn_server(plan, node, port_reservation_.address, password_)) {
+      process_(spawn_server(plan, node, port_reservation_, password_)) {
   const MonotonicTime deadline = read_clock() + kStartTimeout;
   while (!connect_socket(port_reservation_.address).is_open()) {
     if (process_.wait_for_exit(5ms) || read_clock() > deadline) {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/text.hpp"
-#include "bench/failure.hpp"
+#include "posix/system_call.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -46,7 +46,7 @@ void SpoolWriter::require_good_stream() const {
 }
 
 SpoolReader::SpoolReader(const std::filesystem::path& path)
-    : file_(require_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the spool file")),
+    : file_(posix::check_result(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the spool file")),
       file_size_(std::filesystem::file_size(path)) {
   load_header();
 }
@@ -89,7 +89,7 @@ void SpoolReader::copy_bytes(std::uint64_t offset, void* destination, std::size_
 }
 
 void SpoolReader::read_bytes(std::uint64_t offset, void* destination, std::size_t size) const {
-  const ssize_t read_size = require_system_call(
+  const ssize_t read_size = posix::check_result(
       ::pread(file_.get(), destination, size, static_cast<off_t>(offset)), "read the spool file");
   if (static_cast<std::size_t>(read_size) != size) {
     throw std::system_error(EIO, std::generic_category(), "the spool file is truncated");

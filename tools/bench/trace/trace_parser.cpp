@@ -40,6 +40,10 @@ class LineParser {
   explicit LineParser(const TraceTransactionVisitor& visit) : visit_(visit) {}
 
   void parse_line(std::string_view line) {
+    // A comment would otherwise hide the rest of a file whose lines end in CR alone.
+    if (line.find_first_not_of("\r \t", line.find('\r')) != std::string_view::npos) {
+      refuse_line("a carriage return is inside the line; lines must end in LF or CRLF");
+    }
     remainder_ = line;
     const std::string_view keyword = take_field();
     if (keyword.empty()) {

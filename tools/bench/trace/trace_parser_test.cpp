@@ -63,6 +63,7 @@ TEST(TraceParserTest, RefusesAMalformedLineWithItsNumberAndCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"lock 9 0 0 L:EX:a", "\"lock\" is not nodes, txn, fault"},
       {"nodes 2", "appears twice"},
+      {"# comment\rtxn 9 0 0 W:1\r", "carriage return"},
       {"txn 8 0 0 L:EX:a", "must be sorted"},
       {"txn -9 0 0 L:EX:a", "START_US \"-9\""},
       {"txn 99999999999999999999 0 0 L:EX:a", "START_US"},
