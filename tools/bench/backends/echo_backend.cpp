@@ -5,8 +5,8 @@
 #include "bench/backends/socket_backend.hpp"
 #include "bench/backends/sockets.hpp"
 #include "bench/failure.hpp"
-#include "posix/system_call.hpp"
 #include "bench/parsing.hpp"
+#include "posix/system_call.hpp"
 
 namespace interlock::bench {
 namespace {

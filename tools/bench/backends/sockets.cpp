@@ -43,7 +43,8 @@ BoundSocket bind_free_port(const std::string& host) {
   posix::check_result(::getsockname(socket, resolved.get_address(), &resolved.address.size),
                       "getsockname");
   // The port has the same offset in sockaddr_in and sockaddr_in6.
-  const std::uint16_t port = ntohs(reinterpret_cast<sockaddr_in*>(resolved.get_address())->sin_port);
+  const std::uint16_t port =
+      ntohs(reinterpret_cast<sockaddr_in*>(resolved.get_address())->sin_port);
   return {std::move(resolved.socket), {host, port}, interface};
 }
 

@@ -22,14 +22,15 @@ std::filesystem::path get_log_file(const Plan& plan, NodeId node) {
 }
 
 // The password goes in a file, because every user can read a command line.
-ChildProcess spawn_server(const Plan& plan, NodeId node, const BoundSocket& port, const std::string& password) {
+ChildProcess spawn_server(const Plan& plan, NodeId node, const BoundSocket& port,
+                          const std::string& password) {
   const auto config_file =
       plan.work_directory / fmt::format("valkey-{}-{}.conf", node, port.address.port);
   require_ok(posix::create_file(config_file, fmt::format("requirepass {}\n", password), 0600));
   return take_value(
       ChildProcess::spawn({{plan.options.valkey_program, config_file, "--bind", port.interface,
-                            "--port", std::to_string(port.address.port), "--dir", plan.work_directory,
-                            "--save", "", "--appendonly", "no"},
+                            "--port", std::to_string(port.address.port), "--dir",
+                            plan.work_directory, "--save", "", "--appendonly", "no"},
                            get_log_file(plan, node)}));
 }
 
