@@ -8,7 +8,9 @@ namespace {
 
 constexpr std::uint64_t kUnmeasuredIdleProbeCount = 100;
 constexpr std::uint64_t kIdleProbeCount = kUnmeasuredIdleProbeCount + 1000;
-constexpr Duration kRebuildProbeInterval = 1ms;
+// Rebuild probes: 1,000 a second per node, and at most 8,000 in the cluster.
+constexpr Duration kMinNodeInterval = 1ms;
+constexpr Duration kMinClusterInterval = 125us;
 
 class ProbeSource : public Source {
  public:
@@ -63,12 +65,14 @@ class IdleProbeSource final : public ProbeSource {
 
 class RebuildProbeSource final : public ProbeSource {
  public:
-  using ProbeSource::ProbeSource;
+  explicit RebuildProbeSource(const SourceContext& context)
+      : ProbeSource(context),
+        interval_(std::max(kMinNodeInterval, kMinClusterInterval * context.plan.node_count)) {}
 
   MonotonicTime get_next_start() const override { return next_start_; }
   bool fill_script(Script& script, MonotonicTime /*now*/) override {
     fill_probe(script, Category::rebuild_probe, "/rebuild-probe/", next_start_);
-    next_start_ += kRebuildProbeInterval;
+    next_start_ += interval_;
     return true;
   }
   void update_cluster_state(const ClusterState& state, MonotonicTime now) override {
@@ -80,6 +84,7 @@ class RebuildProbeSource final : public ProbeSource {
   }
 
  private:
+  Duration interval_;
   MonotonicTime next_start_ = kNever;
 };
 
