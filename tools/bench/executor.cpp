@@ -62,9 +62,14 @@ std::span<const Event> Executor::poll_events(Duration max_timeout) {
 
 void Executor::run_sessions() {
   backend_.run_batch([this] {
+    // A thread that is behind ends transactions before it starts more, as a database server would.
+    // The delay of the later ones still counts as lock time.
+    const bool has_backlog = events_.size() == event_buffer_.size();
     handle_events();
     expire_timers();
-    start_transactions();
+    if (!has_backlog) {
+      start_transactions();
+    }
   });
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::size_t kMaxViolationLineCount = 10;
+
 struct Row {
   const char* pointer;
   const char* label;
@@ -133,8 +135,9 @@ std::string format_check(const json& report) {
                                          report.at("violation_count").dump(),
                                          100 * report.at("checked_fraction").get<double>(),
                                          report.at("check_scope").get<std::string>()));
-  for (const json& violation : report.at("violations")) {
-    text += fmt::format("    {}\n", violation.get<std::string>());
+  const json& violations = report.at("violations");
+  for (std::size_t index = 0; index < std::min(violations.size(), kMaxViolationLineCount); ++index) {
+    text += fmt::format("    {}\n", violations[index].get<std::string>());
   }
   if (const json missing = report.value("missing_nodes", json::array()); !missing.empty()) {
     text += format_line("nodes with no results", missing.dump());

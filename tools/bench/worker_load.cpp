@@ -30,9 +30,7 @@ Worker::LoadEnding Worker::run_load() {
   history::HistoryWriter history = take_value(history::HistoryWriter::create(
       plan_.history_directory, {node_id_, control_.incarnation_number},
       {.sampled_fraction = state_.check_fraction}));
-  SourceList sources = make_load_sources(context);
-  sources.push_back(make_resident_source(context, false));
-  Executor executor(context, std::move(sources), *backend_, results_, window, &history);
+  Executor executor(context, make_load_sources(context), *backend_, results_, window, &history);
   UsageSampler sampler(plan_, window, *backend_, executor, results_);
 
   const LoadEnding ending = drive_executor(executor, sampler);

@@ -18,9 +18,7 @@ class ProbeSource : public Source {
       : node_(context.node), name_number_(context.get_first_unique_number()) {}
 
  protected:
-  void select_targets(const ClusterState& state) {
-    targets_ = state.active_nodes & ~state.blocked_peers & ~get_node_bit(node_);
-  }
+  void select_targets(NodeMask nodes) { targets_ = nodes & ~get_node_bit(node_); }
   bool has_target() const { return targets_ != 0; }
 
   void fill_probe(Script& script, Category category, std::string_view label, MonotonicTime start) {
@@ -56,7 +54,7 @@ class IdleProbeSource final : public ProbeSource {
   }
   void end_script(const Script& /*script*/, bool /*is_committed*/) override { is_pending_ = false; }
   void update_cluster_state(const ClusterState& state, MonotonicTime /*now*/) override {
-    select_targets(state);
+    select_targets(state.active_nodes);
   }
 
  private:
@@ -76,15 +74,17 @@ class RebuildProbeSource final : public ProbeSource {
     return true;
   }
   void update_cluster_state(const ClusterState& state, MonotonicTime now) override {
-    select_targets(state);
-    const bool is_active = (state.active_nodes & get_node_bit(node_)) != 0;
-    next_start_ = state.is_recovering && is_active && has_target()
+    survivors_ = state.active_nodes & (state.is_recovering ? survivors_ : state.active_nodes);
+    select_targets(survivors_ & ~state.blocked_peers);
+    const bool is_survivor = (survivors_ & get_node_bit(node_)) != 0;
+    next_start_ = state.is_recovering && is_survivor && has_target()
                       ? std::max(std::min(next_start_, now), state.resume_time)
                       : kNever;
   }
 
  private:
   Duration interval_;
+  NodeMask survivors_ = 0;  // Active since before the recovery.
   MonotonicTime next_start_ = kNever;
 };
 

@@ -76,6 +76,10 @@ SourceList make_load_sources(const SourceContext& context) {
       sources.push_back(make_group_source(context, make_wait_group_schedule(plan, category)));
     }
   }
+  sources.push_back(make_resident_source(context, ResidentRole::takeover));
+  if (context.start_time > context.origin) {
+    sources.push_back(make_resident_source(context, ResidentRole::rejoin));
+  }
   if (!plan.faults.empty()) {
     sources.push_back(make_rebuild_probe_source(context));
   }

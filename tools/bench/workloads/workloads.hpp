@@ -9,16 +9,29 @@ inline constexpr std::string_view kHotTableName = "table/hot";
 inline constexpr std::string_view kHotRowPrefix = "row/hot/";
 inline constexpr std::string_view kCyclePrefix = "cycle/";
 
-// Returns every source of the plan's workload or trace, except the resident locks.
+// Returns every source of the plan's workload or trace, except the preload.
 SourceList make_load_sources(const SourceContext& context);
 
 std::unique_ptr<Source> make_ticketing_source(const SourceContext& context);
 std::unique_ptr<Source> make_trace_source(const SourceContext& context);
 
-// The NL locks on the seats. With `is_preload` it takes this node's share as fast as it can.
-// Otherwise it takes, at a limited rate, the seats of failed nodes, or after a rejoin its own.
-// It has nothing to do in a workload without seats.
-std::unique_ptr<Source> make_resident_source(const SourceContext& context, bool is_preload);
+struct SeatLayout {
+  explicit SeatLayout(std::uint64_t resource_count)
+      : seats_per_train(std::clamp<std::uint64_t>(resource_count, 3, 1000)),
+        train_count(std::max<std::uint64_t>(resource_count / seats_per_train, 1)) {}
+
+  std::uint64_t seats_per_train;
+  std::uint64_t train_count;
+};
+
+// Which of the NL locks on the seats a node takes.
+enum class ResidentRole : std::uint8_t {
+  preload,   // Its own share, as fast as it can.
+  rejoin,    // Its own share, at a limited rate.
+  takeover,  // Its part of the shares of inactive nodes, after a delay and at a limited rate.
+};
+// The source has nothing to do in a workload without seats.
+std::unique_ptr<Source> make_resident_source(const SourceContext& context, ResidentRole role);
 
 // One group per DDL request: the DDL transaction, and two sets of kUpgraderCount upgraders.
 inline constexpr std::uint32_t kUpgraderCount = 8;

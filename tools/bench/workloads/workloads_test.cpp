@@ -111,14 +111,15 @@ TEST(ResidentLocksTest, CoversEverySeatOnceBeforeAndAfterAFailure) {
   std::multiset<std::string> surviving_locks;
   for (NodeId node = 0; node < plan.node_count; ++node) {
     const SourceContext context = make_context(plan, node);
-    for (const Script& script : collect_scripts(*make_resident_source(context, true), kFourNodes)) {
+    for (const Script& script : collect_scripts(*make_resident_source(context, ResidentRole::preload), kFourNodes)) {
       all_locks.insert(format_steps(script));
       if (node != 3) {
         surviving_locks.insert(format_steps(script));
       }
     }
-    for (const Script& script :
-         collect_scripts(*make_resident_source(context, false), 0b0111, kNever)) {
+    const auto takeover = make_resident_source(context, ResidentRole::takeover);
+    EXPECT_TRUE(collect_scripts(*takeover, kFourNodes, kNever).empty());
+    for (const Script& script : collect_scripts(*takeover, 0b0111, kNever)) {
       surviving_locks.insert(format_steps(script));
     }
   }
