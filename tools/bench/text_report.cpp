@@ -136,7 +136,8 @@ std::string format_check(const json& report) {
                                          100 * report.at("checked_fraction").get<double>(),
                                          report.at("check_scope").get<std::string>()));
   const json& violations = report.at("violations");
-  for (std::size_t index = 0; index < std::min(violations.size(), kMaxViolationLineCount); ++index) {
+  for (std::size_t index = 0; index < std::min(violations.size(), kMaxViolationLineCount);
+       ++index) {
     text += fmt::format("    {}\n", violations[index].get<std::string>());
   }
   if (const json missing = report.value("missing_nodes", json::array()); !missing.empty()) {

@@ -133,7 +133,8 @@ void Worker::prepare_load() {
   backend_->connect_endpoints(exchange_values(ExchangeStep::endpoints, backend_->get_endpoint()));
 
   const SourceContext context = make_context(read_clock(), kPhaseTimeout);
-  run_until_drained(context, make_source_list(make_resident_source(context, ResidentRole::preload)));
+  run_until_drained(context,
+                    make_source_list(make_resident_source(context, ResidentRole::preload)));
   exchange_values(ExchangeStep::preloaded);
   run_until_drained(context, make_source_list(make_idle_probe_source(context)));
   exchange_values(ExchangeStep::probed);

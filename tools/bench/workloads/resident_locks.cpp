@@ -67,7 +67,8 @@ class ResidentSource final : public Source {
   }
 
   void update_cluster_state(const ClusterState& state, MonotonicTime now) override {
-    const NodeMask lost_nodes = std::exchange(active_nodes_, state.active_nodes) & ~state.active_nodes;
+    const NodeMask lost_nodes =
+        std::exchange(active_nodes_, state.active_nodes) & ~state.active_nodes;
     if (role_ == ResidentRole::takeover && lost_nodes != 0) {
       cursor_ = 0;
       next_start_ = now + kTakeoverDelay;

@@ -111,7 +111,8 @@ TEST(ResidentLocksTest, CoversEverySeatOnceBeforeAndAfterAFailure) {
   std::multiset<std::string> surviving_locks;
   for (NodeId node = 0; node < plan.node_count; ++node) {
     const SourceContext context = make_context(plan, node);
-    for (const Script& script : collect_scripts(*make_resident_source(context, ResidentRole::preload), kFourNodes)) {
+    for (const Script& script :
+         collect_scripts(*make_resident_source(context, ResidentRole::preload), kFourNodes)) {
       all_locks.insert(format_steps(script));
       if (node != 3) {
         surviving_locks.insert(format_steps(script));
