@@ -180,12 +180,12 @@ def test_acknowledged_release_is_visible_to_every_later_try_lock(cluster, name):
 
 def test_hold_at_least_reuses_or_converts_the_lock(cluster, name):
     client, other = cluster.connect(0), cluster.connect(1, protocol=3)
-    lock_id, prior_mode = client.run_command("LOCK.ATLEAST", name, "CW")
-    assert prior_mode is None
-    assert client.run_command("LOCK.ATLEAST", name, "PR") == [lock_id, b"CW"]
+    lock_id, *modes = client.run_command("LOCK.ATLEAST", name, "CW")
+    assert modes == [None, b"CW"]
+    assert client.run_command("LOCK.ATLEAST", name, "PR") == [lock_id, b"CW", b"PW"]
     assert get_grantable_modes(other, name) == COMPATIBLE_MODES["PW"]
     other.queue_lock(name, "EX")
-    assert client.run_command("LOCK.ATLEAST", name, "CR", "NOWAIT") == [lock_id, b"PW"]
+    assert client.run_command("LOCK.ATLEAST", name, "CR", "NOWAIT") == [lock_id, b"PW", b"PW"]
     assert client.run_command("UNLOCKALL") == 1
 
 

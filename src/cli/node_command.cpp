@@ -8,25 +8,17 @@
 #include "cli/command.hpp"
 #include "config/cluster_config.hpp"
 #include "posix/file_descriptor.hpp"
+#include "posix/signals.hpp"
 #include "posix/system_call.hpp"
 #include "server/node_server.hpp"
 
 namespace interlock::cli {
 namespace {
 
-// Blocks SIGTERM and SIGINT, and returns a descriptor that is readable once one has arrived.
-posix::FileDescriptor open_termination_descriptor() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return posix::FileDescriptor(
-      posix::check_result(::signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
-}
-
 Status run_node(server::NodeServerOptions options) {
-  const posix::FileDescriptor termination = open_termination_descriptor();
+  const posix::TerminationSignals signals;
+  const posix::FileDescriptor termination(
+      posix::check_result(::signalfd(-1, &signals.get_set(), SFD_CLOEXEC), "signalfd"));
   std::signal(SIGPIPE, SIG_IGN);
   const Result<ClusterConfig> config = load_config(options.config_file);
   if (!config.is_ok()) {

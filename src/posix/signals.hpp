@@ -36,6 +36,9 @@ class TerminationSignals {
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
   }
 
+  // For signalfd().
+  const sigset_t& get_set() const { return signals_; }
+
   // Returns whether a termination signal has arrived, in this call or an earlier one.
   bool wait_for_signal(Duration timeout) {
     using namespace std::chrono_literals;

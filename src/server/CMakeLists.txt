@@ -8,4 +8,5 @@ interlock_add_component(server
           disk_commands.cpp info_command.cpp listener.cpp lock_commands.cpp node_joiner.cpp
           node_server.cpp session.cpp session_events.cpp transaction_commands.cpp
   LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)
+interlock_add_test(lock_record_table SOURCES lock_record_table_test.cpp LIBRARIES interlock_base)
 target_compile_definitions(interlock_server PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")

@@ -9,10 +9,16 @@
 namespace interlock::server {
 
 Progress run_disk_read(Session& session, Arguments arguments) {
-  const Result<std::int64_t> offset = parse_integer("offset", arguments[0]);
-  const Result<std::int64_t> length = parse_integer("length", arguments[1], kMaxArgumentSize);
-  if (!offset.is_ok() || !length.is_ok()) {
-    return session.reply_with_status(offset.is_ok() ? length.get_status() : offset.get_status());
+  // The range is checked before the buffer is allocated, so that a refusal is cheap.
+  const auto disk_size = static_cast<std::int64_t>(session.get_service().node.get_disk_size());
+  const Result<std::int64_t> offset = parse_integer("offset", arguments[0], disk_size);
+  if (!offset.is_ok()) {
+    return session.reply_with_status(offset.get_status());
+  }
+  const Result<std::int64_t> length = parse_integer(
+      "length", arguments[1], std::min<std::int64_t>(kMaxArgumentSize, disk_size - *offset));
+  if (!length.is_ok()) {
+    return session.reply_with_status(length.get_status());
   }
   PendingReply& reply = session.prepare_reply(ReplyType::bytes);
   reply.bytes.resize(*length);

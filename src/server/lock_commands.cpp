@@ -53,7 +53,8 @@ bool must_defer_request(Session& session, const RequestArguments& request) {
   if (request.is_async && session.has_pending_replies()) {
     return true;
   }
-  return session.get_server().is_membership_in_doubt && !request.options.timeout;
+  const bool has_deadline = request.options.timeout && !request.options.no_wait;
+  return session.get_server().is_membership_in_doubt && !has_deadline;
 }
 
 // Returns the transaction that a new lock belongs to, which is null with NOTXN.
@@ -101,7 +102,7 @@ Progress run_lock(Session& session, Arguments arguments) {
     session.get_writer().write_lock_id(*lock);
   } else {
     const bool can_queue = !request->options.no_wait && request->mode != Mode::NL;
-    session.await_request(*lock, record, *reply, can_queue ? Overlap::none : Overlap::locks);
+    session.await_request(record, *reply, can_queue ? Overlap::none : Overlap::locks);
   }
   return Progress::done;
 }
@@ -129,7 +130,7 @@ Progress run_lock_at_least(Session& session, Arguments arguments) {
   if (record == nullptr) {
     record = &session.add_lock(hold->lock, hash_name(arguments[0]), true);
   }
-  session.await_request(hold->lock, *record, reply, Overlap::none);
+  session.await_request(*record, reply, Overlap::none);
   return Progress::done;
 }
 
@@ -153,7 +154,7 @@ Progress run_convert(Session& session, Arguments arguments) {
   const Status status =
       session.get_service().queue.request_conversion(*lock, request->mode, request->options, reply);
   if (status.is_ok() && reply != nullptr) {
-    session.await_request(*lock, record, *reply, Overlap::none);
+    session.await_request(record, *reply, Overlap::none);
     return Progress::done;
   }
   record.has_async_request = status.is_ok();
@@ -167,7 +168,7 @@ Progress run_cancel(Session& session, Arguments arguments) {
   }
   LockService& service = session.get_service();
   LockRecord* record = session.find_lock(*lock);
-  if (record == nullptr && service.locks.contains(*lock)) {
+  if (record == nullptr && service.locks.find_record(*lock) != nullptr) {
     return session.reply_with_status(make_foreign_lock_error(*lock));
   }
   const Result<bool> was_pending =
@@ -182,7 +183,7 @@ Progress run_cancel(Session& session, Arguments arguments) {
   // The reply awaits the `failed` event, so that the next command finds no pending request.
   PendingReply& reply = session.prepare_reply(ReplyType::integer);
   reply.integer = 1;
-  session.await_request(*lock, *record, reply, Overlap::none);
+  session.await_request(*record, reply, Overlap::none);
   return Progress::done;
 }
 

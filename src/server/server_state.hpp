@@ -1,7 +1,6 @@
 // The state that all connections of one node share. Only the server's thread uses it.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <interlock/interlock.hpp>
 #include <list>
@@ -9,12 +8,10 @@
 #include <string>
 
 #include "base/time.hpp"
+#include "server/lock_record_table.hpp"
 #include "server/resp_parser.hpp"
 
 namespace interlock::server {
-
-// Counts from 1, and is never reused.
-using ConnectionId = std::uint64_t;
 
 enum class ReplyType : std::uint8_t { ok, lock_id, hold_result, integer, bytes, location };
 
@@ -30,20 +27,10 @@ struct PendingReply {
   // Bit m: a notice for mode m arrived after the grant, and follows the reply.
   std::uint8_t blocked_modes = 0;
   std::optional<Mode> prior_mode;
+  Mode granted_mode = Mode::NL;
   std::int64_t integer = 0;
   ResourceLocation location;
   std::string bytes;  // The buffer of a disk operation.
-};
-
-// One lock of a connection, held or requested.
-struct LockRecord {
-  ConnectionId connection = 0;
-  PendingReply* reply = nullptr;  // The unsent reply that awaits this lock's request.
-  std::uint32_t index = 0;        // In the connection's list of locks.
-  std::uint32_t name_hash = 0;
-  bool is_transactional = true;
-  bool is_held = false;
-  bool has_async_request = false;
 };
 
 // One incarnation of the node, and everything that its events can refer to.
@@ -54,7 +41,7 @@ struct LockService {
   // Recycled, so that a command allocates nothing. After a fence it also keeps the buffers of
   // unfinished disk operations, and so must outlive `queue`.
   std::list<PendingReply> spare_replies;
-  boost::unordered_flat_map<LockId, LockRecord> locks;
+  LockRecordTable locks;
   Node node;
   CompletionQueue queue;
 };

@@ -95,8 +95,7 @@ Result<Transaction*> Session::get_transaction() {
 }
 
 Status Session::join_transaction(TransactionId id) {
-  if (std::any_of(locks_.begin(), locks_.end(),
-                  [this](LockId lock) { return find_lock(lock)->is_transactional; })) {
+  if (!transaction_locks_.empty()) {
     return {StatusCode::invalid_argument,
             "the connection's transaction already has locks; send TXN.JOIN before LOCK"};
   }
@@ -109,34 +108,45 @@ Status Session::join_transaction(TransactionId id) {
 }
 
 LockRecord* Session::find_lock(LockId lock) {
-  auto& locks = get_service().locks;
-  const auto entry = locks.find(lock);
-  return entry != locks.end() && entry->second.connection == id_ ? &entry->second : nullptr;
+  LockRecord* record = get_service().locks.find_record(lock);
+  return record != nullptr && record->connection == id_ ? record : nullptr;
+}
+
+std::vector<LockId>& Session::get_lock_list(const LockRecord& record) {
+  return record.is_transactional ? transaction_locks_ : notxn_locks_;
+}
+
+std::vector<LockId> Session::find_async_requests() {
+  std::vector<LockId> locks;
+  for (const std::vector<LockId>* list : {&transaction_locks_, &notxn_locks_}) {
+    std::copy_if(list->begin(), list->end(), std::back_inserter(locks),
+                 [this](LockId lock) { return find_lock(lock)->has_async_request; });
+  }
+  return locks;
 }
 
 LockRecord& Session::add_lock(LockId lock, std::uint32_t name_hash, bool is_transactional) {
-  const LockRecord record{.connection = id_,
-                          .index = static_cast<std::uint32_t>(locks_.size()),
-                          .name_hash = name_hash,
-                          .is_transactional = is_transactional};
-  locks_.push_back(lock);
-  return get_service().locks.emplace(lock, record).first->second;
+  LockRecord& record = get_service().locks.insert_record({.lock = lock,
+                                                          .connection = id_,
+                                                          .name_hash = name_hash,
+                                                          .is_transactional = is_transactional});
+  std::vector<LockId>& list = get_lock_list(record);
+  record.index = static_cast<std::uint32_t>(list.size());
+  list.push_back(lock);
+  return record;
 }
 
 void Session::remove_lock(LockId lock) {
-  auto& locks = get_service().locks;
-  const auto entry = locks.find(lock);
-  const std::uint32_t index = entry->second.index;
-  locks.erase(entry);
-  if (locks_.back() != lock) {
-    locks_[index] = locks_.back();
-    find_lock(locks_[index])->index = index;
-  }
-  locks_.pop_back();
+  LockRecord& record = *find_lock(lock);
+  std::vector<LockId>& list = get_lock_list(record);
+  list[record.index] = list.back();
+  find_lock(list.back())->index = record.index;
+  list.pop_back();
+  get_service().locks.erase_record(record);
 }
 
-void Session::await_request(LockId lock, LockRecord& record, PendingReply& reply, Overlap overlap) {
-  reply.lock = lock;
+void Session::await_request(LockRecord& record, PendingReply& reply, Overlap overlap) {
+  reply.lock = record.lock;
   record.reply = &reply;
   track_name(record.name_hash);
   await_reply(reply, 1, overlap);
@@ -158,18 +168,17 @@ void Session::begin_release(LockId lock, bool is_ended_with_transaction, Pending
 
 void Session::release_lock(LockId lock) {
   PendingReply& reply = prepare_reply(ReplyType::ok);
-  begin_release(lock, false, reply);
+  begin_release(lock, /*is_ended_with_transaction=*/false, reply);
   await_reply(reply, 0, Overlap::releases_and_locks);
 }
 
-void Session::end_transaction(bool includes_other_locks) {
+void Session::end_transaction(bool includes_notxn_locks) {
   PendingReply& reply = prepare_reply(ReplyType::integer);
-  // Backwards, since a removal moves the last lock into the free position.
-  for (std::size_t index = locks_.size(); index-- > 0;) {
-    const bool is_transactional = find_lock(locks_[index])->is_transactional;
-    if (is_transactional || includes_other_locks) {
-      begin_release(locks_[index], is_transactional, reply);
-    }
+  while (!transaction_locks_.empty()) {
+    begin_release(transaction_locks_.back(), /*is_ended_with_transaction=*/true, reply);
+  }
+  while (includes_notxn_locks && !notxn_locks_.empty()) {
+    begin_release(notxn_locks_.back(), /*is_ended_with_transaction=*/false, reply);
   }
   if (transaction_) {
     count_release(get_service().queue.end_transaction(*transaction_, kAcknowledgedRelease, &reply),
@@ -186,22 +195,20 @@ void Session::close() {
     release_abandoned_locks();
     return;
   }
-  for (const LockId lock : locks_) {
-    if (find_lock(lock)->has_async_request) {
-      static_cast<void>(get_service().node.cancel(lock));
-    }
+  for (const LockId lock : find_async_requests()) {
+    static_cast<void>(get_service().node.cancel(lock));
   }
 }
 
 // A release fails only if its lock is already gone, so the statuses are ignored.
 void Session::release_abandoned_locks() {
   transaction_.reset();
-  while (!locks_.empty()) {
-    const LockId lock = locks_.back();
-    if (!find_lock(lock)->is_transactional) {
-      static_cast<void>(get_service().queue.release(lock, kAbandonedRelease, nullptr));
-    }
-    remove_lock(lock);
+  while (!transaction_locks_.empty()) {
+    remove_lock(transaction_locks_.back());
+  }
+  while (!notxn_locks_.empty()) {
+    static_cast<void>(get_service().queue.release(notxn_locks_.back(), kAbandonedRelease, nullptr));
+    remove_lock(notxn_locks_.back());
   }
 }
 

@@ -23,7 +23,7 @@ enum class Overlap : std::uint8_t {
 };
 
 // Returns the connection that `event` concerns, or 0 if it concerns none.
-ConnectionId find_event_connection(const LockService& service, const Event& event);
+ConnectionId find_event_connection(LockService& service, const Event& event);
 
 // The protocol state of one connection: its transaction, its locks and its replies. It does no
 // socket I/O.
@@ -31,7 +31,8 @@ ConnectionId find_event_connection(const LockService& service, const Event& even
 // Invariants:
 //   1. Replies are written in command order. A push never precedes the reply that reports its
 //      lock or its grant.
-//   2. locks_ lists exactly the records of LockService::locks that name this connection.
+//   2. The two lists of locks hold exactly the records of LockService::locks that name this
+//      connection.
 //   3. A fenced session has no locks and no pending replies.
 //
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
@@ -77,15 +78,15 @@ class Session {
 
   // Locks. A record's address is valid until a lock is added on any connection.
 
-  std::size_t get_lock_count() const { return locks_.size(); }
+  std::size_t get_lock_count() const { return transaction_locks_.size() + notxn_locks_.size(); }
   // Returns null if the lock is unknown or another connection's.
   LockRecord* find_lock(LockId lock);
   LockRecord& add_lock(LockId lock, std::uint32_t name_hash, bool is_transactional);
-  // Makes `reply` the reply to the pending request of `lock`.
-  void await_request(LockId lock, LockRecord& record, PendingReply& reply, Overlap overlap);
+  // Makes `reply` the reply to the pending request of `record`.
+  void await_request(LockRecord& record, PendingReply& reply, Overlap overlap);
   // These reply once the releases are acknowledged.
   void release_lock(LockId lock);
-  void end_transaction(bool includes_other_locks);
+  void end_transaction(bool includes_notxn_locks);
 
   // Events and the end of the connection.
 
@@ -102,6 +103,9 @@ class Session {
   TransactionOptions make_transaction_options();
   void await_reply(PendingReply& reply, std::uint32_t event_count, Overlap overlap);
   void track_name(std::uint32_t name_hash);
+  std::vector<LockId>& get_lock_list(const LockRecord& record);
+  // Returns the locks whose ASYNC request is pending.
+  std::vector<LockId> find_async_requests();
   void remove_lock(LockId lock);
   // Removes `lock`, whose release `reply` awaits, and releases it unless its transaction will.
   void begin_release(LockId lock, bool is_ended_with_transaction, PendingReply& reply);
@@ -120,7 +124,8 @@ class Session {
   RespWriter writer_;
   std::string client_name_;
   std::optional<Transaction> transaction_;
-  std::vector<LockId> locks_;
+  std::vector<LockId> transaction_locks_;
+  std::vector<LockId> notxn_locks_;
   std::list<PendingReply> replies_;
   Overlap overlap_ = Overlap::any;
   std::vector<std::uint32_t> overlapped_name_hashes_;  // Since replies_ was last empty.

@@ -9,20 +9,16 @@ namespace {
 // The context of an ASYNC request is null.
 PendingReply* get_reply(const Event& event) { return static_cast<PendingReply*>(event.context); }
 
-ConnectionId find_lock_connection(const LockService& service, LockId lock) {
-  const auto entry = service.locks.find(lock);
-  return entry == service.locks.end() ? 0 : entry->second.connection;
-}
-
 }  // namespace
 
-ConnectionId find_event_connection(const LockService& service, const Event& event) {
+ConnectionId find_event_connection(LockService& service, const Event& event) {
   if (event.type == EventType::abort_requested) {
     return reinterpret_cast<ConnectionId>(event.context);
   }
   // The context of a notice is that of a request whose reply may be gone.
   if (event.type == EventType::blocking || event.context == nullptr) {
-    return find_lock_connection(service, event.lock);
+    const LockRecord* record = service.locks.find_record(event.lock);
+    return record == nullptr ? 0 : record->connection;
   }
   return get_reply(event)->connection;
 }
@@ -71,6 +67,7 @@ void Session::handle_request_event(const Event& event) {
   LockRecord* record = find_lock(event.lock);
   if (reply != nullptr) {
     reply->is_grant = is_granted;
+    reply->granted_mode = event.mode;
     complete_reply(*reply, event);
   } else {
     record->has_async_request = false;
@@ -151,13 +148,14 @@ void Session::write_reply_value(const PendingReply& reply) {
       writer_.write_lock_id(reply.lock);
       break;
     case ReplyType::hold_result:
-      writer_.begin_array(2);
+      writer_.begin_array(3);
       writer_.write_lock_id(reply.lock);
       if (reply.prior_mode) {
         writer_.write_string(get_mode_name(*reply.prior_mode));
       } else {
         writer_.write_null();
       }
+      writer_.write_string(get_mode_name(reply.granted_mode));
       break;
     case ReplyType::integer:
       writer_.write_integer(reply.integer);
@@ -199,12 +197,11 @@ void Session::fence() {
   std::list<PendingReply>& spare_replies = get_service().spare_replies;
   spare_replies.splice(spare_replies.end(), replies_);
   overlap_ = Overlap::any;
-  for (const LockId lock : locks_) {
-    if (find_lock(lock)->has_async_request) {
-      push_lock_event("failed", lock, get_error_code(StatusCode::fenced));
-    }
+  for (const LockId lock : find_async_requests()) {
+    push_lock_event("failed", lock, get_error_code(StatusCode::fenced));
   }
-  locks_ = std::vector<LockId>();
+  transaction_locks_ = std::vector<LockId>();
+  notxn_locks_ = std::vector<LockId>();
   begin_push("fenced", 0);
 }
 

@@ -21,12 +21,12 @@ Progress update_transaction(Session& session, Status (Transaction::*method)(Para
 }  // namespace
 
 Progress run_unlock_all(Session& session, Arguments /*arguments*/) {
-  session.end_transaction(/*includes_other_locks=*/true);
+  session.end_transaction(/*includes_notxn_locks=*/true);
   return Progress::done;
 }
 
 Progress run_transaction_end(Session& session, Arguments /*arguments*/) {
-  session.end_transaction(/*includes_other_locks=*/false);
+  session.end_transaction(/*includes_notxn_locks=*/false);
   return Progress::done;
 }
 
