@@ -1,0 +1,43 @@
+"""A client for the node socket of Interlock, a distributed lock manager.
+
+    with interlock.Client("node-0.sock") as client, client.begin_transaction() as transaction:
+        transaction.acquire("seat/12/7", interlock.Mode.EX, timeout=1.0)
+        client.write_disk(4096, b"sold")
+"""
+
+from interlock.client import Client, Location
+from interlock.errors import (
+    CancelledError,
+    CommandError,
+    ConflictError,
+    ConnectionClosedError,
+    DeadlockError,
+    FencedError,
+    InterlockError,
+    LockTimeoutError,
+    TryAgainError,
+)
+from interlock.locks import Lock, Mode
+from interlock.notices import AbortNotice, BlockingNotice, FencedNotice, Notice
+from interlock.transaction import Transaction
+
+__all__ = [
+    "AbortNotice",
+    "BlockingNotice",
+    "CancelledError",
+    "Client",
+    "CommandError",
+    "ConflictError",
+    "ConnectionClosedError",
+    "DeadlockError",
+    "FencedError",
+    "FencedNotice",
+    "InterlockError",
+    "Location",
+    "Lock",
+    "LockTimeoutError",
+    "Mode",
+    "Notice",
+    "Transaction",
+    "TryAgainError",
+]

@@ -1,0 +1,51 @@
+"""One exception for each error code of the node socket."""
+
+
+class InterlockError(Exception):
+    """The base of every error of this package."""
+
+
+class ConflictError(InterlockError):
+    """A request with no_wait=True would have had to wait."""
+
+
+class LockTimeoutError(InterlockError):
+    """The request was not granted within its timeout."""
+
+
+class CancelledError(InterlockError):
+    """The owner or an operator cancelled the request."""
+
+
+class DeadlockError(InterlockError):
+    """The request was the victim of a deadlock. Its transaction keeps its locks until it ends."""
+
+
+class TryAgainError(InterlockError):
+    """The node is joining, rebuilding or at a limit. The same call may succeed later."""
+
+
+class FencedError(InterlockError):
+    """The node lost its membership, and this client lost its locks. Open a new Client."""
+
+
+class CommandError(InterlockError):
+    """The node refused bad input, or the disk reported an error."""
+
+
+class ConnectionClosedError(InterlockError, ConnectionError):
+    """The connection has ended, and its locks are lost. Open a new Client."""
+
+
+_ERROR_TYPES: dict[str, type[InterlockError]] = {
+    "CONFLICT": ConflictError,
+    "TIMEOUT": LockTimeoutError,
+    "CANCELLED": CancelledError,
+    "DEADLOCK": DeadlockError,
+    "TRYAGAIN": TryAgainError,
+    "FENCED": FencedError,
+}
+
+
+def create_error(code: str, message: str) -> InterlockError:
+    return _ERROR_TYPES.get(code, CommandError)(message)
