@@ -144,7 +144,7 @@ void Master::decide_request(Resource& resource, PoolIndex lock, ModeRequest requ
     if (request.has_flag(kNotifyBlockers)) {
       queues_.notify_blockers(resource.queues, lock, request.mode);
     }
-    refuse_request(resource, lock, request, false);
+    refuse_request(resource, lock, request);
   }
 }
 
@@ -153,7 +153,7 @@ void Master::decide_delegation(Resource& resource, PoolIndex lock, ModeRequest r
   if (!is_shared_mode(request.mode) || resource.is_frozen || resource.is_recalling ||
       LockQueues::has_requests(resource.queues) ||
       (LockQueues::get_held_modes(resource.queues) & excluded_modes) != 0) {
-    refuse_request(resource, lock, request, false);
+    refuse_request(resource, lock, request);
     return;
   }
   queues_.set_held_mode(resource.queues, lock, request.mode, true);
@@ -164,10 +164,9 @@ void Master::decide_delegation(Resource& resource, PoolIndex lock, ModeRequest r
                                              .value = values_.get_field(resource.value)});
 }
 
-void Master::refuse_request(Resource& resource, PoolIndex lock, ModeRequest request,
-                            bool is_retryable) {
+void Master::refuse_request(Resource& resource, PoolIndex lock, ModeRequest request) {
   const MasterLock& record = queues_.get_lock(lock);
-  context_.send(record.owner, RefusedMessage{record.id, request.attempt, is_retryable});
+  context_.send(record.owner, RefusedMessage{record.id, request.attempt});
   if (record.held_mode) {
     queues_.withdraw_request(resource.queues, lock);
   } else {

@@ -37,8 +37,8 @@ class Master final : private QueueListener {
   void resume_granting();
   bool has_background_work() const;
   void run_slice();
-  // Refuses, as retryable, each request that waits for a rebuild.
-  void refuse_stalled_requests();
+  // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`.
+  void refuse_stalled_requests(NodeMask silent_nodes);
 
   std::uint32_t get_lock_count() const { return queues_.get_locks().get_size(); }
 
@@ -59,7 +59,7 @@ class Master final : private QueueListener {
   void decide_delegation(Resource& resource, PoolIndex lock, ModeRequest request);
   // Returns false if the resource holds nothing that `lock` could adopt.
   bool decide_adoption(Resource& resource, PoolIndex lock, ModeRequest request);
-  void refuse_request(Resource& resource, PoolIndex lock, ModeRequest request, bool is_retryable);
+  void refuse_request(Resource& resource, PoolIndex lock, ModeRequest request);
   GrantFlags extend_grant(Resource& resource, PoolIndex lock, ModeRequest request);
 
   void start_recall(Resource& resource);
@@ -68,7 +68,9 @@ class Master final : private QueueListener {
   // Ends each operation on a resource, and may erase it.
   void finish_operation(PoolIndex resource);
 
-  bool has_departed_holder(const Resource& resource, ModeMask modes) const;
+  // A holder on one of `silent_nodes` counts as departed.
+  bool has_departed_holder(const Resource& resource, ModeMask modes,
+                           NodeMask silent_nodes = 0) const;
   void withdraw_departed_request(PoolIndex pending);
   void purge_departed_lock(PoolIndex lock);
   void unfreeze_resource(PoolIndex resource);

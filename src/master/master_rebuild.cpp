@@ -39,10 +39,13 @@ void Master::handle(PoolIndex resource_index, const RestoreMessage& message) {
   context_.send(message.route.origin, BoundMessage{lock, message.lock});
 }
 
-bool Master::has_departed_holder(const Resource& resource, ModeMask modes) const {
+bool Master::has_departed_holder(const Resource& resource, ModeMask modes,
+                                 NodeMask silent_nodes) const {
   bool has_departed = false;
   queues_.visit_holders(resource.queues, modes, [&](PoolIndex lock) {
-    has_departed = has_departed || !context_.view.contains(queues_.get_locks()[lock].owner);
+    const MemberId owner = queues_.get_locks()[lock].owner;
+    has_departed |=
+        !context_.view.contains(owner) || (silent_nodes & get_node_bit(get_node(owner))) != 0;
   });
   return has_departed;
 }
@@ -62,7 +65,7 @@ bool Master::decide_adoption(Resource& resource, PoolIndex lock, ModeRequest req
     has_conflict = has_conflict || context_.view.contains(queues_.get_lock(holder).owner);
   });
   if (has_conflict) {
-    refuse_request(resource, lock, request, false);
+    refuse_request(resource, lock, request);
     return true;
   }
   if (can_write_value(request.mode) || (resource.is_frozen && !resource.has_restored_lock) ||
@@ -113,7 +116,7 @@ void Master::withdraw_departed_request(PoolIndex pending_index) {
   const PendingRequest pending = queues_.get_requests()[pending_index];
   const MasterLock record = queues_.get_lock(pending.lock);
   if (!context_.view.contains(record.owner)) {
-    refuse_request(resources_[record.resource], pending.lock, pending.request, true);
+    refuse_request(resources_[record.resource], pending.lock, pending.request);
     serve_requests(resources_[record.resource]);
     finish_operation(record.resource);
   }
@@ -142,26 +145,23 @@ void Master::unfreeze_resource(PoolIndex resource_index) {
   finish_operation(resource_index);
 }
 
-void Master::refuse_stalled_requests() {
+// A request keeps its position until its owner withdraws it. Otherwise a later request could be
+// granted while the owner still believes that it waits.
+void Master::refuse_stalled_requests(NodeMask silent_nodes) {
   boost::unordered_flat_map<PoolIndex, bool> is_resource_stalled;
-  std::vector<PoolIndex> stalled_resources;
   queues_.get_requests().visit_all([&](PoolIndex pending_index) {
-    const PendingRequest pending = queues_.get_requests()[pending_index];
-    const PoolIndex resource_index = queues_.get_lock(pending.lock).resource;
-    Resource& resource = resources_[resource_index];
-    const auto [entry, is_new] = is_resource_stalled.try_emplace(resource_index);
-    if (is_new &&
-        (resource.is_frozen || has_departed_holder(resource, get_conflict_mask(Mode::EX)))) {
-      entry->second = true;
-      stalled_resources.push_back(resource_index);
+    const PendingRequest& pending = queues_.get_requests()[pending_index];
+    const MasterLock& record = queues_.get_lock(pending.lock);
+    const Resource& resource = resources_[record.resource];
+    const auto [entry, is_new] = is_resource_stalled.try_emplace(record.resource);
+    if (is_new) {
+      entry->second = resource.is_frozen ||
+                      has_departed_holder(resource, get_conflict_mask(Mode::EX), silent_nodes);
     }
     if (entry->second) {
-      refuse_request(resource, pending.lock, pending.request, true);
+      context_.send(record.owner, RefusedMessage{record.id, pending.request.attempt, true});
     }
   });
-  for (const PoolIndex resource_index : stalled_resources) {
-    finish_operation(resource_index);
-  }
 }
 
 }  // namespace interlock

@@ -106,7 +106,8 @@ struct QueuedMessage {
   std::uint64_t first_waiter_sequence = 0;  // See WaitRecord.
 };
 
-// The master has forgotten the request, and the lock too unless it holds a mode.
+// After a conflict the master has forgotten the request, and the lock too unless it holds a mode.
+// After a retryable refusal it keeps both until the requester sends an update or a release.
 struct RefusedMessage {
   static constexpr MessageType kType = 9;
   LockId lock = LockId::none;

@@ -31,7 +31,7 @@ class StallMonitor {
     if (context_.now - disturbed_since_ >= kStallTimeout) {
       roles_.requester.fail_stalled_requests(context_.now - kMinimumAge, silent_nodes);
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
-      roles_.master.refuse_stalled_requests();
+      roles_.master.refuse_stalled_requests(silent_nodes);
     }
   }
 

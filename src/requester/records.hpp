@@ -78,6 +78,8 @@ struct RequestRecord : TimeoutHook {
   ModeMask blocked_modes = 0;
   // It converts from a mode under which the value block may have changed.
   bool needs_fresh_value = false;
+  // It is a down-conversion to another mode, which has already taken effect.
+  bool has_lowered_mode = false;
 
   bool operator<(const RequestRecord& other) const { return deadline < other.deadline; }
 };

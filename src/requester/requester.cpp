@@ -184,13 +184,15 @@ void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& opti
 void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& options,
                              EventTarget target) {
   const bool needs_fresh_value = table_[lock].held_mode <= Mode::CR;
-  if (table_[lock].held_mode != mode) {
+  const bool has_lowered_mode = table_[lock].held_mode != mode;
+  if (has_lowered_mode) {
     commit_staged_value(lock);
     table_.set_held_mode(lock, mode);
   }
   if (options.acknowledge || needs_fresh_value || !context_.is_lease_valid()) {
-    table_.begin_request(lock, {.mode = mode}, target, options.timeout).needs_fresh_value =
-        needs_fresh_value;
+    RequestRecord& request = table_.begin_request(lock, {.mode = mode}, target, options.timeout);
+    request.needs_fresh_value = needs_fresh_value;
+    request.has_lowered_mode = has_lowered_mode;
   } else {
     report_local_grant(lock, mode, target);
   }
@@ -235,7 +237,7 @@ bool Requester::awaits_acknowledgement(PoolIndex lock) const {
 }
 
 void Requester::fail_request(PoolIndex lock, StatusCode status) {
-  if (awaits_acknowledgement(lock)) {
+  if (table_.get_request(lock).has_lowered_mode) {
     // A failure would promise the old mode, which is gone.
     if (table_.get_request(lock).needs_fresh_value) {
       table_.get_values().assign(table_[lock].value, std::nullopt);

@@ -100,12 +100,11 @@ void Requester::handle(MemberId /*sender*/, const RefusedMessage& message) {
   if (record.request == 0 || table_.get_request(lock).request.attempt != message.attempt) {
     return;
   }
-  const StatusCode status = message.is_retryable ? StatusCode::retryable : StatusCode::conflict;
-  if (awaits_acknowledgement(lock)) {
-    fail_request(lock, status);
+  if (message.is_retryable) {
+    fail_request(lock, StatusCode::retryable);
     return;
   }
-  report_failure(lock, status);
+  report_failure(lock, StatusCode::conflict);
   if (!record.held_mode) {
     link_.forget_master(lock);
     release(lock, false, 0);
