@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMaxLifetime = 1500ms;
 
 Duration draw_lifetime(Random& random) {
-  return random.draw_choice<Duration>({0ms, 1ms, 10ms, 100ms, 400ms, kMaxLifetime});
+  return random.draw_choice<Duration>({1ms, 3ms, 10ms, 100ms, 400ms, kMaxLifetime});
 }
 
 void randomize_engine(Random& random, EngineConfig& config) {
@@ -18,7 +18,7 @@ void randomize_engine(Random& random, EngineConfig& config) {
       .placement = random.draw_choice({Placement::first_requester, Placement::directory_node,
                                        Placement::adaptive, Placement::adaptive}),
       .remaster_threshold = random.draw_choice({1U, 2U, 4U}),
-      .idle_resource_lifetime = draw_lifetime(random),
+      .idle_resource_lifetime = random.draw_chance(10) ? 0ms : draw_lifetime(random),
       .max_idle_resource_count = random.draw_choice({0U, 1U, 4U, 65536U, 65536U}),
       .is_delegation_enabled = random.draw_chance(70),
       .delegation_threshold = random.draw_choice({1U, 1U, 2U, 8U}),

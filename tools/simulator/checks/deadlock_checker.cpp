@@ -88,8 +88,10 @@ class DeadlockChecker : public Checker {
   void check_oracle_agreement() const {
     const WaitScope scope;
     const WaitGraph graph = build_wait_graph(model_, scope);
-    if (std::any_of(graph.vertices.begin(), graph.vertices.end(),
-                    [](const auto& vertex) { return !vertex.lock->request.value().queued; })) {
+    if (std::any_of(graph.vertices.begin(), graph.vertices.end(), [](const auto& vertex) {
+          const Request& request = vertex.lock->request.value();
+          return !request.queued || request.is_grant_in_flight();
+        })) {
       return;
     }
     const VertexMask deadlocked = graph.find_deadlocked_vertices();

@@ -8,9 +8,9 @@ namespace {
 
 constexpr Duration kEpisodeGap = 500ms;
 // A peer is suspected after 1 s of silence. Once one is, a link that has been silent for 500 ms
-// counts as down. Silence starts up to one heartbeat interval before a fault.
-constexpr Duration kMinSilenceOfOneFault = 850ms;
-constexpr Duration kMinSilenceOfSeveralFaults = 350ms;
+// counts as down. Silence starts up to one heartbeat interval (250 ms) before a fault.
+constexpr Duration kMinSilenceOfOneFault = 720ms;
+constexpr Duration kMinSilenceOfSeveralFaults = 230ms;
 
 }  // namespace
 
@@ -23,7 +23,10 @@ void FaultLog::begin_fault(const Fault& fault) {
 void FaultLog::record_convergence(TrueTime now, bool is_converged) {
   if (!is_converged || has_active_fault()) {
     stable_since_.reset();
-  } else if (!stable_since_) {
+    return;
+  }
+  last_stable_time_ = now;
+  if (!stable_since_) {
     stable_since_ = now;
     for (Entry& entry : entries_) {
       entry.stable_time = std::min(entry.stable_time, now);

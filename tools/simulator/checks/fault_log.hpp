@@ -33,6 +33,7 @@ class FaultLog {
   bool has_active_fault() const { return active_count_ != 0; }
   // Empty while the cluster is not stable.
   std::optional<TrueTime> get_stable_since() const { return stable_since_; }
+  Duration get_unstable_duration(TrueTime now) const { return now - last_stable_time_; }
   // Whether the faults whose effects lasted beyond `time` amount to at most one node failure.
   bool has_at_most_one_node_failure_since(TrueTime time) const;
 
@@ -47,6 +48,7 @@ class FaultLog {
   NodeMask episode_evicted_nodes_ = 0;
   std::uint32_t active_count_ = 0;
   std::optional<TrueTime> stable_since_;
+  TrueTime last_stable_time_{};
 };
 
 }  // namespace interlock::simulator

@@ -5,6 +5,8 @@
 namespace interlock::simulator {
 namespace {
 
+constexpr Duration kMinRetryableDelay = 5s;
+
 Request& get_pending_request(Lock& lock, std::string_view event_name) {
   if (!lock.request) {
     throw Violation("outcome", "{} got `{}` with no request pending", format_lock(lock),
@@ -58,7 +60,8 @@ void History::record_conversion(Lock& lock, Mode mode, const RequestOptions& opt
     lock.staged_value.reset();
     change_held_mode(lock, mode);
   }
-  submit_request(lock, RequestKind::down_conversion, mode, options);
+  submit_request(lock, RequestKind::down_conversion, mode, options).has_lowered_mode =
+      mode != held_mode;
 }
 
 void History::record_cancel(Lock& lock) {
@@ -106,6 +109,13 @@ void History::record_queued(Lock& lock, std::uint64_t sequence) {
   finish_change(*lock.resource);
 }
 
+void History::record_sent_grant(Lock& lock, MemberId master) {
+  // Before `queued` has arrived, the grant may be that of an earlier request of the lock.
+  if (lock.request && lock.request->queued) {
+    lock.request->grantor = &get_member(master);
+  }
+}
+
 void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock>& value) {
   begin_step();
   INTERLOCK_TRACE(
@@ -123,12 +133,13 @@ void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock
     }
   }
   notify_checkers(&Checker::handle_grant, lock, request);
-  if (value) {
+  const bool is_unconfirmed = request.has_lowered_mode && may_have_expired(request);
+  if (value && (value->is_valid || !is_unconfirmed)) {
     notify_checkers(&Checker::handle_read, lock, request, *value);
   }
   if (request.kind != RequestKind::down_conversion) {
     change_held_mode(lock, mode);
-  } else if (request.options.acknowledge) {
+  } else if (request.options.acknowledge && !is_unconfirmed) {
     notify_checkers(&Checker::handle_acknowledgement, lock);
   }
   end_request(lock);
@@ -148,8 +159,10 @@ void History::record_notice(const Lock& lock, Mode blocked_mode) {
   notify_checkers(&Checker::handle_notice, lock, blocked_mode);
 }
 
-void History::record_view(std::uint32_t epoch, const std::vector<MemberId>& members) {
+void History::record_view(MemberId installer, std::uint32_t epoch,
+                          const std::vector<MemberId>& members) {
   begin_step();
+  get_member(installer).has_installed_view = true;
   model_.faults.record_convergence(model_.now.time, false);
   model_.epoch = std::max(model_.epoch, epoch);
   for (const MemberId member : members) {
@@ -165,7 +178,7 @@ void History::record_view(std::uint32_t epoch, const std::vector<MemberId>& memb
 
 void History::record_eviction(MemberId id) {
   Member& member = get_member(id);
-  if (member.is_live()) {
+  if (member.is_live() && member.has_installed_view) {
     model_.faults.check_eviction(get_node(id));
   }
   if (!std::exchange(member.is_evicted, true)) {
@@ -238,6 +251,15 @@ void History::begin_step() {
   }
 }
 
+// A down-conversion cannot fail, since its old mode is gone. So it is granted without the master's
+// answer at its timeout, or when a failure has delayed that answer.
+bool History::may_have_expired(const Request& request) const {
+  const Duration age = model_.now.time - request.submitted.time;
+  return (request.options.timeout &&
+          age >= model_.get_min_true_duration(*request.options.timeout)) ||
+         model_.faults.get_unstable_duration(model_.now.time) >= kMinRetryableDelay;
+}
+
 Member& History::get_member(MemberId id) {
   return model_.members.try_emplace(id, Member{.id = id}).first->second;
 }
@@ -252,14 +274,14 @@ Resource& History::get_resource(std::string_view name) {
   return resource;
 }
 
-void History::submit_request(Lock& lock, RequestKind kind, Mode mode,
-                             const RequestOptions& options) {
-  const Request& request = lock.request.emplace(Request{.kind = kind,
-                                                        .mode = mode,
-                                                        .options = options,
-                                                        .submitted = model_.now,
-                                                        .unblocked = model_.now,
-                                                        .last_blocked_step = model_.now.step});
+Request& History::submit_request(Lock& lock, RequestKind kind, Mode mode,
+                                 const RequestOptions& options) {
+  Request& request = lock.request.emplace(Request{.kind = kind,
+                                                  .mode = mode,
+                                                  .options = options,
+                                                  .submitted = model_.now,
+                                                  .unblocked = model_.now,
+                                                  .last_blocked_step = model_.now.step});
   INTERLOCK_TRACE(
       scheduler_, "  {} is requested in transaction {}{}{}{}{}", format_lock(lock),
       lock.transaction, kind == RequestKind::adoption ? ", adoption" : "",
@@ -267,6 +289,7 @@ void History::submit_request(Lock& lock, RequestKind kind, Mode mode,
       options.timeout ? fmt::format(", timeout={} s", get_seconds(*options.timeout)) : "");
   notify_checkers(&Checker::handle_request, lock, request);
   finish_change(*lock.resource);
+  return request;
 }
 
 void History::change_held_mode(Lock& lock, std::optional<Mode> mode) {

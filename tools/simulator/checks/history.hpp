@@ -26,12 +26,13 @@ class History {
   void record_attachment(Lock& lock, TransactionNumber transaction);
 
   void record_queued(Lock& lock, std::uint64_t sequence);
+  // Only the deadlock oracle uses this: a request whose grant is in flight waits for nothing.
+  void record_sent_grant(Lock& lock, MemberId master);
   void record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock>& value = {});
   void record_failure(Lock& lock, StatusCode status);
   void record_notice(const Lock& lock, Mode blocked_mode);
 
-  // Some node installed the view of `epoch`.
-  void record_view(std::uint32_t epoch, const std::vector<MemberId>& members);
+  void record_view(MemberId installer, std::uint32_t epoch, const std::vector<MemberId>& members);
   void record_eviction(MemberId member);
   void record_lease_lapse(MemberId member);
   void record_fence(MemberId member);
@@ -55,9 +56,10 @@ class History {
   }
 
   void begin_step();
+  bool may_have_expired(const Request& request) const;
   Member& get_member(MemberId id);
   Resource& get_resource(std::string_view name);
-  void submit_request(Lock& lock, RequestKind kind, Mode mode, const RequestOptions& options);
+  Request& submit_request(Lock& lock, RequestKind kind, Mode mode, const RequestOptions& options);
   void change_held_mode(Lock& lock, std::optional<Mode> mode);
   void end_request(Lock& lock);
   void end_departed_lock(Lock& lock, bool is_adopted);

@@ -26,6 +26,8 @@ using TransactionNumber = std::uint32_t;
 
 struct Member {
   MemberId id = MemberId::none;
+  bool has_installed_view =
+      false;  // Otherwise its process may have died before it learned of its join.
   bool is_paused = false;
   bool has_exited = false;
   bool is_leaving = false;
@@ -50,13 +52,16 @@ struct Request {
   std::uint64_t sequence = 0;  // The position that the engine reported when it was queued.
   // The latest instant at which it was submitted, or a lock that may have blocked it changed.
   Instant unblocked;
-  Step last_blocked_step = 0;  // No master can have granted it before this step.
+  Step last_blocked_step = 0;       // No master can have granted it before this step.
+  const Member* grantor = nullptr;  // The master that has sent its grant, if it was queued.
   bool is_cancelled = false;
+  bool has_lowered_mode = false;
 
   // Whether the grant rule can refuse to grant it at once.
   bool is_subject_to_queue() const {
     return kind == RequestKind::conversion || (kind == RequestKind::new_lock && mode != Mode::NL);
   }
+  bool is_grant_in_flight() const { return grantor != nullptr && grantor->is_live(); }
   bool can_wait() const { return is_subject_to_queue() && !options.no_wait; }
 };
 

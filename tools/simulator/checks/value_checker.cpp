@@ -9,7 +9,8 @@ namespace {
 // One state of a value block. Writers exclude each other, so the states are totally ordered.
 struct Version {
   std::optional<std::string> bytes;  // Empty if invalid.
-  Instant written;
+  Step written_step = 0;             // The earliest step at which it can have been written.
+  TrueTime recorded_time{};
   const Lock* writer = nullptr;
   Mode writer_mode = Mode::NL;
   // Requests submitted after this step see this version or a later one.
@@ -32,7 +33,8 @@ class ValueChecker : public Checker {
         !lost_locks_.contains(lock.index)) {
       get_state(*lock.resource)
           .versions.push_back({.bytes = invalidates_value ? std::nullopt : lock.staged_value,
-                               .written = model_.now,
+                               .written_step = model_.now.step,
+                               .recorded_time = model_.now.time,
                                .writer = &lock,
                                .writer_mode = held_mode});
     }
@@ -41,7 +43,9 @@ class ValueChecker : public Checker {
   void handle_loss(const Lock& lock, Mode held_mode) override {
     if (is_writer_mode(held_mode) && lost_locks_.insert(lock.index).second) {
       get_state(*lock.resource)
-          .versions.push_back({.written = lock.held_since, .writer_mode = held_mode});
+          .versions.push_back({.written_step = lock.held_since.step,
+                               .recorded_time = model_.now.time,
+                               .writer_mode = held_mode});
     }
   }
 
@@ -78,7 +82,7 @@ class ValueChecker : public Checker {
   bool must_be_visible(const Version& version, const Request& request) const {
     return are_in_conflict(version.writer_mode, request.mode) ||
            version.visible_step < request.submitted.step ||
-           model_.has_propagated(version.written.time, request.submitted.time);
+           model_.has_propagated(version.recorded_time, request.submitted.time);
   }
 
   void check_read(const Lock& lock, const Request& request,
@@ -90,16 +94,21 @@ class ValueChecker : public Checker {
     }
     const auto match = std::find_if(oldest, state.versions.end(),
                                     [&](const Version& version) { return version.bytes == bytes; });
-    const bool may_be_reset = !state.is_held || state.last_unheld_step >= oldest->written.step;
-    const bool may_be_lost = model_.last_failure_step > oldest->written.step;
+    const bool may_be_reset = !state.is_held || state.last_unheld_step >= oldest->written_step;
+    const bool may_be_lost = model_.last_failure_step > oldest->written_step;
     if (match == state.versions.end() && !(bytes ? bytes->empty() && may_be_reset : may_be_lost)) {
       throw Violation("value", "{} read {}, expected {} or later", format_lock(lock),
                       format_value(bytes), format_value(oldest->bytes));
     }
+    if (request.kind == RequestKind::down_conversion) {
+      return;  // It may have read its own write, which the master has not seen yet.
+    }
     if (are_in_conflict(request.mode, Mode::PW)) {
       // No writer is concurrent, so this is the current state.
-      state.versions.push_back(
-          {.bytes = bytes, .written = request.submitted, .visible_step = model_.now.step});
+      state.versions.push_back({.bytes = bytes,
+                                .written_step = request.submitted.step,
+                                .recorded_time = model_.now.time,
+                                .visible_step = model_.now.step});
     } else if (bytes && !bytes->empty()) {
       match->visible_step = std::min(match->visible_step, model_.now.step);
     }

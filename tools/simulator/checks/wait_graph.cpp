@@ -27,6 +27,9 @@ VertexMask find_transaction_vertices(const WaitGraph& graph, const Lock& lock) {
 
 VertexMask find_successors(const WaitGraph& graph, const WaitScope& scope, const Lock& lock) {
   const Request& request = lock.request.value();
+  if (request.is_grant_in_flight()) {
+    return 0;
+  }
   VertexMask successors = 0;
   for (const Lock* other : lock.resource->locks) {
     if (other == &lock) {

@@ -56,7 +56,8 @@ struct WaitGraph {
 WaitGraph build_wait_graph(const Model& model, const WaitScope& scope);
 
 // Ends each transaction that has no request pending, grants what the grant rule allows, and
-// repeats. Returns the vertices that are never granted. Every vertex must be queued.
+// repeats. Returns the vertices that are never granted. Every vertex must be queued, with no grant
+// in flight.
 VertexMask find_ungrantable_vertices(const WaitGraph& graph, const WaitScope& scope);
 
 }  // namespace interlock::simulator

@@ -270,6 +270,9 @@ void SimulatedCluster::send_messages(NodeId node) {
     const std::string_view bytes = engine.get_outbox().take_bytes(peer);
     if (receiver != MemberId::none && peer != node) {
       network_.send_messages(get_member(node), receiver, bytes);
+      for (ClusterObserver* observer : observers_) {
+        observer->handle_send(get_member(node), receiver, bytes);
+      }
     }
   });
 }

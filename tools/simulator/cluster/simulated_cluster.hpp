@@ -38,6 +38,9 @@ class ClusterObserver {
   virtual ~ClusterObserver() = default;
 
   virtual void handle_event(NodeId /*node*/, const EngineEvent& /*event*/) {}
+  // `bytes` holds whole messages.
+  virtual void handle_send(MemberId /*sender*/, MemberId /*receiver*/, std::string_view /*bytes*/) {
+  }
   // `node` installed a view with a new epoch. Precedes the events of that view.
   virtual void handle_epoch_change(NodeId /*node*/, const View& /*view*/) {}
   virtual void handle_phase_change(NodeId /*node*/, RebuildPhase /*phase*/) {}

@@ -2,7 +2,6 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "protocol/frame.hpp"
 #include "simulator/cluster/message_text.hpp"
 
 namespace interlock::simulator {
@@ -120,11 +119,11 @@ void SimulatedNetwork::deliver_messages(Link& link, std::size_t max_count,
     }
     INTERLOCK_TRACE(scheduler_, "    {} > {} {}", format_member(sender), format_member(receiver),
                     format_message(message.bytes));
+    ++delivered_counts_[static_cast<MessageType>(message.bytes.front())];
     bytes += message.bytes;
     link.messages.pop_front();
   }
   if (!bytes.empty()) {
-    delivered_byte_count_ += bytes.size();
     boost::hash_combine(digest_, std::hash<std::string>{}(bytes) + scheduler_.get_time().count());
     endpoints_.receive_messages(sender, receiver, bytes);
   }

@@ -2,11 +2,13 @@
 // messages of a running sender, so a partition or a connection reset is a link that is held.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "protocol/frame.hpp"
 #include "simulator/cluster/random.hpp"
 #include "simulator/cluster/scheduler.hpp"
 
@@ -52,7 +54,7 @@ class SimulatedNetwork {
   // can_receive(destination) became true.
   void resume_delivery(NodeId destination);
 
-  std::size_t get_delivered_byte_count() const { return delivered_byte_count_; }
+  std::uint64_t get_delivered_count(MessageType type) const { return delivered_counts_[type]; }
   // A hash of every delivery and its time.
   std::size_t get_digest() const { return digest_; }
 
@@ -85,7 +87,7 @@ class SimulatedNetwork {
   NodeId node_count_;
   NetworkOptions options_;
   std::vector<Link> links_;
-  std::size_t delivered_byte_count_ = 0;
+  std::array<std::uint64_t, UINT8_MAX + 1> delivered_counts_{};  // By message type.
   std::size_t digest_ = 0;
 };
 

@@ -11,8 +11,8 @@ struct StatisticField {
   std::uint64_t Statistics::*field;
 };
 
-constexpr std::array<StatisticField, 5> kCounters{{
-    {"local_grant", &Statistics::local_grant_count},
+constexpr std::array<StatisticField, 4> kCounters{{
+
     {"recall", &Statistics::recall_count},
     {"remastered_resource", &Statistics::remastered_resource_count},
     {"rebuilt_resource", &Statistics::rebuilt_resource_count},
@@ -97,10 +97,10 @@ void CheckedCluster::handle_event(NodeId node, const EngineEvent& event) {
   }
 }
 
-void CheckedCluster::handle_epoch_change(NodeId, const View& view) {
+void CheckedCluster::handle_epoch_change(NodeId node, const View& view) {
   std::vector<MemberId> members;
-  visit_nodes(view.nodes, [&](NodeId node) { members.push_back(view.members[node]); });
-  history_.record_view(view.epoch, members);
+  visit_nodes(view.nodes, [&](NodeId peer) { members.push_back(view.members[peer]); });
+  history_.record_view(view.members[node], view.epoch, members);
 }
 
 void CheckedCluster::handle_fence(MemberId member) { history_.record_fence(member); }

@@ -1,5 +1,7 @@
 #include "simulator/scenario/client.hpp"
 
+#include "protocol/lock_messages.hpp"
+
 namespace interlock::simulator {
 namespace {
 
@@ -44,10 +46,17 @@ bool Client::can_call(MemberId member) const {
 template <typename Operation, typename Recorder>
 void Client::call_engine(MemberId member, std::string_view operation_name, Operation&& operation,
                          Recorder&& record) {
+  const auto count_local_grants = [&] {
+    return cluster_.get_engine(get_node(member)).get_statistics().local_grant_count;
+  };
+  const std::uint64_t local_grant_count = count_local_grants();
   std::ignore = cluster_.call_engine(get_node(member), operation, [&](const auto& result) {
     const Status& status = get_status(result);
     if (status.is_ok()) {
       cluster_.increment_counter("operation", operation_name);
+      if (count_local_grants() != local_grant_count) {
+        cluster_.increment_counter("local_grant", operation_name);
+      }
       record(result);
     } else if (status.get_code() == StatusCode::retryable &&
                (operation_name == "begin_transaction" || operation_name == "request_lock" ||
@@ -173,7 +182,9 @@ void Client::request_at_least(ClientTransaction& transaction, std::string_view n
 
 void Client::request_conversion(ClientLock& lock, Mode mode, const RequestOptions& options) {
   call_engine(
-      lock.owner, "request_conversion",
+      lock.owner,
+      is_as_strong_as(lock.model->held_mode.value_or(Mode::NL), mode) ? "convert_down"
+                                                                      : "convert_up",
       [&](Engine& engine) {
         return engine.request_conversion(lock.id, mode, options, kLockTarget);
       },
@@ -276,6 +287,20 @@ void Client::handle_event(NodeId node, const EngineEvent& event) {
     handle_answer(*static_cast<Query*>(event.event.context), event.event);
   } else if (event.queue == kTransactionQueue) {
     static_cast<ClientTransaction*>(event.event.context)->is_abort_requested = true;
+  }
+}
+
+void Client::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
+  for (; !bytes.empty(); bytes.remove_prefix(get_message_size(bytes))) {
+    if (bytes.front() != GrantedMessage::kType) {
+      continue;
+    }
+    GrantedMessage message;
+    Decoder(bytes.substr(kMessageHeaderSize)).read(message);
+    if (const auto found = locks_by_id_.find({receiver, message.lock});
+        found != locks_by_id_.end()) {
+      history_.record_sent_grant(*found->second->model, sender);
+    }
   }
 }
 

@@ -87,6 +87,7 @@ class Client : private ClusterObserver {
   };
 
   void handle_event(NodeId node, const EngineEvent& event) override;
+  void handle_send(MemberId sender, MemberId receiver, std::string_view bytes) override;
   void handle_lock_event(NodeId node, const Event& event);
   void handle_answer(Query& query, const Event& event);
   void handle_queued(ClientLock& lock);

@@ -53,9 +53,13 @@ void FaultInjector::start_node(NodeId node) {
   if (cluster_.is_running(node)) {
     return;
   }
-  // A node that joins during a fault may fail again.
+  // A node that joins during a fault may fail again. In a partition it does not count towards its
+  // side, which may then lose although it is larger.
   const bool is_benign = !cluster_.get_history().get_faults().has_active_fault();
-  record_fault("join", {is_benign ? FaultSeverity::benign : FaultSeverity::severe}, {});
+  record_fault("join",
+               {.severity = is_benign ? FaultSeverity::benign : FaultSeverity::severe,
+                .max_eviction_count = 1},
+               {});
   cluster_.start_node(node);
 }
 

@@ -177,6 +177,9 @@ void Workload::run_operation(Operation operation, Session& session, ClientTransa
 }
 
 void Workload::run_lock_operation(Operation operation, ClientLock& lock) {
+  if (!lock.exists()) {
+    return;  // Its owner was evicted, and does not know it yet.
+  }
   if (operation == Operation::release_lock) {
     stage_value(lock);
     client_.release_lock(lock, draw_release_options());
@@ -211,8 +214,12 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
   if (operation == Operation::request_cached_lock && cached_locks_.size() < kMaxCachedLockCount) {
     if (ClientLock* lock = client_.request_lock(node, nullptr, name.name, mode, options)) {
       add_cached_lock(*lock);
+      if (lock->exists() && random_.draw_chance(40)) {
+        client_.attach_lock(part, *lock);
+      }
     }
-  } else if (operation == Operation::request_at_least && !has_pending_request(&part)) {
+  } else if (operation == Operation::request_at_least && !has_pending_request(&part) &&
+             cluster_.get_history().get_model().members.at(part.owner).is_live()) {
     client_.request_at_least(part, name.name, mode, options);
   } else if (!has_lock || random_.draw_chance(10)) {
     client_.request_lock(node, &part, name.name, mode, options);

@@ -22,7 +22,9 @@ ValueBlock make_value(std::string_view bytes) {
 class HistoryTest : public testing::Test {
  protected:
   HistoryTest() {
-    history_.record_view(2, {kFirst, kSecond});
+    for (const MemberId member : {kFirst, kSecond}) {
+      history_.record_view(member, 2, {kFirst, kSecond});
+    }
     advance_time(1s);
     advance_time(1s);
   }
@@ -67,7 +69,7 @@ class HistoryTest : public testing::Test {
   }
   void crash_second_member() {
     history_.record_exit(kSecond);
-    history_.record_view(3, {kFirst});
+    history_.record_view(kFirst, 3, {kFirst});
     history_.record_fence(kSecond);
   }
   void advance_time(Duration duration, bool is_converged = true) {
@@ -233,7 +235,7 @@ TEST_F(HistoryTest, RejectsCycleThatLastsTwoSecondsThroughOneFailure) {
 
 TEST_F(HistoryTest, RejectsEvictionAfterShortPause) {
   history_.get_faults().begin_fault({FaultSeverity::node_failure, 500ms, get_node_bit(1), 1});
-  EXPECT_VIOLATION(history_.record_view(3, {kFirst}), "node 1 was evicted");
+  EXPECT_VIOLATION(history_.record_view(kFirst, 3, {kFirst}), "node 1 was evicted");
 }
 
 TEST_F(HistoryTest, RejectsSecondEvictionForOneLink) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "deadlock/wait_reporter.hpp"
 #include "directory/shard_map.hpp"
 #include "simulator/scenario/scripted_cluster.hpp"
 
@@ -261,7 +262,7 @@ TEST_P(PriorArtTest, SparesTransactionThatOnlyWaitsForCycle) {
               bystander_behind.is_pending());
 }
 
-TEST_P(PriorArtTest, SendsFewBytesPerHandoffOfHotLock) {
+TEST_P(PriorArtTest, RunsNoDetectionRoundPerHandoffOfHotLock) {
   constexpr int kWaiterCount = 60;
   std::vector<ClientLock*> locks{&acquire_row(0, Mode::EX)};
   for (int index = 0; index < kWaiterCount; ++index) {
@@ -269,15 +270,21 @@ TEST_P(PriorArtTest, SendsFewBytesPerHandoffOfHotLock) {
   }
   cluster_.run_for(1s);
 
-  const std::size_t initial_byte_count = cluster_.get_network().get_delivered_byte_count();
+  const auto count_rounds = [&] {
+    return cluster_.get_network().get_delivered_count(deadlock::WaitQuery::kType) /
+           (kNodeCount - 1);
+  };
+  const std::uint64_t initial_round_count = count_rounds();
+  const TrueTime start_time = cluster_.get_scheduler().get_time();
   for (ClientLock* lock : locks) {
     ASSERT_EQ(cluster_.wait_for_outcome(*lock), StatusCode::ok);
-    cluster_.run_for(1ms);
     client_.release_lock(*lock);
   }
-  // A report of every wait after each handoff would average 2,000 bytes.
-  EXPECT_LT((cluster_.get_network().get_delivered_byte_count() - initial_byte_count) / kWaiterCount,
-            500);
+  // The rounds depend on the elapsed time alone: each node asks for one per threshold.
+  const auto interval_count =
+      (cluster_.get_scheduler().get_time() - start_time) / deadlock::kWaitThreshold + 1;
+  ASSERT_LT(interval_count * kNodeCount, kWaiterCount / 2);
+  EXPECT_LE(count_rounds() - initial_round_count, interval_count * kNodeCount);
 }
 
 TEST_P(PriorArtTest, EvictsMasterThatRenewsItsLeaseButAnswersNothing) {

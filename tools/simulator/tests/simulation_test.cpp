@@ -11,8 +11,7 @@ namespace {
 // Each must occur in the fixed seeds, or the checks that depend on it prove nothing.
 const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverage{
     {"engine",
-     {"fenced_while_running", "local_grant", "rebuild", "rebuilt_resource", "recall",
-      "remastered_resource"}},
+     {"fenced_while_running", "rebuild", "rebuilt_resource", "recall", "remastered_resource"}},
     {"event", {"blocking", "queued", "released"}},
     {"fault",
      {"cold_start", "crash", "delay", "disk_disconnect", "disk_outage", "disk_reply_loss",
@@ -20,9 +19,11 @@ const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverag
       "silent_crash", "slow_recovery"}},
     {"fault_in_phase",
      {"flushing", "registering", "restoring", "fencing", "recovering", "resuming", "complete"}},
+    // Under a delegation, and under an upgrade right.
+    {"local_grant", {"request_lock", "convert_up"}},
     {"operation",
      {"abort_transaction", "adopt_lock", "attach_lock", "cancel_request", "complete_recovery",
-      "detach_lock", "locate", "release_lock", "request_at_least", "request_conversion",
+      "detach_lock", "locate", "release_lock", "request_at_least", "convert_down", "convert_up",
       "set_value"}},
     {"outcome",
      {"cancelled", "conflict", "deadlock", "fenced", "granted", "refused_at_limit", "retryable",
