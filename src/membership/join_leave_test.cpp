@@ -15,9 +15,19 @@ TEST_P(JoinLeaveTest, JoinsEightNodesAtOnceAndThenANinth) {
   cluster_.start_nodes(kAllNodes);
   expect_members_within(kAllNodes, 50ms);
   cluster_.start_nodes(get_node_bit(40));
-  expect_members_within(kAllNodes | get_node_bit(40), 20ms);
+  expect_members_within(kAllNodes | get_node_bit(40), 200ms);
   EXPECT_EQ(get_agent(0).get_view().addresses[40], "host-40:7000");
   EXPECT_EQ(get_agent(40).get_self(), make_member_id(40, 9));
+}
+
+TEST_P(JoinLeaveTest, DefersJoinsWhileEightNewcomersAreUnconnected) {
+  const NodeMask nodes = get_first_nodes(16);
+  cluster_.set_links(nodes, nodes, LinkState::blocked);
+  cluster_.start_nodes(nodes);
+  cluster_.run_for(500ms);
+  EXPECT_EQ(cluster_.get_record().members.size(), 1 + 8);
+  cluster_.set_links(nodes, nodes, LinkState::open);
+  expect_stable_members(nodes, 0);
 }
 
 TEST_P(JoinLeaveTest, JoinsOnceWhenSwapOutcomesAreUnknown) {
@@ -165,7 +175,7 @@ TEST(MembershipAgentTest, JoinsAndPartitionsSixtyFourNodes) {
   TestCluster cluster(1);
   const NodeMask nodes = get_first_nodes(64);
   cluster.start_nodes(nodes);
-  EXPECT_LE(cluster.run_until_members(nodes), 300ms);
+  EXPECT_LE(cluster.run_until_members(nodes), 2s);
   cluster.run_for(1s);
   cluster.kill_nodes(0x01);
   EXPECT_LE(cluster.run_until_members(nodes - 1), 350ms);

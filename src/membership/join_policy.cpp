@@ -6,6 +6,13 @@
 #include "membership/record_changes.hpp"
 
 namespace interlock {
+namespace {
+
+// Each join costs a handshake with every member, and a rebuild. Without this limit a mass start
+// overloads the members until their links time out.
+constexpr int kMaxNewcomerCount = 8;
+
+}  // namespace
 
 JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& record) {
   if (!start_time_) {
@@ -19,15 +26,32 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
             fmt::format("an operator keeps node {} out until `interlock admit`", config_.node)};
   }
   if (const MemberEntry* previous = record.find_member(config_.node)) {
-    return decide_replacement(now, *previous);
-  }
-  if (const Duration delay = get_rejoin_delay(record, config_.node); now < *start_time_ + delay) {
+    if (JoinDecision decision = decide_replacement(now, *previous);
+        decision.action != JoinAction::join) {
+      return decision;
+    }
+  } else if (const Duration delay = get_rejoin_delay(record, config_.node);
+             now < *start_time_ + delay) {
     return {JoinAction::wait,
             fmt::format("the members could not reach node {}, so it waits {} ms before it rejoins; "
                         "`interlock admit` ends the wait",
                         config_.node, delay / std::chrono::milliseconds(1))};
   }
+  if (count_running_newcomers(record) >= kMaxNewcomerCount) {
+    return {JoinAction::wait, "waiting for the nodes that joined last to reach the other members"};
+  }
   return {};
+}
+
+int JoinPolicy::count_running_newcomers(const MembershipRecord& record) const {
+  int count = 0;
+  visit_nodes(record.get_member_nodes(), [&](NodeId node) {
+    count += !heartbeats_.get_slot(node).is_established &&
+                     heartbeats_.get_age(node) < config_.timing.lease_period
+                 ? 1
+                 : 0;
+  });
+  return count;
 }
 
 JoinDecision JoinPolicy::decide_replacement(MonotonicTime now, const MemberEntry& previous) const {

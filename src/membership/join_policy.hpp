@@ -22,11 +22,12 @@ class JoinPolicy {
   JoinPolicy(const MembershipConfig& config, const HeartbeatMonitor& heartbeats)
       : config_(config), heartbeats_(heartbeats) {}
 
-  // `heartbeats` must track the incarnation that `record` lists for this node, if any.
+  // `heartbeats` must track the members of `record`.
   JoinDecision decide_join(MonotonicTime now, const MembershipRecord& record);
 
  private:
   JoinDecision decide_replacement(MonotonicTime now, const MemberEntry& previous) const;
+  int count_running_newcomers(const MembershipRecord& record) const;
 
   const MembershipConfig& config_;
   const HeartbeatMonitor& heartbeats_;

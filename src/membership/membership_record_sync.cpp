@@ -90,7 +90,9 @@ void MembershipAgent::install_record(MonotonicTime now, std::uint64_t revision,
   } else if (has_joined()) {
     stop_after_removal();
   } else {
-    heartbeats_.track_member(config_.node, entry != nullptr ? entry->id : MemberId::none);
+    for (const MemberEntry& member : record_.members) {
+      heartbeats_.track_member(get_node(member.id), member.id);
+    }
   }
 }
 
@@ -110,6 +112,7 @@ void MembershipAgent::install_view(MonotonicTime now) {
     state_ = state_ == MemberState::joining ? MemberState::member : state_;
     state_reason_.clear();
     is_established_ = has_contacted_older_members();
+    heartbeats_.restart_observation();  // Ages from before the join rest on no renewals.
     exchange_disk_heartbeats(now);
   }
   fencer_.set_departures(now, view_.departures);
