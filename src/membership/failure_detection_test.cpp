@@ -62,6 +62,17 @@ TEST_P(FailureDetectionTest, ToleratesPauseOfAllNodes) {
   expect_stable_members(kAllNodes, 0);
 }
 
+TEST_P(FailureDetectionTest, OwnPauseIsNotSilenceOfPeers) {
+  form_cluster(0x03);
+  cluster_.set_paused(0x03, true);
+  cluster_.partition_nodes(0x01, 0x02);
+  cluster_.run_for(10s);
+  cluster_.set_paused(0x03, false);
+  cluster_.run_for(700ms);
+  cluster_.partition_nodes(0x01, 0x02, LinkState::open);
+  expect_stable_members(0x03, 0);
+}
+
 TEST_P(FailureDetectionTest, ToleratesShortNetworkOutage) {
   form_cluster();
   cluster_.partition_nodes(0x0f, 0xf0);

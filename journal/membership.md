@@ -1,0 +1,78 @@
+# Membership on the shared disk
+
+The rules are in `docs/membership.md`. This entry says why they are as they are. Times are simulated
+unless marked. "Rejected" means rejected by reasoning, with nothing built.
+
+## Crash or firewall
+
+A crash has 350 ms, of which the lease wait takes 309. A disk heartbeat comes only every 50 ms, so
+there is no time to see it stop. But a firewall refuses connections too.
+
+| Option | Result |
+|---|---|
+| Evict on any refusal | Built as a planted bug. The wrong side wins in the even-split, minority and one-way tests. |
+| Always wait for the heartbeat to stop (125 ms) | 457 ms median, 496 ms worst, measured where it is the only path (2 nodes). |
+| Evict at once when a majority of established members is refused | 317 ms median, 322 ms worst. Such a node would lose the partition anyway. |
+
+We use the third, and the second when there is no majority. A refusal starts extra slot exchanges
+after 2, 4, 8, 16 and 32 ms to collect the others' reports.
+
+Rejected: counting the lease wait from the victim's last visible heartbeat. It would save 300 ms
+after a pause, but safety would then depend on slots, which are not durable.
+
+## Short pauses
+
+Peer heartbeats go out every 250 ms, since 63 peers at the renewal rate would mean 1,260 sends a
+second. So a pause of 800 ms can look like 1,050 ms of silence. Adding the interval to the timeout
+would take a partition to 1,560 ms, over the budget. Instead the 50 ms disk heartbeat measures
+pauses, and a partition decision waits until every member has renewed steadily for 500 ms. Without
+that wait, the test with 930 ms pauses evicts a node.
+
+The wait needs a limit, or a node that pauses repeatedly postpones the decision forever. The first
+version measured the limit on the decider's own silent links. That is wrong for a one-way link,
+where only the loser may see the silence; it now uses the duration reported in any slot.
+
+## Rejoining into a partition
+
+Five evicted nodes that rejoin outnumber three survivors. With the plain rule they win (planted, and
+caught), so established members choose first. The flag lives in the slot: in the record it would
+cost a swap and n² announcements per join. Without backoff the rejoin test failed and the test
+program was stopped after 10 minutes and 4.8 GB of join and eviction loops.
+
+The cap of 16 s trades disturbance against the time to rejoin after a heal. A connection probe
+before the join would remove both, but the transport connects only incarnations in the record.
+
+## Bounding departures
+
+Refusing joins at a full backlog would deadlock a cluster with no member left to recover it.
+Dropping or merging departures would lose a recovery. So a joiner past the limit gets no lease: it
+hands over no grant, its departure needs no recovery, and its node's next departure replaces it.
+
+## Group search
+
+Exact maximum independent set on the broken links, by branch and reduce with components memoized,
+then a greedy pass for the lexicographic rule. Worst time for 64 nodes, on a loaded machine: 7.6 ms
+over 2,020 random graphs (at 17% broken links), 14 ms over 440 circulant graphs. It runs only while
+a link is timed out.
+
+## Mass start: not solved on a loaded host
+
+Joins retry their swap at once: 8 nodes join in 10 ms and, before the limit below, 64 in 38 ms. That
+model has no CPU cost. 64 real processes started at once on a loaded host took 74 s and 389 epochs
+to settle, with evictions for timed-out links.
+
+We added a limit of 8 unconnected newcomers. One run each, on 32 cores at a load average of 75 to
+100 from other work: after 15 s, epoch 160 without it and 132 with it, with evictions in both. So its
+gain is not shown. In another run with the limit, the sampled nodes used about 6% of a core each,
+handshakes were being reset, and nobody was evicted in the first 7 s. This needs a quiet host.
+
+## Planted bugs
+
+The tests passed on their first run, so we planted ten bugs, one at a time. Nine were caught: half
+the lease wait, a lease counted from the reply (random seeds only), eviction on any refusal, no wait
+for steady members, no priority for established members, no backoff, a late reply taken for an older
+disk, no announcement, and no delay between proposers. Counting a node's own pause as its peers'
+silence was not, because the wait for steady members hides it. `OwnPauseIsNotSilenceOfPeers` was
+added for that, and catches it.
+
+30,000 random fault seeds passed, before the newcomer limit was added.
