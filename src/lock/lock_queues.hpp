@@ -21,7 +21,9 @@ struct MasterLock {
   // The blocked modes that need no further notice while held_mode stays the same.
   ModeMask notified_modes = 0;
   // held_mode is an upper bound, which the owner lowers to the true mode when asked.
-  bool is_recallable = false;
+  bool is_recallable : 1 = false;
+  // Its owner has departed, and an adoption has already invalidated the value block for it.
+  bool is_adopted : 1 = false;
 };
 
 struct PendingRequest {

@@ -72,6 +72,12 @@ bool Master::decide_adoption(Resource& resource, PoolIndex lock, ModeRequest req
       has_departed_holder(resource, get_mode_bit(Mode::PW) | get_mode_bit(Mode::EX))) {
     values_.assign(resource.value, std::nullopt);
   }
+  // The adopter may write the value before the purge, which must then leave it alone.
+  queues_.visit_holders(resource.queues, get_mode_bit(Mode::PW) | get_mode_bit(Mode::EX),
+                        [&](PoolIndex holder) {
+                          MasterLock& record = queues_.get_lock(holder);
+                          record.is_adopted = !context_.view.contains(record.owner);
+                        });
   queues_.grant(resource.queues, lock, request);
   return true;
 }
@@ -129,7 +135,7 @@ void Master::purge_departed_lock(PoolIndex lock) {
   }
   const PoolIndex resource_index = record.resource;
   Resource& resource = resources_[resource_index];
-  if (can_write_value(record.held_mode.value_or(Mode::NL))) {
+  if (can_write_value(record.held_mode.value_or(Mode::NL)) && !record.is_adopted) {
     values_.assign(resource.value, std::nullopt);
   }
   queues_.destroy_lock(resource.queues, lock);
