@@ -37,9 +37,10 @@ class ContentionChecker : public Checker {
     withdraw_claims(lock, request.mode);
   }
 
+  // An evicted member no longer hears of releases.
   void handle_failure(const Lock& lock, const Request& request, StatusCode status) override {
     if (status == StatusCode::conflict && request.kind != RequestKind::adoption &&
-        !could_be_blocked(lock, request)) {
+        lock.owner->is_live() && !could_be_blocked(lock, request)) {
       throw Violation("contention", "{} conflicted although nothing could block it",
                       format_lock(lock));
     }

@@ -44,8 +44,9 @@ void RecoveryHandler::run_step(Recovery& recovery) {
     return;
   }
   if (!client_.can_call(recovery.handler) ||
-      std::any_of(recovery.adopted_locks.begin(), recovery.adopted_locks.end(),
-                  [](const ClientLock* lock) { return lock->is_pending(); })) {
+      std::any_of(
+          recovery.adopted_locks.begin(), recovery.adopted_locks.end(),
+          [](const ClientLock* lock) { return lock->is_pending() && !lock->model->held_mode; })) {
     schedule_step(recovery, kMaxStepDelay);
   } else if (!std::exchange(recovery.has_adopted, true)) {
     adopt_locks(recovery);
