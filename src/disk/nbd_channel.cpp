@@ -111,7 +111,8 @@ void NbdChannel::start_connection(MonotonicTime now) {
       nbd_set_request_structured_replies(handle, false) != 0 ||
       nbd_aio_connect_tcp(handle, address_.host.c_str(), std::to_string(address_.port).c_str()) !=
           0) {
-    fail_commands(now, kDisconnectedError, get_library_error());
+    // With a fast service, the whole handshake runs and fails inside nbd_aio_connect_tcp().
+    handle_connection_error(now, get_library_error());
   }
 }
 
@@ -142,7 +143,11 @@ void NbdChannel::process_events(MonotonicTime now, int poll_events) {
   if (result == 0 && !is_connection_lost()) {
     return;
   }
-  const std::string cause = result == 0 ? "the service closed the connection" : get_library_error();
+  handle_connection_error(now,
+                          result == 0 ? "the service closed the connection" : get_library_error());
+}
+
+void NbdChannel::handle_connection_error(MonotonicTime now, const std::string& cause) {
   // libnbd has no error code for a failed TLS handshake; its message names the GnuTLS function.
   if (!is_open_ && cause.find("gnutls_handshake") != std::string::npos) {
     handle_key_failure(

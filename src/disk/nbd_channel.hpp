@@ -68,6 +68,7 @@ class NbdChannel {
   std::int64_t send_command(const NbdCommand& command);
   void detect_silence(MonotonicTime now);
   bool is_connection_lost() const;
+  void handle_connection_error(MonotonicTime now, const std::string& cause);
   void handle_key_failure(MonotonicTime now, std::string_view cause);
   void close_connection(MonotonicTime now);
   void fail_commands(MonotonicTime now, int error, std::string_view cause);
