@@ -81,7 +81,7 @@ class [[nodiscard]] Result {
   std::optional<Value> value_;
 };
 
-// Names one lock on the node that issued it. Always positive as a signed 64-bit integer.
+// Names one lock on the node that issued it. From 1 to 2^53 - 1, so a double holds it exactly.
 enum class LockId : std::uint64_t { none = 0 };
 
 // Names one transaction in the whole cluster. Never reused, even after a cold start.

@@ -1,6 +1,7 @@
-// Safe printing of user-supplied bytes.
+// Printing and matching of user-supplied bytes.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -8,5 +9,13 @@ namespace interlock {
 
 // Keeps printable ASCII, doubles backslashes, and writes every other byte as \xNN.
 std::string escape_bytes(std::string_view bytes);
+
+// Compares without regard to ASCII letter case. `keyword` is in upper case.
+inline bool matches_keyword(std::string_view text, std::string_view keyword) {
+  return std::equal(text.begin(), text.end(), keyword.begin(), keyword.end(),
+                    [](char byte, char expected) {
+                      return (byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte) == expected;
+                    });
+}
 
 }  // namespace interlock

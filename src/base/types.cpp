@@ -1,9 +1,10 @@
 // Text forms of the public value types.
 #include <fmt/core.h>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <interlock/types.hpp>
+
+#include "base/text.hpp"
 
 namespace interlock {
 namespace {
@@ -23,11 +24,9 @@ bool parse_hexadecimal(std::string_view text, std::uint64_t& value) {
 std::string_view get_mode_name(Mode mode) { return kModeNames.at(static_cast<std::size_t>(mode)); }
 
 std::optional<Mode> parse_mode(std::string_view text) {
-  const auto matches = [text](std::string_view name) {
-    return text.size() == name.size() && boost::iequals(text, name, std::locale::classic());
-  };
   for (std::size_t index = 0; index < kModeNames.size(); ++index) {
-    if (matches(kModeNames[index]) || matches(kAlternativeModeNames[index])) {
+    if (matches_keyword(text, kModeNames[index]) ||
+        matches_keyword(text, kAlternativeModeNames[index])) {
       return static_cast<Mode>(index);
     }
   }

@@ -32,7 +32,7 @@ struct ControlRequest {
   std::uint64_t id = 0;
   ControlOperation operation = ControlOperation::read_record;
   // Incarnation 0 is an observer (a joining node or an operator): never fenced, and refused
-  // write_heartbeat and data I/O.
+  // write_heartbeat and data writes.
   MemberId issuer = MemberId::none;
   MemberId target = MemberId::none;
   std::uint64_t revision = 0;

@@ -1,22 +1,14 @@
 // Parsing of command arguments. Every error names the argument and its value.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <interlock/types.hpp>
 #include <string>
 
+#include "base/text.hpp"
 #include "server/resp_parser.hpp"
 
 namespace interlock::server {
-
-// Compares without regard to ASCII letter case. `keyword` is in upper case.
-inline bool matches_keyword(std::string_view text, std::string_view keyword) {
-  return std::equal(text.begin(), text.end(), keyword.begin(), keyword.end(),
-                    [](char byte, char expected) {
-                      return (byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte) == expected;
-                    });
-}
 
 // Returns the start of `text`, escaped and in quotes, for an error message.
 std::string quote_argument(std::string_view text);

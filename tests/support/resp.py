@@ -112,7 +112,7 @@ class RespClient:
     def acquire_lock(self, name, mode, *options):
         """Runs LOCK, which must succeed, and returns the lock ID."""
         lock_id = self.run_command("LOCK", name, mode, *options)
-        assert isinstance(lock_id, int), lock_id
+        assert isinstance(lock_id, int) and 0 < lock_id < 2**53, lock_id
         return lock_id
 
     def queue_lock(self, name, mode, *options):
