@@ -49,9 +49,10 @@ void visit_keys(MembershipTiming& timing, auto& visit) {
 }
 
 void visit_keys(RequesterLimits& limits, auto& visit) {
-  visit("max_lock_count", limits.max_lock_count, 1, 1'000'000'000);
-  visit("max_transaction_count", limits.max_transaction_count, 1, 1'000'000'000);
+  visit("max_lock_count", limits.max_lock_count, 1, 100'000'000);
+  visit("max_transaction_count", limits.max_transaction_count, 1, 100'000'000);
   visit("max_unanswered_request_count", limits.max_unanswered_request_count, 1, 16'000'000);
+  visit("request_window", limits.request_window, 1, 1'000'000);
 }
 
 void visit_keys(MasterPolicy& policy, auto& visit) {

@@ -55,9 +55,8 @@ class WaitSource {
  public:
   virtual ~WaitSource() = default;
 
-  // When the oldest and the newest of the current waits were queued, or kNever if there is none.
+  // When the oldest of the current waits was queued, or kNever if there is none.
   virtual MonotonicTime get_oldest_wait_time() const = 0;
-  virtual MonotonicTime get_newest_wait_time() const = 0;
   // Rises whenever this node may have gained an edge: a queued request, a blocking notice, an
   // attach or a detach. No cycle closes without a rise on some node.
   virtual std::uint64_t get_edge_change_count() const = 0;
@@ -72,7 +71,6 @@ class WaitSource {
   // Empty if `lock` is no longer held.
   virtual std::optional<HoldRecord> find_hold(LockId lock) const = 0;
 
-  virtual bool is_unchanged(LockVersion lock) const = 0;
   // Ends the request with StatusCode::deadlock if the lock is unchanged. Returns whether it was.
   virtual bool cancel_victim(LockVersion lock) = 0;
 };

@@ -8,14 +8,18 @@ constexpr std::uint32_t kMaxScannedLockCount = 32;
 // Marks the transaction ID of a lock outside any transaction.
 constexpr std::uint64_t kLoneLockOrigin = std::uint64_t{1} << 32;
 
+// An ID has 53 bits, so that clients which parse integers as doubles keep it exact.
+constexpr int kIndexBitCount = 28;
+constexpr std::uint32_t kMaxGeneration = (1U << 25) - 1;
+
 template <typename Id>
 Id make_id(std::uint32_t generation, PoolIndex index) {
-  return static_cast<Id>(std::uint64_t{generation} << 32 | index);
+  return static_cast<Id>(std::uint64_t{generation} << kIndexBitCount | index);
 }
 
 template <typename Record, typename Id>
 PoolIndex resolve_id(const Pool<Record>& pool, Id id) {
-  const auto index = static_cast<PoolIndex>(id);
+  const auto index = static_cast<PoolIndex>(id) % (1U << kIndexBitCount);
   return pool.contains(index) && make_id<Id>(pool[index].generation, index) == id ? index : 0;
 }
 
@@ -26,7 +30,7 @@ std::uint32_t get_wrapping_milliseconds(MonotonicTime time) {
 }  // namespace
 
 std::uint32_t LockTable::take_generation() {
-  last_generation_ = (last_generation_ + 1) & INT32_MAX;
+  last_generation_ = (last_generation_ + 1) & kMaxGeneration;
   return last_generation_;
 }
 

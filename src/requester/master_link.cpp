@@ -7,13 +7,19 @@ Route MasterLink::begin_route(LockRecord& record, NodeId node, bool is_restoring
   record.master = context_.view.members[node];
   record.route_epoch = context_.view.epoch;
   record.is_restoring = is_restoring;
-  ++(is_restoring ? restoring_count_ : unanswered_counts_[node]);
   return {context_.view.epoch, context_.self, record.name.get_view()};
 }
 
 void MasterLink::end_route(LockRecord& record) {
-  if (record.binding == Binding::routed && record.route_epoch == context_.view.epoch) {
-    --(record.is_restoring ? restoring_count_ : unanswered_counts_[get_node(record.master)]);
+  if (record.binding != Binding::routed || record.route_epoch != context_.view.epoch) {
+    return;
+  }
+  if (record.is_restoring) {
+    --restoring_count_;
+  } else {
+    admission_.record_answer(
+        get_node(record.master),
+        record.request != 0 ? table_.get_requests()[record.request].admission_number : 0);
   }
 }
 
@@ -24,12 +30,20 @@ void MasterLink::send_acquire(PoolIndex lock, NodeId node) {
     unsent_adoptions_.push_back(table_.get_lock_id(lock));
     return;
   }
+  table_.get_request(lock).admission_number = admission_.record_sent(node);
   context_.outbox.send(node, AcquireMessage{begin_route(table_[lock], node, false),
                                             table_.get_lock_id(lock), request});
 }
 
+void MasterLink::send_held_back(LockId id) {
+  if (const PoolIndex lock = table_.find_record(id)) {
+    send_acquire(lock, routes_.find_route(HashedName(table_[lock].name.get_view())));
+  }
+}
+
 void MasterLink::send_restore(PoolIndex lock, NodeId node) {
   LockRecord& record = table_[lock];
+  ++restoring_count_;
   RestoreMessage message{.route = begin_route(record, node, true),
                          .lock = table_.get_lock_id(lock),
                          .held_mode = record.held_mode};
@@ -135,7 +149,7 @@ void MasterLink::finish_release(PoolIndex lock) {
 }
 
 void MasterLink::install_view() {
-  unanswered_counts_ = {};
+  admission_.install_view();
   restoring_count_ = 0;
   are_adoptions_allowed_ = false;
 }
@@ -172,9 +186,7 @@ void MasterLink::resend_lock(PoolIndex lock) {
 void MasterLink::allow_adoptions() {
   are_adoptions_allowed_ = true;
   for (const LockId id : std::exchange(unsent_adoptions_, {})) {
-    if (const PoolIndex lock = table_.find_record(id)) {
-      send_acquire(lock, routes_.find_route(HashedName(table_[lock].name.get_view())));
-    }
+    send_held_back(id);
   }
 }
 

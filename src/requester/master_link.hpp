@@ -1,10 +1,10 @@
 // Keeps each lock's master informed of the lock's state.
 #pragma once
 
-#include <array>
 #include <vector>
 
 #include "requester/acknowledgements.hpp"
+#include "requester/admission_control.hpp"
 #include "requester/lock_table.hpp"
 #include "requester/route_resolver.hpp"
 
@@ -16,11 +16,17 @@ namespace interlock {
 class MasterLink {
  public:
   MasterLink(NodeContext& context, LockTable& table, RouteResolver& routes,
-             Acknowledgements& acknowledgements)
-      : context_(context), table_(table), routes_(routes), acknowledgements_(acknowledgements) {}
+             Acknowledgements& acknowledgements, AdmissionControl& admission)
+      : context_(context),
+        table_(table),
+        routes_(routes),
+        acknowledgements_(acknowledgements),
+        admission_(admission) {}
 
   // Sends a new lock's request to `node`, or holds it back if it is an adoption that must wait.
   void send_acquire(PoolIndex lock, NodeId node);
+  // Sends the request of a lock that was held back, unless the lock is gone.
+  void send_held_back(LockId lock);
   // Binds a lock that has left `delegation`. `notified_modes` are the notices it has had.
   void send_split(PoolIndex lock, PoolIndex delegation, ModeMask notified_modes);
   // Tells the master the lock's held mode, request and written value.
@@ -43,7 +49,6 @@ class MasterLink {
   // Every lock is restored and every departed lease has expired, until the next install_view().
   void allow_adoptions();
 
-  std::uint32_t get_unanswered_count(NodeId node) const { return unanswered_counts_[node]; }
   std::uint32_t get_restoring_count() const { return restoring_count_; }
 
  private:
@@ -59,9 +64,8 @@ class MasterLink {
   LockTable& table_;
   RouteResolver& routes_;
   Acknowledgements& acknowledgements_;
-  // These count routed locks of the current epoch.
-  std::array<std::uint32_t, kMaxNodeCount> unanswered_counts_{};
-  std::uint32_t restoring_count_ = 0;
+  AdmissionControl& admission_;
+  std::uint32_t restoring_count_ = 0;  // Of the current epoch.
   bool are_adoptions_allowed_ = false;
   std::vector<LockId> unsent_adoptions_;
 };

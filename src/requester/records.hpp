@@ -16,7 +16,7 @@ namespace interlock {
 
 // How a lock is known to its master.
 enum class Binding : std::uint8_t {
-  unsent,     // No master knows it, as when an adoption waits for the rebuild.
+  unsent,     // No master knows it, as when it waits for admission.
   routed,     // Sent by name to `master`, which may forward it. No answer yet.
   splitting,  // Leaving a delegation of `master`. No answer yet.
   bound,      // `master` has recorded it.
@@ -27,7 +27,7 @@ struct LockRecord {
   StoredName name;
   void* notice_context = nullptr;
   std::uint32_t notice_queue = 0;
-  std::uint32_t generation = 0;  // The upper half of its LockId.
+  std::uint32_t generation = 0;  // The upper bits of its LockId.
   std::uint32_t version = 0;     // See LockVersion. A request's attempt is the version it created.
   MemberId master = MemberId::none;
   union {
@@ -70,6 +70,7 @@ struct RequestRecord : TimeoutHook {
   MonotonicTime queued_time;
   std::uint64_t sequence = 0;  // Kept across the death of the master; 0 until first queued.
   std::uint64_t first_waiter_sequence = 0;
+  std::uint64_t admission_number = 0;
   ListLinks links;          // In the list of waits, while is_waiting.
   bool is_waiting = false;  // The lock's current master has queued it.
   // The master has granted it, but the lease has lapsed. `blocked_modes` follow the grant.
@@ -98,6 +99,7 @@ struct TransactionRecord {
   std::uint32_t generation = 0;
   std::uint32_t lock_count = 0;
   std::uint32_t victim_cost = 0;
+  bool is_admitted = false;  // Another node has granted or queued one of its requests.
   bool is_ended = false;
 };
 

@@ -45,7 +45,8 @@ Requester::Requester(NodeContext& context, const RequesterLimits& limits,
       routes_(routes),
       table_(context, random_seed),
       acknowledgements_(context),
-      link_(context, table_, routes, acknowledgements_),
+      admission_(context, limits.request_window),
+      link_(context, table_, routes, acknowledgements_, admission_),
       delegations_(context, table_, policy) {}
 
 Status Requester::make_unknown_lock_error(LockId lock) {
@@ -83,24 +84,43 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
     }
   }
   const NodeId node = routes_.find_route(name);
-  if (link_.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
+  if (admission_.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
     return make_limit_error("max_unanswered_request_count", limits_.max_unanswered_request_count);
+  }
+  const bool must_wait = admission_.must_wait(node) && is_new_work(request);
+  if (must_wait && admission_.is_overloaded(node)) {
+    ++context_.statistics.retryable_count;
+    return Status(StatusCode::retryable, "the cluster is overloaded");
   }
   ++context_.statistics.request_count;
   const RequestFlags flags = request.is_adoption
                                  ? kAdoption | kNoWait
                                  : get_flags(request.options) | predict_upgrade(request.mode);
   const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
-  table_.set_transaction(lock, static_cast<PoolIndex>(request.transaction), false);
+  table_.set_transaction(lock, table_.find_transaction(request.transaction), false);
   table_.begin_request(lock, {.mode = request.mode, .flags = flags}, request.target,
                        request.options.timeout);
-  link_.send_acquire(lock, node);
+  if (must_wait) {
+    admission_.add_to_backlog(node, table_.get_lock_id(lock));
+  } else {
+    link_.send_acquire(lock, node);
+  }
   return table_.get_lock_id(lock);
+}
+
+// The next step of a running transaction is not new work: delaying it would only prolong its locks.
+bool Requester::is_new_work(const LockRequest& request) {
+  if (request.is_adoption || request.transaction == TransactionHandle::none) {
+    return !request.is_adoption;
+  }
+  const TransactionRecord& transaction =
+      table_.get_transaction(table_.find_transaction(request.transaction));
+  return !transaction.is_admitted || !transaction.active_locks.is_empty();
 }
 
 PoolIndex Requester::grant_covered_lock(const LockRequest& request, PoolIndex delegation) {
   const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
-  table_.set_transaction(lock, static_cast<PoolIndex>(request.transaction), false);
+  table_.set_transaction(lock, table_.find_transaction(request.transaction), false);
   delegations_.cover_lock(lock, delegation);
   ValueStore& values = table_.get_values();
   values.assign(table_[lock].value, values.get_field(table_[delegation].value));

@@ -82,6 +82,7 @@ class Requester {
   Status make_limit_error(std::string_view limit_name, std::uint32_t limit);
   Status validate_request(const LockRequest& request) const;
   PoolIndex grant_covered_lock(const LockRequest& request, PoolIndex delegation);
+  bool is_new_work(const LockRequest& request);
   RequestFlags predict_upgrade(Mode mode);
   void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
   void convert_down(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
@@ -117,6 +118,7 @@ class Requester {
   RouteResolver& routes_;
   LockTable table_;
   Acknowledgements acknowledgements_;
+  AdmissionControl admission_;
   MasterLink link_;
   DelegationCache delegations_;
   UpgradePredictor upgrade_predictor_;

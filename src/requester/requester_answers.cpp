@@ -9,7 +9,13 @@ PoolIndex Requester::accept_answer(MemberId sender, MasterHandle handle, LockId 
   const bool is_current = lock != 0 && link_.bind_lock(lock, sender, handle) &&
                           table_[lock].request != 0 &&
                           table_.get_request(lock).request.attempt == attempt;
-  return is_current ? lock : 0;
+  if (!is_current) {
+    return 0;
+  }
+  if (table_[lock].transaction != 0 && sender != context_.self) {
+    table_.get_transaction(table_[lock].transaction).is_admitted = true;
+  }
+  return lock;
 }
 
 void Requester::handle(MemberId sender, const GrantedMessage& message) {
@@ -104,10 +110,11 @@ void Requester::handle(MemberId /*sender*/, const RefusedMessage& message) {
     fail_request(lock, StatusCode::retryable);
     return;
   }
-  report_failure(lock, StatusCode::conflict);
-  if (!record.held_mode) {
+  if (record.held_mode) {
+    report_failure(lock, StatusCode::conflict);
+  } else {
     link_.forget_master(lock);
-    release(lock, false, 0);
+    fail_request(lock, StatusCode::conflict);
   }
 }
 

@@ -10,7 +10,7 @@ constexpr std::uint32_t kRestorationWindow = 2;
 }  // namespace
 
 MonotonicTime Requester::get_next_deadline() const {
-  if (!ending_transactions_.empty() || can_restore_more() ||
+  if (!ending_transactions_.empty() || can_restore_more() || admission_.can_admit() ||
       (!withheld_grants_.empty() && context_.is_lease_valid())) {
     return context_.now;
   }
@@ -22,6 +22,7 @@ void Requester::advance() {
   while (table_.get_next_timeout() <= context_.now) {
     fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
+  admission_.admit_backlogs([this](LockId lock) { link_.send_held_back(lock); });
   if (!ending_transactions_.empty()) {
     const EndingTransaction ending = ending_transactions_.front();
     ending_transactions_.pop_front();

@@ -8,8 +8,10 @@ namespace interlock {
 struct RequesterLimits {
   std::uint32_t max_lock_count = 16'000'000;
   std::uint32_t max_transaction_count = 4'000'000;
-  // New requests sent to one node and not yet answered.
-  std::uint32_t max_unanswered_request_count = 32768;
+  // New requests for one node that it has not yet answered.
+  std::uint32_t max_unanswered_request_count = 262144;
+  // While this many of them are in flight, new transactions wait on the requester.
+  std::uint32_t request_window = 512;
 };
 
 }  // namespace interlock

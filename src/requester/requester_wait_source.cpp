@@ -2,16 +2,9 @@
 
 namespace interlock {
 
-MonotonicTime RequesterWaitSource::get_queued_time(PoolIndex request) const {
-  return request != 0 ? table_.get_requests()[request].queued_time : kNever;
-}
-
 MonotonicTime RequesterWaitSource::get_oldest_wait_time() const {
-  return get_queued_time(table_.get_waits().get_front());
-}
-
-MonotonicTime RequesterWaitSource::get_newest_wait_time() const {
-  return get_queued_time(table_.get_waits().get_back(table_.get_requests()));
+  const PoolIndex request = table_.get_waits().get_front();
+  return request != 0 ? table_.get_requests()[request].queued_time : kNever;
 }
 
 std::uint64_t RequesterWaitSource::get_edge_change_count() const {
@@ -59,13 +52,9 @@ std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
                     *held_mode};
 }
 
-bool RequesterWaitSource::is_unchanged(LockVersion expected) const {
-  const PoolIndex lock = table_.find_lock(expected.lock);
-  return lock != 0 && table_[lock].version == expected.version;
-}
-
 bool RequesterWaitSource::cancel_victim(LockVersion victim) {
-  if (!is_unchanged(victim) || !find_wait(victim.lock)) {
+  const std::optional<WaitRecord> wait = find_wait(victim.lock);
+  if (!wait || wait->lock.version != victim.version) {
     return false;
   }
   requester_.fail_request(table_.find_lock(victim.lock), StatusCode::deadlock);

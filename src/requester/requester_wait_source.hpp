@@ -12,18 +12,14 @@ class RequesterWaitSource final : public WaitSource {
       : view_(view), requester_(requester), table_(requester.get_table()) {}
 
   MonotonicTime get_oldest_wait_time() const override;
-  MonotonicTime get_newest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
   void list_waits(std::vector<LockId>& locks) const override;
   std::optional<WaitRecord> find_wait(LockId id) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId id) const override;
-  bool is_unchanged(LockVersion lock) const override;
   bool cancel_victim(LockVersion lock) override;
 
  private:
-  MonotonicTime get_queued_time(PoolIndex request) const;
-
   const View& view_;
   Requester& requester_;
   const LockTable& table_;

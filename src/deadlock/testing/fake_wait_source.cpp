@@ -29,10 +29,6 @@ MonotonicTime FakeWaitSource::get_oldest_wait_time() const {
   return waits_.empty() ? kNever : locks_.at(*waits_.begin()).queued_time;
 }
 
-MonotonicTime FakeWaitSource::get_newest_wait_time() const {
-  return waits_.empty() ? kNever : locks_.at(*waits_.rbegin()).queued_time;
-}
-
 void FakeWaitSource::list_waits(std::vector<LockId>& locks) const {
   for (int pass = 0; pass < (lists_waits_twice ? 2 : 1); ++pass) {
     locks.insert(locks.end(), waits_.begin(), waits_.end());

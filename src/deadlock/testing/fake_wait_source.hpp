@@ -29,13 +29,12 @@ class FakeWaitSource final : public WaitSource {
   Lock& get_lock(LockId lock) { return locks_.at(lock); }
 
   MonotonicTime get_oldest_wait_time() const override;
-  MonotonicTime get_newest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override { return edge_change_count_; }
   void list_waits(std::vector<LockId>& locks) const override;
   std::optional<WaitRecord> find_wait(LockId lock) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId lock) const override;
-  bool is_unchanged(LockVersion lock) const override;
+  bool is_unchanged(LockVersion lock) const;
   bool cancel_victim(LockVersion lock) override;
 
   std::function<void(LockId)> victim_handler;

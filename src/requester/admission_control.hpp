@@ -1,0 +1,117 @@
+// Keeps the backlog of an overloaded cluster on the requesters, and out of the connections.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "protocol/node_context.hpp"
+
+namespace interlock {
+
+// Releases, conversions and deadlock detection share each connection with new requests, so their
+// delay is that of the requests in flight. New work therefore waits here, per destination, while
+// `window` requests are unanswered. See journal/overload.md.
+class AdmissionControl {
+ public:
+  // New work is refused once the backlog is this old.
+  static constexpr Duration kMaxBacklogAge = std::chrono::milliseconds(200);
+
+  AdmissionControl(NodeContext& context, std::uint32_t window)
+      : context_(context), window_(window) {}
+
+  // Returns the request's number, for record_answer().
+  std::uint64_t record_sent(NodeId node) {
+    ++destinations_[node].sent_unanswered_count;
+    return ++destinations_[node].last_sent_number;
+  }
+  // `number` is 0 if the request has ended meanwhile.
+  void record_answer(NodeId node, std::uint64_t number) {
+    Destination& destination = destinations_[node];
+    --destination.sent_unanswered_count;
+    destination.last_answered_number = std::max(destination.last_answered_number, number);
+    if (context_.now - destination.last_answer_time > kMaxBacklogAge) {
+      destination.responsive_since = context_.now;
+    }
+    destination.last_answer_time = context_.now;
+  }
+  // Requests of earlier epochs are no longer in flight.
+  void install_view() {
+    for (Destination& destination : destinations_) {
+      destination.sent_unanswered_count = 0;
+    }
+  }
+
+  std::uint32_t get_unanswered_count(NodeId node) const {
+    return destinations_[node].sent_unanswered_count + destinations_[node].backlog.size();
+  }
+  bool must_wait(NodeId node) const {
+    return !has_room(node) || has_backlog(node);
+  }
+  // Only time in which `node` answered ages the backlog. Silence is a failure or a pause, and its
+  // requests wait.
+  bool is_overloaded(NodeId node) const {
+    const Destination& destination = destinations_[node];
+    return has_backlog(node) &&
+           destination.last_answer_time -
+                   std::max(destination.backlog.front().time, destination.responsive_since) >
+               kMaxBacklogAge;
+  }
+
+  void add_to_backlog(NodeId node, LockId lock) {
+    destinations_[node].backlog.push_back({context_.now, lock});
+    backlogged_nodes_ |= get_node_bit(node);
+  }
+
+  bool can_admit() const {
+    bool has_any_room = false;
+    visit_nodes(backlogged_nodes_, [&](NodeId node) { has_any_room |= has_room(node); });
+    return has_any_room;
+  }
+
+  // Calls admit(lock) for the oldest locks of each backlog whose window has room.
+  template <typename Admit>
+  void admit_backlogs(Admit&& admit) {
+    visit_nodes(backlogged_nodes_, [&](NodeId node) {
+      Destination& destination = destinations_[node];
+      for (std::uint32_t count = 0; count < context_.slice_size && !destination.backlog.empty() &&
+                                    has_room(node);
+           ++count) {
+        admit(destination.backlog.front().lock);
+        destination.backlog.pop_front();
+      }
+      if (destination.backlog.empty()) {
+        backlogged_nodes_ &= ~get_node_bit(node);
+      }
+    });
+  }
+
+ private:
+  struct BacklogEntry {
+    MonotonicTime time;
+    LockId lock = LockId::none;
+  };
+  struct Destination {
+    std::uint32_t sent_unanswered_count = 0;
+    std::uint64_t last_sent_number = 0;
+    std::uint64_t last_answered_number = 0;
+    MonotonicTime last_answer_time;
+    MonotonicTime responsive_since;
+    std::deque<BacklogEntry> backlog;
+  };
+
+  // A request older than an answered one has left the connection. It may have been forwarded to a
+  // silent master, and must not hold back requests for other resources.
+  bool has_room(NodeId node) const {
+    const Destination& destination = destinations_[node];
+    return destination.sent_unanswered_count < window_ ||
+           destination.last_sent_number - destination.last_answered_number < window_;
+  }
+  bool has_backlog(NodeId node) const { return (backlogged_nodes_ & get_node_bit(node)) != 0; }
+
+  NodeContext& context_;
+  std::uint32_t window_;
+  std::array<Destination, kMaxNodeCount> destinations_;
+  NodeMask backlogged_nodes_ = 0;
+};
+
+}  // namespace interlock
