@@ -77,9 +77,11 @@ void add_load(json& report, const Plan& plan, const Results& results) {
   });
 }
 
+bool is_sample_taken(const UsageSample& sample) { return sample.resident_size != 0; }
+
 // A trace need not be steady, so it is represented by its peak, and a workload by its median.
 UsageSample select_sample(const Plan& plan, std::vector<UsageSample> samples) {
-  std::erase_if(samples, [](const UsageSample& sample) { return sample.resident_size == 0; });
+  std::erase_if(samples, std::not_fn(is_sample_taken));
   std::sort(samples.begin(), samples.end(), [](const UsageSample& left, const UsageSample& right) {
     return std::tie(left.live_resource_count, left.lock_count) <
            std::tie(right.live_resource_count, right.lock_count);
@@ -102,14 +104,15 @@ void add_usage(json& report, const Plan& plan, const Results& results) {
   report["messages_per_request"] = divide_or_null(results.message_count, request_count);
   report["cpu_us_per_request"] = divide_or_null(get_seconds(results.cpu_time) * 1e6, request_count);
   json& timeline = report["memory_timeline"] = json::array();
-  const std::size_t stride = (samples.size() - 2) / kMaxTimelineSize + 1;
-  for (std::size_t index = 0; index < samples.size(); index += stride) {
-    if (samples[index].resident_size != 0) {
-      timeline.push_back(
-          {{"time_s", express_duration(get_sample_interval(plan) * static_cast<int>(index), 1s)},
-           {"rss_bytes", samples[index].resident_size},
-           {"generator_bytes", samples[index].generator_size},
-           {"live_resources", samples[index].live_resource_count}});
+  const auto last = std::find_if(samples.rbegin(), samples.rend(), is_sample_taken);
+  const auto count = static_cast<std::size_t>(samples.rend() - last);
+  const std::size_t stride = (std::max<std::size_t>(count, 2) - 2) / kMaxTimelineSize + 1;
+  for (std::size_t index = 0; index < count; index += stride) {
+    if (is_sample_taken(samples[index])) {
+      timeline.push_back({{"time_s", express_duration(get_sample_offset(plan, index), 1s)},
+                          {"rss_bytes", samples[index].resident_size},
+                          {"generator_bytes", samples[index].generator_size},
+                          {"live_resources", samples[index].live_resource_count}});
     }
   }
 }

@@ -15,29 +15,36 @@ constexpr int kPreferredIntervalCount = 20;
 }  // namespace
 
 std::size_t get_sample_count(const Plan& plan) {
+  if (!plan.has_window_end) {
+    return kMaxSampleCount;
+  }
   const Duration length = plan.window_end - plan.window_start;
   const Duration interval =
       std::clamp(length / kPreferredIntervalCount, kMinInterval, kMaxInterval);
   return std::min<std::size_t>((length + interval - 1ns) / interval + 1, kMaxSampleCount);
 }
 
-Duration get_sample_interval(const Plan& plan) {
-  const auto interval_count = static_cast<Duration::rep>(get_sample_count(plan) - 1);
+Duration get_sample_offset(const Plan& plan, std::size_t index) {
+  const auto position = static_cast<Duration::rep>(index);
+  const auto last_position = static_cast<Duration::rep>(get_sample_count(plan) - 1);
+  if (!plan.has_window_end) {
+    const Duration scale = 2 * plan.min_duration / (last_position * last_position);
+    return std::max(scale, kMinInterval) * position * position;
+  }
   // Rounded up, so that the last sample is not before the end of the window.
-  return std::max<Duration>(
-      (plan.window_end - plan.window_start + Duration(interval_count - 1)) / interval_count,
-      kMinInterval);
+  const Duration length = plan.window_end - plan.window_start;
+  return std::max((length + Duration(last_position - 1)) / last_position, kMinInterval) * position;
 }
 
 UsageSampler::UsageSampler(const Plan& plan, Window window, Backend& backend,
                            const Executor& executor, Results& results)
-    : window_(window),
-      interval_(get_sample_interval(plan)),
-      sample_count_(static_cast<std::int64_t>(get_sample_count(plan))),
+    : plan_(plan),
+      window_(window),
       backend_(backend),
       executor_(executor),
       results_(results),
-      previous_(read_counters()) {}
+      previous_(read_counters()),
+      next_sample_time_(window.start) {}
 
 UsageSampler::Counters UsageSampler::read_counters() {
   const BackendUsage usage = backend_.get_usage();
@@ -57,13 +64,17 @@ void UsageSampler::take_sample(MonotonicTime now) {
   previous_ = current;
   is_previous_in_window_ = window_.contains(now);
 
-  const Duration offset = now - window_.start;
-  const std::int64_t index = (offset < Duration() ? offset - interval_ + 1ns : offset) / interval_;
-  next_sample_time_ = window_.start + (index + 1) * interval_;
-  if (index >= 0 && index < sample_count_) {
-    results_.samples.at(index) = {read_resident_size(::getpid()) + usage.server_resident_size,
-                                  executor_.get_memory_size() + history::WriterOptions{}.ring_size,
-                                  usage.live_resource_count, usage.lock_count};
+  if (now < next_sample_time_) {
+    return;
+  }
+  while (next_sample_time_ <= now) {
+    next_sample_time_ = window_.start + get_sample_offset(plan_, ++next_index_);
+  }
+  if (next_index_ <= get_sample_count(plan_)) {
+    results_.samples.at(next_index_ - 1) = {
+        read_resident_size(::getpid()) + usage.server_resident_size,
+        executor_.get_memory_size() + history::WriterOptions{}.ring_size, usage.live_resource_count,
+        usage.lock_count};
   }
 }
 

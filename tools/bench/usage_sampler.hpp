@@ -4,8 +4,11 @@
 
 namespace interlock::bench {
 
-// The samples divide the window evenly, at most 100 ms apart unless kMaxSampleCount forbids it.
-Duration get_sample_interval(const Plan& plan);
+// Returns the time of sample `index`, from the start of the window. Samples divide a window evenly,
+// at most 100 ms apart unless kMaxSampleCount forbids it. A trace with no window has an unknown
+// length, so its intervals grow.
+Duration get_sample_offset(const Plan& plan, std::size_t index);
+// The number of samples that are kept.
 std::size_t get_sample_count(const Plan& plan);
 
 // Samples one incarnation's CPU time, memory and counters, at the same times on every node, and
@@ -27,14 +30,14 @@ class UsageSampler {
 
   Counters read_counters();
 
+  const Plan& plan_;
   const Window window_;
-  const Duration interval_;
-  const std::int64_t sample_count_;
   Backend& backend_;
   const Executor& executor_;
   Results& results_;
   Counters previous_;
   bool is_previous_in_window_ = false;
+  std::size_t next_index_ = 0;
   MonotonicTime next_sample_time_;
 };
 

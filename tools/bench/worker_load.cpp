@@ -82,6 +82,7 @@ Worker::LoadEnding Worker::drive_executor(Executor& executor, UsageSampler& samp
 }
 
 void Worker::run_iteration(Executor& executor, UsageSampler& sampler) {
+  require_no_interruption();
   const Duration timeout = std::min(plan_.faults.empty() ? kIdlePollInterval : kFaultPollInterval,
                                     sampler.get_next_sample_time() - executor.get_time());
   const std::span<const Event> events = executor.poll_events(timeout);
@@ -91,7 +92,6 @@ void Worker::run_iteration(Executor& executor, UsageSampler& sampler) {
     apply_cluster_state(executor);
   }
   if (now >= sampler.get_next_sample_time()) {
-    require_no_interruption();
     sampler.take_sample(now);
     control_.progress_time = executor.get_progress_time();
     drain_deadline_ = get_drain_deadline();
