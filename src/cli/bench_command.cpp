@@ -89,8 +89,6 @@ void add_backend_options(CLI::App& command, bench::Options& options) {
       ->type_name("FILE");
   add_number(command, "--valkey-expiry-ms", options.valkey_expiry_ms, 1, 1e9,
              "The PX argument of SET (one day)");
-  add_number(command, "--spin-us", options.spin_us, 0, 1e6,
-             "How long the valkey and none clients poll before they sleep (200)");
 }
 
 void add_run_options(CLI::App& command, bench::Options& options) {

@@ -54,7 +54,6 @@ struct Options {
 
   std::filesystem::path valkey_program;  // Empty: valkey-server or redis-server on PATH.
   std::uint32_t valkey_expiry_ms = 86'400'000;
-  std::uint32_t spin_us = 200;  // How long the valkey and none clients poll before they sleep.
 };
 
 }  // namespace interlock::bench

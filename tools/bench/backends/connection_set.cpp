@@ -19,9 +19,8 @@ constexpr Duration kSendRetryInterval = 100us;
 
 }  // namespace
 
-ConnectionSet::ConnectionSet(std::size_t node_count, Duration spin_time)
-    : spin_time_(spin_time),
-      epoll_(posix::check_result(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+ConnectionSet::ConnectionSet(std::size_t node_count)
+    : epoll_(posix::check_result(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       sockets_(node_count),
       outputs_(node_count),
       input_(kInputSize) {}
@@ -50,7 +49,7 @@ void ConnectionSet::flush_output() {
     output.resize(unsent_size);
     unsent_nodes_ &= unsent_size == 0 ? ~get_node_bit(node) : ~NodeMask{0};
   });
-  spin_end_ = read_clock() + spin_time_;
+  send_time_ = read_clock();
 }
 
 void ConnectionSet::receive_input(Duration timeout, const Receiver& receive) {
@@ -61,16 +60,23 @@ void ConnectionSet::receive_input(Duration timeout, const Receiver& receive) {
   std::array<epoll_event, kMaxNodeCount> events;
   int event_count = 0;
   for (;;) {
-    const Duration wait_time = now < spin_end_ ? Duration() : deadline - now;
+    const bool is_spinning = spin_policy_.should_spin(now, send_time_);
+    const Duration wait_time = is_spinning ? Duration() : std::max(deadline - now, Duration());
     const timespec wait{wait_time / 1s, (wait_time % 1s).count()};
     event_count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait, nullptr);
     if (event_count < 0 && errno != EINTR) {
       posix::check_result(event_count, "epoll_pwait2");
     }
-    if (event_count > 0 || (now = read_clock()) >= deadline) {
+    if (event_count > 0) {
+      spin_policy_.record_input(read_clock());
       break;
     }
-    ::sched_yield();  // A server may be waiting for this core.
+    if (!is_spinning || now >= deadline) {
+      break;
+    }
+    ::sched_yield();
+    const MonotonicTime start_time = std::exchange(now, read_clock());
+    spin_policy_.record_step(start_time, now);
   }
   for (int index = 0; index < event_count; ++index) {
     read_connection(events[index].data.u32, receive);

@@ -8,18 +8,19 @@
 #include "base/member_id.hpp"
 #include "base/time.hpp"
 #include "posix/file_descriptor.hpp"
+#include "runtime/spin_policy.hpp"
 
 namespace interlock::bench {
 
 // The event loop of the valkey and none backends: one TCP connection per node, and one send() per
 // connection and batch. Output is bounded by the requests and releases of the running sessions.
+// It spins or sleeps by the policy of Interlock's own runtime, so that neither side gains from it.
 // Not thread-safe. Methods throw if a connection that is in use fails.
 class ConnectionSet {
  public:
   using Receiver = std::function<void(NodeId node, std::string_view bytes)>;
 
-  // receive_input() does not sleep until `spin_time` after the latest traffic.
-  ConnectionSet(std::size_t node_count, Duration spin_time);
+  explicit ConnectionSet(std::size_t node_count);
 
   void add_connection(NodeId node, posix::FileDescriptor socket);
 
@@ -37,8 +38,8 @@ class ConnectionSet {
  private:
   void read_connection(NodeId node, const Receiver& receive);
 
-  Duration spin_time_;
-  MonotonicTime spin_end_;
+  detail::SpinPolicy spin_policy_;
+  MonotonicTime send_time_;
   posix::FileDescriptor epoll_;
   std::vector<posix::FileDescriptor> sockets_;
   std::vector<fmt::memory_buffer> outputs_;

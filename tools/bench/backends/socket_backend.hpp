@@ -14,7 +14,7 @@ class SocketBackend : public Backend {
   SocketBackend(const Plan& plan, NodeId node)
       : node_(node),
         node_count_(plan.node_count),
-        connections_(plan.node_count, std::chrono::microseconds(plan.options.spin_us)),
+        connections_(plan.node_count),
         last_lock_(node) {}
 
   std::size_t poll_events(std::span<Event> events, Duration timeout) final {
