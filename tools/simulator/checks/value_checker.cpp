@@ -28,15 +28,17 @@ class ValueChecker : public Checker {
  public:
   using Checker::Checker;
 
+  // The write of an evicted member may be void, like everything since its grant.
   void handle_release(const Lock& lock, Mode held_mode, bool invalidates_value) override {
     if (is_writer_mode(held_mode) && (invalidates_value || lock.staged_value) &&
         !lost_locks_.contains(lock.index)) {
       get_state(*lock.resource)
-          .versions.push_back({.bytes = invalidates_value ? std::nullopt : lock.staged_value,
-                               .written_step = model_.now.step,
-                               .recorded_time = model_.now.time,
-                               .writer = &lock,
-                               .writer_mode = held_mode});
+          .versions.push_back(
+              {.bytes = invalidates_value ? std::nullopt : lock.staged_value,
+               .written_step = lock.owner->is_live() ? model_.now.step : lock.held_since.step,
+               .recorded_time = model_.now.time,
+               .writer = &lock,
+               .writer_mode = held_mode});
     }
   }
 

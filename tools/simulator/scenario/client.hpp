@@ -78,6 +78,11 @@ class Client : private ClusterObserver {
   bool has_unanswered_query() const;
 
  private:
+  // The queue number tells the type of an event's context.
+  static constexpr EventTarget kLockTarget{.queue = 1};
+  static constexpr std::uint32_t kQueryQueue = 2;
+  static constexpr std::uint32_t kTransactionQueue = 3;
+
   // An acknowledged release or a locate.
   struct Query {
     MemberId owner = MemberId::none;
@@ -98,6 +103,9 @@ class Client : private ClusterObserver {
   template <typename Operation, typename Recorder>
   void call_engine(MemberId member, std::string_view operation_name, Operation&& operation,
                    Recorder&& record);
+  static LockRequest make_lock_request(const ClientTransaction* transaction, std::string_view name,
+                                       Mode mode, const RequestOptions& options);
+  static void remove_from_transaction(ClientLock& lock);
   ClientLock& add_lock(MemberId owner, LockId id, ClientTransaction* transaction,
                        const LockRequest& request);
   ClientLock& get_lock(MemberId owner, LockId id);

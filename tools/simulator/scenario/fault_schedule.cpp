@@ -5,8 +5,17 @@
 namespace interlock::simulator {
 namespace {
 
-enum class FaultClass : std::uint8_t { crash, pause, leave, join, cold_start, network, disk };
-constexpr std::array<std::uint32_t, 7> kFaultWeights{30, 12, 8, 5, 2, 28, 15};
+enum class FaultClass : std::uint8_t {
+  crash,
+  pause,
+  leave,
+  join,
+  cold_start,
+  missed_view,
+  network,
+  disk
+};
+constexpr std::array<std::uint32_t, 8> kFaultWeights{30, 12, 8, 5, 2, 8, 28, 15};
 
 }  // namespace
 
@@ -21,10 +30,7 @@ void FaultSchedule::run_faults() {
   for (int count = random_.draw_choice({0, 1, 1, 1, 2, 2, 3, 3, 4, 6}); count != 0; --count) {
     // Each fault meets messages in flight.
     scheduler.run_for(random_.draw_duration({}, workload_.start_burst()));
-    if (random_.draw_chance(40)) {
-      target_phase_ = static_cast<RebuildPhase>(
-          random_.draw_index(static_cast<std::size_t>(RebuildPhase::complete) + 1));
-    }
+    draw_target_phase();
     inject_fault(draw_node());
     scheduler.run_for(random_.draw_duration({}, random_.draw_choice({5ms, 500ms, 1500ms, 3000ms})));
   }
@@ -38,22 +44,45 @@ void FaultSchedule::run_faults() {
   cluster_.wait_until_stable();
 }
 
+void FaultSchedule::draw_target_phase() {
+  target_phase_.reset();
+  if (random_.draw_chance(50)) {
+    target_phase_ = static_cast<RebuildPhase>(
+        random_.draw_index(static_cast<std::size_t>(RebuildPhase::complete) + 1));
+  }
+}
+
 void FaultSchedule::handle_phase_change(NodeId node, RebuildPhase phase) {
   if (phase != target_phase_ || is_finishing_) {
     return;
   }
-  target_phase_.reset();
+  draw_target_phase();
   cluster_.increment_counter("fault_in_phase", get_phase_name(phase));
   const NodeId target_node = random_.draw_chance(50) ? node : draw_node();
   const Duration delay = random_.draw_duration({}, random_.draw_choice({0us, 100us, 2000us}));
-  cluster_.get_scheduler().schedule_after(delay, [=, this] { inject_fault(target_node); });
+  cluster_.get_scheduler().schedule_after(delay, [=, this] { inject_phase_fault(target_node); });
 }
 
 void FaultSchedule::handle_process_exit(NodeId node, const Engine&) {
-  if (is_finishing_ || random_.draw_chance(80)) {
+  if ((supervised_nodes_ & get_node_bit(node)) != 0 && (is_finishing_ || random_.draw_chance(80))) {
     cluster_.get_scheduler().schedule_after(
         random_.draw_duration({}, random_.draw_choice({1ms, 300ms, 2000ms})),
         [this, node] { injector_.start_node(node); });
+  }
+}
+
+// A stalled link holds one node's part of the rebuild back, and a leave starts another rebuild that
+// waits for no lease.
+void FaultSchedule::inject_phase_fault(NodeId node) {
+  const NodeId peer = draw_node();
+  const std::uint32_t kind = random_.draw_index(4);
+  if (kind == 0 && peer != node) {
+    injector_.cut_links(get_node_bit(node), get_node_bit(peer), false,
+                        random_.draw_duration({}, 700ms));
+  } else if (kind == 1) {
+    injector_.leave_cluster(node);
+  } else {
+    inject_fault(node);
   }
 }
 
@@ -73,10 +102,45 @@ void FaultSchedule::inject_fault(NodeId node) {
       return visit_nodes(injector_.get_all_nodes(), [this](NodeId other) {
         injector_.crash_node(other, random_.draw_chance(50));
       });
+    case FaultClass::missed_view:
+      return inject_missed_view(node);
     case FaultClass::network:
       return inject_network_fault(node);
     case FaultClass::disk:
       return inject_disk_fault(node);
+  }
+}
+
+// While `node` hears nothing, another node joins and leaves, or leaves and joins. `node` then reads
+// the disk first, and so skips the view in between.
+void FaultSchedule::inject_missed_view(NodeId node) {
+  const NodeId other = draw_node();
+  if (other == node) {
+    return;
+  }
+  cluster_.increment_counter("fault", "missed_view");
+  supervised_nodes_ &= ~get_node_bit(other);
+  if (random_.draw_chance(70)) {
+    injector_.leave_cluster(other);
+  }
+  Scheduler& scheduler = cluster_.get_scheduler();
+  injector_.record_fault("join_and_leave", {}, 100ms, [=, this, &scheduler] {
+    injector_.disconnect_from_disk(node, 150ms);
+    injector_.cut_links(injector_.get_all_nodes() & ~get_node_bit(node), get_node_bit(node), false,
+                        250ms);
+    toggle_membership(other);
+    scheduler.schedule_after(random_.draw_duration({}, 120ms), [=, this] {
+      toggle_membership(other);
+      supervised_nodes_ |= get_node_bit(other);
+    });
+  });
+}
+
+void FaultSchedule::toggle_membership(NodeId node) {
+  if (cluster_.is_running(node)) {
+    injector_.leave_cluster(node);
+  } else {
+    injector_.start_node(node);
   }
 }
 

@@ -18,7 +18,11 @@ class FaultSchedule : private ClusterObserver {
   void handle_phase_change(NodeId node, RebuildPhase phase) override;
   void handle_process_exit(NodeId node, const Engine& engine) override;
 
+  void draw_target_phase();
+  void inject_phase_fault(NodeId node);
   void inject_fault(NodeId node);
+  void inject_missed_view(NodeId node);
+  void toggle_membership(NodeId node);
   void inject_network_fault(NodeId node);
   void inject_disk_fault(NodeId node);
   Duration draw_fault_duration();
@@ -30,6 +34,7 @@ class FaultSchedule : private ClusterObserver {
   Random& random_;
   // The next node to enter this phase triggers a fault.
   std::optional<RebuildPhase> target_phase_;
+  NodeMask supervised_nodes_ = ~NodeMask{0};  // Those that restart by themselves.
   bool is_finishing_ = false;
 };
 

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // By mode: NL, CR, CW, PR, PW, EX.
-constexpr std::array<std::array<std::uint32_t, kModes.size()>, 8> kModeMixes{{
+constexpr std::array<std::array<std::uint32_t, kModes.size()>, 9> kModeMixes{{
     {1, 1, 1, 1, 1, 1},
     {1, 1, 1, 1, 1, 1},
     {0, 0, 0, 0, 0, 1},    // A row that is only written.
@@ -16,6 +16,7 @@ constexpr std::array<std::array<std::uint32_t, kModes.size()>, 8> kModeMixes{{
     {0, 6, 40, 1, 0, 1},   // A table with occasional DDL.
     {1, 4, 0, 40, 1, 1},   // A read-mostly row.
     {2, 30, 1, 1, 3, 1},   // Readers beside a writer of the value block.
+    {8, 1, 0, 1, 0, 1},    // Cached locks, which queue as conversions.
     {1, 2, 10, 10, 1, 0},  // The incomparable modes.
 }};
 
@@ -47,7 +48,7 @@ WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duratio
     profile.names.push_back(draw_name_profile(random, index, node_count));
   }
   for (std::uint32_t& weight : profile.operation_weights) {
-    weight = random.draw_choice({0, 0, 1, 3, 10});
+    weight = random.draw_choice({0, 0, 0, 1, 3, 10, 30});
   }
   profile.operation_weights[static_cast<std::size_t>(Operation::request_lock)] = 30;
   profile.operation_weights[static_cast<std::size_t>(Operation::end_transaction)] =

@@ -1,0 +1,91 @@
+// The client's handling of the engines' events.
+#include "protocol/lock_messages.hpp"
+#include "simulator/scenario/client.hpp"
+
+namespace interlock::simulator {
+
+void Client::handle_event(NodeId node, const EngineEvent& event) {
+  if (event.queue == kLockTarget.queue) {
+    handle_lock_event(node, event.event);
+  } else if (event.queue == kQueryQueue) {
+    handle_answer(*static_cast<Query*>(event.event.context), event.event);
+  } else if (event.queue == kTransactionQueue) {
+    static_cast<ClientTransaction*>(event.event.context)->is_abort_requested = true;
+  }
+}
+
+void Client::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
+  for (; !bytes.empty(); bytes.remove_prefix(get_message_size(bytes))) {
+    if (bytes.front() != GrantedMessage::kType) {
+      continue;
+    }
+    GrantedMessage message;
+    Decoder(bytes.substr(kMessageHeaderSize)).read(message);
+    if (const auto found = locks_by_id_.find({receiver, message.lock});
+        found != locks_by_id_.end()) {
+      history_.record_sent_grant(*found->second->model, sender);
+    }
+  }
+}
+
+void Client::handle_lock_event(NodeId node, const Event& event) {
+  ClientLock& lock = get_lock(cluster_.get_member(node), event.lock);
+  if (event.type == EventType::queued) {
+    handle_queued(lock);
+  } else if (event.type == EventType::blocking) {
+    cluster_.increment_counter("event", "blocking");
+    lock.blocked_modes.push_back(event.mode);
+    history_.record_notice(*lock.model, event.mode);
+  } else if (event.type == EventType::granted) {
+    handle_grant(lock, event.mode);
+  } else {
+    cluster_.increment_counter("outcome", get_status_code_name(event.status));
+    lock.outcome = event.status;
+    history_.record_failure(*lock.model, event.status);
+    if (!lock.exists()) {
+      remove_from_transaction(lock);
+    }
+  }
+}
+
+void Client::handle_answer(Query& query, const Event& event) {
+  if (std::exchange(query.is_answered, true)) {
+    throw Violation("outcome", "{} answered a release or locate twice", format_member(query.owner));
+  }
+  if (event.status != StatusCode::ok) {
+    return;
+  }
+  query.location = event.location;
+  for (const Lock* lock : query.released_locks) {
+    cluster_.increment_counter("event", "released");
+    history_.record_acknowledgement(*lock);
+  }
+}
+
+// The engine no longer reports the position of a request that ended within the same call.
+void Client::handle_queued(ClientLock& lock) {
+  cluster_.increment_counter("event", "queued");
+  const LockDescription description = cluster_.describe_lock(get_node(lock.owner), lock.id);
+  if (!lock.model->request || description.held_mode != lock.model->request->mode) {
+    history_.record_queued(*lock.model,
+                           description.sequence != 0 ? description.sequence : UINT64_MAX);
+  }
+}
+
+void Client::handle_grant(ClientLock& lock, Mode mode) {
+  cluster_.increment_counter("outcome", "granted");
+  lock.outcome = StatusCode::ok;
+  if (lock.is_reused || !can_call(lock.owner)) {
+    history_.record_grant(*lock.model, mode);
+    return;
+  }
+  const Result<ValueBlock> value = cluster_.read_value(get_node(lock.owner), lock.id);
+  if (!value.is_ok()) {
+    throw Violation("value", "{}: {}", format_lock(*lock.model), value.get_status().get_message());
+  }
+  cluster_.increment_counter(
+      "value", !value->is_valid ? "invalid" : (value->size != 0 ? "written" : "empty"));
+  history_.record_grant(*lock.model, mode, *value);
+}
+
+}  // namespace interlock::simulator
