@@ -108,6 +108,8 @@ void MasterLink::send_release(PoolIndex lock) {
     if (acknowledge) {
       return;
     }
+  } else if (record.binding != Binding::unsent && record.acknowledgement != 0) {
+    return;  // Other members may still ask the departed master, until their flush markers arrive.
   }
   finish_release(lock);
 }

@@ -265,9 +265,12 @@ void Requester::fail_request(PoolIndex lock, StatusCode status) {
     deliver_grant(lock);
     return;
   }
+  // The notices that waited for a withheld grant may apply to the old mode too.
+  const ModeMask blocked_modes = table_.get_request(lock).blocked_modes & kAllModesMask;
   report_failure(lock, status);
   if (table_[lock].held_mode) {
     link_.send_update(lock);
+    visit_modes(blocked_modes, [&](Mode mode) { deliver_notice(lock, mode); });
   } else {
     release(lock, false, 0);
   }

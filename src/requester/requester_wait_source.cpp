@@ -42,9 +42,15 @@ void RequesterWaitSource::list_blocking_locks(TransactionId transaction,
 
 std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
   const PoolIndex lock = table_.find_lock(id);
-  const std::optional<Mode> held_mode = lock != 0 ? table_[lock].held_mode : std::nullopt;
+  std::optional<Mode> held_mode = lock != 0 ? table_[lock].held_mode : std::nullopt;
   if (!held_mode) {
     return std::nullopt;
+  }
+  // A conversion between PR and CW gives up its mode without waiting for its transaction, so only
+  // what both modes exclude is certain to stay blocked.
+  if (table_[lock].request != 0 &&
+      !is_at_least(table_.get_request(lock).request.mode, *held_mode)) {
+    held_mode = Mode::CR;
   }
   return HoldRecord{{id, table_[lock].version},
                     table_.summarize_transaction(lock),
