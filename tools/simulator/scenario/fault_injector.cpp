@@ -120,9 +120,10 @@ void FaultInjector::delay_links(NodeMask sources, Duration delay, Duration durat
       cluster_.get_network().add_link_delay(source, destination, change);
     });
   };
-  // The fault lasts until the last delayed message has arrived.
+  // The fault lasts until the last delayed message has arrived, and overlapping delays add up.
+  total_link_delay_ += delay;
   record_fault("delay", {FaultSeverity::severe, delay, get_all_nodes(), cluster_.get_node_count()},
-               duration + delay);
+               duration + total_link_delay_, [=, this] { total_link_delay_ -= delay; });
   add_delay(delay);
   cluster_.get_scheduler().schedule_after(duration, [=] { add_delay(-delay); });
 }

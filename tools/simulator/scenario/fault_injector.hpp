@@ -35,6 +35,7 @@ class FaultInjector {
  private:
   CheckedCluster& cluster_;
   Random& random_;
+  Duration total_link_delay_{};
 };
 
 }  // namespace interlock::simulator

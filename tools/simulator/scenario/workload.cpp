@@ -188,6 +188,10 @@ void Workload::run_lock_operation(Operation operation, ClientLock& lock) {
     client_.detach_lock(lock);
   } else if (operation == Operation::cancel_request || lock.is_pending()) {
     client_.cancel_request(lock);
+    // Answers and deadlock cancels for the old request then meet a new one.
+    if (!lock.is_pending() && random_.draw_chance(50)) {
+      run_lock_operation(Operation::convert_lock, lock);
+    }
   } else if (operation == Operation::set_value) {
     stage_value(lock);
   } else if (operation == Operation::upgrade_lock && can_add_request()) {

@@ -36,13 +36,13 @@ NameProfile draw_name_profile(Random& random, std::uint32_t index, NodeId node_c
 WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay) {
   WorkloadProfile profile{.session_count = random.draw_choice({2U, 3U, 5U, 8U, 12U, 20U}),
                           .affinity_percent = random.draw_choice({0U, 0U, 80U, 97U}),
-                          .concurrency_percent = random.draw_choice({0U, 0U, 3U, 20U}),
+                          .concurrency_percent = random.draw_choice({0U, 0U, 3U, 20U, 80U}),
                           .no_wait_percent = random.draw_choice({0U, 10U, 10U, 60U}),
                           .timeout_percent = random.draw_choice({0U, 0U, 10U, 50U}),
                           .acknowledge_percent = random.draw_choice({0U, 30U, 100U}),
                           .invalidate_percent = random.draw_choice({0U, 0U, 10U}),
                           .burst_interval = network_delay / random.draw_choice({1, 2, 8}),
-                          .idle_interval = random.draw_choice({8ms, 20ms, 60ms})};
+                          .idle_interval = random.draw_choice({2ms, 8ms, 20ms, 60ms})};
   const std::uint32_t name_count = random.draw_choice({1, 2, 3, 3, 5, 8, 16, 40});
   for (std::uint32_t index = 0; index < name_count; ++index) {
     profile.names.push_back(draw_name_profile(random, index, node_count));
