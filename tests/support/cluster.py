@@ -150,7 +150,7 @@ class Cluster:
             return {}
 
     def wait_for_members(self, node_ids):
-        """Waits until each of `node_ids` sees exactly these members, and has finished rebuilding."""
+        """Waits until each of `node_ids` sees exactly these members, and has rebuilt."""
         expected = ",".join(map(str, sorted(node_ids)))
 
         def is_settled(node_id):
