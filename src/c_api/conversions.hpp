@@ -158,7 +158,7 @@ Status store_result(Result<Value> result, Store store) {
 // The run_*_call functions check their output argument, run `call`, and store its Result there.
 
 template <typename Handle, typename Call>
-interlock_status run_handle_call(Handle** output, Call call) noexcept {
+interlock_status run_handle_call(Handle** output, Call call) {
   return run_call([&] {
     Handle*& handle = require_pointer(output, "the output handle") = nullptr;
     return store_result(
@@ -167,7 +167,7 @@ interlock_status run_handle_call(Handle** output, Call call) noexcept {
 }
 
 template <typename Call>
-interlock_status run_lock_call(interlock_lock_id* output, Call call) noexcept {
+interlock_status run_lock_call(interlock_lock_id* output, Call call) {
   return run_call([&] {
     interlock_lock_id& lock = require_pointer(output, "lock");
     return store_result(call(), [&](LockId id) { lock = static_cast<interlock_lock_id>(id); });
@@ -175,7 +175,7 @@ interlock_status run_lock_call(interlock_lock_id* output, Call call) noexcept {
 }
 
 template <typename Call>
-interlock_status run_hold_call(interlock_hold_result* output, Call call) noexcept {
+interlock_status run_hold_call(interlock_hold_result* output, Call call) {
   return run_call([&] {
     OutputStruct result(output, "result");
     return store_result(call(), [&](const HoldResult& hold) {
