@@ -63,6 +63,18 @@ def test_close_is_noticed_while_the_connection_waits(cluster, name, backlog):
     assert other.run_command("DISK.READ", 100, 5) == bytes(5)
 
 
+def test_close_right_after_a_cancel_frees_the_connection(cluster, name):
+    cluster.connect(0).acquire_lock(name, "EX")
+    client = cluster.connect(1, protocol=3)
+    lock_id = client.queue_lock(name, "EX")
+    # The pause makes the node see the command and the hang-up in one turn.
+    cluster.pause_node(1)
+    client.send_command("CANCEL", lock_id)
+    client.close()
+    cluster.resume_node(1)
+    wait_until(lambda: cluster.get_info(1)["connected_clients"] == 1, "the connection is freed")
+
+
 def test_write_drains_before_the_locks_are_released(create_cluster):
     cluster = create_cluster(2, TOLERANT_TIMING).start()
     writer, reader = cluster.connect(0, protocol=3), cluster.connect(1, protocol=3)

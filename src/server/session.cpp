@@ -190,13 +190,13 @@ void Session::end_transaction(bool includes_notxn_locks) {
 
 void Session::close() {
   is_closed_ = true;
+  for (const LockId lock : find_async_requests()) {
+    static_cast<void>(get_service().node.cancel(lock));
+    end_async_request(*find_lock(lock));
+  }
   const bool has_disk_operation = !replies_.empty() && !replies_.back().bytes.empty();
   if (!has_disk_operation) {
     release_abandoned_locks();
-    return;
-  }
-  for (const LockId lock : find_async_requests()) {
-    static_cast<void>(get_service().node.cancel(lock));
   }
 }
 

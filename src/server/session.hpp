@@ -112,6 +112,7 @@ class Session {
   void release_abandoned_locks();
 
   void handle_request_event(const Event& event);
+  static void end_async_request(LockRecord& record);
   void handle_blocking_event(const Event& event);
   void complete_reply(PendingReply& reply, const Event& event);
   void write_reply(PendingReply& reply);

@@ -70,18 +70,22 @@ void Session::handle_request_event(const Event& event) {
     reply->granted_mode = event.mode;
     complete_reply(*reply, event);
   } else {
-    record->has_async_request = false;
+    end_async_request(*record);
     push_lock_event(is_granted ? "granted" : "failed", event.lock,
                     is_granted ? get_mode_name(event.mode) : get_error_code(event.status));
-    if (record->reply != nullptr && record->reply->type == ReplyType::integer) {
-      record->reply->awaited_event_count = 0;  // A CANCEL awaited this outcome.
-    }
   }
   if (record != nullptr) {
     record->is_held |= is_granted;
     if (!record->is_held) {
       remove_lock(event.lock);
     }
+  }
+}
+
+void Session::end_async_request(LockRecord& record) {
+  record.has_async_request = false;
+  if (record.reply != nullptr && record.reply->type == ReplyType::integer) {
+    record.reply->awaited_event_count = 0;  // A CANCEL awaited this outcome.
   }
 }
 
