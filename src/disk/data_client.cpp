@@ -59,10 +59,11 @@ bool must_retry(int error) {
 // Every member except submit() and stop() is used on thread_ only.
 class DiskDataClient::Implementation {
  public:
-  Implementation(const ClusterConfig& config, MemberId member)
+  Implementation(const ClusterConfig& config, MemberId member, RevisionSource get_seen_revision)
       : disk_size_(config.disk.size),
         is_read_only_(disk::is_observer(member)),
-        channel_(config, disk::ExportKind::data, member, kSilenceTimeout),
+        channel_(config, disk::ExportKind::data, member, kSilenceTimeout,
+                 std::move(get_seen_revision)),
         thread_([this] { return fill_channel(); }) {}
 
   Status submit(Operation operation) {
@@ -233,8 +234,10 @@ class DiskDataClient::Implementation {
   disk::ClientThread thread_;
 };
 
-DiskDataClient::DiskDataClient(const ClusterConfig& config, MemberId member)
-    : implementation_(std::make_unique<Implementation>(config, member)) {}
+DiskDataClient::DiskDataClient(const ClusterConfig& config, MemberId member,
+                               RevisionSource get_seen_revision)
+    : implementation_(
+          std::make_unique<Implementation>(config, member, std::move(get_seen_revision))) {}
 
 DiskDataClient::~DiskDataClient() { implementation_->stop(); }
 

@@ -38,8 +38,12 @@ class DiskControlClient {
 class DiskDataClient {
  public:
   using CompletionCallback = std::function<void(Status)>;
+  // Returns the newest record revision that the node has seen. Runs on the client's thread.
+  using RevisionSource = std::function<std::uint64_t()>;
 
-  DiskDataClient(const ClusterConfig& config, MemberId member);
+  // Operations also wait while the service has an image that is older than get_seen_revision().
+  DiskDataClient(const ClusterConfig& config, MemberId member,
+                 RevisionSource get_seen_revision = {});
   // Completes what is outstanding with `fenced`. Those writes alone may still reach the disk, until
   // the incarnation's fence returns.
   ~DiskDataClient();

@@ -29,15 +29,15 @@ std::optional<ExportName> parse_export_name(std::string_view text) {
 }
 
 std::string format_identity(const ServiceIdentity& identity) {
-  return fmt::format("interlock-disk-1 image {:016x} cache {:016x}", identity.image_id,
-                     identity.cache_id);
+  return fmt::format("interlock-disk-1 image {:016x} cache {:016x} revision {:016x}",
+                     identity.image_id, identity.cache_id, identity.revision);
 }
 
 std::optional<ServiceIdentity> parse_identity(const std::string& text) {
   ServiceIdentity identity;
   std::string label;
   std::istringstream(text) >> std::hex >> label >> label >> identity.image_id >> label >>
-      identity.cache_id;
+      identity.cache_id >> label >> identity.revision;
   return format_identity(identity) == text ? std::optional(identity) : std::nullopt;
 }
 

@@ -39,6 +39,8 @@ struct ServiceIdentity {
   std::uint64_t image_id = 0;
   // Changes when writes that were not flushed may have been lost.
   std::uint64_t cache_id = 0;
+  // Of the membership record, when the connection opened.
+  std::uint64_t revision = 0;
 };
 
 std::string format_identity(const ServiceIdentity& identity);

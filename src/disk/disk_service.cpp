@@ -20,6 +20,11 @@ DiskService::DiskService(std::unique_ptr<DiskImage> image)
       record_(image_->get_metadata().record),
       heartbeats_{record_.revision, std::vector<std::string>(kMaxNodeCount)} {}
 
+ServiceIdentity DiskService::get_identity() {
+  const std::lock_guard lock(memory_mutex_);
+  return {identity_.image_id, identity_.cache_id, record_.revision};
+}
+
 void DiskService::open_connection(const ExportName& connection) {
   if (connection.kind == ExportKind::data && !is_observer(connection.member)) {
     gate_.open_connection(connection.member, connection.generation);

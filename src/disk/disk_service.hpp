@@ -19,7 +19,7 @@ class DiskService {
  public:
   explicit DiskService(std::unique_ptr<DiskImage> image);
 
-  ServiceIdentity get_identity() const { return identity_; }
+  ServiceIdentity get_identity();
 
   // For a member's data connection, returns when its earlier connections have drained.
   void open_connection(const ExportName& connection);

@@ -30,11 +30,12 @@ std::string get_export_description(nbd_handle* handle) {
 }  // namespace
 
 NbdChannel::NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId member,
-                       Duration silence_timeout)
+                       Duration silence_timeout, std::function<std::uint64_t()> get_seen_revision)
     : address_(config.disk.address),
       key_file_(config.key_file),
       export_name_{kind, config.cluster_id, member},
       silence_timeout_(silence_timeout),
+      get_seen_revision_(std::move(get_seen_revision)),
       handle_(nullptr, nbd_close) {}
 
 NbdChannel::~NbdChannel() {
@@ -100,6 +101,7 @@ void NbdChannel::start_connection(MonotonicTime now) {
   // The clock orders the connections of successive channels of one incarnation too.
   export_name_.generation =
       std::max<std::uint64_t>(export_name_.generation + 1, now.time_since_epoch().count());
+  minimum_revision_ = get_seen_revision_ ? get_seen_revision_() : 0;
   handle_.reset(nbd_create());
   nbd_handle* handle = handle_.get();
   last_activity_time_ = now;
@@ -124,6 +126,8 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   } else if (export_name_.kind == ExportKind::data && connection_count_ != 0 &&
              identity->image_id != identity_.image_id) {
     fail_commands(now, kRefusedError, "the disk image was replaced");
+  } else if (identity->revision < minimum_revision_) {
+    fail_commands(now, kRefusedError, "the disk image is older than this node's view");
   } else {
     identity_ = *identity;
     ++connection_count_;

@@ -34,7 +34,8 @@ struct NbdCommand {
 
 // Connects when it has commands. A connection that stays silent for silence_timeout while a reply
 // is due has failed; a probe at half that time tells a slow command from a silent connection.
-// A data channel refuses an image other than the first one that it saw.
+// A data channel refuses an image other than the first one that it saw, and one whose record is
+// older than get_seen_revision() was when the connection attempt began.
 //
 // Not thread-safe. The owner bounds the number of commands. Destruction drops them uncompleted.
 class NbdChannel {
@@ -42,7 +43,7 @@ class NbdChannel {
   static constexpr std::size_t kMaxInFlightCount = kWorkerCount - 1;
 
   NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId member,
-             Duration silence_timeout);
+             Duration silence_timeout, std::function<std::uint64_t()> get_seen_revision = {});
   ~NbdChannel();
 
   void submit(NbdCommand command) { queued_.push_back(std::move(command)); }
@@ -77,6 +78,8 @@ class NbdChannel {
   std::filesystem::path key_file_;
   ExportName export_name_;
   Duration silence_timeout_;
+  std::function<std::uint64_t()> get_seen_revision_;
+  std::uint64_t minimum_revision_ = 0;
 
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
   bool is_open_ = false;  // The handshake is complete.
