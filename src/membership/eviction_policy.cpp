@@ -75,9 +75,10 @@ class EvictionDecider {
     if (refused_nodes_[node] == 0) {
       return false;
     }
+    // A newcomer that this node has heard from may be established before its slot says so.
+    const NodeMask voters = established_nodes_ | (input_.own_slot.contacted_nodes & nodes_);
     return input_.heartbeats.get_age(node) >= input_.timing.get_crash_threshold() ||
-           2 * std::popcount(refused_nodes_[node] & established_nodes_) >
-               std::popcount(established_nodes_);
+           2 * std::popcount(refused_nodes_[node] & established_nodes_) > std::popcount(voters);
   }
 
   // The links of a paused member look broken until some time after it resumes.
