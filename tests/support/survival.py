@@ -1,0 +1,153 @@
+"""Locks that are set up before a fault, and what must have become of them afterwards."""
+
+import contextlib
+import dataclasses
+import random
+import time
+
+from support.counter_load import CounterLoad
+from support.fault_cluster import REBUILD_BOUND
+from support.resp import RespClient
+from support.waiting import wait_until
+
+
+def take_outcomes(client):
+    """Returns the pushes that the node has sent so far, without the blocking notices."""
+    assert client.run_command("PING") == "PONG"
+    outcomes = [push for push in client.pushes if push[0] != "blocking"]
+    client.pushes.clear()
+    return outcomes
+
+
+@dataclasses.dataclass
+class Lock:
+    client: RespClient
+    lock_id: int
+
+
+def acquire_lock(cluster, node_id, name, mode):
+    """Takes a lock in a transaction of its own."""
+    client = cluster.connect(node_id, protocol=3)
+    return Lock(client, client.acquire_lock(name, mode))
+
+
+def queue_lock(cluster, node_id, name, mode):
+    client = cluster.connect(node_id, protocol=3)
+    return Lock(client, client.queue_lock(name, mode))
+
+
+class QueuedResource:
+    """A resource mastered by `master_id`, whose locks all belong to `survivor_ids`.
+
+    It has a value, one PR holder, two conversions to EX and three new requests for EX. The order
+    of service differs from the order of arrival, of the lock IDs and of the node IDs.
+    """
+
+    def __init__(self, cluster, master_id, survivor_ids):
+        generator = random.Random(master_id)
+        self._name = name = f"@{master_id}/queued"
+        self._prober = cluster.connect(generator.choice(survivor_ids))
+        # Under every placement policy, a first request from the directory node makes it the master.
+        first_lock = acquire_lock(cluster, master_id, name, "NL")
+        self.holder = acquire_lock(cluster, generator.choice(survivor_ids), name, "EX")
+        assert first_lock.client.run_command("UNLOCKALL") == 1
+        self.holder.client.run_pipeline([("VALUE.SET", self.holder.lock_id, "value 0"),
+                                         ("CONVERT", self.holder.lock_id, "PR")])
+        converters = [acquire_lock(cluster, node_id, name, "NL")
+                      for node_id in generator.choices(survivor_ids, k=2)][::-1]
+        waiters = [queue_lock(cluster, node_id, name, "EX")
+                   for node_id in generator.choices(survivor_ids, k=3)]
+        for converter in converters:
+            converter.client.queue_conversion(converter.lock_id, "EX")
+        self.queue = converters + waiters
+        assert self._prober.run_command("LOCATE", name) == [master_id, master_id]
+
+    def verify(self):
+        """Checks that the holder still excludes, then serves the queue and checks its order."""
+        assert not self._prober.can_lock(self._name, "CR"), f"{self._name} lost its queue"
+        assert take_outcomes(self.holder.client) == [], f"{self._name} lost its holder"
+        assert self._take_queue_outcomes(0) == {}, f"{self._name} lost its holder"
+        previous = self.holder
+        for position, lock in enumerate(self.queue):
+            assert previous.client.run_command("UNLOCK", previous.lock_id) == "OK"
+            outcomes = wait_until(lambda: self._take_queue_outcomes(position),
+                                  f"{self._name} serves position {position}")
+            expected = {position: [("granted", lock.lock_id, "EX")]}
+            assert outcomes == expected, f"{self._name} lost its order"
+            value_block = lock.client.run_command("VALUE.GET", lock.lock_id)
+            assert value_block == b"value %d" % position, f"{self._name} lost its value"
+            lock.client.run_command("VALUE.SET", lock.lock_id, f"value {position + 1}")
+            previous = lock
+        assert previous.client.run_command("UNLOCK", previous.lock_id) == "OK"
+        assert self._prober.can_lock(self._name), f"{self._name} has a stray lock"
+
+    def _take_queue_outcomes(self, first_position):
+        return {position: outcomes for position, lock in enumerate(self.queue)
+                if position >= first_position and (outcomes := take_outcomes(lock.client))}
+
+
+class Takeover:
+    """A resource that `victim_id` holds in EX, and for which `survivor_id` waits."""
+
+    def __init__(self, cluster, victim_id, survivor_id, master_id):
+        name = f"@{master_id}/held-by-{victim_id}"
+        self.holder = acquire_lock(cluster, victim_id, name, "EX")
+        self._waiter = queue_lock(cluster, survivor_id, name, "PR")
+
+    def wait_for_grant(self):
+        client, lock_id = self._waiter.client, self._waiter.lock_id
+        assert client.read_outcome() == ("granted", lock_id, "PR")
+        assert client.run_command("VALUE.GET", lock_id) is None
+
+
+class SurvivalCheck:
+    """Checks a cluster in which exactly `victim_ids` fail. Use check_survival()."""
+
+    def __init__(self, cluster, victim_ids, load):
+        self.load = load
+        self.survivor_ids = survivor_ids = sorted(cluster.nodes.keys() - set(victim_ids))
+        self._cluster = cluster
+        self._incarnations = cluster.get_incarnations(survivor_ids)
+        self._resources = [QueuedResource(cluster, master_id, survivor_ids)
+                           for master_id in cluster.nodes]
+        self._takeovers = [Takeover(cluster, victim_id, survivor_ids[-1], master_id)
+                           for victim_id in victim_ids
+                           for master_id in (victim_id, survivor_ids[0])]
+        load.wait_for_commits(cluster.nodes)
+        self._start_time = time.monotonic()
+
+    def wait_for_takeover(self):
+        """Waits until survivors hold the victims' locks, which must be within the bound."""
+        for takeover in self._takeovers:
+            takeover.wait_for_grant()
+        assert time.monotonic() - self._start_time < REBUILD_BOUND
+        self.load.wait_for_commits(self.survivor_ids)
+
+    def wait_for_fence_notices(self):
+        """Waits until each victim, which must be running, has reported the loss of its locks."""
+        for takeover in self._takeovers:
+            assert takeover.holder.client.read_outcome() == ("fenced",)
+
+    def verify(self):
+        self._verify_incarnations()
+        for resource in self._resources:
+            resource.verify()
+        self.load.verify(self.survivor_ids)
+        self._verify_incarnations()
+
+    def _verify_incarnations(self):
+        incarnations = self._cluster.get_incarnations(self.survivor_ids)
+        assert incarnations == self._incarnations, "a survivor was replaced"
+
+
+@contextlib.contextmanager
+def check_survival(cluster, victim_ids=()):
+    """Runs the `with` block under load, with a queued resource mastered by each running node.
+
+    Afterwards every node but `victim_ids` must be the same incarnation, must have kept its locks,
+    queue positions and value blocks, and must have failed no request.
+    """
+    with CounterLoad(cluster) as load:
+        check = SurvivalCheck(cluster, victim_ids, load)
+        yield check
+        check.verify()

@@ -1,0 +1,162 @@
+"""A disk service that is away, that returns with the wrong image, or that is full."""
+
+import contextlib
+import shutil
+import signal
+import time
+
+import pytest
+
+from support.cluster import pause_process
+from support.fault_cluster import DEFAULT_TIMING, create_fault_cluster, start_fault_cluster
+from support.namespaces import Namespace, list_two_way_links
+from support.resp import get_error_code
+from support.survival import acquire_lock, check_survival
+from support.waiting import TIMEOUT, wait_until
+
+OUTAGE_DURATION = 3.0
+CHUNK_SIZE = 1 << 18
+
+
+def pause_and_resume_disk(cluster):
+    pause_process(cluster.disk)
+    time.sleep(OUTAGE_DURATION)
+    cluster.disk.send_signal(signal.SIGCONT)
+
+
+def kill_and_restart_disk(cluster):
+    cluster.kill_disk()
+    time.sleep(OUTAGE_DURATION)
+    cluster.start_disk()
+
+
+@pytest.mark.parametrize("run_outage", [pause_and_resume_disk, kill_and_restart_disk])
+def test_outage_evicts_nobody_and_loses_no_lock(run_outage):
+    with start_fault_cluster(8, DEFAULT_TIMING) as cluster, check_survival(cluster) as check:
+        run_outage(cluster)
+        check.load.wait_for_commits(cluster.node_ids)
+        time.sleep(1.5)  # An eviction would come within the default suspicion timeout.
+
+
+def test_node_that_dies_during_an_outage_is_evicted_after_it():
+    with start_fault_cluster(4) as cluster, check_survival(cluster, [1]) as check:
+        cluster.kill_disk()
+        cluster.kill_nodes(1)
+        wait_until(lambda: not cluster.get_info(0)["lease_valid"], "the lease has lapsed")
+        cluster.start_disk()
+        check.wait_for_takeover()
+
+
+def save_older_image(cluster):
+    """Copies the image, and then advances its record. Returns the copy."""
+    cluster.kill_disk()
+    older_image = shutil.copy(cluster.directory / "disk.img", cluster.directory / "older.img")
+    cluster.start_disk()
+    assert cluster.stop_node(0) == 0
+    cluster.start_node(0)
+    cluster.wait_for_members(cluster.node_ids)
+    return older_image
+
+
+def create_empty_image(cluster):
+    empty_image = cluster.directory / "empty.img"
+    empty_image.touch()
+    return empty_image
+
+
+def replace_image(cluster, image):
+    image.replace(cluster.directory / "disk.img")
+    cluster.start_disk()
+
+
+def verify_stop(cluster, node_id, cause):
+    assert cluster.nodes[node_id].wait(TIMEOUT) != 0
+    last_line = cluster.read_log(f"node-{node_id}").splitlines()[-1]
+    assert "the shared disk" in last_line and cause in last_line, last_line
+
+
+WRONG_IMAGES = pytest.mark.parametrize(
+    "create_image, cause", [(create_empty_image, "empty"), (save_older_image, "older")])
+
+
+@WRONG_IMAGES
+def test_wrong_image_stops_every_node(create_image, cause):
+    with start_fault_cluster(3) as cluster:
+        image = create_image(cluster)
+        holder = acquire_lock(cluster, 1, "row", "EX").client
+        cluster.kill_disk()
+        replace_image(cluster, image)
+        for node_id in cluster.node_ids:
+            verify_stop(cluster, node_id, cause)
+        assert holder.read_outcome() == ("fenced",)
+
+
+@WRONG_IMAGES
+def test_write_that_waited_for_the_disk_is_not_acknowledged_by_a_wrong_image(create_image, cause):
+    with start_fault_cluster(2) as cluster:
+        image = create_image(cluster)
+        writers = [cluster.connect(node_id) for node_id in cluster.node_ids]
+        for writer in writers:
+            assert writer.run_command("DISK.WRITE", 0, "first") == "OK"
+        cluster.kill_disk()
+        for writer in writers:
+            writer.send_command("DISK.WRITE", 0, "misdirected")
+        replace_image(cluster, image)
+        for node_id, writer in enumerate(writers):
+            assert get_error_code(writer.read_reply()) in ("FENCED", "ERR")
+            verify_stop(cluster, node_id, cause)
+        with open(cluster.directory / "disk.img", "rb") as image_file:
+            assert b"misdirected" not in image_file.read(1 << 20)
+
+
+@WRONG_IMAGES
+def test_wrong_image_stops_a_node_that_rejoins(create_image, cause):
+    with start_fault_cluster(2, has_network=True) as cluster:
+        image = create_image(cluster)
+        cluster.network.block(list_two_way_links([0], [1]))
+        wait_until(lambda: cluster.get_info(1)["rejoin_count"] > 0, "node 1 is evicted")
+        cluster.kill_nodes(0)
+        cluster.kill_disk()
+        replace_image(cluster, image)
+        verify_stop(cluster, 1, cause)
+
+
+def test_full_disk_fails_the_write_and_corrupts_nothing():
+    with contextlib.closing(Namespace("mount")) as namespace, create_fault_cluster(3) as cluster:
+        mount_point = cluster.directory / "small"
+        mount_point.mkdir()
+        namespace.run_command("mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", mount_point)
+        (cluster.directory / "disk.img").symlink_to(mount_point / "disk.img")
+        cluster.start_disk(namespace.prefix)
+        for node_id in cluster.node_ids:
+            cluster.spawn_node(node_id)
+        cluster.wait_for_members(cluster.node_ids)
+
+        # The load's counters have their page before the file system fills up.
+        with check_survival(cluster, [2]) as check:
+            check.load.wait_for_commits(cluster.node_ids, count=20)
+            chunks, error = fill_disk(cluster.connect(0))
+            assert error.code == "ERR"
+            assert "No space left" in cluster.read_log("disk")
+            cluster.kill_nodes(2)
+            check.wait_for_takeover()
+            cluster.kill_disk()
+            cluster.start_disk(namespace.prefix)
+
+        client = cluster.connect(1)
+        for offset, expected in chunks.items():
+            assert client.run_command("DISK.READ", offset, CHUNK_SIZE) == expected, f"{offset=}"
+        namespace.run_command("mount", "-o", "remount,size=8m", mount_point)
+        assert client.run_command("DISK.WRITE", max(chunks), b"x" * CHUNK_SIZE) == "OK"
+
+
+def fill_disk(client):
+    """Writes until an error. Returns the expected bytes by offset, and the error."""
+    chunks = {}
+    for index in range(4, 64):
+        offset, chunk = index * CHUNK_SIZE, bytes([index]) * CHUNK_SIZE
+        reply = client.run_command("DISK.WRITE", offset, chunk)
+        chunks[offset] = chunk if reply == "OK" else bytes(CHUNK_SIZE)
+        if reply != "OK":
+            return chunks, reply
+    raise AssertionError("a file system of 4 MiB accepted 15 MiB")
