@@ -265,8 +265,9 @@ void Requester::fail_request(PoolIndex lock, StatusCode status) {
     deliver_grant(lock);
     return;
   }
-  // The notices that waited for a withheld grant may apply to the old mode too.
-  const ModeMask blocked_modes = table_.get_request(lock).blocked_modes & kAllModesMask;
+  // The master repeats the notices that waited for a withheld grant only if the mode changes back.
+  const ModeMask blocked_modes =
+      awaits_acknowledgement(lock) ? table_.get_request(lock).blocked_modes & kAllModesMask : 0;
   report_failure(lock, status);
   if (table_[lock].held_mode) {
     link_.send_update(lock);
