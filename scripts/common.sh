@@ -33,7 +33,7 @@ configure_build() {
   cmake -S "$root" -B "$root/$1" -G Ninja --log-level=WARNING "${@:2}"
 }
 
-# Builds every target in the build directory $1.
+# Builds the build directory $1, with the options of `cmake --build` that follow.
 run_build() {
-  cmake --build "$root/$1" --parallel "$(get_job_count 1 1024)"
+  cmake --build "$root/$1" --parallel "$(get_job_count 1 1024)" "${@:2}"
 }

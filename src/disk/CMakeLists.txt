@@ -5,6 +5,10 @@ interlock_add_component(disk
           service_launcher.cpp ${service_sources}
   LIBRARIES interlock_config PkgConfig::libnbd Threads::Threads)
 
+if(NOT INTERLOCK_BUILD_PROGRAM)
+  return()
+endif()
+
 # Defines the plugin `target` below `prefix`, where prefix/bin/interlock finds it. nbdkit has no
 # sanitizer runtime, so the plugin compiles its own uninstrumented copy of the sources.
 function(add_disk_plugin target prefix)
@@ -20,7 +24,6 @@ function(add_disk_plugin target prefix)
 endfunction()
 
 add_disk_plugin(interlock_disk_plugin ${PROJECT_BINARY_DIR})
-install(TARGETS interlock_disk_plugin LIBRARY DESTINATION lib/interlock)
 
 if(INTERLOCK_BUILD_TESTS)
   # unfenced/bin/interlock is the product with a disk that acknowledges fences and ignores them.

@@ -1,0 +1,18 @@
+# `cpack --config build/CPackConfig.cmake -B dist` writes dist/interlock_VERSION_ARCHITECTURE.deb.
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Interlock developers <interlock@example.org>"
+    CACHE STRING "Maintainer of the Debian package")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Contains the interlock command, the disk service, and libinterlock with its
+C and C++ headers.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+# dpkg-shlibdeps adds the shared libraries. `interlock disk` executes nbdkit.
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS nbdkit)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "pkgconf, redis-tools")
+# Also makes the package run ldconfig.
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+include(CPack)
