@@ -114,6 +114,25 @@ void FaultInjector::cut_links(NodeMask sources, NodeMask destinations, bool is_t
   change_links(&SimulatedNetwork::hold_link);
 }
 
+void FaultInjector::reset_connections(Duration duration) {
+  constexpr Duration kMaxStall = 80ms;
+  const NodeId node_count = cluster_.get_node_count();
+  // Stalls of one link may follow each other without a gap.
+  record_fault("connection_resets",
+               {FaultSeverity::severe, 3 * kMaxStall, get_all_nodes(), node_count},
+               duration + kMaxStall);
+  Scheduler& scheduler = cluster_.get_scheduler();
+  SimulatedNetwork& network = cluster_.get_network();
+  for (Duration start{}; start < duration;
+       start += random_.draw_duration({}, 2 * kMaxStall / node_count)) {
+    const NodeId source = random_.draw_index(node_count);
+    const NodeId destination = random_.draw_index(node_count);
+    scheduler.schedule_after(start, [=, &network] { network.hold_link(source, destination); });
+    scheduler.schedule_after(start + random_.draw_duration({}, kMaxStall),
+                             [=, &network] { network.release_link(source, destination); });
+  }
+}
+
 void FaultInjector::delay_links(NodeMask sources, Duration delay, Duration duration) {
   const auto add_delay = [=, this](Duration change) {
     visit_links(sources, get_all_nodes(), [&](NodeId source, NodeId destination) {

@@ -19,6 +19,8 @@ class FaultInjector {
 
   // Stalls the links from `sources` to `destinations`, and with `is_two_way` those back too.
   void cut_links(NodeMask sources, NodeMask destinations, bool is_two_way, Duration duration);
+  // Stalls one random link after another for some milliseconds, as resets of connections do.
+  void reset_connections(Duration duration);
   // Delays the messages that `sources` send by up to `delay`.
   void delay_links(NodeMask sources, Duration delay, Duration duration);
 

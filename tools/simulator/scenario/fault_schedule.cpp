@@ -12,10 +12,11 @@ enum class FaultClass : std::uint8_t {
   join,
   cold_start,
   missed_view,
+  connection_resets,
   network,
   disk
 };
-constexpr std::array<std::uint32_t, 8> kFaultWeights{30, 12, 8, 5, 2, 8, 28, 15};
+constexpr std::array<std::uint32_t, 9> kFaultWeights{30, 12, 8, 5, 2, 8, 15, 28, 15};
 
 }  // namespace
 
@@ -104,6 +105,11 @@ void FaultSchedule::inject_fault(NodeId node) {
       });
     case FaultClass::missed_view:
       return inject_missed_view(node);
+    case FaultClass::connection_resets: {
+      const Duration duration = random_.draw_duration(300ms, 1500ms);
+      workload_.raise_rate(duration);
+      return injector_.reset_connections(duration);
+    }
     case FaultClass::network:
       return inject_network_fault(node);
     case FaultClass::disk:

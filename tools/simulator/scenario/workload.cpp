@@ -67,8 +67,10 @@ void Workload::handle_epoch_change(NodeId, const View&) {
 }
 
 void Workload::schedule_step() {
-  const Duration interval =
-      burst_step_count_ != 0 ? profile_.burst_interval : profile_.idle_interval;
+  Duration interval = burst_step_count_ != 0 ? profile_.burst_interval : profile_.idle_interval;
+  if (cluster_.get_scheduler().get_time() < high_rate_end_time_) {
+    interval = std::min<Duration>(interval, 2ms);
+  }
   cluster_.get_scheduler().schedule_after(
       random_.draw_duration({}, interval), [this, generation = ++timer_generation_] {
         if (generation != timer_generation_ || is_draining_) {

@@ -13,6 +13,10 @@ class Workload : private ClusterObserver {
 
   // Returns the expected duration of the burst.
   Duration start_burst();
+  // Issues about one operation per millisecond, or more, for `duration`.
+  void raise_rate(Duration duration) {
+    high_rate_end_time_ = cluster_.get_scheduler().get_time() + duration;
+  }
   // The workload releases `lock` some time later.
   void add_cached_lock(ClientLock& lock) { cached_locks_.push_back(&lock); }
   // Stops making requests, and runs the simulation until each transaction has ended. Cancels
@@ -52,6 +56,7 @@ class Workload : private ClusterObserver {
   std::vector<Session> sessions_;
   std::vector<ClientLock*> cached_locks_;
   const ClientLock* stale_lock_ = nullptr;
+  TrueTime high_rate_end_time_{};
   std::uint32_t burst_step_count_ = 0;
   std::uint32_t remaining_burst_count_ = 16;
   std::uint32_t timer_generation_ = 0;

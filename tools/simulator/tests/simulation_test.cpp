@@ -14,9 +14,9 @@ const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverag
      {"fenced_while_running", "rebuild", "rebuilt_resource", "recall", "remastered_resource"}},
     {"event", {"blocking", "queued", "released"}},
     {"fault",
-     {"cold_start", "crash", "delay", "disk_disconnect", "disk_outage", "disk_reply_loss",
-      "disk_restart", "join", "leave", "link_stall", "missed_view", "one_way_partition",
-      "partition", "pause", "silent_crash", "slow_recovery"}},
+     {"cold_start", "connection_resets", "crash", "delay", "disk_disconnect", "disk_outage",
+      "disk_reply_loss", "disk_restart", "join", "leave", "link_stall", "missed_view",
+      "one_way_partition", "partition", "pause", "silent_crash", "slow_recovery"}},
     {"fault_in_phase",
      {"flushing", "registering", "restoring", "fencing", "recovering", "resuming", "complete"}},
     // Under a delegation, and under an upgrade right.
