@@ -74,6 +74,7 @@ TEST_F(RegressionTest, AcknowledgesReleaseOnlyOnceNoMemberAsksEvictedMaster) {
 }
 
 TEST_F(RegressionTest, SeesNoCycleThroughModeThatWithheldConversionGivesUp) {
+  cluster_.acquire_lock(cluster_.begin_transaction(2), "other", Mode::EX);
   ClientTransaction& converting = cluster_.begin_transaction(0);
   ClientLock& converter = cluster_.acquire_lock(converting, kRow, Mode::PR);
   ClientLock& reader = acquire_row(1, Mode::PR);
@@ -85,7 +86,7 @@ TEST_F(RegressionTest, SeesNoCycleThroughModeThatWithheldConversionGivesUp) {
   client_.release_lock(reader);
   cluster_.run_for(10ms);
   // Starts a detection round.
-  cluster_.queue_lock(cluster_.begin_transaction(1), kRow, Mode::EX);
+  cluster_.queue_lock(cluster_.begin_transaction(1), "other", Mode::EX);
 
   EXPECT_EQ(cluster_.wait_for_outcome(writer), StatusCode::ok);
   EXPECT_EQ(cluster_.wait_for_outcome(follower), StatusCode::ok);
