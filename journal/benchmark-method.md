@@ -1,0 +1,92 @@
+# How the benchmark measures
+
+The main figure is a ratio to a peer, so most ways of getting it wrong flatter one side. This entry
+records the choices and the mistakes. Every number here was taken on a 32-vCPU machine that was also
+compiling (load average 10 to 75). They explain decisions, and are not results.
+
+## One executor
+
+Workloads and trace lines are all scripts of steps, and one executor runs them on every backend. The
+peer therefore pays for the same generator, clock readings and history as Interlock. It gets a key per
+request by a rewrite of the script, so its backend is only `SET NX PX` and a checked delete.
+
+The executor alone (`--backend none --nodes 1 --workload rows`, with the history on) ran 3.3 million
+attempts/s at 0.31 µs each. On 8 nodes, `none` held 3 million requests/s of `ticketing` with 400,000
+sessions, and 4.2 to 5.2 million of `rows`. Zipf sampling is rejection-inversion, with no table to miss
+the cache; `libm` was under 1% of a `rows` profile on Valkey.
+
+An arrival takes any free session. Binding each arrival to a random one of a node's 5,000 sessions was
+rejected without a run: about 75 of 40,000 sessions are busy at peak, so some arrivals would wait a
+whole think time for their session, on either backend, while nearly all other sessions are free.
+
+## Waiting
+
+The first peer client spun for a fixed time after each send. On the busy machine that hurt it:
+
+| Spin (µs) | `ticketing` p99 lock time on Valkey 9.1, two runs (ms) | Idle round trip p50 (µs) |
+|---|---|---|
+| 0 | 12.7, 33.6 | 130, 66 |
+| 50 | 28.7, 52.2 | 73, 65 |
+| 200 | 47.7, 64.0 | 62, 57 |
+| 2000 | 43.0, 145.8 | 54, 58 |
+
+The load average rose from 25 to 75 during these runs, so only the direction counts. No constant is
+fair on both an idle and a busy machine. The option was removed, and the client now uses the runtime's
+own `SpinPolicy`. In a profile of `rows` on Valkey (2.1 million requests/s, no spinning), the servers
+took 56% of the CPU, the client's system calls 30%, the executor 8% and hiredis 0.6%.
+
+## Overload
+
+At first each iteration handled 256 events and then started up to 256 transactions. A thread that was
+behind thus filled all its sessions. Now it starts none while its event buffer comes back full; the
+delay still counts as lock time. At 3 million requests/s offered, which Interlock did not sustain:
+
+| | Achieved | Request p50 | Cycles over 2 s |
+|---|---|---|---|
+| Always start | 1.40 M/s | 165 ms | 5,663 |
+| Events first | 1.31 M/s | 2.9 ms | 0 (worst 1.7 s) |
+
+The runtime's threading also changed between the two runs, so the gain is not that of this rule alone.
+The first row remains a finding about the product: a client that keeps 400,000 requests in flight
+delayed deadlock resolution past its bound.
+
+## Faults
+
+Results live in memory shared with the coordinator, so a killed node's transactions still count. Workers
+were first designed as plain forks. They are separate programs instead, because a child process costs
+the coordinator a reaper thread, and forking a threaded process is unsafe.
+
+A client cannot cheaply know a name's master, so "requests that the failure does not touch" are probes
+on new names whose home is a survivor. They share the engine, queues and connections with the load.
+Wrong guess: "active now" is not "survivor". In a rolling restart, probes went to nodes that joined
+during the recovery, and their p99 was 401 ms. With targets active since before the fault, and restarts
+3 s apart instead of 1 s, it was 9.5 ms.
+
+The peak includes 2 million live resources, so the NL locks of a failed node must move too. The first
+version waited 2 s after every membership change and then took 20,000 a second. In a rolling restart
+it never began, and the median of live resources fell to 752,000. A rejoined node now retakes its own
+locks at once, and only a loss starts the delay: 1,888,000 in the slower restart above.
+
+With first-requester placement a seat's master is its NL holder, so a failure rebuilds almost nothing
+(20 resources, against 208,850 with placement at the directory node). `rebuilt_resource_count` must be
+read beside `recovery_ms`.
+
+## Checking
+
+- The rate of `rows` is not known in advance, and a history must hold all events of a sampled name. So
+  an unrecorded 0.3 s run selects the fraction. Two backends can get different fractions;
+  `--check-fraction` makes them equal.
+- Traces were first sampled by their offered rate. Reading the code showed that a hundred transactions
+  at time 0 then count as millions a second. Traces are now always checked in full.
+- A trace with no window was sampled only until its shortest possible end. A sanitizer build exposed
+  that: 13,744 live resources reported of 30,000. Its sample intervals now grow quadratically.
+- A trace whose lines end in CR alone ran as an empty trace, because its first comment hid the rest.
+  It is now refused.
+
+A 1.07 GB trace with 5 MB lines was validated and spooled in 9.3 s and 48 MB.
+
+## Across hosts
+
+Barriers and results could have gone through the shared disk, but that may hold a real database. They
+use value blocks instead. Merging the histories would need a bound on clock error below a handoff time,
+so each host checks only its own, and the report says so.
