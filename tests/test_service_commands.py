@@ -116,6 +116,21 @@ def test_second_disk_service_is_refused(create_cluster):
     assert run_nbdinfo(get_disk_uri(cluster)).returncode == 0
 
 
+@pytest.mark.parametrize("shell_wait", ["", "until [ -s $2 ]; do sleep 0.01; done"])
+def test_disk_service_outlives_shell_that_started_it(create_cluster, shell_wait):
+    cluster = create_cluster(1)
+    pid_file = cluster.directory / "disk.pid"
+    script = f'"$0" disk --config "$1" >/dev/null 2>&1 & echo $!; {shell_wait}'
+    pid = int(subprocess.check_output(["sh", "-c", script, BINARY, cluster.config_file, pid_file],
+                                      timeout=TIMEOUT))
+    try:
+        wait_until(pid_file.exists, "the service wrote its PID file")
+        assert run_nbdinfo(get_disk_uri(cluster)).returncode == 0
+    finally:
+        os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid), "the service stopped on SIGTERM")
+
+
 def test_cluster_outlives_node_and_stops_on_sigterm(directory):
     with run_cluster(directory, 3) as cluster:
         pids = read_pids(directory)

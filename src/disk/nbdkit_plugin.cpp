@@ -3,6 +3,7 @@
 #define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
 #include <fmt/core.h>
 #include <nbdkit-plugin.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 #include <system_error>
@@ -16,6 +17,8 @@ namespace {
 
 ImageOptions image_options;
 std::filesystem::path pid_file;
+int parent_death_signal = 0;
+pid_t original_parent = 0;
 DiskService* service = nullptr;  // Lives until the process ends.
 
 // NBD has no way to explain a refused handshake. So a refused connection opens an export of size 0,
@@ -39,6 +42,12 @@ int set_parameter(const char* key, const char* value) {
   if (name == "size") {
     return nbdkit_parse_uint64_t(key, value, &image_options.data_size);
   }
+  if (name == "parent-death-signal") {
+    return nbdkit_parse_int(key, value, &parent_death_signal);
+  }
+  if (name == "parent") {
+    return nbdkit_parse_int(key, value, &original_parent);
+  }
   if (name == "image") {
     image_options.file = value;
   } else if (name == "cluster-id") {
@@ -51,7 +60,22 @@ int set_parameter(const char* key, const char* value) {
   return 0;
 }
 
+// nbdkit 1.32 asks for SIGTERM at its parent's exit even without --exit-with-parent. The launcher
+// blocked SIGTERM, so one that the parent's exit raised meanwhile is still pending, and is dropped.
+void restore_parent_death_signal() {
+  ::prctl(PR_SET_PDEATHSIG, parent_death_signal);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  if (parent_death_signal == 0 && ::getppid() != original_parent) {
+    const timespec no_wait{};
+    ::sigtimedwait(&signals, nullptr, &no_wait);
+  }
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 int open_image() {
+  restore_parent_death_signal();
   Result<std::unique_ptr<DiskImage>> image = DiskImage::open(image_options);
   if (!image.is_ok()) {
     return report_status(image.get_status());

@@ -5,9 +5,11 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <csignal>
 #include <cstdlib>
 
 #include "disk/disk_image.hpp"
@@ -68,12 +70,21 @@ Status execute_nbdkit(const ClusterConfig& config, const posix::FileDescriptor& 
   ::dup2(listener.get(), kActivationDescriptor);
   ::setenv("LISTEN_FDS", "1", 1);
   ::setenv("LISTEN_PID", std::to_string(::getpid()).c_str(), 1);
+  // See restore_parent_death_signal() in the plugin.
+  int parent_death_signal = 0;
+  ::prctl(PR_GET_PDEATHSIG, &parent_death_signal);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   ::execlp("nbdkit", "nbdkit", "--foreground", "--log=stderr", "--tls=require",
            fmt::format("--tls-psk={}", config.key_file.native()).c_str(),
            fmt::format("--threads={}", kWorkerCount).c_str(), plugin.c_str(),
            fmt::format("image={}", config.disk.image_file.native()).c_str(),
            fmt::format("cluster-id={}", config.cluster_id).c_str(),
            fmt::format("size={}", config.disk.size).c_str(),
+           fmt::format("parent={}", ::getppid()).c_str(),
+           fmt::format("parent-death-signal={}", parent_death_signal).c_str(),
            fmt::format("pid-file={}", config.disk.pid_file.native()).c_str(), nullptr);
   return posix::make_file_error("execute", "nbdkit");
 }

@@ -71,6 +71,9 @@ void MembershipAgent::receive_control_reply(MonotonicTime now, const ControlRepl
   observe_time(now);
   last_disk_reply_time_ = now;
   const bool has_failed = reply.outcome == ControlOutcome::unavailable;
+  if (has_failed && state_ == MemberState::joining && !reply.bytes.empty()) {
+    state_reason_ = "waiting for the disk service: " + reply.bytes;
+  }
   if (reply.id == awaited_record_request_id_) {
     awaited_record_request_id_ = 0;
     next_record_request_time_ = has_failed ? now + config_.timing.renewal_interval / 2 : now;
