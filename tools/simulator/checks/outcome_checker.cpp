@@ -10,6 +10,17 @@ class OutcomeChecker : public Checker {
  public:
   using Checker::Checker;
 
+  // A node may admit its requests one at a time, so each earlier unanswered one can add a delay.
+  void handle_request(const Lock& lock, const Request&) override {
+    Duration delay{};
+    model_.visit_pending_locks([&](const Lock& other, const Request& earlier) {
+      if (&other != &lock && other.owner == lock.owner && !earlier.queued) {
+        delay += model_.options.propagation_time;
+      }
+    });
+    get_or_create(admission_delays_, lock.index) = delay;
+  }
+
   void handle_grant(const Lock& lock, const Request& request) override {
     if (request.is_cancelled) {
       throw Violation("outcome", "{} was granted after its cancel", format_lock(lock));
@@ -30,7 +41,9 @@ class OutcomeChecker : public Checker {
       if (request.is_cancelled) {
         throw Violation("outcome", "{} is still pending after its cancel", format_lock(lock));
       }
-      if (!request.queued && model_.has_propagated(request.submitted.time, model_.now.time)) {
+      if (!request.queued &&
+          model_.has_propagated(request.submitted.time,
+                                model_.now.time - admission_delays_[lock.index])) {
         throw Violation("liveness", "{} has no answer in a stable cluster", format_lock(lock));
       }
       check_request_deadlines(lock, request);
@@ -79,6 +92,8 @@ class OutcomeChecker : public Checker {
     return !lock.owner->is_paused &&
            model_.now.time > std::max(deadline, lock.owner->resume_time) + kTimerTolerance;
   }
+
+  std::vector<Duration> admission_delays_;  // By lock, for its latest request.
 };
 
 }  // namespace
