@@ -6,6 +6,16 @@
 #include <array>
 
 namespace interlock::detail {
+namespace {
+
+// Between two polls an event loop submits a batch, and would only contend with the background
+// thread. After a blocking call, a thread that is not back at once has turned to other work.
+Duration get_max_quick_absence(const EventQueue& queue) {
+  const bool is_blocking_call = !queue.get_signal()->is_pollable();
+  return is_blocking_call ? std::chrono::microseconds(100) : LoopOwnership::kMaxTakeoverDelay;
+}
+
+}  // namespace
 
 template <typename Sleep>
 void EventLoop::sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& signal,
@@ -56,7 +66,7 @@ std::size_t EventLoop::poll_queue(EventQueue& queue, std::span<Event> events, Du
   const MonotonicTime start_time = read_clock();
   if (ownership_.is_neglected(start_time) && ownership_.try_acquire(start_time)) {
     driver_.run_iteration();
-    ownership_.release(read_clock());
+    ownership_.release(read_clock(), get_max_quick_absence(queue));
   }
   Poll poll{queue, events, start_time, add_timeout(start_time, timeout)};
   // An application that waits on the exported descriptor leaves the loop to the background thread.
@@ -65,7 +75,7 @@ std::size_t EventLoop::poll_queue(EventQueue& queue, std::span<Event> events, Du
   }
   if (ownership_.try_acquire(poll.now)) {
     const bool is_complete = wait_as_owner(poll);
-    ownership_.release(poll.now);
+    ownership_.release(poll.now, get_max_quick_absence(queue));
     if (is_complete) {
       return poll.event_count;
     }

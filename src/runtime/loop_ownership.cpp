@@ -7,11 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// An absence of callers beyond this costs packets more than the background thread's wake-up would.
-constexpr Duration kLongAbsence = 200us;
-// After a long absence, release() is eager for this many times its length, up to kMaxEagerPeriod.
-constexpr int kEagerPeriodFactor = 10;
-constexpr Duration kMaxEagerPeriod = 100ms;
+// The background thread stays asleep only if callers return quickly kLateReturnPenalty times for
+// each late return. From the maximum score, two late returns change nothing.
+constexpr int kLateReturnPenalty = 64;
+constexpr int kMinLazyScore = 2 * kLateReturnPenalty;
+constexpr int kMaxReturnScore = 4 * kLateReturnPenalty;
 // A caller that keeps finding events in its queue still runs the loop this often.
 constexpr Duration kMaxIterationInterval = 20us;
 // A caller that has waited longer than this is considered idle, as an owner and as a contender.
@@ -39,21 +39,19 @@ bool LoopOwnership::try_acquire(MonotonicTime now) {
     contention_time_.store(now, std::memory_order_relaxed);
     return false;
   }
-  if (const Duration absence = now - release_time_; absence > kLongAbsence) {
-    const Duration period = std::min(absence, kMaxEagerPeriod / kEagerPeriodFactor);
-    eager_end_time_ = std::max(eager_end_time_, now + kEagerPeriodFactor * period);
-  }
+  const int change = now <= expected_return_time_ ? 1 : -kLateReturnPenalty;
+  return_score_ = std::clamp(return_score_ + change, 0, kMaxReturnScore);
   acquire_time_ = now;
   neglect_time_.store(kNever, std::memory_order_relaxed);
   set_background_enabled(false);
   return true;
 }
 
-void LoopOwnership::release(MonotonicTime now) {
+void LoopOwnership::release(MonotonicTime now, Duration max_quick_absence) {
   const std::lock_guard lock(mutex_);
   is_owned_ = false;
-  release_time_ = now;
-  if (now < eager_end_time_ || has_recent_contender(now)) {
+  expected_return_time_ = now + max_quick_absence;
+  if (return_score_ < kMinLazyScore || has_recent_contender(now)) {
     set_background_enabled(true);
     return;
   }

@@ -24,7 +24,8 @@ class LoopOwnership {
 
   // Fails if another caller owns the loop.
   bool try_acquire(MonotonicTime now);
-  void release(MonotonicTime now);
+  // A caller that acquires the loop within `max_quick_absence` counts as a quick return.
+  void release(MonotonicTime now, Duration max_quick_absence);
   // Whether the background thread is disabled, and no caller has owned the loop for a while.
   bool is_neglected(MonotonicTime now) const { return now >= neglect_time_.load(); }
   // Whether the owner should release the loop to a caller that has since asked for it.
@@ -45,8 +46,8 @@ class LoopOwnership {
   Timer watchdog_;
   bool is_owned_ = false;
   MonotonicTime acquire_time_;
-  MonotonicTime release_time_;
-  MonotonicTime eager_end_time_;  // Until then, release() enables the background thread.
+  MonotonicTime expected_return_time_;
+  int return_score_ = 0;
   std::atomic<MonotonicTime> contention_time_{};
   std::atomic<MonotonicTime> neglect_time_ = kNever;
   std::atomic<bool> is_background_enabled_ = true;
