@@ -1,22 +1,17 @@
 // A mutex for short critical sections.
 #pragma once
 
+#include <sched.h>
+
 #include <atomic>
 #include <mutex>
 
+#include "runtime/clock.hpp"
+
 namespace interlock::detail {
 
-// Tells the processor that this thread spins.
-inline void pause_processor() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#elif defined(__aarch64__)
-  asm volatile("yield");
-#endif
-}
-
-// Spins for some microseconds before it sleeps, because a wake-up takes far longer than most
-// critical sections. Meets the Lockable requirements.
+// Retries for about as long as a sleep and its wake-up would take, and then sleeps. It yields
+// between tries, so that a preempted holder can run. Meets the Lockable requirements.
 class AdaptiveMutex {
  public:
   void lock() {
@@ -31,14 +26,11 @@ class AdaptiveMutex {
   bool has_sleepers() const { return sleeper_count_.load(std::memory_order_relaxed) != 0; }
 
  private:
-  static constexpr int kSpinCount = 64;
-  static constexpr int kPausesPerSpin = 8;
+  static constexpr Duration kMaxSpinTime = std::chrono::microseconds(100);
 
-  void lock_contended() {
-    for (int spin_index = 0; spin_index < kSpinCount && !has_sleepers(); ++spin_index) {
-      for (int pause_index = 0; pause_index < kPausesPerSpin; ++pause_index) {
-        pause_processor();
-      }
+  [[gnu::noinline]] void lock_contended() {
+    for (const MonotonicTime end_time = read_clock() + kMaxSpinTime; read_clock() < end_time;) {
+      sched_yield();
       if (mutex_.try_lock()) {
         return;
       }
