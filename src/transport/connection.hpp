@@ -34,6 +34,7 @@ class Connection final : public PollHandler {
   ~Connection();
 
   void set_owner(ConnectionOwner& owner) { owner_ = &owner; }
+  const posix::FileDescriptor& get_socket() const { return socket_; }
   MonotonicTime get_start_time() const { return start_time_; }
 
   bool is_connected() const { return is_connected_; }

@@ -7,6 +7,7 @@ namespace {
 
 // Bounds the encryption work for one peer in one loop iteration.
 constexpr std::size_t kMaxSendSize = 128 * 1024;
+constexpr std::uint32_t kSendsPerRoundTripSample = 256;
 
 }  // namespace
 
@@ -110,10 +111,7 @@ void Peer::send_segments(MonotonicTime now) {
     return;
   }
   if (!connection_->is_congested()) {
-    while (session_.has_output(now) && connection_->get_output_size() < kMaxSendSize) {
-      connection_->write_segment(session_.take_segment());
-    }
-    connection_->send_output(session_.has_output(now));
+    connection_->send_output(write_segments(now));
   }
   if (connection_->has_failed()) [[unlikely]] {
     environment_.logger.info("lost the connection to {}: {}", format_member(member_),
@@ -122,6 +120,25 @@ void Peer::send_segments(MonotonicTime now) {
     next_attempt_time_ = now;
     environment_.schedule_advance(now);
   }
+}
+
+bool Peer::write_segments(MonotonicTime now) {
+  if (!session_.has_output(now)) {
+    return false;
+  }
+  if (now < pacer_.get_next_send_time()) {
+    environment_.schedule_advance(pacer_.get_next_send_time());
+    return false;
+  }
+  if (++send_count_ % kSendsPerRoundTripSample == 0) [[unlikely]] {
+    pacer_.set_round_trip(read_min_round_trip(connection_->get_socket()));
+  }
+  pacer_.record_send(now);
+  do {
+    connection_->write_segment(session_.take_segment());
+  } while (session_.has_output(now) && connection_->get_output_size() < kMaxSendSize &&
+           !connection_->has_failed());
+  return session_.has_output(now);
 }
 
 void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset) {

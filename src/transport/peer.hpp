@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "transport/environment.hpp"
+#include "transport/send_pacer.hpp"
 #include "transport/session.hpp"
 #include "transport/socket.hpp"
 
@@ -47,6 +48,8 @@ class Peer final : public ConnectionOwner {
   void handle_progress(MonotonicTime now, Connection& connection) override;
   void receive_segments(MonotonicTime now);
   void send_segments(MonotonicTime now);
+  // Returns whether it has left output that could be sent now.
+  bool write_segments(MonotonicTime now);
   void resume_session(MonotonicTime now, std::uint64_t peer_received_offset);
   void end_session(const Status& cause);
 
@@ -65,6 +68,8 @@ class Peer final : public ConnectionOwner {
   Session session_;
   std::unique_ptr<Connection> connection_;  // Has exchanged hellos.
   std::uint64_t connection_number_ = 0;
+  SendPacer pacer_;
+  std::uint32_t send_count_ = 0;
   bool is_blocked_ = false;
   bool has_ended_ = false;  // Bytes were lost or malformed, so the session can never resume.
 

@@ -1,8 +1,8 @@
 #include "transport/socket.hpp"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <cstring>
 #include <memory>
@@ -94,6 +94,14 @@ posix::FileDescriptor begin_connect(const SocketAddress& address) {
   const int result = connect(socket.get(), get_native_address(address), address.size);
   posix::check_result(result != 0 && errno == EINPROGRESS ? 0 : result, "connect");
   return socket;
+}
+
+Duration read_min_round_trip(const posix::FileDescriptor& socket) {
+  tcp_info statistics{};
+  socklen_t size = sizeof(statistics);
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &statistics, &size);
+  const bool has_sample = statistics.tcpi_min_rtt != UINT32_MAX;
+  return std::chrono::microseconds(has_sample ? statistics.tcpi_min_rtt : 0);
 }
 
 }  // namespace interlock::transport

@@ -26,4 +26,7 @@ Result<posix::FileDescriptor> open_listener(const Address& address);
 // Returns a socket whose connect() is in progress or complete. Throws std::system_error.
 posix::FileDescriptor begin_connect(const SocketAddress& address);
 
+// Returns the lowest round-trip time that TCP has recently measured, or zero without a sample.
+Duration read_min_round_trip(const posix::FileDescriptor& socket);
+
 }  // namespace interlock::transport

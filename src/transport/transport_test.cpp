@@ -9,6 +9,26 @@ namespace {
 using namespace std::chrono_literals;
 using TransportTest = TransportFixture;
 
+// Returns how many sends the pacer allows in 100 ms of a sender that always has output.
+int count_paced_sends(Duration round_trip) {
+  SendPacer pacer;
+  pacer.set_round_trip(round_trip);
+  int send_count = 0;
+  for (MonotonicTime now(1s); now < MonotonicTime(1100ms); now += 10us) {
+    if (now >= pacer.get_next_send_time()) {
+      pacer.record_send(now);
+      ++send_count;
+    }
+  }
+  return send_count;
+}
+
+TEST(SendPacerTest, LimitsRateOnlyOnSlowNetwork) {
+  EXPECT_EQ(count_paced_sends(400us), 10'000);
+  EXPECT_EQ(count_paced_sends(2ms), 201);
+  EXPECT_EQ(count_paced_sends(1s), 101);
+}
+
 TEST_F(TransportTest, DeliversMessagesFromEmptyToLargest) {
   start_endpoints();
   for (const std::size_t size : {std::size_t{0}, std::size_t{1}, kTargetSegmentPayloadSize - 4,
