@@ -15,26 +15,11 @@ Duration get_max_quick_absence(const EventQueue& queue) {
   return is_blocking_call ? std::chrono::microseconds(100) : LoopOwnership::kMaxTakeoverDelay;
 }
 
-}  // namespace
-
-template <typename Sleep>
-void EventLoop::sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& signal,
-                               Sleep&& sleep) {
-  {
-    const EngineHost::Guard guard(host_);
-    if (poll.queue.get_change_count() != poll.change_count) {
-      return;
-    }
-    poll.queue.begin_sleep(signal);
-  }
-  sleep();
-  const EngineHost::Guard guard(host_);
-  poll.queue.end_sleep();
-}
-
+// Calls is_ready() for as long as `policy` allows, and updates `now`. Returns whether it was true.
 template <typename Condition>
-bool EventLoop::spin_until(SpinPolicy& policy, MonotonicTime& now, Condition&& is_ready) {
-  while (policy.should_spin(now, driver_.get_send_time())) {
+bool spin_until(SpinPolicy& policy, MonotonicTime send_time, MonotonicTime& now,
+                Condition&& is_ready) {
+  while (policy.should_spin(now, send_time)) {
     if (is_ready()) {
       return true;
     }
@@ -45,12 +30,29 @@ bool EventLoop::spin_until(SpinPolicy& policy, MonotonicTime& now, Condition&& i
   return false;
 }
 
+}  // namespace
+
+template <typename Sleep>
+void EventLoop::sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& signal,
+                               Sleep&& sleep) {
+  {
+    const EngineHost::Guard guard(host_);
+    if (poll.has_changed()) {
+      return;
+    }
+    poll.queue.begin_sleep(signal);
+  }
+  sleep();
+  const EngineHost::Guard guard(host_);
+  poll.queue.end_sleep();
+}
+
 void EventLoop::run_background() {
   SpinPolicy policy;
   pollfd request{driver_.get_descriptor(), POLLIN};
   while (!host_.is_stopped()) {
     MonotonicTime now = read_clock();
-    spin_until(policy, now,
+    spin_until(policy, driver_.get_send_time(), now,
                [&] { return !ownership_.is_background_enabled() || ::poll(&request, 1, 0) == 1; });
     if (std::exchange(request.revents, 0) == 0) {
       ownership_.wait_in_background();
@@ -102,13 +104,13 @@ bool EventLoop::wait_as_owner(Poll& poll) {
   const auto is_ready = [&] {
     poll_descriptors(poll, false);
     return poll.is_loop_readable || poll.is_watched_readable || poll.now >= poll.deadline ||
-           poll.queue.get_change_count() != poll.change_count;
+           poll.has_changed();
   };
   do {
     poll.is_loop_readable = false;
     if (poll.now >= poll.deadline) {
       poll_descriptors(poll, false);
-    } else if (!spin_until(owner_spin_policy_, poll.now, is_ready)) {
+    } else if (!spin_until(owner_spin_policy_, driver_.get_send_time(), poll.now, is_ready)) {
       sleep_on_queue(poll, owner_signal_, [&] {
         owner_timer_.set_deadline(poll.deadline);
         poll_descriptors(poll, true);
@@ -129,14 +131,22 @@ bool EventLoop::wait_as_owner(Poll& poll) {
 }
 
 void EventLoop::wait_as_follower(Poll& poll) {
+  thread_local SpinPolicy policy;
   const std::shared_ptr<WakeSignal>& signal = poll.queue.get_signal();
+  const MonotonicTime start_time = poll.now;
+  const auto is_ready = [&] { return poll.has_changed() || poll.now >= poll.deadline; };
   while (poll.now < poll.deadline) {
-    sleep_on_queue(poll, signal, [&] {
-      poll.is_watched_readable = signal->wait(poll.deadline - poll.now, poll.watched_descriptor);
-    });
-    if (finish_wait(poll)) {
-      return;
+    if (poll.watched_descriptor >= 0 || !spin_until(policy, start_time, poll.now, is_ready)) {
+      sleep_on_queue(poll, signal, [&] {
+        poll.is_watched_readable = signal->wait(poll.deadline - poll.now, poll.watched_descriptor);
+      });
     }
+    if (finish_wait(poll)) {
+      break;
+    }
+  }
+  if (poll.event_count != 0) {
+    policy.record_input(poll.now);
   }
 }
 

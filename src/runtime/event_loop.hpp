@@ -10,7 +10,7 @@
 namespace interlock::detail {
 
 // One waiting caller reads the sockets itself, so that its round trips need no thread hand-off.
-// Other callers sleep until whichever thread runs the loop has events for them. Thread-safe.
+// Other callers wait until whichever thread runs the loop has events for them. Thread-safe.
 class EventLoop {
  public:
   // Throws std::system_error.
@@ -27,6 +27,8 @@ class EventLoop {
  private:
   // The state of one poll_queue() call.
   struct Poll {
+    bool has_changed() const { return queue.get_change_count() != change_count; }
+
     EventQueue& queue;
     std::span<Event> events;
     MonotonicTime now;
@@ -49,9 +51,6 @@ class EventLoop {
   // Calls sleep() unless the queue has changed. A change meanwhile sets `signal`.
   template <typename Sleep>
   void sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& signal, Sleep&& sleep);
-  // Calls is_ready() for as long as `policy` allows. Returns whether it became true.
-  template <typename Condition>
-  bool spin_until(SpinPolicy& policy, MonotonicTime& now, Condition&& is_ready);
   // Updates the readiness flags of `poll`. With `blocks`, first waits for them, owner_signal_ or
   // owner_timer_.
   void poll_descriptors(Poll& poll, bool blocks);
