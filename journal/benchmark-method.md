@@ -90,3 +90,8 @@ A 1.07 GB trace with 5 MB lines was validated and spooled in 9.3 s and 48 MB.
 Barriers and results could have gone through the shared disk, but that may hold a real database. They
 use value blocks instead. Merging the histories would need a bound on clock error below a handoff time,
 so each host checks only its own, and the report says so.
+
+The publisher first kept its blocks under NL, and a test hung once on 2 cores. A host that polls a block
+can become its master, and when that host leaves, an NL holder cannot vouch for the value, so it turns
+invalid for good. With first-requester placement, 4 of 6 loops of up to four runs hung. Held in PR, the
+blocks survive the rebuild: no hang in 48 runs.

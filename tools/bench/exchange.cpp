@@ -39,10 +39,11 @@ class MemoryExchange final : public Exchange {
   NodeControl& own_control_;
 };
 
-// A value is split into value blocks, which the publisher's NL locks keep alive. Block 0 holds the
-// number of the others, and is written last. Names contain the publisher's incarnation, so a block
-// of an earlier run is never read. A node withdraws its parameters once all have read them, so a
-// node that shows parameters later has gone on to another run.
+// A value is split into value blocks, which the publisher holds in PR: under NL, a block would
+// become invalid when its master leaves. Block 0 holds the number of the others, and is written
+// last. Names contain the publisher's incarnation, so a block of an earlier run is never read. A
+// node withdraws its parameters once all have read them, so a node that shows parameters later has
+// gone on to another run.
 class ClusterExchange final : public Exchange {
  public:
   ClusterExchange(const Plan& plan, Node& node)
@@ -102,7 +103,7 @@ class ClusterExchange final : public Exchange {
       const LockId lock =
           take_value(owner.acquire(get_block_name(step, node_.get_incarnation(), index), Mode::EX));
       require_ok(node_.set_value(lock, bytes));
-      require_ok(node_.convert(lock, Mode::NL));
+      require_ok(node_.convert(lock, Mode::PR));
     };
     std::size_t block_count = 0;
     for (std::size_t offset = 0; offset < value.size(); offset += kMaxValueSize) {
