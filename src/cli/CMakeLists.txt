@@ -1,6 +1,6 @@
 # Each *_command.cpp registers its own subcommand; see command.hpp.
 file(GLOB command_sources CONFIGURE_DEPENDS *_command.cpp)
-add_executable(interlock_cli main.cpp command.cpp ${command_sources})
+add_executable(interlock_cli main.cpp command.cpp operator_support.cpp ${command_sources})
 set_target_properties(interlock_cli PROPERTIES OUTPUT_NAME interlock)
 target_compile_definitions(interlock_cli PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(interlock_cli PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
@@ -12,3 +12,4 @@ add_dependencies(interlock_cli interlock_disk_plugin)
 target_link_libraries(interlock_cli PRIVATE interlock_bench)
 target_link_libraries(interlock_cli PRIVATE interlock_demo)
 target_link_libraries(interlock_cli PRIVATE interlock_server)
+target_link_libraries(interlock_cli PRIVATE interlock_admin_client)

@@ -139,6 +139,32 @@ std::optional<std::uint32_t> Engine::scan_locks(
   });
 }
 
+std::optional<std::uint32_t> Engine::scan_pending_locks(
+    std::uint32_t cursor, std::uint32_t slot_count,
+    const std::function<void(const LockDescription&)>& visit) const {
+  const LockTable& table = components_->requester.get_table();
+  return table.get_requests().scan(cursor, slot_count, [&](PoolIndex request) {
+    if (const PoolIndex lock = table.get_requests()[request].lock; table.is_owned(lock)) {
+      visit(table.describe_lock(lock));
+    }
+  });
+}
+
+std::uint32_t Engine::get_waiting_count() const {
+  return components_->requester.get_table().get_waiting_count();
+}
+
+std::optional<LockDescription> Engine::find_oldest_wait() const {
+  const LockTable& table = components_->requester.get_table();
+  const PoolIndex request = table.get_waits().get_front();
+  return request != 0 ? std::optional(table.describe_lock(table.get_requests()[request].lock))
+                      : std::nullopt;
+}
+
+const RequestMonitor& Engine::get_request_monitor() const {
+  return components_->requester.get_monitor();
+}
+
 const MembershipAgent& Engine::get_membership() const { return components_->membership; }
 
 RebuildProgress Engine::get_rebuild_progress() const { return components_->rebuild.get_progress(); }

@@ -18,6 +18,7 @@
 #include "engine/engine_config.hpp"
 #include "membership/membership.hpp"
 #include "recovery/rebuild_progress.hpp"
+#include "requester/request_monitor.hpp"
 #include "requester/request_types.hpp"
 
 namespace interlock {
@@ -77,6 +78,14 @@ class Engine {
   std::optional<std::uint32_t> scan_locks(
       std::uint32_t cursor, std::uint32_t slot_count,
       const std::function<void(const LockDescription&)>& visit) const;
+  // The same for the locks that have a request. The cost does not depend on the other locks.
+  std::optional<std::uint32_t> scan_pending_locks(
+      std::uint32_t cursor, std::uint32_t slot_count,
+      const std::function<void(const LockDescription&)>& visit) const;
+  // The number of this node's requests that a master has queued, and the one that was queued first.
+  std::uint32_t get_waiting_count() const;
+  std::optional<LockDescription> find_oldest_wait() const;
+  const RequestMonitor& get_request_monitor() const;
 
   const MembershipAgent& get_membership() const;
   RebuildProgress get_rebuild_progress() const;

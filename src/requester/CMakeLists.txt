@@ -1,6 +1,7 @@
 interlock_add_component(
   requester
-  SOURCES delegation_cache.cpp locator.cpp lock_table.cpp master_link.cpp requester.cpp
+  SOURCES delegation_cache.cpp locator.cpp lock_table.cpp master_link.cpp request_monitor.cpp
+          requester.cpp
           requester_answers.cpp requester_background.cpp requester_transactions.cpp
           requester_wait_source.cpp
   LIBRARIES interlock_directory)

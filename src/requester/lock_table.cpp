@@ -231,12 +231,14 @@ void LockTable::set_waiting(PoolIndex lock, bool is_waiting) {
   RequestRecord& request = get_request(lock);
   if (request.is_waiting) {
     waits_.erase(requests_, locks_[lock].request);
+    --waiting_count_;
     ++locks_[lock].version;
   }
   request.is_waiting = is_waiting;
   if (is_waiting) {
     request.queued_time = context_.now;
     waits_.push_back(requests_, locks_[lock].request);
+    ++waiting_count_;
     ++edge_change_count_;
   }
 }

@@ -61,6 +61,7 @@ class LockTable {
   const Pool<RequestRecord>& get_requests() const { return requests_; }
   const Pool<TransactionRecord>& get_transactions() const { return transactions_; }
   const IndexList<RequestRecord>& get_waits() const { return waits_; }
+  std::uint32_t get_waiting_count() const { return waiting_count_; }
   std::uint64_t get_edge_change_count() const { return edge_change_count_; }
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const;
   TransactionSummary summarize_transaction(PoolIndex lock) const;
@@ -81,6 +82,7 @@ class LockTable {
   ValueStore values_;
   boost::intrusive::multiset<RequestRecord> timeouts_;
   IndexList<RequestRecord> waits_;  // Oldest first.
+  std::uint32_t waiting_count_ = 0;
   std::set<std::pair<TransactionId, PoolIndex>> blocking_locks_;
   std::uint64_t edge_change_count_ = 0;
   std::uint64_t last_transaction_sequence_ = 0;

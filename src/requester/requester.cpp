@@ -92,12 +92,12 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
     ++context_.statistics.retryable_count;
     return Status(StatusCode::retryable, "the cluster is overloaded");
   }
-  ++context_.statistics.request_count;
   const RequestFlags flags = request.is_adoption
                                  ? kAdoption | kNoWait
                                  : get_flags(request.options) | predict_upgrade(request.mode);
   const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
   table_.set_transaction(lock, table_.find_transaction(request.transaction), false);
+  count_request(lock);
   table_.begin_request(lock, {.mode = request.mode, .flags = flags}, request.target,
                        request.options.timeout);
   if (must_wait) {
@@ -125,7 +125,7 @@ PoolIndex Requester::grant_covered_lock(const LockRequest& request, PoolIndex de
   ValueStore& values = table_.get_values();
   values.assign(table_[lock].value, values.get_field(table_[delegation].value));
   table_.set_held_mode(lock, request.mode);
-  ++context_.statistics.request_count;
+  count_request(lock);
   report_local_grant(lock, request.mode, request.target);
   return lock;
 }
@@ -174,7 +174,7 @@ Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions&
     return {StatusCode::invalid_argument,
             fmt::format("lock {} already has a pending request", static_cast<std::uint64_t>(id))};
   }
-  ++context_.statistics.request_count;
+  count_request(lock);
   if (table_[lock].binding == Binding::covered) {
     split_covered_lock(lock);
   }
@@ -219,6 +219,11 @@ void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& op
   link_.send_update(lock);
 }
 
+void Requester::count_request(PoolIndex lock) {
+  ++context_.statistics.request_count;
+  monitor_.record_request(context_.now, table_[lock].name);
+}
+
 void Requester::commit_staged_value(PoolIndex lock) {
   LockRecord& record = table_[lock];
   if (record.has_staged_value) {
@@ -231,6 +236,7 @@ void Requester::commit_staged_value(PoolIndex lock) {
 
 void Requester::report_local_grant(PoolIndex lock, Mode mode, EventTarget target) {
   ++context_.statistics.local_grant_count;
+  monitor_.record_grant(Duration::zero());
   report_grant(lock, mode, target);
 }
 

@@ -5,6 +5,7 @@
 
 #include "requester/delegation_cache.hpp"
 #include "requester/master_link.hpp"
+#include "requester/request_monitor.hpp"
 #include "requester/requester_limits.hpp"
 #include "requester/upgrade_predictor.hpp"
 
@@ -68,6 +69,7 @@ class Requester {
   bool holds_write_lock() const;
 
   const LockTable& get_table() const { return table_; }
+  const RequestMonitor& get_monitor() const { return monitor_; }
   std::uint32_t get_delegation_count() const { return delegations_.get_size(); }
 
  private:
@@ -86,6 +88,7 @@ class Requester {
   RequestFlags predict_upgrade(Mode mode);
   void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
   void convert_down(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
+  void count_request(PoolIndex lock);
   void commit_staged_value(PoolIndex lock);
   void report_local_grant(PoolIndex lock, Mode mode, EventTarget target);
   void report_grant(PoolIndex lock, Mode mode, EventTarget target);
@@ -122,6 +125,7 @@ class Requester {
   MasterLink link_;
   DelegationCache delegations_;
   UpgradePredictor upgrade_predictor_;
+  RequestMonitor monitor_;
   std::deque<EndingTransaction> ending_transactions_;
   std::deque<LockId> withheld_grants_;
   // Pending requests are resent first, since somebody waits for them.

@@ -54,6 +54,7 @@ void Requester::deliver_grant(PoolIndex lock) {
   const RequestRecord request = table_.get_request(lock);
   table_.end_request(lock);
   table_.set_held_mode(lock, request.request.mode);
+  monitor_.record_grant(context_.now - request.start_time);
   report_grant(lock, request.request.mode, request.target);
   if (request.needs_update_after_grant) {
     link_.send_update(lock);

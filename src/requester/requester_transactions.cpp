@@ -137,6 +137,11 @@ std::size_t Requester::abort_transaction(TransactionId id) {
       context_.emit_event(transaction.notice_target, {.type = EventType::abort_requested});
     }
   });
+  // A lock outside any transaction has a transaction ID of its own, which contains its lock ID.
+  if (const PoolIndex lock = table_.find_lock(static_cast<LockId>(id.sequence));
+      lock != 0 && table_[lock].transaction == 0 && table_.summarize_transaction(lock).id == id) {
+    active_locks.push_back(lock);
+  }
   for (const PoolIndex lock : active_locks) {
     if (table_[lock].request != 0 && !awaits_acknowledgement(lock)) {
       fail_request(lock, StatusCode::cancelled);

@@ -36,6 +36,10 @@ class IoDriver final : public transport::TransportListener, public transport::Po
   // When this node last sent to a peer.
   MonotonicTime get_send_time() const { return send_time_.load(std::memory_order_relaxed); }
 
+  // Precedes the first run_iteration(). `handler` runs under the driver's mutex.
+  void set_operator_handler(std::function<void(posix::FileDescriptor)> handler) {
+    operator_handler_ = std::move(handler);
+  }
   void set_blocked_nodes(NodeMask nodes);
   // Sends the last output, and closes the port and every connection. Idempotent.
   void close();
@@ -43,6 +47,9 @@ class IoDriver final : public transport::TransportListener, public transport::Po
  private:
   Status receive_messages(MemberId sender, std::string_view bytes) override;
   void handle_connection_refused(MemberId peer) override;
+  void adopt_operator_connection(posix::FileDescriptor socket) override {
+    operator_handler_(std::move(socket));
+  }
   // The timer only ends the wait. Each iteration compares the deadlines with the clock.
   void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override {}
 
@@ -57,6 +64,7 @@ class IoDriver final : public transport::TransportListener, public transport::Po
   MonotonicTime iteration_time_;
   std::atomic<MonotonicTime> send_time_{};
   EngineOutput output_;
+  std::function<void(posix::FileDescriptor)> operator_handler_;
   // Both are null after close().
   std::unique_ptr<transport::Transport> transport_;
   std::unique_ptr<DiskControlClient> control_client_;

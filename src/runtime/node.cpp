@@ -1,6 +1,5 @@
 // Node and SubmissionBatch, and the internal hooks on a Node.
 #include "runtime/blocking_call.hpp"
-#include "runtime/engine_access.hpp"
 #include "runtime/fault_injection.hpp"
 #include "runtime/handle_access.hpp"
 
@@ -204,18 +203,6 @@ Statistics Node::get_statistics() const {
 }
 
 Status Node::leave() { return runtime_->leave(); }
-
-void run_on_engine(Node& node, const std::function<void(Engine&)>& function) {
-  Runtime& runtime = HandleAccess::get_runtime(node);
-  {
-    EngineHost& host = runtime.get_host();
-    const EngineHost::Guard guard(host);
-    host.set_time(detail::read_clock());
-    function(host.get_engine());
-    host.refresh_membership();
-  }
-  runtime.get_driver().flush();
-}
 
 void set_blocked_peers(Node& node, NodeMask peers) {
   HandleAccess::get_runtime(node).get_driver().set_blocked_nodes(peers);

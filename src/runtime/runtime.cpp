@@ -67,7 +67,7 @@ Result<std::shared_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
     return status;
   }
   return runtime;
-} catch (const std::system_error& error) {
+} catch (const std::runtime_error& error) {
   return Status(StatusCode::io_error, error.what());
 } catch (const std::invalid_argument& error) {
   return Status(StatusCode::invalid_argument, error.what());
@@ -78,9 +78,13 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
     : config_(std::move(config)),
       log_(engine_config.membership.node),
       host_(engine_config, log_, [this] { loop_.request_stop(); }),
-      driver_(config_, std::move(keys), std::move(listening_socket), host_, log_.get_logger()),
+      driver_(config_, keys, std::move(listening_socket), host_, log_.get_logger()),
       loop_(host_, driver_),
       disk_(host_),
+      inspector_{config_, engine_config.membership.node,
+                 std::bind_front(&Runtime::run_on_engine, this)},
+      operator_endpoint_(inspector_, std::move(keys), log_.get_logger()),
+      metrics_endpoint_(inspector_),
       background_thread_(posix::start_thread_without_signals([this] { run_background(); })) {}
 
 Runtime::~Runtime() { stop("the join was abandoned"); }
@@ -132,9 +136,22 @@ Status Runtime::leave() {
   return is_confirmed ? Status() : Status(StatusCode::timeout, host_.get_status().reason);
 }
 
+void Runtime::run_on_engine(const std::function<void(Engine&)>& function) {
+  {
+    const EngineHost::Guard guard(host_);
+    host_.set_time(read_clock());
+    function(host_.get_engine());
+  }
+  driver_.flush();
+}
+
 void Runtime::run_background() {
   pthread_setname_np(pthread_self(), "interlock-loop");
+  driver_.set_operator_handler(
+      std::bind_front(&admin::OperatorEndpoint::adopt_connection, &operator_endpoint_));
   loop_.run_background();
+  metrics_endpoint_.stop();
+  operator_endpoint_.stop();
   {
     const EngineHost::Guard guard(host_);
     raise_seen_revision(config_.cluster_id,

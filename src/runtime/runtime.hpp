@@ -6,6 +6,8 @@
 #include <thread>
 #include <type_traits>
 
+#include "admin/metrics_endpoint.hpp"
+#include "admin/operator_endpoint.hpp"
 #include "runtime/disk_operations.hpp"
 #include "runtime/event_loop.hpp"
 
@@ -21,7 +23,7 @@ class Runtime {
   // Implements Node::open().
   static Result<std::shared_ptr<Runtime>> open(const std::filesystem::path& config_path, NodeId id,
                                                const NodeOptions& options);
-  // Throws std::system_error and std::invalid_argument.
+  // Throws std::runtime_error and std::invalid_argument.
   Runtime(ClusterConfig config, const EngineConfig& engine_config, std::vector<PresharedKey> keys,
           posix::FileDescriptor listening_socket);
   Runtime(const Runtime&) = delete;
@@ -61,6 +63,8 @@ class Runtime {
 
  private:
   Status join(const NodeOptions& options);
+  // The admin::EngineRunner of the endpoints.
+  void run_on_engine(const std::function<void(Engine&)>& function);
   void run_background();
   // Stops the node at once unless it has stopped, and waits for the background thread.
   void stop(std::string reason);
@@ -71,6 +75,9 @@ class Runtime {
   IoDriver driver_;
   EventLoop loop_;
   DiskOperations disk_;
+  const admin::NodeInspector inspector_;
+  admin::OperatorEndpoint operator_endpoint_;
+  admin::MetricsEndpoint metrics_endpoint_;
   std::mutex leave_mutex_;
   std::thread background_thread_;
 };

@@ -53,6 +53,10 @@ void Acceptor::handle_events(MonotonicTime now, std::uint32_t /*events*/) {
 }
 
 void Acceptor::handle_progress(MonotonicTime now, Connection& connection) {
+  if (connection.is_from_operator()) {
+    environment_.listener.adopt_operator_connection(take_handshake(connection)->take_socket());
+    return;
+  }
   if (const std::optional<Segment> segment = connection.read_segment()) {
     receive_hello(now, take_handshake(connection), *segment);
     return;

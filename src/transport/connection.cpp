@@ -28,6 +28,11 @@ Connection::Connection(posix::FileDescriptor socket, ConnectionRole role, Poller
 
 Connection::~Connection() { poller_.remove(socket_.get(), *this); }
 
+posix::FileDescriptor Connection::take_socket() {
+  poller_.remove(socket_.get(), *this);
+  return std::move(socket_);
+}
+
 void Connection::start_tls(TlsContext& context) {
   tls_.emplace(context, role_);
   if (role_ == ConnectionRole::client) {
@@ -114,6 +119,13 @@ void Connection::finish_connect() {
 
 void Connection::receive_input() {
   std::array<char, kReceiveBufferSize> buffer;
+  if (!has_received_ && role_ == ConnectionRole::server) [[unlikely]] {
+    is_from_operator_ =
+        recv(socket_.get(), buffer.data(), 1, MSG_PEEK) == 1 && buffer[0] == kOperatorPreamble;
+    if (is_from_operator_) {
+      return;
+    }
+  }
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (size > 0) {
     has_received_ = true;

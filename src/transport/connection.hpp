@@ -11,6 +11,9 @@
 
 namespace interlock::transport {
 
+// An operator's client sends this byte before its TLS handshake. No TLS record starts with it.
+inline constexpr char kOperatorPreamble = 'O';
+
 class Connection;
 
 class ConnectionOwner {
@@ -45,6 +48,10 @@ class Connection final : public PollHandler {
   // Whether any byte has arrived. A probe sends none.
   bool has_received() const { return has_received_; }
   const std::string& get_error() const { return error_; }
+  // Whether a server's first byte is kOperatorPreamble. It then reads nothing.
+  bool is_from_operator() const { return is_from_operator_; }
+  // Unregisters the socket, and passes it to the caller, which must then destroy the connection.
+  posix::FileDescriptor take_socket();
 
   // Needs is_connected(), and precedes the first read.
   void start_tls(TlsContext& context);
@@ -82,6 +89,7 @@ class Connection final : public PollHandler {
   bool is_congested_ = false;
   bool is_refused_ = false;
   bool has_received_ = false;
+  bool is_from_operator_ = false;
 };
 
 }  // namespace interlock::transport

@@ -1,5 +1,9 @@
 #include "transport/poller.hpp"
 
+#include <poll.h>
+
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "posix/system_call.hpp"
 
@@ -26,6 +30,14 @@ void Poller::remove(int descriptor, const PollHandler& handler) {
       ready_events_[index].data.ptr = nullptr;
     }
   }
+}
+
+void Poller::wait_until(MonotonicTime deadline) const {
+  using namespace std::chrono_literals;
+  const Duration timeout = std::max(deadline - std::chrono::steady_clock::now(), 0ns);
+  const timespec interval{timeout / 1s, (timeout % 1s).count()};
+  pollfd request{epoll_.get(), POLLIN};
+  ppoll(&request, 1, &interval, nullptr);
 }
 
 void Poller::dispatch(MonotonicTime now) {

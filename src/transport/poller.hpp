@@ -34,6 +34,8 @@ class Poller {
   // `handler` is not called again, not even by a dispatch() in progress.
   void remove(int descriptor, const PollHandler& handler);
 
+  // Blocks until a descriptor is ready or `deadline` has come, and sometimes returns earlier.
+  void wait_until(MonotonicTime deadline) const;
   // Calls the handler of each ready descriptor once. Never blocks.
   void dispatch(MonotonicTime now);
 

@@ -8,6 +8,7 @@
 #include "base/member_id.hpp"
 #include "base/time.hpp"
 #include "config/cluster_config.hpp"
+#include "posix/file_descriptor.hpp"
 
 namespace interlock::transport {
 
@@ -46,6 +47,8 @@ class TransportListener {
   virtual Status receive_messages(MemberId sender, std::string_view bytes) = 0;
   // Repeated for as long as the port of the member `peer` refuses connections.
   virtual void handle_connection_refused(MemberId peer) = 0;
+  // The first unread byte of `socket` is kOperatorPreamble. The default closes it.
+  virtual void adopt_operator_connection(posix::FileDescriptor /*socket*/) {}
 
  protected:
   ~TransportListener() = default;

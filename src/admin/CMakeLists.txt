@@ -1,0 +1,16 @@
+# The endpoints inside every node.
+interlock_add_component(admin
+  SOURCES activity_task.cpp chunks.cpp holders_task.cpp lock_list_task.cpp messages.cpp
+          metrics_endpoint.cpp metrics_text.cpp node_inspector.cpp operator_endpoint.cpp
+          query_task.cpp
+  LIBRARIES interlock_engine interlock_transport)
+set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
+                            INTERLOCK_VERSION="${PROJECT_VERSION}")
+
+# What the operator commands do on their own host.
+interlock_add_component(admin_client
+  SOURCES client/activity_report.cpp client/blocker_graph.cpp client/blocker_tree.cpp
+          client/cluster_client.cpp client/diagnosis.cpp client/formatting.cpp
+          client/node_exchange.cpp client/record_client.cpp client/report_json.cpp
+          client/text_table.cpp
+  LIBRARIES interlock_admin interlock_disk nlohmann_json::nlohmann_json)

@@ -1,0 +1,74 @@
+#include "admin/client/cluster_client.hpp"
+
+#include <future>
+
+#include "admin/client/node_exchange.hpp"
+
+namespace interlock::admin {
+
+void ClusterClient::survey_cluster(NodeMask selected_nodes) {
+  survey_ = {};
+  auto disk = std::async(std::launch::async,
+                         [this] { return RecordClient(config_, timeout_).read_record(); });
+  for (const NodeConfig& node : config_.nodes) {
+    survey_.nodes[node.id] = {.address = node.address, .is_configured = true};
+  }
+  query_status(kAllNodes);
+  survey_.disk = disk.get();
+  if (survey_.disk.is_ok() && survey_.disk->revision >= survey_.newest.revision) {
+    survey_.newest = *survey_.disk;
+  }
+  query_status(add_recorded_members());
+  std::erase_if(survey_.nodes, [selected_nodes](const auto& entry) {
+    return (selected_nodes & get_node_bit(entry.first)) == 0;
+  });
+}
+
+std::map<NodeId, std::string> ClusterClient::send_query(QueryType type, const std::string& query,
+                                                        NodeMask nodes) {
+  std::vector<NodeId> targets;
+  std::vector<NodeRequest> requests;
+  for (const auto& [id, node] : survey_.nodes) {
+    if (node.error.empty() && (nodes & get_node_bit(id)) != 0) {
+      const QueryHeader header{.cluster_id = config_.cluster_id, .node = id, .type = type};
+      targets.push_back(id);
+      requests.push_back({node.address, encode(header) + query});
+    }
+  }
+  auto results = exchange_messages(config_.key_file, keys_, requests, timeout_);
+  std::map<NodeId, std::string> answers;
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    if (results[index].is_ok()) {
+      answers[targets[index]] = std::move(*results[index]);
+    } else {
+      survey_.nodes[targets[index]].error = results[index].get_status().get_message();
+    }
+  }
+  return answers;
+}
+
+void ClusterClient::query_status(NodeMask nodes) {
+  for (auto& [id, report] : query_nodes(StatusQuery{}, nodes)) {
+    if (report.record.epoch != 0 && report.record_revision > survey_.newest.revision) {
+      survey_.newest = {report.record_revision, report.record};
+    }
+    survey_.nodes[id].report = std::move(report);
+  }
+}
+
+NodeMask ClusterClient::add_recorded_members() {
+  NodeMask added_nodes = 0;
+  for (const MemberEntry& member : survey_.newest.record.members) {
+    const Result<Address> address = parse_address(member.address);
+    KnownNode& node = survey_.nodes[get_node(member.id)];
+    if (!address.is_ok()) {
+      node.error = address.get_status().get_message();
+    } else if (node.address != *address && !(node.report && node.report->self >= member.id)) {
+      node = {.address = *address, .is_configured = node.is_configured};
+      added_nodes |= get_node_bit(get_node(member.id));
+    }
+  }
+  return added_nodes;
+}
+
+}  // namespace interlock::admin

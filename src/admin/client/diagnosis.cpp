@@ -1,0 +1,286 @@
+#include "admin/client/diagnosis.hpp"
+
+#include <fmt/format.h>
+
+#include "admin/client/formatting.hpp"
+#include "base/text.hpp"
+#include "membership/event_text.hpp"
+
+namespace interlock::admin {
+namespace {
+
+constexpr Duration kLongWaitAge = std::chrono::seconds(1);
+
+class Diagnoser {
+ public:
+  explicit Diagnoser(const Survey& survey) : survey_(survey), record_(survey.newest.record) {
+    for (const auto& [id, node] : survey.nodes) {
+      if (node.report && node.report->is_member() && is_recorded(node.report->self)) {
+        members_[id] = &*node.report;
+      }
+    }
+  }
+
+  Diagnosis run_checks() && {
+    check_disk();
+    check_nodes();
+    check_links();
+    check_leases();
+    check_rebuild();
+    check_departures();
+    check_limits();
+    check_waits();
+    check_uniformity("mixed_versions", "run different versions",
+                     [](const NodeReport& report) { return report.version; });
+    check_uniformity("mixed_keys", "have different key files", [](const NodeReport& report) {
+      return fmt::format("[{}]", fmt::join(report.key_identities, ","));
+    });
+    return std::move(diagnosis_);
+  }
+
+ private:
+  void add_problem(const char* code, NodeMask nodes, std::string message) {
+    diagnosis_.problems.push_back({code, nodes, std::move(message)});
+  }
+
+  // A node may have joined after the newest record was read.
+  bool is_recorded(MemberId member) const {
+    const MemberEntry* entry = record_.find_member(get_node(member));
+    return entry != nullptr && entry->id == member;
+  }
+
+  template <typename Predicate>
+  NodeMask select_members(Predicate&& is_selected) const {
+    NodeMask nodes = 0;
+    for (const auto& [id, report] : members_) {
+      nodes |= is_selected(*report) ? get_node_bit(id) : 0;
+    }
+    return nodes;
+  }
+
+  void check_disk() {
+    if (!survey_.disk.is_ok()) {
+      const bool is_renewing = select_members(std::mem_fn(&NodeReport::has_lease)) != 0;
+      add_problem(
+          "disk_unavailable", 0,
+          survey_.disk.get_status().get_message() +
+              (is_renewing ? ". Members still hold leases, so only this host may be affected"
+                           : ". Until it is back, no grant is delivered and no node joins "
+                             "or is evicted; held locks stay held"));
+    }
+  }
+
+  void check_nodes() {
+    if (members_.empty()) {
+      const NodeMask listed_nodes = record_.get_member_nodes();
+      add_problem("no_members", 0,
+                  listed_nodes == 0
+                      ? "no node runs as a member"
+                      : fmt::format("no member answers; the record of epoch {} lists {}. If they "
+                                    "are down, start any node: it evicts and recovers the others",
+                                    record_.epoch, format_nodes(listed_nodes)));
+    }
+    for (const auto& [id, node] : survey_.nodes) {
+      if (members_.contains(id)) {
+        continue;
+      }
+      const std::string silence = fmt::format("node {} at {} does not answer ({})", id,
+                                              format_address(node.address), node.error);
+      if (node.report) {
+        add_problem(
+            "not_member", get_node_bit(id),
+            fmt::format("node {} runs but is not a member: {}", id, describe_state(*node.report)));
+      } else if (survey_.is_member(id)) {
+        add_problem("member_unreachable", get_node_bit(id), silence + describe_peer_view(id));
+      } else {
+        add_problem("node_down", get_node_bit(id), silence + describe_absence(id));
+      }
+    }
+  }
+
+  static std::string describe_state(const NodeReport& report) {
+    return report.is_member() ? "it has not yet seen its eviction"
+                              : fmt::format("{}, {}", get_member_state_name(report.state),
+                                            escape_bytes(report.state_reason));
+  }
+
+  std::string describe_peer_view(NodeId node) const {
+    for (const auto& [id, report] : members_) {
+      for (const MemberHealth& health : report->member_health) {
+        if (get_node(health.member) == node) {
+          return fmt::format(
+              "; node {} last heard from it {} ago, and its disk heartbeat is {} old", id,
+              format_duration(health.peer_silence), format_duration(health.heartbeat_age));
+        }
+      }
+    }
+    return "";
+  }
+
+  std::string describe_absence(NodeId node) const {
+    if (record_.epoch == 0) {
+      return "";
+    }
+    std::string text = " and is not a member";
+    if ((record_.kept_out_nodes & get_node_bit(node)) != 0) {
+      return text + "; an operator keeps it out until `interlock admit`";
+    }
+    const auto& events = (survey_.disk.is_ok() ? survey_.disk->record : record_).events;
+    const auto last = std::find_if(events.rbegin(), events.rend(), [node](const auto& event) {
+      return get_node(event.member) == node && (event.type == MembershipEventType::evicted ||
+                                                event.type == MembershipEventType::left);
+    });
+    if (last != events.rend()) {
+      text += fmt::format(": {} at {}", get_membership_event_type_name(last->type),
+                          format_time(last->time));
+      if (last->type == MembershipEventType::evicted) {
+        text += fmt::format(", cause={}", get_eviction_cause_name(last->evidence.cause));
+      }
+    }
+    return text;
+  }
+
+  void check_links() {
+    for (const auto& [id, report] : members_) {
+      for (const MemberHealth& health : report->member_health) {
+        const NodeId peer = get_node(health.member);
+        if (members_.contains(peer) && is_recorded(health.member) &&
+            health.peer_silence > record_.timing.suspicion_timeout / 2) {
+          add_problem("link_down", get_node_bit(id) | get_node_bit(peer),
+                      fmt::format("node {} has received nothing from node {} for {}", id, peer,
+                                  format_duration(health.peer_silence)));
+        }
+      }
+    }
+  }
+
+  void check_leases() {
+    const NodeMask nodes = select_members(std::not_fn(&NodeReport::has_lease));
+    NodeMask provisional_nodes = 0;
+    for (const MemberEntry& member : record_.members) {
+      provisional_nodes |= member.is_provisional ? get_node_bit(get_node(member.id)) & nodes : 0;
+    }
+    if (provisional_nodes != 0) {
+      add_problem("provisional_member", provisional_nodes,
+                  fmt::format("no grant is delivered on {} until fewer departures await recovery",
+                              format_nodes(provisional_nodes)));
+    }
+    if (const NodeMask lapsed_nodes = nodes & ~provisional_nodes) {
+      add_problem("lease_lapsed", lapsed_nodes,
+                  fmt::format("the lease has lapsed on {}: no grant is delivered there until a "
+                              "renewal reaches the disk",
+                              format_nodes(lapsed_nodes)));
+    }
+  }
+
+  // The member in the earliest phase is the one for which the others wait.
+  void check_rebuild() {
+    const NodeReport* slowest = nullptr;
+    for (const auto& [id, report] : members_) {
+      if (slowest == nullptr || report->rebuild_phase < slowest->rebuild_phase) {
+        slowest = report;
+      }
+    }
+    if (slowest != nullptr && slowest->rebuild_phase != RebuildPhase::complete) {
+      add_problem("rebuild_incomplete", slowest->awaited_nodes,
+                  fmt::format("the rebuild of epoch {} has run for {}, and its phase `{}` waits "
+                              "for {}",
+                              slowest->record.epoch, format_duration(slowest->rebuild_age),
+                              get_rebuild_phase_name(slowest->rebuild_phase),
+                              describe_rebuild_wait(*slowest)));
+    }
+  }
+
+  static std::string describe_rebuild_wait(const NodeReport& report) {
+    switch (report.rebuild_phase) {
+      case RebuildPhase::fencing:
+        return "the disk to fence the former members, and for their leases to expire";
+      case RebuildPhase::recovering:
+        return "the recovery of the former members";
+      case RebuildPhase::resuming:
+        return "the purge of the former members' locks";
+      default:
+        return report.awaited_nodes != 0 ? format_nodes(report.awaited_nodes) : "local work";
+    }
+  }
+
+  void check_departures() {
+    const View view = record_.make_view();
+    const MemberId handler = view.get_oldest_member(view.nodes_with_recovery_handler);
+    for (const Departure& departure : record_.departures) {
+      std::string awaited = "the rebuild is complete";
+      if (departure.needs_recovery && handler != MemberId::none) {
+        awaited = fmt::format("the recovery handler on node {} completes", get_node(handler));
+      } else if (departure.needs_recovery && departure.had_recovery_handler) {
+        awaited = "a node with a recovery handler joins; no member has one";
+      }
+      add_problem("recovery_pending", get_node_bit(get_node(departure.member)),
+                  fmt::format("the locks of node {} (incarnation {}) stay in force until {}",
+                              get_node(departure.member), get_incarnation_number(departure.member),
+                              awaited));
+    }
+  }
+
+  void check_limits() {
+    for (const auto& [id, report] : members_) {
+      for (const auto& [statistic, limit] :
+           {std::pair("lock_count", report->max_lock_count),
+            std::pair("transaction_count", report->max_transaction_count)}) {
+        if (report->get_statistic(statistic) >= limit) {
+          add_problem("limit_reached", get_node_bit(id),
+                      fmt::format("node {} has reached max_{}={}, and refuses new requests", id,
+                                  statistic, limit));
+        }
+      }
+    }
+  }
+
+  void check_waits() {
+    std::uint64_t waiting_count = 0;
+    const LockEntry* oldest = nullptr;
+    for (const auto& [id, report] : members_) {
+      waiting_count += report->waiting_count;
+      const std::optional<LockEntry>& wait = report->oldest_wait;
+      if (wait && (oldest == nullptr || wait->wait_age > oldest->wait_age)) {
+        oldest = &*wait;
+      }
+    }
+    if (oldest != nullptr && oldest->wait_age >= kLongWaitAge) {
+      diagnosis_.warnings.push_back(
+          {"long_wait", get_node_bit(oldest->node),
+           fmt::format("{} queued; the oldest has waited {} for {} on {}. `interlock blockers` "
+                       "shows who holds it",
+                       format_count(waiting_count, "request"), format_duration(oldest->wait_age),
+                       get_mode_name(oldest->requested_mode.value_or(Mode::NL)),
+                       escape_bytes(oldest->name))});
+    }
+  }
+
+  void check_uniformity(const char* code, std::string_view difference,
+                        std::string (*get_value)(const NodeReport&)) {
+    std::map<std::string, NodeMask> nodes_by_value;
+    for (const auto& [id, report] : members_) {
+      nodes_by_value[get_value(*report)] |= get_node_bit(id);
+    }
+    std::vector<std::string> groups;
+    groups.reserve(nodes_by_value.size());
+    for (const auto& [value, nodes] : nodes_by_value) {
+      groups.push_back(fmt::format("{} on {}", escape_bytes(value), format_nodes(nodes)));
+    }
+    if (groups.size() > 1) {
+      diagnosis_.warnings.push_back(
+          {code, 0, fmt::format("the members {}: {}", difference, fmt::join(groups, "; "))});
+    }
+  }
+
+  const Survey& survey_;
+  const MembershipRecord& record_;
+  std::map<NodeId, const NodeReport*> members_;  // Those that answered.
+  Diagnosis diagnosis_;
+};
+
+}  // namespace
+
+Diagnosis diagnose_cluster(const Survey& survey) { return Diagnoser(survey).run_checks(); }
+
+}  // namespace interlock::admin

@@ -1,0 +1,86 @@
+#include "admin/client/record_client.hpp"
+
+#include <fmt/core.h>
+
+#include "protocol/codec.hpp"
+
+namespace interlock::admin {
+namespace {
+
+constexpr int kMaxSwapCount = 100;
+
+}  // namespace
+
+RecordClient::RecordClient(const ClusterConfig& config, Duration timeout)
+    : address_(format_address(config.disk.address)),
+      timeout_(timeout),
+      client_(config, [this](ControlReply reply) {
+        const std::lock_guard lock(mutex_);
+        if (reply.id > newest_reply_.id) {
+          newest_reply_ = std::move(reply);
+          reply_arrived_.notify_one();
+        }
+      }) {}
+
+Result<StoredRecord> RecordClient::read_record() try {
+  const Result<ControlReply> reply = run_request({.operation = ControlOperation::read_record});
+  if (!reply.is_ok()) {
+    return reply.get_status();
+  }
+  return reply->revision == 0 ? StoredRecord{}
+                              : StoredRecord{reply->revision, decode_record(reply->bytes)};
+} catch (const ProtocolError& error) {
+  return make_error(fmt::format("its membership record is invalid: {}", error.what()));
+}
+
+Result<MembershipRecord> RecordClient::update_record(
+    const std::function<bool(MembershipRecord&)>& change) {
+  for (int swap_count = 0; swap_count < kMaxSwapCount; ++swap_count) {
+    Result<StoredRecord> stored = read_record();
+    if (!stored.is_ok()) {
+      return stored.get_status();
+    }
+    if (stored->revision == 0) {
+      return make_error("it has no membership record, because no node has ever joined");
+    }
+    if (!change(stored->record)) {
+      return stored->record;
+    }
+    const Result<ControlReply> reply = run_request({.operation = ControlOperation::swap_record,
+                                                    .revision = stored->revision,
+                                                    .bytes = encode_record(stored->record)});
+    if (!reply.is_ok()) {
+      return Status(StatusCode::io_error,
+                    reply.get_status().get_message() + "; the change may still take effect");
+    }
+    if (reply->outcome == ControlOutcome::ok) {
+      return stored->record;
+    }
+  }
+  return make_error(fmt::format("the record changed during each of {} attempts", kMaxSwapCount));
+}
+
+Status RecordClient::fence_member(MemberId member) {
+  return run_request({.operation = ControlOperation::fence, .target = member}).get_status();
+}
+
+Result<ControlReply> RecordClient::run_request(ControlRequest request) {
+  request.id = ++last_request_id_;
+  client_.submit(std::move(request));
+  std::unique_lock lock(mutex_);
+  if (!reply_arrived_.wait_for(lock, timeout_,
+                               [this] { return newest_reply_.id == last_request_id_; })) {
+    return make_error(
+        fmt::format("no answer within {} ms", timeout_ / std::chrono::milliseconds(1)));
+  }
+  if (newest_reply_.outcome > ControlOutcome::mismatch) {
+    return make_error(newest_reply_.bytes);
+  }
+  return newest_reply_;
+}
+
+Status RecordClient::make_error(std::string_view cause) const {
+  return {StatusCode::io_error, fmt::format("cannot use the disk at {}: {}", address_, cause)};
+}
+
+}  // namespace interlock::admin

@@ -1,0 +1,43 @@
+// An operator's access to the membership record on the shared disk. It needs no running node.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "disk/disk_client.hpp"
+#include "membership/membership_record.hpp"
+
+namespace interlock::admin {
+
+struct StoredRecord {
+  std::uint64_t revision = 0;  // 0 until the first node joins; the record is then empty.
+  MembershipRecord record;
+};
+
+// Each disk operation blocks for at most `timeout`. Every failure is io_error. Not thread-safe.
+class RecordClient {
+ public:
+  RecordClient(const ClusterConfig& config, Duration timeout);
+
+  Result<StoredRecord> read_record();
+  // Applies `change` to the newest record, again after each lost race, and stores the result if
+  // `change` returns true. Returns the final record.
+  Result<MembershipRecord> update_record(const std::function<bool(MembershipRecord&)>& change);
+  Status fence_member(MemberId member);
+
+ private:
+  // The outcome of a returned reply is ok or mismatch.
+  Result<ControlReply> run_request(ControlRequest request);
+  Status make_error(std::string_view cause) const;
+
+  const std::string address_;
+  const Duration timeout_;
+  std::uint64_t last_request_id_ = 0;
+  std::mutex mutex_;
+  std::condition_variable reply_arrived_;
+  ControlReply newest_reply_;  // Under mutex_.
+  DiskControlClient client_;
+};
+
+}  // namespace interlock::admin

@@ -1,0 +1,22 @@
+// Text forms of JSON reports, so that both outputs of a command show the same values.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "admin/client/report_json.hpp"
+
+namespace interlock::admin {
+
+struct Column {
+  const char* title;
+  const char* key;
+};
+
+// Returns "-" for a missing, null or empty value, and a duration for a key that ends with _ms.
+// Strings appear as they are, so they must already be escaped.
+std::string format_field(const Json& object, std::string_view key);
+// Returns a header line, and one line per element of the array `rows`.
+std::string format_table(const Json& rows, std::span<const Column> columns);
+
+}  // namespace interlock::admin

@@ -1,0 +1,14 @@
+// The tasks of the queries that scan locks. See query_task.hpp.
+#pragma once
+
+#include "admin/query_task.hpp"
+
+namespace interlock::admin {
+
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const LocksQuery& query);
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const WaitsQuery& query);
+// Both throw ProtocolError for a query that is out of range.
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const HoldersQuery& query);
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const ActivityQuery& query);
+
+}  // namespace interlock::admin

@@ -1,0 +1,178 @@
+// The operator protocol: one query and its report per connection. See docs/operator-protocol.md.
+// The order of the fields below is part of the format.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "deadlock/deadlock_report.hpp"
+#include "membership/membership.hpp"
+#include "recovery/rebuild_progress.hpp"
+
+namespace interlock::admin {
+
+inline constexpr std::uint32_t kOperatorProtocolVersion = 1;
+// The most locks, resources or cycle participants in one list of one node's report.
+inline constexpr std::uint32_t kMaxEntryCount = 20'000;
+// The most names, and the most transactions, in a HoldersQuery.
+inline constexpr std::size_t kMaxFilterCount = 50'000;
+
+enum class QueryType : std::uint8_t { status, activity, locks, waits, holders, deadlocks, abort };
+
+// Precedes each query.
+struct QueryHeader {
+  std::uint32_t version = kOperatorProtocolVersion;
+  std::string cluster_id;
+  NodeId node = 0;
+  QueryType type = QueryType::status;
+};
+
+// One lock, held or pending.
+struct LockEntry {
+  NodeId node = 0;
+  LockId lock = LockId::none;
+  std::string name;
+  TransactionId transaction;
+  std::string label;
+  std::optional<NodeId> master;
+  std::optional<Mode> held_mode;
+  std::optional<Mode> requested_mode;
+  std::uint64_t sequence = 0;  // Orders queued requests; 0 if not queued.
+  Duration hold_age{};
+  Duration wait_age{};
+};
+
+struct NamedCount {
+  std::string name;
+  std::uint64_t count = 0;
+};
+
+struct NodeReport {
+  std::string version;
+  MonotonicTime time;                       // By the node's own clock.
+  std::vector<std::string> key_identities;  // Of its key file, in order. Empty if unreadable.
+  std::string metrics_address;              // Empty if it serves no metrics.
+  MemberId self = MemberId::none;
+  MemberState state = MemberState::joining;
+  std::string state_reason;
+  Duration remaining_lease{};  // Zero if the lease has lapsed.
+  std::uint64_t record_revision = 0;
+  MembershipRecord record;  // Without events.
+  std::vector<MemberHealth> member_health;
+  RebuildPhase rebuild_phase = RebuildPhase::flushing;
+  NodeMask awaited_nodes = 0;
+  Duration rebuild_age{};  // Zero once it is complete.
+  std::uint64_t max_lock_count = 0;
+  std::uint64_t max_transaction_count = 0;
+  std::uint64_t waiting_count = 0;  // Queued requests.
+  std::optional<LockEntry> oldest_wait;
+  std::vector<NamedCount> statistics;         // By name, so that versions may differ in the fields.
+  std::vector<std::uint64_t> latency_counts;  // See kLatencyBucketCount.
+  Duration latency_sum{};
+
+  bool is_member() const { return state == MemberState::member; }
+  bool has_lease() const { return remaining_lease > Duration::zero(); }
+  // Returns 0 for a statistic that the node does not have.
+  std::uint64_t get_statistic(std::string_view name) const;
+};
+
+struct StatusQuery {
+  static constexpr QueryType kType = QueryType::status;
+  using Report = NodeReport;
+  // Also reads the key file.
+  bool includes_keys = true;
+};
+
+struct ResourceActivity {
+  std::string name;
+  double requests_per_s = 0;  // Estimated from samples.
+  std::uint64_t waiting_count = 0;
+  Duration max_wait_age{};
+};
+
+struct ActivityQuery {
+  static constexpr QueryType kType = QueryType::activity;
+  // The most requested resources, and those with the most queued requests.
+  using Report = std::vector<ResourceActivity>;
+  Duration window{};
+  std::uint32_t limit = 0;  // For each of the two rankings.
+};
+
+struct LockList {
+  std::uint64_t match_count = 0;
+  std::vector<LockEntry> locks;  // The first matches in the query's order.
+};
+
+// Orders by name, then by the position in the resource's queues.
+struct LocksQuery {
+  static constexpr QueryType kType = QueryType::locks;
+  using Report = LockList;
+  std::string prefix;
+  bool is_whole_name = false;
+  std::optional<TransactionId> transaction;
+  bool selects_pending_only = false;
+  std::uint32_t limit = 0;
+};
+
+// The queued requests, and those that no master has answered for `unanswered_age`. Oldest first.
+struct WaitsQuery {
+  static constexpr QueryType kType = QueryType::waits;
+  using Report = LockList;
+  Duration unanswered_age{};
+};
+
+struct ContendedName {
+  std::string name;
+  std::uint8_t blocking_modes = 0;  // A ModeMask of the modes that conflict with some waiter.
+};
+
+struct HolderCount {
+  std::string name;
+  Mode mode = Mode::NL;
+  std::uint64_t count = 0;
+};
+
+struct HolderList {
+  std::vector<HolderCount> counts;
+  // Each holder of a waiting transaction, and the `limit` oldest others of each name and mode.
+  std::vector<LockEntry> holders;
+  bool is_truncated = false;  // kMaxEntryCount cut a list short.
+};
+
+struct HoldersQuery {
+  static constexpr QueryType kType = QueryType::holders;
+  using Report = HolderList;
+  std::vector<ContendedName> names;
+  std::vector<TransactionId> waiting_transactions;
+  std::uint32_t limit = 0;
+};
+
+struct DeadlocksQuery {
+  static constexpr QueryType kType = QueryType::deadlocks;
+  using Report = std::vector<DeadlockReport>;  // Newest first.
+  std::uint32_t limit = 0;
+};
+
+struct AbortReport {
+  std::uint64_t part_count = 0;
+  std::uint64_t cancelled_count = 0;
+};
+
+struct AbortQuery {
+  static constexpr QueryType kType = QueryType::abort;
+  using Report = AbortReport;
+  TransactionId transaction;
+};
+
+// Keeps the `limit` resources with the highest request rates, and the `limit` others with the most
+// queued requests.
+void keep_hottest_resources(std::vector<ResourceActivity>& resources, std::size_t limit);
+// The order of one resource's locks: holders (oldest first), then conversions, then new requests,
+// each in queue order, and last the requests that are not queued.
+bool precedes_in_queue(const LockEntry& first, const LockEntry& second);
+// The order of LocksQuery.
+bool precedes_by_name(const LockEntry& first, const LockEntry& second);
+
+}  // namespace interlock::admin

@@ -1,0 +1,133 @@
+#include "admin/metrics_text.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cmath>
+
+namespace interlock::admin {
+namespace {
+
+struct StatisticMetric {
+  std::string_view statistic;
+  std::string_view name;  // A counter's name ends with _total.
+  std::string_view help;
+};
+
+constexpr auto kStatisticMetrics = std::to_array<StatisticMetric>({
+    {"request_count", "requests_total", "New locks and conversions."},
+    {"grant_count", "grants_total", "Granted requests."},
+    {"local_grant_count", "local_grants_total", "Grants that needed no answer from a master."},
+    {"queued_count", "queued_requests_total", "Requests that had to wait."},
+    {"sent_message_count", "sent_messages_total", "Protocol operations sent to other nodes."},
+    {"recall_count", "recalls_total", "Recalls of delegations and upgrade rights."},
+    {"remastered_resource_count", "remastered_resources_total", "Masterships handed over."},
+    {"rebuilt_resource_count", "rebuilt_resources_total", "Resources of departed masters."},
+    {"rebuild_count", "rebuilds_total", "Completed rebuilds."},
+    {"lock_count", "locks", "Locks of this node, held or pending."},
+    {"pending_request_count", "pending_requests", "Requests without an outcome."},
+    {"transaction_count", "transactions", "Open transactions."},
+    {"delegation_count", "delegations", "Shared modes that this node may grant locally."},
+    {"live_resource_count", "live_resources", "Resources mastered here that have a lock."},
+    {"idle_resource_count", "idle_resources", "Resources mastered here that have no lock."},
+    {"mastered_lock_count", "mastered_locks", "Locks on the resources mastered here."},
+    {"directory_entry_count", "directory_entries", "Names of local shards mastered elsewhere."},
+});
+
+double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+class MetricsWriter {
+ public:
+  void begin_family(std::string_view name, std::string_view help, std::string_view type = "") {
+    name_ = name;
+    const std::string_view default_type = name.ends_with("_total") ? "counter" : "gauge";
+    text_ += fmt::format("# HELP interlock_{0} {1}\n# TYPE interlock_{0} {2}\n", name, help,
+                         type.empty() ? default_type : type);
+  }
+
+  // `suffix` follows the family's name, and includes the labels.
+  template <typename Value>
+  void add_sample(std::string_view suffix, Value value) {
+    text_ += fmt::format("interlock_{}{} {}\n", name_, suffix, +value);
+  }
+
+  template <typename Value>
+  void add_metric(std::string_view name, std::string_view help, Value value) {
+    begin_family(name, help);
+    add_sample("", value);
+  }
+
+  std::string take_text() { return std::move(text_); }
+
+ private:
+  std::string text_;
+  std::string_view name_;
+};
+
+void write_membership(MetricsWriter& writer, const NodeReport& report) {
+  const MembershipRecord& record = report.record;
+  writer.add_metric("member", "Whether this node is a member.", report.is_member());
+  writer.add_metric("incarnation", "The epoch in which this node joined.",
+                    get_incarnation_number(report.self));
+  writer.add_metric("epoch", "Rises with each change of the members.", record.epoch);
+  writer.add_metric("members", "Members of the cluster.", record.members.size());
+  writer.add_metric("lease_valid", "Whether this node may deliver grants.", report.has_lease());
+  writer.add_metric("unrecovered_departures", "Former members whose locks are still in force.",
+                    record.departures.size());
+  writer.add_metric("rebuild_age_seconds", "Age of the rebuild in progress, or 0.",
+                    count_seconds(report.rebuild_age));
+  writer.begin_family("peer_silence_seconds", "Time since the last message from each member.");
+  for (const MemberHealth& health : report.member_health) {
+    if (health.member != report.self) {
+      writer.add_sample(fmt::format("{{peer=\"{}\"}}", get_node(health.member)),
+                        count_seconds(health.peer_silence));
+    }
+  }
+}
+
+void write_locking(MetricsWriter& writer, const NodeReport& report) {
+  for (const StatisticMetric& metric : kStatisticMetrics) {
+    writer.add_metric(metric.name, metric.help, report.get_statistic(metric.statistic));
+  }
+  writer.begin_family("failed_requests_total", "Requests that ended without a grant.");
+  for (const char* outcome : {"conflict", "timeout", "cancelled", "deadlock", "retryable"}) {
+    writer.add_sample(fmt::format("{{outcome=\"{}\"}}", outcome),
+                      report.get_statistic(fmt::format("{}_count", outcome)));
+  }
+  writer.add_metric("max_locks", "The limit max_lock_count.", report.max_lock_count);
+  writer.add_metric("max_transactions", "The limit max_transaction_count.",
+                    report.max_transaction_count);
+  writer.add_metric("waiting_requests", "Requests in a queue.", report.waiting_count);
+  writer.add_metric("oldest_wait_seconds", "Age of the oldest request in a queue, or 0.",
+                    report.oldest_wait ? count_seconds(report.oldest_wait->wait_age) : 0.0);
+}
+
+void write_latency(MetricsWriter& writer, const NodeReport& report) {
+  writer.begin_family("grant_latency_seconds", "Time from a request to its grant.", "histogram");
+  std::uint64_t count = 0;
+  for (std::size_t bucket = 0; bucket < report.latency_counts.size(); ++bucket) {
+    count += report.latency_counts[bucket];
+    const bool is_last = bucket + 1 == report.latency_counts.size();
+    const std::string bound = is_last ? "+Inf" : fmt::format("{}", std::exp2(bucket) / 1e6);
+    writer.add_sample(fmt::format("_bucket{{le=\"{}\"}}", bound), count);
+  }
+  writer.add_sample("_sum", count_seconds(report.latency_sum));
+  writer.add_sample("_count", count);
+}
+
+}  // namespace
+
+std::string format_metrics(const NodeReport& report, std::string_view cluster_id, NodeId node) {
+  MetricsWriter writer;
+  writer.begin_family("node_info", "The identity of this node.");
+  // load_config() admits only letters, digits, '.', '-' and '_' in a cluster ID.
+  writer.add_sample(fmt::format(R"({{cluster_id="{}",node="{}",version="{}"}})", cluster_id, node,
+                                report.version),
+                    1);
+  write_membership(writer, report);
+  write_locking(writer, report);
+  write_latency(writer, report);
+  return writer.take_text();
+}
+
+}  // namespace interlock::admin

@@ -1,0 +1,93 @@
+#include "admin/node_inspector.hpp"
+
+#include "base/statistics_fields.hpp"
+
+namespace interlock::admin {
+namespace {
+
+MembershipRecord copy_without_events(const MembershipRecord& record) {
+  return {.cluster_id = record.cluster_id,
+          .epoch = record.epoch,
+          .protocol_version = record.protocol_version,
+          .timing = record.timing,
+          .members = record.members,
+          .departures = record.departures,
+          .kept_out_nodes = record.kept_out_nodes,
+          .rejoin_backoffs = record.rejoin_backoffs};
+}
+
+void read_membership(const Engine& engine, NodeReport& report) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  const MembershipAgent& membership = engine.get_membership();
+  report.time = now;
+  report.self = membership.get_self();
+  report.state = membership.get_state();
+  report.state_reason = report.is_member() ? "" : membership.get_state_reason();
+  report.remaining_lease = std::max(membership.get_lease_expiry() - now, Duration::zero());
+  report.record_revision = membership.get_record_revision();
+  report.record = copy_without_events(membership.get_record());
+  report.member_health = membership.get_member_health(now);
+  const RebuildProgress progress = engine.get_rebuild_progress();
+  report.rebuild_phase = progress.phase;
+  report.awaited_nodes = progress.awaited_nodes;
+  if (report.is_member() && progress.phase != RebuildPhase::complete) {
+    report.rebuild_age = now - progress.start_time;
+  }
+}
+
+std::vector<std::string> list_key_identities(const std::filesystem::path& key_file) {
+  std::vector<std::string> identities;
+  if (const Result<std::vector<PresharedKey>> keys = load_keys(key_file); keys.is_ok()) {
+    for (const PresharedKey& key : *keys) {
+      identities.push_back(key.identity);
+    }
+  }
+  return identities;
+}
+
+}  // namespace
+
+NodeReport NodeInspector::make_report(const StatusQuery& query) const {
+  NodeReport report{.version = INTERLOCK_VERSION,
+                    .max_lock_count = config.limits.max_lock_count,
+                    .max_transaction_count = config.limits.max_transaction_count};
+  if (query.includes_keys) {
+    report.key_identities = list_key_identities(config.key_file);
+  }
+  if (const Address& address = config.find_node(node)->metrics_address; address.port != 0) {
+    report.metrics_address = format_address(address);
+  }
+  Statistics statistics;
+  run_on_engine([&](const Engine& engine) {
+    read_membership(engine, report);
+    statistics = engine.get_statistics();
+    report.waiting_count = engine.get_waiting_count();
+    if (const std::optional<LockDescription> wait = engine.find_oldest_wait()) {
+      report.oldest_wait = make_entry(*wait);
+    }
+    const RequestMonitor& monitor = engine.get_request_monitor();
+    report.latency_counts.assign(monitor.get_latency_counts().begin(),
+                                 monitor.get_latency_counts().end());
+    report.latency_sum = monitor.get_latency_sum();
+  });
+#define INTERLOCK_REPORT_STATISTIC(name) report.statistics.push_back({#name, statistics.name});
+  INTERLOCK_FOR_EACH_STATISTIC(INTERLOCK_REPORT_STATISTIC)
+#undef INTERLOCK_REPORT_STATISTIC
+  return report;
+}
+
+LockEntry NodeInspector::make_entry(const LockDescription& lock) const {
+  return {.node = node,
+          .lock = lock.lock,
+          .name = std::string(lock.name),
+          .transaction = lock.transaction,
+          .label = std::string(lock.label),
+          .master = lock.master,
+          .held_mode = lock.held_mode,
+          .requested_mode = lock.requested_mode,
+          .sequence = lock.sequence,
+          .hold_age = lock.hold_age,
+          .wait_age = lock.wait_age};
+}
+
+}  // namespace interlock::admin

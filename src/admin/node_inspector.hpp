@@ -1,0 +1,27 @@
+// What the operator and metrics endpoints may do to their node.
+#pragma once
+
+#include <functional>
+
+#include "admin/messages.hpp"
+#include "config/cluster_config.hpp"
+#include "engine/engine.hpp"
+
+namespace interlock::admin {
+
+// Calls its argument under the node's mutex, with the engine's time set. All locking on the node
+// waits meanwhile. Thread-safe.
+using EngineRunner = std::function<void(const std::function<void(Engine&)>&)>;
+
+// Thread-safe. `config` outlives it.
+struct NodeInspector {
+  const ClusterConfig& config;
+  NodeId node = 0;
+  EngineRunner run_on_engine;
+
+  // Holds the mutex once, for a time that depends only on the number of members.
+  NodeReport make_report(const StatusQuery& query) const;
+  LockEntry make_entry(const LockDescription& lock) const;
+};
+
+}  // namespace interlock::admin

@@ -1,0 +1,168 @@
+#include "admin/operator_endpoint.hpp"
+
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include "admin/chunks.hpp"
+#include "posix/signals.hpp"
+#include "posix/system_call.hpp"
+#include "protocol/codec.hpp"
+
+namespace interlock::admin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than the wake-up of a thread that sleeps on the node's mutex.
+constexpr Duration kSliceGap = 100us;
+constexpr Duration kProgressInterval = 50ms;
+// For the handshake, and then for each gap in the client's sending or reading.
+constexpr Duration kSessionTimeout = 10s;
+
+}  // namespace
+
+OperatorEndpoint::OperatorEndpoint(const NodeInspector& inspector, std::vector<PresharedKey> keys,
+                                   spdlog::logger& logger)
+    : inspector_(inspector),
+      logger_(logger),
+      wake_descriptor_(posix::check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
+      tls_(inspector.config.key_file, std::move(keys), logger) {
+  poller_.add(wake_descriptor_.get(), EPOLLIN, *this);
+  thread_ = posix::start_thread_without_signals([this] { run_loop(); });
+}
+
+void OperatorEndpoint::adopt_connection(posix::FileDescriptor socket) {
+  const std::lock_guard lock(mutex_);
+  if (!is_stopping_ && adopted_sockets_.size() < kMaxSessionCount) {
+    adopted_sockets_.push_back(std::move(socket));
+    eventfd_write(wake_descriptor_.get(), 1);
+  }
+}
+
+void OperatorEndpoint::stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    adopted_sockets_.clear();
+  }
+  eventfd_write(wake_descriptor_.get(), 1);
+  if (thread_.joinable()) {
+    thread_.join();
+  }
+}
+
+void OperatorEndpoint::run_loop() {
+  pthread_setname_np(pthread_self(), "interlock-admin");
+  while (!is_stopping_) {
+    poller_.wait_until(get_next_deadline());
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    poller_.dispatch(now);
+    sessions_.remove_if([now](const Session& session) { return now >= session.deadline; });
+    if (now >= next_slice_time_) {
+      run_next_slice(now);
+    }
+  }
+  sessions_.clear();
+}
+
+MonotonicTime OperatorEndpoint::get_next_deadline() const {
+  MonotonicTime deadline = kNever;
+  for (const Session& session : sessions_) {
+    deadline = std::min(deadline, session.task ? next_slice_time_ : session.deadline);
+  }
+  return deadline;
+}
+
+void OperatorEndpoint::handle_events(MonotonicTime now, std::uint32_t /*events*/) {
+  eventfd_t wake_count = 0;
+  eventfd_read(wake_descriptor_.get(), &wake_count);
+  std::vector<posix::FileDescriptor> sockets;
+  {
+    const std::lock_guard lock(mutex_);
+    sockets.swap(adopted_sockets_);
+  }
+  for (posix::FileDescriptor& socket : sockets) {
+    start_session(now, std::move(socket));
+  }
+}
+
+void OperatorEndpoint::start_session(MonotonicTime now, posix::FileDescriptor socket) try {
+  if (sessions_.size() == kMaxSessionCount) {
+    // Clients without the key cannot keep out one that has it.
+    const auto displaced = std::find_if(sessions_.begin(), sessions_.end(), [](const auto& other) {
+      return !other.connection->is_authenticated();
+    });
+    if (displaced == sessions_.end()) {
+      log_rejection(now, fmt::format("{} queries are in progress", kMaxSessionCount));
+      return;
+    }
+    sessions_.erase(displaced);
+  }
+  char preamble = 0;
+  recv(socket.get(), &preamble, 1, 0);
+  ConnectionOwner& owner = *this;
+  auto connection = std::make_unique<transport::Connection>(
+      std::move(socket), transport::ConnectionRole::server, poller_, owner, now);
+  connection->start_tls(tls_);
+  sessions_.push_back({.connection = std::move(connection), .deadline = now + kSessionTimeout});
+} catch (const std::system_error& error) {
+  log_rejection(now, error.what());
+}
+
+// The client closes the connection once it has the report, or has given up.
+void OperatorEndpoint::handle_progress(MonotonicTime now, transport::Connection& connection) {
+  const auto session = std::find_if(sessions_.begin(), sessions_.end(), [&](const Session& other) {
+    return other.connection.get() == &connection;
+  });
+  const bool has_extra_input = session->has_query && connection.read_segment();
+  if (connection.is_authenticated()) {
+    session->deadline = now + kSessionTimeout;
+    receive_query(*session);
+  }
+  connection.send_output();
+  if (connection.has_failed() && !connection.is_authenticated()) {
+    log_rejection(now, connection.get_error());
+  }
+  // A second preamble would never be read.
+  if (connection.has_failed() || has_extra_input || connection.is_from_operator()) {
+    sessions_.erase(session);
+  }
+}
+
+void OperatorEndpoint::receive_query(Session& session) try {
+  if (!session.has_query && read_message(*session.connection, session.query)) {
+    session.has_query = true;
+    session.task = create_query_task(inspector_, std::exchange(session.query, {}));
+  }
+} catch (const ProtocolError& error) {
+  session.has_query = true;
+  write_refusal(*session.connection, error.what());
+}
+
+void OperatorEndpoint::run_next_slice(MonotonicTime now) {
+  const auto session = std::find_if(sessions_.begin(), sessions_.end(),
+                                    [](const Session& other) { return other.task != nullptr; });
+  if (session == sessions_.end()) {
+    return;
+  }
+  sessions_.splice(sessions_.end(), sessions_, session);
+  session->deadline = now + kSessionTimeout;
+  if (const std::optional<std::string> report = session->task->run_slice()) {
+    session->task.reset();
+    write_message(*session->connection, *report);
+  } else if (now >= session->next_progress_time) {
+    session->next_progress_time = now + kProgressInterval;
+    write_part(*session->connection, {});
+  }
+  session->connection->send_output();
+  next_slice_time_ = std::chrono::steady_clock::now() + kSliceGap;
+}
+
+void OperatorEndpoint::log_rejection(MonotonicTime now, std::string_view cause) {
+  if (now >= next_log_time_) {
+    next_log_time_ = now + 1s;
+    logger_.warn("rejected an operator connection: {}", cause);
+  }
+}
+
+}  // namespace interlock::admin

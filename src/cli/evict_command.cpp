@@ -1,0 +1,72 @@
+// `interlock evict`: removes a node from the membership record, and fences it.
+#include <fmt/core.h>
+
+#include "cli/operator_support.hpp"
+#include "membership/record_changes.hpp"
+
+namespace interlock::cli {
+namespace {
+
+using namespace admin;
+
+struct EvictOptions : RecordChangeOptions {
+  bool keeps_out = false;
+};
+
+std::string format_eviction(const Json& report) {
+  const std::string node = format_field(report, "node");
+  std::string text = report["is_evicted"] == true
+                         ? fmt::format("Evicted and fenced node {} (incarnation {}).\n", node,
+                                       format_field(report, "incarnation"))
+                         : fmt::format("Node {} is not a member.\n", node);
+  if (report["is_kept_out"] == true) {
+    return text + fmt::format("It stays out until `interlock admit {}`.\n", node);
+  }
+  return report["is_evicted"] == true ? text + "It may rejoin as a new incarnation.\n" : text;
+}
+
+int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
+  const NodeId node = options.node.value_or(0);
+  RecordClient disk(config, options.get_timeout());
+  MemberId member = MemberId::none;
+  const Result<MembershipRecord> record =
+      change_node(disk, config, node, [&](MembershipRecord& current, WallTime time) {
+        member = evict_node(current, node, time);
+        return (options.keeps_out && keep_node_out(current, node, time)) ||
+               member != MemberId::none;
+      });
+  if (!record.is_ok()) {
+    return report_status(record.get_status());
+  }
+  const bool is_evicted = member != MemberId::none;
+  if (const Status status = is_evicted ? disk.fence_member(member) : Status(); !status.is_ok()) {
+    return report_status(
+        {status.get_code(), fmt::format("node {} is evicted, but its fence is unconfirmed: {}. The "
+                                        "members fence it before they release its locks",
+                                        node, status.get_message())});
+  }
+  const bool is_kept_out = (record->kept_out_nodes & get_node_bit(node)) != 0;
+  print_report(options,
+               {{"node", node},
+                {"is_evicted", is_evicted},
+                {"incarnation", is_evicted ? Json(get_incarnation_number(member)) : Json()},
+                {"is_kept_out", is_kept_out},
+                {"epoch", record->epoch}},
+               format_eviction);
+  return is_evicted || options.keeps_out ? kExitSuccess : kExitFailure;
+}
+
+CommandRunner define_evict_command(CLI::App& command) {
+  auto options = std::make_shared<EvictOptions>();
+  add_node_option(command, "node", options->node, "The node, all of whose locks end")->required();
+  command.add_flag("--keep-out", options->keeps_out, "Refuse its joins until `interlock admit`");
+  return define_operator_command(command, *options, [options](ClusterClient& client) {
+    return run_eviction(*options, client.get_config());
+  });
+}
+
+const CommandRegistration kRegistration("evict", "Remove a node from the cluster, and fence it",
+                                        define_evict_command);
+
+}  // namespace
+}  // namespace interlock::cli

@@ -1,0 +1,124 @@
+#include "cli/operator_support.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+namespace interlock::cli {
+
+CommandRunner define_operator_command(CLI::App& command, OperatorOptions& options,
+                                      std::function<int(admin::ClusterClient& client)> run) {
+  add_config_option(command, options.config_file);
+  add_json_flag(command, options.is_json);
+  command.add_option("--timeout", options.timeout_ms, "How long a node or the disk may be silent")
+      ->type_name("MS")
+      ->check(CLI::Range(1, 600'000))
+      ->capture_default_str();
+  return [&options, run = std::move(run)] {
+    const Result<ClusterConfig> config = load_config(options.config_file);
+    const Result<std::vector<PresharedKey>> keys =
+        config.is_ok() ? load_keys(config->key_file) : config.get_status();
+    if (!keys.is_ok()) {
+      return report_status(keys.get_status());
+    }
+    admin::ClusterClient client(*config, *keys, options.get_timeout());
+    return run(client);
+  };
+}
+
+void add_limit_option(CLI::App& command, std::uint32_t& limit, std::uint32_t max_limit,
+                      const std::string& description) {
+  command.add_option("--limit", limit, description)
+      ->type_name("COUNT")
+      ->check(CLI::Range(1U, max_limit))
+      ->capture_default_str();
+}
+
+CLI::Option* add_node_option(CLI::App& command, const std::string& name,
+                             std::optional<NodeId>& node, const std::string& description) {
+  // CLI11 would read an empty argument as 0, and "010" as 8.
+  const auto parse_node = [&node, name](const std::string& text) {
+    NodeId id = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id);
+    if (error != std::errc() || end != text.data() + text.size() || id >= kMaxNodeCount) {
+      throw CLI::ValidationError(
+          name, fmt::format("\"{}\" is not a node ID from 0 to {}", text, kMaxNodeCount - 1));
+    }
+    node = id;
+  };
+  return command.add_option_function<std::string>(name, parse_node, description)->type_name("ID");
+}
+
+CLI::Option* add_transaction_option(CLI::App& command, const std::string& name,
+                                    std::optional<TransactionId>& transaction,
+                                    const std::string& description) {
+  const auto parse_transaction = [&transaction, name](const std::string& text) {
+    transaction = parse_transaction_id(text);
+    if (!transaction) {
+      throw CLI::ValidationError(
+          name, fmt::format("\"{}\" is not a transaction ID of 32 hexadecimal digits", text));
+    }
+  };
+  return command.add_option_function<std::string>(name, parse_transaction, description)
+      ->type_name("ID");
+}
+
+void print_report(const OperatorOptions& options, const Json& report,
+                  const TextFormatter& format_text) {
+  if (options.is_json) {
+    print_json(report);
+  } else {
+    fmt::print("{}", format_text(report));
+  }
+}
+
+int print_node_report(const OperatorOptions& options, const admin::Survey& survey, Json report,
+                      const TextFormatter& format_text) {
+  report.update(admin::make_coverage_json(survey));
+  print_report(options, report,
+               [&](const Json& marked) { return format_text(marked) + format_coverage(marked); });
+  return get_coverage_exit_status(survey);
+}
+
+int get_coverage_exit_status(const admin::Survey& survey) {
+  bool has_answer = false;
+  for (const auto& [id, node] : survey.nodes) {
+    if (!node.error.empty() && survey.is_member(id)) {
+      return kExitFailure;
+    }
+    has_answer = has_answer || node.error.empty();
+  }
+  return has_answer ? kExitSuccess : kExitFailure;
+}
+
+std::string format_coverage(const Json& report) {
+  std::string text;
+  for (const Json& node : report["unanswered_nodes"]) {
+    text += fmt::format("Partial result: node {} at {}{} did not answer: {}\n", node["node"].dump(),
+                        admin::format_field(node, "address"),
+                        node["is_member"] == false ? " (not a member)" : "",
+                        admin::format_field(node, "error"));
+  }
+  return text;
+}
+
+Result<MembershipRecord> change_node(
+    admin::RecordClient& disk, const ClusterConfig& config, NodeId node,
+    const std::function<bool(MembershipRecord&, WallTime)>& change) {
+  bool is_known = false;
+  Result<MembershipRecord> result = disk.update_record([&](MembershipRecord& record) {
+    NodeMask recorded_nodes = record.get_member_nodes() | record.kept_out_nodes;
+    for (const MembershipEvent& event : record.events) {
+      recorded_nodes |= get_node_bit(get_node(event.member));
+    }
+    is_known = config.find_node(node) != nullptr || (recorded_nodes & get_node_bit(node)) != 0;
+    return is_known && change(record, std::chrono::system_clock::now());
+  });
+  if (result.is_ok() && !is_known) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("node {} is neither configured nor in the membership record", node));
+  }
+  return result;
+}
+
+}  // namespace interlock::cli

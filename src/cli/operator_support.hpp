@@ -1,0 +1,61 @@
+// What the operator commands share: their options, and the printing of a report.
+#pragma once
+
+#include "admin/client/formatting.hpp"
+#include "admin/client/text_table.hpp"
+#include "cli/command.hpp"
+
+namespace interlock::cli {
+
+using admin::Json;
+
+struct OperatorOptions {
+  std::filesystem::path config_file;
+  bool is_json = false;
+  std::uint32_t timeout_ms = 1000;
+
+  Duration get_timeout() const { return std::chrono::milliseconds(timeout_ms); }
+};
+
+struct RecordChangeOptions : OperatorOptions {
+  // A change waits for the disk's durable write, and a fence for its I/O to drain.
+  RecordChangeOptions() { timeout_ms = 10'000; }
+
+  std::optional<NodeId> node;
+};
+
+// Adds --config, --json and --timeout. The returned runner loads the configuration and its keys,
+// and then returns run(client). `options` must be owned by `run`.
+CommandRunner define_operator_command(CLI::App& command, OperatorOptions& options,
+                                      std::function<int(admin::ClusterClient& client)> run);
+// Adds --limit COUNT.
+void add_limit_option(CLI::App& command, std::uint32_t& limit, std::uint32_t max_limit,
+                      const std::string& description);
+// Adds the option or positional argument `name`, which takes a node ID.
+CLI::Option* add_node_option(CLI::App& command, const std::string& name,
+                             std::optional<NodeId>& node, const std::string& description);
+// The same for a transaction ID.
+CLI::Option* add_transaction_option(CLI::App& command, const std::string& name,
+                                    std::optional<TransactionId>& transaction,
+                                    const std::string& description);
+
+using TextFormatter = std::function<std::string(const Json& report)>;
+
+void print_report(const OperatorOptions& options, const Json& report,
+                  const TextFormatter& format_text);
+// Prints a report that was collected from the nodes, and marks it if one did not answer. Returns
+// get_coverage_exit_status().
+int print_node_report(const OperatorOptions& options, const admin::Survey& survey, Json report,
+                      const TextFormatter& format_text);
+// Returns one line for each of the report's `unanswered_nodes`.
+std::string format_coverage(const Json& report);
+// Returns kExitFailure if no node answered, or if one that did not may be a member.
+int get_coverage_exit_status(const admin::Survey& survey);
+
+// Runs RecordClient::update_record(), but returns invalid_argument for a `node` that neither the
+// configuration nor the record names.
+Result<MembershipRecord> change_node(
+    admin::RecordClient& disk, const ClusterConfig& config, NodeId node,
+    const std::function<bool(MembershipRecord&, WallTime)>& change);
+
+}  // namespace interlock::cli

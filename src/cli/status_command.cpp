@@ -1,0 +1,158 @@
+// `interlock status`: members, leases, rebuild and recovery progress, and the reason for a stall.
+#include <fmt/core.h>
+
+#include "admin/client/diagnosis.hpp"
+#include "base/text.hpp"
+#include "cli/operator_support.hpp"
+
+namespace interlock::cli {
+namespace {
+
+using namespace admin;
+
+constexpr auto kNodeColumns = std::to_array<Column>({
+    {"NODE", "node"},
+    {"ADDRESS", "address"},
+    {"STATE", "state"},
+    {"INCARNATION", "incarnation"},
+    {"LEASE", "lease"},
+    {"REBUILD", "rebuild_phase"},
+    {"LOCKS", "lock_count"},
+    {"WAITING", "waiting_count"},
+    {"VERSION", "version"},
+    {"KEYS", "keys"},
+    {"METRICS", "metrics_address"},
+});
+
+Json make_node_report_json(const NodeReport& report) {
+  Json node{{"state", get_member_state_name(report.state)},
+            {"state_reason", escape_bytes(report.state_reason)},
+            {"version", escape_bytes(report.version)},
+            {"keys", Json::array()},
+            {"metrics_address", escape_bytes(report.metrics_address)}};
+  for (const std::string& identity : report.key_identities) {
+    node["keys"].push_back(escape_bytes(identity));
+  }
+  if (report.self == MemberId::none) {
+    return node;
+  }
+  node.update({{"incarnation", get_incarnation_number(report.self)},
+               {"epoch", report.record.epoch},
+               {"lease", report.has_lease() ? "valid" : "lapsed"},
+               {"remaining_lease_ms", make_duration_json(report.remaining_lease)},
+               {"rebuild_phase", get_rebuild_phase_name(report.rebuild_phase)},
+               {"rebuild_age_ms", make_duration_json(report.rebuild_age)},
+               {"awaited_nodes", list_nodes(report.awaited_nodes)},
+               {"waiting_count", report.waiting_count},
+               {"peers", Json::array()}});
+  for (const NamedCount& statistic : report.statistics) {
+    node[escape_bytes(statistic.name)] = statistic.count;
+  }
+  for (const MemberHealth& health : report.member_health) {
+    if (health.member != report.self) {
+      node["peers"].push_back({{"node", get_node(health.member)},
+                               {"silence_ms", make_duration_json(health.peer_silence)},
+                               {"heartbeat_age_ms", make_duration_json(health.heartbeat_age)}});
+    }
+  }
+  return node;
+}
+
+Json make_nodes_json(const Survey& survey) {
+  Json nodes = Json::array();
+  for (const auto& [id, known] : survey.nodes) {
+    const MemberEntry* member = survey.newest.record.find_member(id);
+    Json node{{"node", id},
+              {"address", format_address(known.address)},
+              {"is_configured", known.is_configured},
+              {"is_member", member != nullptr},
+              {"incarnation", member ? Json(get_incarnation_number(member->id)) : Json()},
+              {"state", member ? "unreachable" : "down"}};
+    if (known.report) {
+      node.update(make_node_report_json(*known.report));
+    }
+    nodes.push_back(std::move(node));
+  }
+  return nodes;
+}
+
+Json make_departures_json(const MembershipRecord& record) {
+  Json departures = Json::array();
+  for (const Departure& departure : record.departures) {
+    departures.push_back({{"node", get_node(departure.member)},
+                          {"incarnation", get_incarnation_number(departure.member)},
+                          {"is_graceful", departure.is_graceful},
+                          {"needs_recovery", departure.needs_recovery}});
+  }
+  return departures;
+}
+
+Json make_findings_json(const std::vector<Finding>& findings) {
+  Json list = Json::array();
+  for (const Finding& finding : findings) {
+    list.push_back({{"code", finding.code},
+                    {"nodes", list_nodes(finding.nodes)},
+                    {"message", finding.message}});
+  }
+  return list;
+}
+
+Json make_status_json(const ClusterConfig& config, const Survey& survey) {
+  const Diagnosis diagnosis = diagnose_cluster(survey);
+  const MembershipRecord& record = survey.newest.record;
+  const bool has_record = survey.newest.revision != 0;
+  Json status = make_coverage_json(survey);
+  status.update(
+      {{"cluster_id", config.cluster_id},
+       {"is_healthy", diagnosis.problems.empty()},
+       {"problems", make_findings_json(diagnosis.problems)},
+       {"warnings", make_findings_json(diagnosis.warnings)},
+       {"epoch", has_record ? Json(record.epoch) : Json()},
+       {"protocol_version", has_record ? Json(record.protocol_version) : Json()},
+       {"members", list_nodes(record.get_member_nodes())},
+       {"kept_out_nodes", list_nodes(record.kept_out_nodes)},
+       {"departures", make_departures_json(record)},
+       {"disk",
+        {{"address", format_address(config.disk.address)}, {"is_available", survey.disk.is_ok()}}},
+       {"nodes", make_nodes_json(survey)}});
+  return status;
+}
+
+std::string format_status(const Json& status) {
+  std::string text = fmt::format(
+      "Cluster {} is {}.\nEpoch {}, members {}, protocol version {}. The disk at {} is {}.\n\n{}",
+      format_field(status, "cluster_id"), status["is_healthy"] == true ? "healthy" : "UNHEALTHY",
+      format_field(status, "epoch"), format_field(status, "members"),
+      format_field(status, "protocol_version"), format_field(status["disk"], "address"),
+      status["disk"]["is_available"] == true ? "available" : "UNAVAILABLE",
+      format_table(status["nodes"], kNodeColumns));
+  std::string findings;
+  for (const auto& [key, title] : {std::pair("problems", "Problem"), {"warnings", "Warning"}}) {
+    for (const Json& finding : status[key]) {
+      findings += fmt::format("{} {}: {}.\n", title, format_field(finding, "code"),
+                              format_field(finding, "message"));
+    }
+  }
+  if (status["is_partial"] == true) {
+    findings += fmt::format("Partial result: {} did not answer.\n",
+                            format_count(status["unanswered_nodes"].size(), "node"));
+  }
+  return findings.empty() ? text : text + "\n" + findings;
+}
+
+CommandRunner define_status_command(CLI::App& command) {
+  auto options = std::make_shared<OperatorOptions>();
+  return define_operator_command(command, *options, [options](ClusterClient& client) {
+    client.survey_cluster();
+    const Json status = make_status_json(client.get_config(), client.get_survey());
+    print_report(*options, status, format_status);
+    return status["is_healthy"] == true ? kExitSuccess : kExitFailure;
+  });
+}
+
+const CommandRegistration kRegistration(
+    "status", "Show the members, leases and rebuild, and the reason for any stall",
+    define_status_command);
+
+}  // namespace
+}  // namespace interlock::cli
