@@ -1,0 +1,139 @@
+// A booking increments a counter on the disk in two writes, the primary and then its mirror, and
+// copies the count to the value block. A word holds count * 2^32 + the writer's incarnation number.
+#include "workload.hpp"
+
+namespace audit {
+namespace {
+
+using interlock::Mode;
+
+constexpr int kSessionCount = 6;
+
+std::string get_counter_name(std::uint64_t index) { return fmt::format("counter/{}", index); }
+
+std::uint64_t get_count(std::uint64_t word) { return word >> 32; }
+
+std::uint64_t encode_word(const Driver& driver, std::uint64_t count) {
+  return count << 32 | driver.incarnation.number;
+}
+
+// Retries until the operation succeeds. A fenced incarnation's tasks are destroyed meanwhile.
+Task complete_operation(Driver& driver, DiskOperation operation) {
+  while (true) {
+    const bool is_successful = co_await operation;
+    if (is_successful) {
+      co_return;
+    }
+    co_await driver.sleep_for(10 * kMillisecond);
+  }
+}
+
+// Never checks the lease, so after a pause only the fence stops the stale writes.
+Task increment_counter(Driver& driver, TrackedLock& lock, std::uint64_t index,
+                       std::uint64_t count) {
+  ++driver.open_update_count;
+  std::uint64_t word = encode_word(driver, count);
+  for (const std::uint64_t base_index : {kPrimaryIndex, kMirrorIndex}) {
+    co_await driver.sleep_at_most(30 * kMillisecond);
+    co_await complete_operation(driver, driver.write_word(base_index + index, word));
+  }
+  driver.recorder.write_record("booking", read_clock(), index, count);
+  lock.write_value(1, count);
+  --driver.open_update_count;
+}
+
+Task run_booking(Driver& driver) {
+  const std::uint64_t index = driver.draw_below(kCounterCount);
+  const bool is_update = driver.draw_below(4) != 0;
+  TrackedTransaction transaction(driver);
+  TrackedLock& lock = transaction.add_lock(get_counter_name(index), Role::ordered);
+  co_await lock.request_mode({is_update ? Mode::EX : Mode::PR, 5 * kSecond});
+  if (!lock.is_granted()) {
+    co_return;
+  }
+  const auto value = lock.read_value();
+  std::array<std::uint64_t, kMirrorIndex + 1> words{};
+  co_await complete_operation(driver, driver.read_words(kPrimaryIndex + index, words));
+  const std::uint64_t count = get_count(words.front());
+  driver.recorder.write_record("counter", read_clock(), index, count, get_count(words.back()),
+                               value ? static_cast<std::int64_t>((*value)[1]) : -1);
+  if (is_update && !driver.is_stopping) {
+    co_await increment_counter(driver, lock, index, count + 1);
+  }
+}
+
+Task run_session(Driver& driver) {
+  while (true) {
+    co_await driver.sleep_at_most(200 * kMillisecond);
+    co_await run_booking(driver);
+  }
+}
+
+// An NL lock on each counter keeps its value block for as long as this incarnation lasts.
+Task hold_counter_values(Driver& driver) {
+  for (std::uint64_t index = 0; index < kCounterCount;) {
+    TrackedLock lock(driver, nullptr, get_counter_name(index), Role::probe);
+    co_await lock.request_mode({Mode::NL});
+    index += lock.is_granted() ? 1 : 0;
+    lock.detach_lock();
+    co_await driver.sleep_for(0);
+  }
+  for (int index = 0; index < kSessionCount; ++index) {
+    driver.start_task(run_session(driver));
+  }
+}
+
+// Completes the half-written bookings of `departed`: some at once, and the others under an adopted
+// lock after complete_recovery(). The adopter first signs the primary, in case it fails too.
+Task recover_incarnation(Driver& driver, interlock::Incarnation departed) {
+  co_await record_final_beacon(driver, departed, "recovery");
+  std::array<std::uint64_t, kCounterCount> primaries{};
+  std::array<std::uint64_t, kCounterCount> mirrors{};
+  co_await complete_operation(driver, driver.read_words(kPrimaryIndex, primaries));
+  co_await complete_operation(driver, driver.read_words(kMirrorIndex, mirrors));
+  TrackedTransaction transaction(driver);
+  std::vector<std::uint64_t> adopted_indexes;
+  for (std::uint64_t index = 0; index < kCounterCount; ++index) {
+    std::uint64_t& word = primaries[index];
+    if (static_cast<std::uint32_t>(word) != departed.number ||
+        get_count(mirrors[index]) >= get_count(word)) {
+      continue;
+    }
+    TrackedLock& lock = transaction.add_lock(get_counter_name(index), Role::probe);
+    if (driver.draw_below(2) == 0) {
+      co_await lock.adopt_exclusive();
+    }
+    if (lock.is_granted()) {
+      word = encode_word(driver, get_count(word));
+      adopted_indexes.push_back(index);
+    }
+    const std::uint64_t base_index = lock.is_granted() ? kPrimaryIndex : kMirrorIndex;
+    co_await complete_operation(driver, driver.write_word(base_index + index, word));
+    driver.recorder.write_record("repair", read_clock(), index);
+  }
+  driver.check_status(driver.node.complete_recovery(departed), "complete_recovery");
+  for (const std::uint64_t index : adopted_indexes) {
+    co_await driver.sleep_for(5 * kMillisecond);
+    co_await complete_operation(driver, driver.write_word(kMirrorIndex + index, primaries[index]));
+  }
+}
+
+Task run_recovery_handler(Driver& driver) {
+  while (true) {
+    co_await driver.sleep_for(2 * kMillisecond);
+    for (; !driver.recovery_requests.empty(); driver.recovery_requests.pop_front()) {
+      ++driver.open_update_count;
+      co_await recover_incarnation(driver, driver.recovery_requests.front());
+      --driver.open_update_count;
+    }
+  }
+}
+
+}  // namespace
+
+void start_bookings(Driver& driver) {
+  driver.start_task(run_recovery_handler(driver));
+  driver.start_task(hold_counter_values(driver));
+}
+
+}  // namespace audit

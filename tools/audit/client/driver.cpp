@@ -1,0 +1,149 @@
+#include "driver.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+
+#include "tracked_lock.hpp"
+
+namespace audit {
+
+using namespace interlock;
+
+namespace {
+
+// A longer interval between two iterations of the loop means that the process did not run.
+constexpr Time kStallThreshold = 100 * kMillisecond;
+
+std::int64_t read_resident_bytes() {
+  std::int64_t total_pages = 0;
+  std::int64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace
+
+bool DiskOperation::await_ready() {
+  Completion* context = this;
+  const Status status = is_write
+                            ? driver->queue->write_disk(offset, std::as_bytes(words), true, context)
+                            : driver->queue->read_disk(offset, as_writable_bytes(words), context);
+  is_pending = driver->check_status(status, "disk_submission");
+  return !is_pending;
+}
+
+Driver::Driver(Node opened_node, Recorder& history, std::uint64_t seed)
+    : node(std::move(opened_node)),
+      incarnation(node.get_incarnation()),
+      recorder(history),
+      random(seed ^ (std::uint64_t{incarnation.number} << 32)) {
+  recorder.write_record("joined", read_clock(), incarnation.node, incarnation.number);
+  if (Result<CompletionQueue> created = node.create_queue();
+      check_status(created.get_status(), "create_queue")) {
+    queue.emplace(*std::move(created));
+    check_status(queue->subscribe_membership(nullptr), "subscribe_membership");
+    start_task(record_lease());
+    start_task(record_statistics());
+  }
+}
+
+// The queue waits for its disk operations, whose buffers are in the tasks' frames.
+Driver::~Driver() {
+  queue.reset();
+  tasks_.clear();
+}
+
+void Driver::start_task(Task task) {
+  if (queue) {
+    tasks_.emplace_back(std::move(task)).start();
+  }
+}
+
+bool Driver::check_status(StatusCode code, std::string_view operation) {
+  if (code != StatusCode::ok && code != StatusCode::retryable && code != StatusCode::fenced) {
+    recorder.write_record("error", read_clock(), operation, get_status_code_name(code));
+  }
+  return code == StatusCode::ok;
+}
+
+bool Driver::run_until_stopped(const std::atomic<bool>& is_stop_requested) {
+  std::array<Event, 256> events;
+  Time previous_time = read_clock();
+  while (node.get_status().state == NodeState::member) {
+    is_stopping = is_stop_requested;
+    if (is_stopping && open_update_count == 0) {
+      const Status status = node.leave();
+      recorder.write_record(status.is_ok() ? "left" : "fenced", read_clock(), status.get_message());
+      return true;
+    }
+    const bool is_timer_due = timers_.top().deadline <= previous_time;
+    const std::size_t count = queue->poll(events, std::chrono::milliseconds(is_timer_due ? 0 : 1));
+    const Time now = read_clock();
+    if (now - previous_time > kStallThreshold) {
+      recorder.write_record("stall", now, previous_time);
+    }
+    previous_time = now;
+    const SubmissionBatch batch = node.begin_batch();
+    for (const Event& event : std::span(events).first(count)) {
+      dispatch_event(event);
+    }
+    expire_timers();
+  }
+  const NodeStatus status = node.get_status();
+  if (status.state == NodeState::failed) {
+    recorder.write_record("error", read_clock(), "node_failed", status.reason);
+  }
+  recorder.write_record("fenced", read_clock(), status.reason);
+  return false;
+}
+
+void Driver::dispatch_event(const Event& event) {
+  if (event.type == EventType::disk_completed || event.type == EventType::released) {
+    auto& completion = *static_cast<Completion*>(event.context);
+    completion.is_successful = check_status(event.status, "completion");
+    completion.waiter.resume();
+  } else if (event.type == EventType::recovery_requested) {
+    recovery_requests.push_back(event.incarnation);
+  } else if (const auto entry = locks.find(event.lock); entry != locks.end()) {
+    entry->second->handle_event(event);
+  } else if (event.type == EventType::granted || event.type == EventType::failed) {
+    recorder.write_record("error", read_clock(), "outcome_for_unknown_lock");
+  }
+}
+
+// Resumes a bounded number of tasks, so that events are never far behind.
+void Driver::expire_timers() {
+  const Time now = read_clock();
+  for (int count = 0; count < 128 && timers_.top().deadline <= now; ++count) {
+    const std::coroutine_handle<> waiter = timers_.top().waiter;
+    timers_.pop();
+    waiter.resume();
+  }
+}
+
+// The clock is read first, so the node's locks were in force at the recorded time.
+Task Driver::record_lease() {
+  while (true) {
+    const Time now = read_clock();
+    if (node.is_lease_valid()) {
+      recorder.write_record("lease", now);
+    }
+    co_await sleep_for(20 * kMillisecond);
+  }
+}
+
+Task Driver::record_statistics() {
+  while (true) {
+    co_await sleep_for(kSecond);
+    const Time now = read_clock();
+    for (const auto& entry : locks) {
+      longest_wait = std::max(longest_wait, entry.second->get_pending_duration(now));
+    }
+    recorder.write_record("statistics", now, std::exchange(request_count, 0),
+                          std::exchange(longest_wait, 0), read_resident_bytes(),
+                          node.get_statistics().live_resource_count);
+  }
+}
+
+}  // namespace audit

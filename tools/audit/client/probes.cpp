@@ -1,0 +1,133 @@
+// Each incarnation holds its pages until it ends, and keeps writing a beacon to the disk:
+// sequence * 2 + whether it holds all its pages. Whoever is granted one of those pages has proof
+// that the incarnation is fenced, so its beacon must not advance again. That needs no clock.
+#include "workload.hpp"
+
+namespace audit {
+namespace {
+
+using interlock::Incarnation;
+using interlock::Mode;
+
+constexpr int kLoaderCount = 256;
+constexpr int kCachedLockCount = 16;
+constexpr int kProbeSessionCount = 16;
+
+std::string get_page_name(Incarnation owner, std::int64_t index) {
+  return fmt::format("page/{}/{}", owner.number, index);
+}
+
+Task load_pages(Driver& driver, const Workload& workload, int first_index, int& loaded_count) {
+  for (int index = first_index; index < workload.page_count;) {
+    TrackedLock lock(driver, nullptr, get_page_name(driver.incarnation, index), Role::ordered,
+                     index % workload.sampling_interval == 0);
+    co_await lock.request_mode({index % 3 == 0 ? Mode::EX : Mode::PR});
+    if (lock.is_granted()) {
+      lock.detach_lock();
+      ++loaded_count;
+      index += kLoaderCount;
+    } else {
+      co_await driver.sleep_for(100 * kMillisecond);
+    }
+  }
+}
+
+Task write_beacons(Driver& driver, const Workload& workload) {
+  int loaded_count = 0;
+  for (int index = 0; index < kLoaderCount; ++index) {
+    driver.start_task(load_pages(driver, workload, index, loaded_count));
+  }
+  for (std::uint64_t sequence = 1;; ++sequence) {
+    std::uint64_t word = sequence * 2 + (loaded_count == workload.page_count ? 1 : 0);
+    const Time submit_time = read_clock();
+    DiskOperation write = driver.write_word(kBeaconIndex + driver.incarnation.number, word);
+    const bool is_written = co_await write;
+    if (is_written) {
+      driver.recorder.write_record("beacon", read_clock(), word, submit_time);
+    }
+    co_await driver.sleep_for(50 * kMillisecond);
+  }
+}
+
+// Try-locks random pages, recorded or not, of every incarnation that this node knows.
+Task contest_pages(Driver& driver, const Workload& workload) {
+  while (true) {
+    co_await driver.sleep_for(50 * kMillisecond);
+    interlock::Membership membership = driver.node.get_membership();
+    std::vector<Incarnation>& owners = membership.unrecovered;
+    owners.insert(owners.end(), membership.members.begin(), membership.members.end());
+    owners.push_back(driver.incarnation);
+    const Incarnation owner = owners[driver.draw_below(std::ssize(owners))];
+    std::uint64_t beacon = 0;
+    co_await driver.read_words(kBeaconIndex + owner.number, {&beacon, 1});
+    for (int count = 0; count < 4 && beacon % 2 == 1; ++count) {
+      TrackedLock lock(driver, nullptr,
+                       get_page_name(owner, driver.draw_below(workload.page_count)), Role::ordered);
+      co_await lock.request_mode({Mode::EX, 0, true});
+      if (lock.is_granted()) {
+        co_await record_final_beacon(driver, owner, "page");
+      }
+    }
+  }
+}
+
+// A lock outside any transaction. It keeps EX until a blocking notice, so a lost notice stalls
+// the other nodes.
+Task cache_lock(Driver& driver, int index) {
+  TrackedLock lock(driver, nullptr, fmt::format("cache/{}", index), Role::cached);
+  while (true) {
+    co_await driver.sleep_at_most(kSecond);
+    const Mode mode = driver.draw_below(2) == 0 ? Mode::EX : Mode::PR;
+    co_await lock.request_mode({mode});
+    if (!lock.is_granted()) {
+      continue;
+    }
+    if (mode == Mode::EX) {
+      lock.increment_value();
+    }
+    co_await driver.wait_until([&] { return lock.has_blocking_notice(); },
+                               mode == Mode::EX ? Driver::kNoTimeout : kSecond);
+    co_await lock.convert_down(Mode::NL);
+  }
+}
+
+// Uncontended requests, whose whole delay is the cluster's: a new name, a conversion, and a
+// try-lock after an acknowledged release.
+Task probe_delay(Driver& driver) {
+  while (true) {
+    TrackedLock lock(driver, nullptr, fmt::format("probe/{}", driver.random()), Role::probe);
+    co_await lock.request_mode({Mode::PR});
+    co_await driver.sleep_at_most(kSecond);
+    co_await lock.request_mode({Mode::EX});
+    Completion release;
+    lock.release_lock(&release);
+    const bool is_released = co_await release;
+    if (is_released) {
+      co_await lock.request_mode({Mode::EX, 0, true});
+    }
+  }
+}
+
+}  // namespace
+
+Task record_final_beacon(Driver& driver, Incarnation departed, std::string_view cause) {
+  std::uint64_t beacon = 0;
+  DiskOperation read = driver.read_words(kBeaconIndex + departed.number, {&beacon, 1});
+  const bool is_read = co_await read;
+  if (is_read) {
+    driver.recorder.write_record("final_beacon", read_clock(), departed.number, beacon, cause);
+  }
+}
+
+void start_probes(Driver& driver, const Workload& workload) {
+  driver.start_task(write_beacons(driver, workload));
+  driver.start_task(contest_pages(driver, workload));
+  for (int index = 0; index < kCachedLockCount; ++index) {
+    driver.start_task(cache_lock(driver, index));
+  }
+  for (int index = 0; index < kProbeSessionCount; ++index) {
+    driver.start_task(probe_delay(driver));
+  }
+}
+
+}  // namespace audit

@@ -1,0 +1,215 @@
+#include "tracked_lock.hpp"
+
+#include <cstring>
+
+namespace audit {
+
+using namespace interlock;
+
+namespace {
+
+constexpr std::array kRoleNames = {"ordered", "cached", "probe", "cyclic"};
+
+}  // namespace
+
+TrackedLock::TrackedLock(Driver& driver, Transaction* transaction, std::string name, Role role,
+                         bool is_recorded)
+    : driver_(driver),
+      transaction_(transaction),
+      name_(std::move(name)),
+      role_(role),
+      is_recorded_(is_recorded) {}
+
+TrackedLock::~TrackedLock() {
+  if (transaction_ == nullptr && driver_.queue) {
+    release_lock();
+  } else {
+    record_release(Mode::NL);
+    detach_lock();
+  }
+}
+
+TrackedLock::Outcome TrackedLock::request_mode(Request request) {
+  RequestOptions options{.no_wait = request.no_wait};
+  if (request.timeout != 0) {
+    options.timeout = std::chrono::microseconds(request.timeout);
+  }
+  begin_request(request);
+  if (is_held()) {
+    kind_ = "conversion";
+    check_submission(driver_.queue->request_conversion(id_, request.mode, options, nullptr));
+  } else {
+    kind_ = "new";
+    register_lock(driver_.queue->request_lock(transaction_, name_, request.mode, options, nullptr));
+  }
+  return {this};
+}
+
+TrackedLock::Outcome TrackedLock::convert_down(Mode mode) {
+  record_release(mode);
+  begin_request({mode});
+  kind_ = "down";
+  check_submission(driver_.queue->request_conversion(id_, mode, {.acknowledge = true}, nullptr));
+  return {this};
+}
+
+TrackedLock::Outcome TrackedLock::adopt_exclusive() {
+  begin_request({Mode::EX});
+  kind_ = "adoption";
+  register_lock(driver_.queue->adopt_lock(transaction_, name_, Mode::EX, nullptr));
+  return {this};
+}
+
+void TrackedLock::begin_request(Request request) {
+  ++driver_.request_count;
+  request_ = request;
+  queued_time_ = cancel_time_ = end_time_ = 0;
+  submit_time_ = read_clock();
+}
+
+void TrackedLock::register_lock(const Result<LockId>& result) {
+  if (result.is_ok()) {
+    id_ = *result;
+    driver_.locks.emplace(id_, this);
+  }
+  check_submission(result.get_status());
+}
+
+void TrackedLock::check_submission(const Status& status) {
+  if (!driver_.check_status(status, "request_submission")) {
+    finish_request(status.get_code());
+  }
+}
+
+void TrackedLock::handle_event(const Event& event) {
+  if (event.type == EventType::blocking) {
+    has_blocking_notice_ = true;
+    if (!held_mode_) {
+      driver_.recorder.write_record("error", read_clock(), "notice_before_grant", name_);
+    }
+  } else if (!is_pending() || (event.type == EventType::queued && queued_time_ != 0)) {
+    driver_.recorder.write_record("error", read_clock(), "repeated_event", name_);
+  } else if (event.type == EventType::queued) {
+    queued_time_ = read_clock();
+  } else {
+    if (event.type == EventType::granted && event.mode != request_.mode) {
+      driver_.recorder.write_record("error", read_clock(), "wrong_granted_mode", name_);
+    }
+    finish_request(event.status);
+    if (waiter_) {
+      std::exchange(waiter_, {}).resume();
+    }
+  }
+}
+
+void TrackedLock::finish_request(StatusCode status) {
+  end_time_ = read_clock();
+  status_ = status;
+  if (status != StatusCode::fenced) {
+    driver_.longest_wait = std::max(driver_.longest_wait, end_time_ - submit_time_);
+    const bool is_expected = status == StatusCode::ok || status == StatusCode::retryable ||
+                             (status == StatusCode::timeout && request_.timeout != 0) ||
+                             (status == StatusCode::cancelled && cancel_time_ != 0) ||
+                             (status == StatusCode::conflict && request_.no_wait);
+    if (is_recorded_ || !is_expected) {
+      driver_.recorder.write_record("request", end_time_, static_cast<std::uint64_t>(id_), name_,
+                                    kind_, get_mode_name(request_.mode),
+                                    kRoleNames[static_cast<int>(role_)], submit_time_, queued_time_,
+                                    request_.no_wait ? -1 : request_.timeout, cancel_time_,
+                                    get_status_code_name(status));
+    }
+  }
+  if (status == StatusCode::ok) {
+    held_mode_ = request_.mode;
+    has_blocking_notice_ = false;
+  } else if (!held_mode_) {
+    detach_lock();
+  }
+}
+
+void TrackedLock::cancel_request() {
+  if (is_pending()) {
+    cancel_time_ = read_clock();
+    // The ID is already void if the failure of a new lock is waiting in the queue.
+    static_cast<void>(driver_.node.cancel(id_));
+  }
+}
+
+void TrackedLock::record_release(Mode remaining_mode) {
+  if (is_recorded_ && is_held() && driver_.queue) {
+    driver_.recorder.write_record("release", read_clock(), static_cast<std::uint64_t>(id_),
+                                  get_mode_name(remaining_mode));
+  }
+}
+
+void TrackedLock::release_lock(Completion* completion) {
+  if (is_held()) {
+    record_release(Mode::NL);
+    const ReleaseOptions options{.acknowledge = completion != nullptr};
+    const bool is_ok =
+        driver_.check_status(driver_.queue->release(id_, options, completion), "release");
+    if (completion != nullptr) {
+      completion->is_pending = is_ok;
+    }
+    detach_lock();
+  }
+}
+
+void TrackedLock::detach_lock() {
+  driver_.locks.erase(std::exchange(id_, LockId::none));
+  held_mode_.reset();
+}
+
+std::optional<std::array<std::uint64_t, 2>> TrackedLock::read_value() {
+  const Result<ValueBlock> value = driver_.node.get_value(id_);
+  if (!driver_.check_status(value.get_status(), "get_value") || !value->is_valid) {
+    return std::nullopt;
+  }
+  std::array<std::uint64_t, 2> words{};
+  std::memcpy(words.data(), value->bytes.data(), std::min<std::size_t>(value->size, sizeof(words)));
+  return words;
+}
+
+void TrackedLock::write_value(std::uint64_t first, std::uint64_t second) {
+  const std::array words = {first, second};
+  const std::string_view bytes(reinterpret_cast<const char*>(words.data()), sizeof(words));
+  driver_.check_status(driver_.node.set_value(id_, bytes), "set_value");
+}
+
+void TrackedLock::increment_value() {
+  auto [generation, count] = read_value().value_or(std::array<std::uint64_t, 2>{});
+  if (generation == 0) {
+    generation = driver_.random();
+  } else {
+    driver_.recorder.write_record("value_increment", read_clock(), name_, generation, count);
+  }
+  write_value(generation, count + 1);
+}
+
+void TrackedLock::record_episode(std::uint64_t episode, std::string_view kind, int size,
+                                 int position) {
+  driver_.recorder.write_record("episode", end_time_, episode, kind, size, position, submit_time_,
+                                queued_time_, get_status_code_name(status_));
+}
+
+TrackedTransaction::TrackedTransaction(Driver& driver) : driver_(driver) {
+  Result<Transaction> result = driver.node.begin_transaction({.label = "audit"});
+  if (driver.check_status(result.get_status(), "begin_transaction")) {
+    transaction_.emplace(*std::move(result));
+  }
+}
+
+TrackedLock& TrackedTransaction::add_lock(std::string name, Role role, bool is_recorded) {
+  return locks_.emplace_back(driver_, transaction_ ? &*transaction_ : nullptr, std::move(name),
+                             role, is_recorded);
+}
+
+void TrackedTransaction::end_transaction() {
+  locks_.clear();
+  if (transaction_) {
+    driver_.check_status(transaction_->end(), "end_transaction");
+    transaction_.reset();
+  }
+}
+
+}  // namespace audit

@@ -1,0 +1,117 @@
+// Locks and transactions that record what they send and receive.
+//
+// A grant is timed after it is received, and a release before it is sent, so a recorded hold lies
+// within the true one. Neither class may be destroyed with a request pending, unless the Driver is
+// being destroyed. Not thread-safe.
+#pragma once
+
+#include <list>
+
+#include "driver.hpp"
+
+namespace audit {
+
+// Tells the checker what the workload's construction guarantees about a request.
+enum class Role : std::uint8_t {
+  ordered,  // Never on a cycle.
+  cached,   // Never on a cycle, and waits only for holders that release on a blocking notice.
+  probe,    // Conflicts with nothing.
+  cyclic,   // Belongs to an episode that may form a cycle.
+};
+
+struct Request {
+  interlock::Mode mode = interlock::Mode::NL;
+  Time timeout = 0;  // 0 for none.
+  bool no_wait = false;
+};
+
+class TrackedLock {
+ public:
+  struct Outcome {
+    TrackedLock* lock;
+
+    bool await_ready() const { return !lock->is_pending(); }
+    void await_suspend(std::coroutine_handle<> handle) { lock->waiter_ = handle; }
+    bool await_resume() const { return lock->is_granted(); }
+  };
+
+  // `transaction` may be null. Without is_recorded, only an unexpected outcome is recorded.
+  TrackedLock(Driver& driver, interlock::Transaction* transaction, std::string name, Role role,
+              bool is_recorded = true);
+  TrackedLock(const TrackedLock&) = delete;
+  ~TrackedLock();
+
+  // These submit at once. Awaiting the result returns whether the request was granted.
+  // request_mode() requests a new lock, or converts a held one up.
+  Outcome request_mode(Request request);
+  Outcome convert_down(interlock::Mode mode);
+  Outcome adopt_exclusive();
+  Outcome await_outcome() { return {this}; }
+
+  void cancel_request();
+  // With a `completion`, the release is acknowledged and the caller awaits it.
+  void release_lock(Completion* completion = nullptr);
+  // Stops tracking. The lock stays held until the incarnation ends.
+  void detach_lock();
+  // The value block as two words. Empty if the value is invalid, and {0, 0} if it is empty.
+  std::optional<std::array<std::uint64_t, 2>> read_value();
+  void write_value(std::uint64_t first, std::uint64_t second);
+  // Increments and records the counter in the value block. A lost value starts a new generation.
+  void increment_value();
+  // Records the latest request as the one of `position` in an episode.
+  void record_episode(std::uint64_t episode, std::string_view kind, int size, int position);
+
+  bool is_pending() const { return submit_time_ != 0 && end_time_ == 0; }
+  bool is_granted() const { return end_time_ != 0 && status_ == interlock::StatusCode::ok; }
+  bool is_held() const { return id_ != interlock::LockId::none && held_mode_; }
+  bool is_victim() const { return status_ == interlock::StatusCode::deadlock; }
+  bool has_position() const { return queued_time_ != 0 || !is_pending(); }
+  bool has_blocking_notice() const { return has_blocking_notice_; }
+  Time get_pending_duration(Time now) const { return is_pending() ? now - submit_time_ : 0; }
+
+  void handle_event(const interlock::Event& event);
+
+ private:
+  void begin_request(Request request);
+  void register_lock(const interlock::Result<interlock::LockId>& result);
+  void check_submission(const interlock::Status& status);
+  void finish_request(interlock::StatusCode status);
+  void record_release(interlock::Mode remaining_mode);
+
+  Driver& driver_;
+  interlock::Transaction* transaction_;
+  std::string name_;
+  Role role_;
+  bool is_recorded_;
+  interlock::LockId id_ = interlock::LockId::none;
+  std::optional<interlock::Mode> held_mode_;
+  bool has_blocking_notice_ = false;
+  std::coroutine_handle<> waiter_;
+
+  // The latest request.
+  Request request_;
+  const char* kind_ = "";
+  Time submit_time_ = 0;
+  Time queued_time_ = 0;
+  Time cancel_time_ = 0;
+  Time end_time_ = 0;
+  interlock::StatusCode status_ = interlock::StatusCode::ok;
+};
+
+// The destructor commits, which releases every lock.
+class TrackedTransaction {
+ public:
+  explicit TrackedTransaction(Driver& driver);
+  TrackedTransaction(const TrackedTransaction&) = delete;
+  ~TrackedTransaction() { end_transaction(); }
+
+  TrackedLock& add_lock(std::string name, Role role, bool is_recorded = true);
+  void end_transaction();
+
+ private:
+  Driver& driver_;
+  std::optional<interlock::Transaction> transaction_;
+  std::list<TrackedLock> locks_;
+};
+
+}  // namespace audit

@@ -1,0 +1,39 @@
+// The parts of the workload. Each function starts its tasks on one incarnation's Driver.
+#pragma once
+
+#include "tracked_lock.hpp"
+
+namespace audit {
+
+// The counts and the rate are one node's share.
+struct Workload {
+  int node_count = 8;
+  int session_count = 5000;
+  int request_rate = 37500;
+  int page_count = 250000;
+  // One row or page name in this many is recorded, and one table lock in this many.
+  int sampling_interval = 128;
+};
+
+// Word indexes of the disk. The checker reads the same layout from the image.
+inline constexpr std::uint64_t kCounterCount = 32;
+inline constexpr std::uint64_t kPrimaryIndex = 0;
+inline constexpr std::uint64_t kMirrorIndex = 512;
+inline constexpr std::uint64_t kBeaconIndex = 1024;  // Plus the incarnation number.
+
+inline constexpr int kTableCount = 4;
+
+// Deadlock-free transactions on tables and skewed rows, which make up the bulk of the load.
+void start_transactions(Driver& driver, const Workload& workload);
+// Deliberate deadlocks, near-deadlocks, queue order scenarios and DDL.
+void start_episodes(Driver& driver, const Workload& workload);
+// Counters on the disk, and the recovery handler that repairs them.
+void start_bookings(Driver& driver);
+// Long-held locks, cached locks, the fence's beacon, and uncontended requests.
+void start_probes(Driver& driver, const Workload& workload);
+
+// Reads and records the beacon of an incarnation that the cluster treats as departed. That
+// incarnation must never write a later one.
+Task record_final_beacon(Driver& driver, interlock::Incarnation departed, std::string_view cause);
+
+}  // namespace audit

@@ -1,0 +1,30 @@
+"""Runs every check on one run directory."""
+
+import gc
+from pathlib import Path
+
+from . import data_checks, episode_checks, lock_checks, service_checks
+from .history import Run
+from .report import Report
+
+# A run that gives one of these checks no case proves nothing about it, and fails.
+REQUIRED_CHECKS = ("exclusion", "order", "order_by_value", "one_victim", "deadlock_time",
+                   "booking_once", "value_increment_once", "retention", "rebuild_delay", "rejoin")
+
+
+def check_run(directory: Path, has_shared_clock: bool, time_scale: float = 1) -> Report:
+    gc.disable()  # The records are millions of objects without cycles.
+    report = Report(Run(directory), has_shared_clock, time_scale)
+    service_checks.summarize_load(report)
+    lock_checks.check_holds_and_order(report)
+    lock_checks.check_outcomes(report)
+    episode_checks.check_episodes(report)
+    data_checks.check_counters(report)
+    data_checks.check_beacons(report)
+    service_checks.check_delays(report)
+    service_checks.check_membership(report)
+    service_checks.check_memory(report)
+    for check in REQUIRED_CHECKS:
+        report.verify("coverage", report.case_counts[check] > 0, check, "has no case")
+    gc.enable()
+    return report

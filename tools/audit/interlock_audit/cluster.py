@@ -1,0 +1,84 @@
+"""The processes of a one-host run: one recording client per node, and the disk service."""
+
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import IO
+
+from . import network
+from .collector import create_history_file
+from .history import SECOND
+
+WAIT_TIMEOUT_SECONDS = 120
+
+
+class Cluster:
+    """Hosts 0 to node_count - 1 are the nodes, and host node_count is the disk."""
+
+    def __init__(self, directory: Path, binary: Path, node_count: int,
+                 client_arguments: list[str]) -> None:
+        self.directory = directory
+        self.binary = binary
+        self.nodes = list(range(node_count))
+        self.disk = node_count
+        self.client_arguments = client_arguments
+        self.config_path = directory / "cluster.toml"
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.history_paths: dict[int, Path] = {}
+
+    def create_hosts(self, time_scale: float) -> None:
+        network.create_network(self.disk + 1)
+        network.create_delay_line(self.directory)
+        subprocess.run([self.binary, "init", "--config", self.config_path, "--disk",
+                        network.get_address(self.disk), "--node",
+                        ",".join(map(network.get_address, self.nodes))],
+                       check=True, stdout=subprocess.DEVNULL)
+        timing = (f"[timing]\nlease_period_ms = {round(300 * time_scale)}\n"
+                  f"suspicion_timeout_ms = {round(1000 * time_scale)}\n")
+        if time_scale != 1:
+            self.config_path.write_text(self.config_path.read_text().replace("[timing]\n", timing))
+
+    def start_hosts(self, hosts: Iterable[int]) -> None:
+        for host in hosts:
+            if host == self.disk:
+                self.start_process(host, [str(self.binary), "disk"], None)
+                continue
+            with create_history_file(self.directory) as history:
+                self.history_paths[host] = Path(history.name)
+                self.start_process(host, [str(self.binary.with_name("interlock_audit_client")),
+                                          "--id", str(host), *self.client_arguments], history)
+
+    def start_process(self, host: int, command: list[str], output: IO[bytes] | None) -> None:
+        with (self.directory / f"host-{host}.log").open("ab") as log:
+            self.processes[host] = subprocess.Popen(
+                [*network.get_command_prefix(host), *command, "--config", str(self.config_path)],
+                stdout=output or log, stderr=log)
+
+    def signal_hosts(self, hosts: Iterable[int], number: signal.Signals) -> None:
+        for host in hosts:
+            self.processes[host].send_signal(number)
+
+    def end_hosts(self, hosts: list[int], number: signal.Signals = signal.SIGKILL) -> None:
+        self.signal_hosts(hosts, number)
+        for host in hosts:
+            self.processes[host].wait(WAIT_TIMEOUT_SECONDS)
+
+    def has_recent_lease(self, node: int) -> bool:
+        with self.history_paths[node].open("rb") as history:
+            history.seek(max(0, history.seek(0, 2) - 65536))
+            times = re.findall(rb"^lease (\d+)\n", history.read(), re.MULTILINE)
+        return bool(times) and time.monotonic() - int(times[-1]) / SECOND < 0.5
+
+    def wait_for_members(self) -> None:
+        """Raises TimeoutError unless all nodes get a lease. Raises if a process has exited."""
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        while not all(map(self.has_recent_lease, self.nodes)):
+            for host, process in self.processes.items():
+                if process.poll() is not None:
+                    raise ChildProcessError(f"host {host} exited with status {process.returncode}")
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"a node has no lease after {WAIT_TIMEOUT_SECONDS} s")
+            time.sleep(0.1)

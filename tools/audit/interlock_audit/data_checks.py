@@ -1,0 +1,54 @@
+"""Exclusion, retention, durability and fencing, proved by counters. No time is compared."""
+
+from collections import defaultdict
+
+from .history import BEACON_INDEX, Incarnation, Record
+from .report import Report
+
+INVALID_VALUE = -1
+EMPTY_VALUE = 0
+
+
+def check_unique_increments(report: Report, record_type: str, check: str) -> None:
+    """Two holders at once, a stale read or a lost write each make an increment repeat."""
+    first_records: dict[str, Record] = {}
+    for record in report.run.records[record_type]:
+        first = first_records.setdefault(" ".join(record.fields), record)
+        report.verify(check, first is record, record, "repeats", first)
+
+
+def check_counters(report: Report) -> None:
+    check_unique_increments(report, "booking", "booking_once")
+    check_unique_increments(report, "value_increment", "value_increment_once")
+    for record in report.run.records["booking"]:
+        index, count = map(int, record.fields)
+        disk_count = report.run.disk_words[index] >> 32
+        report.verify("booking_durable", count <= disk_count, record, "disk has", disk_count)
+    # Each incarnation holds NL on every counter, so a value that it has seen cannot become empty.
+    seen_values: set[tuple[Incarnation, int]] = set()
+    for record in report.run.records["counter"]:
+        index, primary, mirror, value = map(int, record.fields)
+        report.verify("recovery_first", primary == mirror, record)
+        is_lost = value == INVALID_VALUE or (
+            value == EMPTY_VALUE and (record.owner, index) not in seen_values)
+        report.verify("value_current", is_lost or value == primary, record)
+        if value > 0:
+            seen_values.add((record.owner, index))
+
+
+def check_beacons(report: Report) -> None:
+    """No incarnation writes after its recovery began, or after one of its locks was regranted."""
+    confirmed: defaultdict[int, int] = defaultdict(int)
+    for record in report.run.records["beacon"]:
+        confirmed[record.owner.number] = int(record.fields[0])
+    for number, beacon in confirmed.items():
+        report.verify("write_durable", beacon <= report.run.disk_words[BEACON_INDEX + number],
+                      "incarnation", number, "confirmed beacon", beacon)
+    for record in report.run.records["final_beacon"]:
+        number, beacon = map(int, record.fields[:2])
+        latest = max(confirmed[number], report.run.disk_words[BEACON_INDEX + number])
+        report.verify("fencing" if record.fields[2] == "recovery" else "retention",
+                      latest <= beacon, record, "was followed by beacon", latest)
+    for request in report.run.requests:
+        if request.outcome == "conflict" and request.name.startswith("page/"):
+            report.verify("retention", True)

@@ -1,0 +1,167 @@
+"""Reads a run directory: the clients' histories, the fault log and the disk image."""
+
+import json
+import struct
+import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+SECOND = 1_000_000  # Recorded times are in microseconds.
+FAULT_LOG_NAME = "faults.jsonl"
+IMAGE_NAME = "disk.img"
+USER_DATA_OFFSET = 128 * 1024
+BEACON_INDEX = 1024
+
+
+class Fault(NamedTuple):
+    """One line of the fault log. `start` and `end` are Unix times in seconds."""
+
+    kind: str
+    start: float
+    end: float
+    killed: list[int]  # Nodes whose process the fault ends.
+    evictable: list[int]  # Nodes that the cluster may evict because of it.
+
+
+@dataclass(eq=False)
+class Incarnation:
+    node: int
+    number: int
+    history_name: str
+    unix_offset: int  # Added to a recorded time, gives the Unix time of the fault log's clock.
+    start: int
+    end: int
+    valid_until: int = 0  # The last time at which it was certainly not fenced.
+    ending: str = "crashed"  # Or "left" or "fenced".
+    reason: str = ""
+    stalls: list[tuple[int, int]] = field(default_factory=list)
+
+    def get_unix_time(self, time: int) -> float:
+        return (time + self.unix_offset) / SECOND
+
+    def get_running_time(self, start: int, end: int) -> int:
+        """Returns end - start, less the time for which the client itself did not run."""
+        return end - start - sum(max(0, min(end, stall_end) - max(start, stall_start))
+                                 for stall_start, stall_end in self.stalls)
+
+    def __repr__(self) -> str:
+        return f"node {self.node} incarnation {self.number}"
+
+
+class Request(NamedTuple):
+    end: int
+    owner: Incarnation
+    name: str
+    kind: str
+    mode: str
+    role: str
+    submit: int
+    queued: int  # 0 if it was never queued.
+    timeout: int  # 0 for none, and -1 for a try-lock.
+    cancel: int  # 0 if cancel was not called.
+    outcome: str
+
+
+class Hold(NamedTuple):
+    start: int
+    end: int
+    mode: str
+    owner: Incarnation
+    name: str
+
+
+class Record(NamedTuple):
+    """A record of any other type. docs/audit.md lists the fields."""
+
+    time: int
+    owner: Incarnation
+    fields: list[str]
+
+
+class Run:
+    """Everything that one run recorded."""
+
+    def __init__(self, directory: Path) -> None:
+        self.incarnations: list[Incarnation] = []
+        self.requests: list[Request] = []
+        self.holds: list[Hold] = []
+        self.records: defaultdict[str, list[Record]] = defaultdict(list)
+        self.faults = [Fault(**json.loads(line))
+                       for line in (directory / FAULT_LOG_NAME).read_text().splitlines()]
+        with (directory / IMAGE_NAME).open("rb") as image:
+            image.seek(USER_DATA_OFFSET)
+            self.disk_words = [word for word, in struct.iter_unpack("<Q", image.read(512 * 1024))]
+        for path in sorted(directory.glob("*.history")):
+            HistoryReader(self, path.name).read_lines(path)
+
+    def find_faults(self, start: float, end: float, margin: float) -> Iterator[Fault]:
+        """Yields the faults in force between two Unix times, or ended `margin` seconds before."""
+        return (fault for fault in self.faults
+                if fault.start - 1 <= end and start <= fault.end + margin)
+
+
+class HistoryReader:
+    """Adds one client process's history to a Run."""
+
+    def __init__(self, run: Run, history_name: str) -> None:
+        self.run = run
+        self.owner = Incarnation(-1, 0, history_name, 0, 0, 0)
+        self.open_holds: dict[str, tuple[int, str, str]] = {}
+
+    def read_lines(self, path: Path) -> None:
+        with path.open() as lines:
+            for line in lines:
+                if line.endswith("\n"):  # A crash can truncate the last line.
+                    record_type, time, *fields = line.split()
+                    self.read_record(record_type, int(time), fields)
+        self.close_incarnation()
+
+    def read_record(self, record_type: str, time: int, fields: list[str]) -> None:
+        owner = self.owner
+        if record_type == "request":
+            self.read_request(time, fields)
+        elif record_type == "release":
+            self.change_hold(fields[0], time, fields[1], self.open_holds[fields[0]][2])
+        elif record_type == "lease":
+            owner.valid_until = time
+        elif record_type == "stall":
+            owner.stalls.append((int(fields[0]), time))
+        elif record_type == "origin":
+            owner.unix_offset = time
+        elif record_type == "started":
+            owner.unix_offset -= time
+        elif record_type == "joined":
+            self.close_incarnation()
+            self.owner = Incarnation(int(fields[0]), int(fields[1]), owner.history_name,
+                                     owner.unix_offset, time, time)
+            self.run.incarnations.append(self.owner)
+        elif record_type in ("left", "fenced"):
+            owner.ending, owner.reason = record_type, " ".join(fields)
+        else:
+            if record_type == "beacon":
+                owner.valid_until = max(owner.valid_until, int(fields[1]))
+            self.run.records[record_type].append(Record(time, owner, fields))
+        self.owner.end = max(self.owner.end, time) if record_type != "origin" else 0
+
+    def read_request(self, time: int, fields: list[str]) -> None:
+        lock, name, kind, mode, role, submit, queued, timeout, cancel, outcome = fields
+        request = Request(time, self.owner, sys.intern(name), sys.intern(kind), sys.intern(mode),
+                          sys.intern(role), int(submit), int(queued), int(timeout), int(cancel),
+                          sys.intern(outcome))
+        self.run.requests.append(request)
+        if outcome == "ok":
+            self.change_hold(lock, time, request.mode, request.name)
+
+    def change_hold(self, lock: str, time: int, mode: str, name: str) -> None:
+        if lock in self.open_holds and self.open_holds[lock][1] != "NL":
+            start, held_mode, held_name = self.open_holds[lock]
+            self.run.holds.append(Hold(start, time, held_mode, self.owner, held_name))
+        self.open_holds[lock] = (time, mode, name)
+
+    def close_incarnation(self) -> None:
+        for lock in self.open_holds:
+            self.change_hold(lock, self.owner.end, "NL", "")
+        self.open_holds.clear()

@@ -1,0 +1,112 @@
+"""Exclusion, order and outcomes. Times are compared only between clients that share a clock."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import TypeVar
+
+from .history import Hold, Request
+from .report import Report
+
+CONFLICTS = {
+    "NL": set(),
+    "CR": {"EX"},
+    "CW": {"PR", "PW", "EX"},
+    "PR": {"CW", "PW", "EX"},
+    "PW": {"CW", "PR", "PW", "EX"},
+    "EX": {"CR", "CW", "PR", "PW", "EX"},
+}
+
+Item = TypeVar("Item", Hold, Request)
+
+
+def group_by_resource(report: Report, items: Iterable[Item]) -> dict[tuple[str, str], list[Item]]:
+    groups = defaultdict(list)
+    for item in items:
+        groups[item.name, "" if report.has_shared_clock else item.owner.history_name].append(item)
+    return groups
+
+
+def check_holds_and_order(report: Report) -> None:
+    # A hold certainly lasts until its release or its owner's last proof of not being fenced.
+    holds = group_by_resource(report, (
+        hold if hold.end <= hold.owner.valid_until else hold._replace(end=hold.owner.valid_until)
+        for hold in report.run.holds if hold.start < hold.owner.valid_until))
+    for resource_holds in holds.values():
+        check_exclusion(report, resource_holds)
+    for resource, requests in group_by_resource(report, report.run.requests).items():
+        if any(request.queued for request in requests):
+            check_order(report, requests, holds.get(resource, []))
+
+
+def check_exclusion(report: Report, holds: list[Hold]) -> None:
+    last_ending: dict[str, Hold] = {}
+    for hold in sorted(holds, key=lambda hold: hold[:2]):
+        overlapping = [other for mode, other in last_ending.items()
+                       if other.end > hold.start and mode in CONFLICTS[hold.mode]]
+        report.verify("exclusion", not overlapping, hold, "overlaps", overlapping)
+        if hold.end >= last_ending.get(hold.mode, hold).end:
+            last_ending[hold.mode] = hold
+
+
+def get_position_end(request: Request) -> int:
+    """Returns the time until which a queued request certainly kept its position."""
+    ends = {"ok": request.end, "timeout": request.submit + request.timeout,
+            "cancelled": request.cancel}
+    return min(ends.get(request.outcome, 0), request.owner.valid_until)
+
+
+def is_overtaking(granted: Request, waiter: Request, holds_by_end: list[Hold]) -> bool:
+    """Decides for a conflicting request that was granted while `waiter` was queued."""
+    if granted.submit > waiter.queued:
+        return granted.kind == "new" or waiter.kind == "conversion"
+    if granted.kind != "new" or waiter.kind != "conversion":
+        return False
+    # An earlier new request overtakes a conversion if it was still blocked when that was queued.
+    first, last = (bisect.bisect_right(holds_by_end, time, key=lambda hold: hold.end)
+                   for time in (waiter.queued, granted.end))
+    return any(hold.mode in CONFLICTS[granted.mode] and hold.start < granted.end
+               for hold in holds_by_end[first:last])
+
+
+def check_order(report: Report, requests: list[Request], holds: list[Hold]) -> None:
+    grants = sorted((request for request in requests
+                     if request.outcome == "ok" and request.kind in ("new", "conversion")),
+                    key=lambda request: request.end)
+    grant_times = [grant.end for grant in grants]
+    holds_by_end = sorted(holds, key=lambda hold: hold.end)
+    for waiter in requests:
+        if waiter.queued and waiter.kind != "adoption":
+            first = bisect.bisect_right(grant_times, waiter.queued)
+            last = bisect.bisect_left(grant_times, get_position_end(waiter))
+            overtaking = [grant for grant in grants[first:last]
+                          if grant.mode in CONFLICTS[waiter.mode]
+                          and is_overtaking(grant, waiter, holds_by_end)]
+            report.verify("order", not overtaking, waiter, "is overtaken by", overtaking[:1])
+
+
+def is_outcome_allowed(request: Request) -> bool:
+    if request.timeout < 0 and request.queued:
+        return False
+    return {
+        "ok": True,
+        "retryable": True,
+        "deadlock": True,  # See check_outcomes.
+        "conflict": request.timeout < 0 and request.role != "probe",
+        "timeout": 0 < request.timeout <= request.end - request.submit + 1,
+        "cancelled": request.cancel > 0,
+    }.get(request.outcome, False)
+
+
+def check_outcomes(report: Report) -> None:
+    for record in report.run.records["error"]:
+        report.verify("outcome", False, record)
+    for request in report.run.requests:
+        report.verify("outcome", is_outcome_allowed(request), request)
+        if request.role != "cyclic":
+            report.verify("no_false_deadlock", request.outcome != "deadlock", request)
+        if request.outcome in ("timeout", "cancelled"):
+            due = request.cancel if request.outcome == "cancelled" else (
+                request.submit + request.timeout)
+            lateness = request.owner.get_running_time(due, request.end)
+            report.verify("timely_withdrawal", lateness <= report.get_limit(1), request)

@@ -1,0 +1,88 @@
+"""Delays, evictions and memory, and the load that the run reached."""
+
+import statistics
+from collections import Counter, defaultdict
+
+from .history import SECOND, Incarnation, Record
+from .report import Report
+
+MEBIBYTE = 1 << 20
+MEMORY_CHECK_MIN_SECONDS = 600
+MAX_MEMORY_GROWTH = 1.1
+
+
+def check_delays(report: Report) -> None:
+    for request in report.run.requests:
+        if request.role in ("probe", "cached"):
+            delay = request.owner.get_running_time(request.submit, request.end)
+            report.verify("rebuild_delay", delay <= report.get_limit(10), request)
+            report.record_duration(f"{request.role} delay", request.owner, request.end, delay)
+    for record in report.run.records["statistics"]:
+        wait = record.owner.get_running_time(record.time - int(record.fields[1]), record.time)
+        report.verify("progress", wait <= report.get_limit(30), record)
+        report.record_duration("any wait", record.owner, record.time, wait)
+
+
+def is_ending_explained(report: Report, incarnation: Incarnation) -> bool:
+    end = incarnation.get_unix_time(incarnation.end)
+    is_fenced = incarnation.ending == "fenced"
+    # A killed client loses its last records, so its history can end before the fault starts.
+    return incarnation.ending == "left" or any(
+        incarnation.node in (fault.evictable if is_fenced else fault.killed)
+        for fault in report.run.find_faults(end, end + 1, margin=3 * report.time_scale))
+
+
+def check_membership(report: Report) -> None:
+    """Every eviction and process exit has a fault as its cause, and every node is back at last."""
+    last_incarnations = {}
+    for incarnation in sorted(report.run.incarnations, key=lambda incarnation: incarnation.number):
+        last_incarnations[incarnation.node] = incarnation
+        report.verify("no_unexplained_exit", is_ending_explained(report, incarnation), incarnation,
+                      incarnation.ending, f"at {incarnation.get_unix_time(incarnation.end):.3f}",
+                      incarnation.reason)
+    for incarnation in last_incarnations.values():
+        report.verify("rejoin", incarnation.ending == "left", incarnation, incarnation.ending)
+
+
+def check_memory(report: Report) -> None:
+    """A long-lived process's median size grows by at most 10% from its second to its last third."""
+    sizes = defaultdict(list)
+    for record in report.run.records["statistics"]:
+        sizes[record.owner.history_name].append(int(record.fields[2]) // MEBIBYTE)
+    for name, samples in sizes.items():
+        if len(samples) >= MEMORY_CHECK_MIN_SECONDS:
+            third = len(samples) // 3
+            middle, last = map(statistics.median, (samples[third:-third], samples[-third:]))
+            report.verify("flat_memory", last <= middle * MAX_MEMORY_GROWTH, name, middle, last)
+    longest = max(sizes.values(), key=len, default=[])
+    report.figures["MiB of the longest-lived process, by minute"] = longest[59::60]
+    report.figures["largest process, MiB"] = max(map(max, sizes.values()), default=0)
+
+
+def sum_by_second(records: list[Record], field_index: int) -> Counter[int]:
+    totals: Counter[int] = Counter()
+    for record in records:
+        totals[int(record.owner.get_unix_time(record.time))] += int(record.fields[field_index])
+    return totals
+
+
+def summarize_load(report: Report) -> None:
+    run = report.run
+    rates, resources = (sum_by_second(run.records["statistics"], index) for index in (0, 3))
+    quiet_seconds = [second for second in rates if not any(run.find_faults(second, second, 3))]
+    report.figures |= {
+        "seconds": max(rates, default=0) - min(rates, default=0),
+        "requests": rates.total(),
+        "recorded requests": len(run.requests),
+        "median requests/s between faults": statistics.median_low(
+            [rates[second] for second in quiet_seconds] or [0]),
+        "median live resources between faults": statistics.median_low(
+            [resources[second] for second in quiet_seconds] or [0]),
+        "recorded outcomes": dict(Counter(request.outcome for request in run.requests)),
+        "incarnations": dict(Counter(incarnation.ending for incarnation in run.incarnations)),
+        "repaired bookings": len(run.records["repair"]),
+        "longest client stall without a fault, s": max(
+            ((end - start) / SECOND for owner in run.incarnations for start, end in owner.stalls
+             if not any(run.find_faults(*map(owner.get_unix_time, (start, end)), margin=3))),
+            default=0),
+    }
