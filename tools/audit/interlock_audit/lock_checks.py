@@ -8,7 +8,7 @@ from typing import TypeVar
 from .history import Hold, Request
 from .report import Report
 
-CONFLICTS = {
+CONFLICTS: dict[str, set[str]] = {
     "NL": set(),
     "CR": {"EX"},
     "CW": {"PR", "PW", "EX"},

@@ -26,7 +26,8 @@ def create_network(host_count: int) -> None:
 def create_host(host: int) -> None:
     run_shell(f"""
         ip netns add host{host}
-        ip link add link{host} type veth peer eth0 address 02:00:00:00:00:{host:02x} netns host{host}
+        ip link add link{host} type veth peer eth0 netns host{host}
+        ip -n host{host} link set eth0 address 02:00:00:00:00:{host:02x}
         ip link set link{host} master switch up
         ip -n host{host} address add {get_address(host)}/24 dev eth0
         ip -n host{host} link set eth0 up

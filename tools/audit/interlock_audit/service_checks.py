@@ -52,11 +52,13 @@ def check_memory(report: Report) -> None:
     for name, samples in sizes.items():
         if len(samples) >= MEMORY_CHECK_MIN_SECONDS:
             third = len(samples) // 3
-            middle, last = map(statistics.median, (samples[third:-third], samples[-third:]))
+            middle = statistics.median(samples[third:-third])
+            last = statistics.median(samples[-third:])
             report.verify("flat_memory", last <= middle * MAX_MEMORY_GROWTH, name, middle, last)
-    longest = max(sizes.values(), key=len, default=[])
+    longest: list[int] = max(sizes.values(), key=lambda samples: len(samples), default=[])
     report.figures["MiB of the longest-lived process, by minute"] = longest[59::60]
-    report.figures["largest process, MiB"] = max(map(max, sizes.values()), default=0)
+    report.figures["largest process, MiB"] = max(
+        (max(samples) for samples in sizes.values()), default=0)
 
 
 def sum_by_second(records: list[Record], field_index: int) -> Counter[int]:
@@ -83,6 +85,6 @@ def summarize_load(report: Report) -> None:
         "repaired bookings": len(run.records["repair"]),
         "longest client stall without a fault, s": max(
             ((end - start) / SECOND for owner in run.incarnations for start, end in owner.stalls
-             if not any(run.find_faults(*map(owner.get_unix_time, (start, end)), margin=3))),
+             if not any(run.find_faults(owner.get_unix_time(start), owner.get_unix_time(end), 3))),
             default=0),
     }

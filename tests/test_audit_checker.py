@@ -1,0 +1,144 @@
+"""Each check of the audit accepts a correct history, and rejects one with a planted violation."""
+
+import json
+import struct
+
+import pytest
+from interlock_audit.checker import check_run
+
+END = 100_000_000
+
+
+def format_request(end, lock, mode, submit, queued=0, kind="new", role="ordered", timeout=0,
+                   cancel=0, outcome="ok", name="row"):
+    return (f"request {end} {lock} {name} {kind} {mode} {role} {submit} {queued} {timeout} "
+            f"{cancel} {outcome}")
+
+
+def format_ring_member(position, end, outcome, queued=20):
+    return f"episode {end} 7 ring 2 {position} {queued - 1} {queued} {outcome}"
+
+
+def format_storm(outcomes):
+    return [f"episode 50 7 storm 3 {position} 10 20 {outcome}"
+            for position, outcome in enumerate(outcomes)]
+
+
+def format_memory_samples(growth_per_second):
+    return [f"statistics {second} 1 0 {(100 << 20) + second * growth_per_second} 1"
+            for second in range(900)]
+
+
+def check_histories(directory, histories, disk_words=(), faults=(), has_shared_clock=True):
+    """Returns the violated checks. History i is incarnation i + 1, which leaves unless it ends."""
+    for node, records in enumerate(histories):
+        has_ending = any(record.startswith(("fenced", "lease")) for record in records)
+        ending = [] if has_ending else [f"lease {END}", f"left {END}"]
+        lines = ["origin 0", f"started 0 {node}", f"joined 1 {node} {node + 1}", *records, *ending]
+        (directory / f"{node}.history").write_text("".join(f"{line}\n" for line in lines))
+    words = [0] * 2048
+    for index, word in dict(disk_words).items():
+        words[index] = word
+    (directory / "disk.img").write_bytes(bytes(128 * 1024) + struct.pack("<2048Q", *words))
+    (directory / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
+    return set(check_run(directory, has_shared_clock).violations)
+
+
+HOLDER = [format_request(10, 1, "EX", 5), "release 50 1 NL"]
+WAITER = [format_request(80, 1, "EX", 15, queued=20), "release 90 1 NL"]
+CONVERTER = [format_request(3, 1, "NL", 2), format_request(80, 1, "EX", 25, 30, "conversion")]
+VICTIM = [format_ring_member(0, 30, "deadlock")]
+ORDER_WAITER = ["episode 30 7 order 2 0 10 20 ok"]
+DISK_WORDS = {0: 5 << 32, 1024 + 1: 9}
+
+# Name: the violated check, the common histories, a correct last history, and a violating one.
+PLANTED_VIOLATIONS = {
+    "incompatible_grant": ("exclusion", [HOLDER], [format_request(51, 1, "CR", 5)],
+                           [format_request(49, 1, "CR", 5)]),
+    "grant_after_down_conversion": (
+        "exclusion", [[format_request(10, 1, "EX", 5), "release 20 1 PR"]],
+        [format_request(30, 1, "PR", 5)], [format_request(30, 1, "CW", 5)]),
+    "later_request_overtakes": (
+        "order", [HOLDER, WAITER], [format_request(60, 1, "PR", 18), "release 70 1 NL"],
+        [format_request(60, 1, "PR", 21), "release 70 1 NL"]),
+    "new_request_before_conversion": (
+        "order", [HOLDER, CONVERTER], [format_request(9, 1, "NL", 8)],
+        [format_request(60, 1, "PR", 12, queued=14), "release 70 1 NL"]),
+    "successor_reads_holder_value": ("order_by_value", [ORDER_WAITER], ["successor 40 7 2"],
+                                     ["successor 40 7 1"]),
+    "two_victims": ("one_victim", [VICTIM], [format_ring_member(1, 40, "ok")],
+                    [format_ring_member(1, 40, "deadlock")]),
+    "no_surviving_converter": ("one_victim", [], format_storm(["ok", "deadlock", "deadlock"]),
+                               format_storm(["deadlock"] * 3)),
+    "late_victim": ("deadlock_time", [[format_ring_member(0, 2_100_000, "deadlock")]],
+                    [format_ring_member(1, 2_200_000, "ok", queued=200_000)],
+                    [format_ring_member(1, 2_200_000, "ok")]),
+    "unbroken_cycle": ("deadlock_time", [[format_ring_member(0, 15_000_000, "timeout")]], [],
+                       [format_ring_member(1, 15_000_100, "ok")]),
+    "victim_before_cycle": ("no_false_deadlock", [VICTIM], [format_ring_member(1, 60, "ok")],
+                            [format_ring_member(1, 60, "ok", queued=50)]),
+    "victim_of_open_ring": ("no_false_deadlock", [VICTIM], [format_ring_member(1, 60, "ok")], []),
+    "victim_in_ordered_workload": (
+        "no_false_deadlock", [], [format_request(9, 1, "EX", 5, role="cyclic", outcome="deadlock")],
+        [format_request(9, 1, "EX", 5, outcome="deadlock")]),
+    "long_rebuild": ("rebuild_delay", [], [format_request(9_000_000, 1, "PR", 5, role="probe")],
+                     [format_request(10_100_000, 1, "PR", 5, role="probe")]),
+    "request_hangs": ("progress", [], ["statistics 50000000 1 9000000 1 1"],
+                      ["statistics 50000000 1 31000000 1 1"]),
+    "early_timeout": ("outcome", [], [format_request(20, 1, "EX", 5, 6, timeout=10,
+                                                     outcome="timeout")],
+                      [format_request(10, 1, "EX", 5, 6, timeout=10, outcome="timeout")]),
+    "repeated_event": ("outcome", [], [], ["error 5 repeated_event row"]),
+    "late_cancel": ("timely_withdrawal", [],
+                    [format_request(20, 1, "EX", 5, cancel=9, outcome="cancelled")],
+                    [format_request(2_000_000, 1, "EX", 5, cancel=9, outcome="cancelled")]),
+    "seat_sold_twice": ("booking_once", [["booking 5 0 4"]], ["booking 9 0 5"], ["booking 9 0 4"]),
+    "booking_lost": ("booking_durable", [], ["booking 9 0 5"], ["booking 9 0 6"]),
+    "value_increment_repeats": ("value_increment_once", [["value_increment 5 row 3 4"]],
+                                ["value_increment 9 row 3 5"], ["value_increment 9 row 3 4"]),
+    "stale_value": ("value_current", [], ["counter 5 0 4 4 -1"], ["counter 5 0 4 4 3"]),
+    "value_emptied_under_a_lock": ("value_current", [], ["counter 5 0 4 4 0", "counter 6 0 5 5 5"],
+                                   ["counter 5 0 4 4 4", "counter 6 0 4 4 0"]),
+    "grant_before_recovery": ("recovery_first", [], ["counter 5 0 4 4 -1"], ["counter 5 0 4 3 -1"]),
+    "write_after_fence": ("fencing", [["beacon 5 7 4"]], ["final_beacon 9 1 9 recovery"],
+                          ["final_beacon 9 1 7 recovery"]),
+    "lock_lost_before_fence": ("retention", [["beacon 5 9 4"]], ["final_beacon 9 1 9 page"],
+                               ["final_beacon 9 1 7 page"]),
+    "durable_write_lost": ("write_durable", [], ["beacon 5 9 4"], ["beacon 5 11 4"]),
+    "memory_grows": ("flat_memory", [], format_memory_samples(0), format_memory_samples(100_000)),
+}
+
+
+@pytest.mark.parametrize("name", PLANTED_VIOLATIONS)
+def test_check_catches_planted_violation(tmp_path, name):
+    check, common, correct, violating = PLANTED_VIOLATIONS[name]
+    assert check_histories(tmp_path, [*common, correct], DISK_WORDS) == {"coverage"}
+    assert check_histories(tmp_path, [*common, violating], DISK_WORDS) == {"coverage", check}
+
+
+def test_times_of_different_hosts_are_not_compared(tmp_path):
+    assert "exclusion" in check_histories(tmp_path, [HOLDER, HOLDER])
+    assert "exclusion" not in check_histories(tmp_path, [HOLDER, HOLDER], has_shared_clock=False)
+
+
+@pytest.mark.parametrize("lease_time, is_violation", [(20, False), (40, True)])
+def test_hold_of_fenced_node_lasts_until_its_last_lease(tmp_path, lease_time, is_violation):
+    fenced = [format_request(10, 1, "EX", 5), f"lease {lease_time}", "fenced 90"]
+    violations = check_histories(tmp_path, [fenced, [format_request(30, 1, "EX", 5)]])
+    assert ("exclusion" in violations) == is_violation
+
+
+@pytest.mark.parametrize("ending, fault_start, killed, evictable, is_violation", [
+    ("fenced", 49, [], [0], False),
+    ("fenced", 49, [], [1], True),
+    ("fenced", 10, [], [0], True),
+    ("lease", 49, [0], [], False),
+    ("lease", 49, [], [0], True),
+])
+def test_eviction_or_exit_needs_a_fault(tmp_path, ending, fault_start, killed, evictable,
+                                        is_violation):
+    fault = {"kind": "pause", "start": fault_start, "end": fault_start + 2, "killed": killed,
+             "evictable": evictable}
+    violations = check_histories(tmp_path, [[f"{ending} 50000000"]], faults=[fault])
+    assert ("no_unexplained_exit" in violations) == is_violation
+    assert "rejoin" in violations
