@@ -8,7 +8,7 @@ import pytest
 
 import interlock
 from interlock import Mode
-from support.cluster import TOLERANT_TIMING
+from support.cluster import TOLERANT_TIMING, run_interlock
 from support.waiting import TIMEOUT
 
 
@@ -169,3 +169,15 @@ def test_fence_is_reported_at_the_end_of_a_block(create_cluster):
             cluster.resume_node(0)
             assert client.wait_for_notice(TIMEOUT) == interlock.FencedNotice()
             assert lock.mode is None
+
+
+def test_operator_abort_cancels_the_request_and_sends_a_notice(cluster, clients, name):
+    clients[0].acquire(name, Mode.EX)
+    with clients[1].begin_transaction() as transaction:
+        pending = transaction.request_lock(name, Mode.EX)
+        assert pending.wait_until_queued()
+        result = run_interlock("abort", transaction.id, "--config", cluster.config_file)
+        assert result.returncode == 0, result.stderr
+        assert clients[1].wait_for_notice(TIMEOUT) == interlock.AbortNotice(transaction.id)
+        with pytest.raises(interlock.CancelledError):
+            pending.wait_for_grant()

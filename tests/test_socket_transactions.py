@@ -1,7 +1,10 @@
 """Transactions and deadlocks through the socket."""
 
+import os
+
 import pytest
 
+from support.cluster import run_interlock
 from support.resp import get_error_code
 from support.waiting import wait_until
 
@@ -115,3 +118,12 @@ def test_notxn_lock_is_on_a_cycle_only_while_it_is_attached(cluster, name):
     assert client.run_command("TXN.DETACH", cached_lock) == "OK"
     assert get_error_code(client.run_command("TXN.DETACH", cached_lock)) == "ERR"
     assert get_error_code(client.run_command("LOCK", name, "EX", "TIMEOUT", 2200)) == "TIMEOUT"
+
+
+def test_label_defaults_to_the_client_name_and_then_the_process_id(cluster, name):
+    for command, expected_label in [(("PING",), f"pid {os.getpid()}"),
+                                    (("CLIENT", "SETNAME", "box office"), "box office"),
+                                    (("TXN.LABEL", "booking 7"), "booking 7")]:
+        client = cluster.connect(0)
+        client.run_pipeline([command, ("LOCK", name, "PR")])
+        assert expected_label in run_interlock("locks", "--config", cluster.config_file).stdout

@@ -15,11 +15,19 @@ namespace {
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
 constexpr std::size_t kMaxDeferredOutputSize = std::size_t{16} << 10;
 
+// Lets an operator find the process of an idle holder.
+std::string describe_peer(const posix::FileDescriptor& socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return "pid " + std::to_string(credentials.pid);
+}
+
 }  // namespace
 
 Connection::Connection(ConnectionId id, posix::FileDescriptor socket, int epoll,
                        ServerState& server)
-    : socket_(std::move(socket)), epoll_(epoll), session_(id, server) {
+    : socket_(std::move(socket)), epoll_(epoll), session_(id, describe_peer(socket_), server) {
   watch_socket(EPOLL_CTL_ADD);
 }
 

@@ -79,7 +79,9 @@ Progress Session::reply_with_error(std::string message) {
 TransactionOptions Session::make_transaction_options() {
   // An ID instead of an address, since an abort request may arrive after the session has ended.
   void* context = reinterpret_cast<void*>(id_);  // NOLINT(performance-no-int-to-ptr)
-  return {.label = client_name_, .notice_queue = &get_service().queue, .notice_context = context};
+  return {.label = client_name_.empty() ? default_label_ : client_name_,
+          .notice_queue = &get_service().queue,
+          .notice_context = context};
 }
 
 Result<Transaction*> Session::get_transaction() {

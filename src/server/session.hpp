@@ -38,14 +38,16 @@ ConnectionId find_event_connection(LockService& service, const Event& event);
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
 class Session {
  public:
-  Session(ConnectionId id, ServerState& server) : id_(id), server_(server) {}
+  // `default_label` labels the transactions of a client that has set no name.
+  Session(ConnectionId id, std::string default_label, ServerState& server)
+      : id_(id), server_(server), default_label_(std::move(default_label)) {}
 
   ConnectionId get_id() const { return id_; }
   ServerState& get_server() { return server_; }
   // Needs an unfenced session on a node that is a member, as do all lock methods below.
   LockService& get_service() { return *server_.service; }
   RespWriter& get_writer() { return writer_; }
-  // The default label of the connection's transactions.
+  // If set, it labels the connection's transactions.
   std::string& get_client_name() { return client_name_; }
   bool is_fenced() const { return is_fenced_; }
 
@@ -122,6 +124,7 @@ class Session {
 
   ConnectionId id_;
   ServerState& server_;
+  std::string default_label_;
   RespWriter writer_;
   std::string client_name_;
   std::optional<Transaction> transaction_;
