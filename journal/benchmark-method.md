@@ -95,3 +95,9 @@ The publisher first kept its blocks under NL, and a test hung once on 2 cores. A
 can become its master, and when that host leaves, an NL holder cannot vouch for the value, so it turns
 invalid for good. With first-requester placement, 4 of 6 loops of up to four runs hung. Held in PR, the
 blocks survive the rebuild: no hang in 48 runs.
+
+Consecutive runs were first told apart by withdrawing a node's parameters once all had read them. That
+passed on loopback and failed on 8 machines with a 3 ms round trip, where nodes left seconds apart:
+hosts read the previous run's parameters, or empty values. The likely cause is that a value outlives its
+publisher's lock while a reader has one. Parameters are now addressed to each reader's incarnation, so
+an earlier run cannot have written them, and nothing depends on a value disappearing.

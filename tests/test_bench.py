@@ -282,3 +282,17 @@ def test_hosts_report_without_a_host_that_died(config_file, tmp_path):
     for host in hosts[:2]:
         report = json.loads(finish_bench(host))
         assert (report["missing_nodes"], report["eviction_count"]) == ([2], 1)
+
+
+def test_signal_ends_a_host_that_waits_for_its_disk(tmp_path):
+    with reserve_port() as disk, reserve_port() as node, tempfile.TemporaryDirectory() as name:
+        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in (disk, node)]
+        path = Path(name) / "cluster.toml"
+        subprocess.run(
+            [BINARY, "init", "--config", path, "--disk", addresses[0], "--node", addresses[1]],
+            check=True,
+        )
+        host = start_bench(f"--workload rows --config {path} --id 0 --history {tmp_path}/history")
+        wait_until((tmp_path / "history").exists, "the run starts")
+        host.terminate()
+        assert "cancel" in finish_bench(host, expected_status=1)

@@ -1,5 +1,7 @@
 #include "bench/exchange.hpp"
 
+#include <set>
+
 #include "base/check.hpp"
 #include "bench/clock.hpp"
 #include "bench/failure.hpp"
@@ -9,6 +11,7 @@ namespace interlock::bench {
 namespace {
 
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kIdlePollInterval = 200ms;
 // How long the first host waits for the user to start the last.
 constexpr Duration kStartTimeout = 10min;
 
@@ -41,67 +44,94 @@ class MemoryExchange final : public Exchange {
 
 // A value is split into value blocks, which the publisher holds in PR: under NL, a block would
 // become invalid when its master leaves. Block 0 holds the number of the others, and is written
-// last. Names contain the publisher's incarnation, so a block of an earlier run is never read. A
-// node withdraws its parameters once all have read them, so a node that shows parameters later has
-// gone on to another run.
+// last. Nothing is concluded from a block that cannot be read, and none is ever withdrawn.
+//
+// A member may still belong to an earlier run, or already to a later one. So every name contains
+// the publisher's incarnation, and the parameters are addressed to each reader's incarnation, which
+// only a node that is waiting for its run to start does.
 class ClusterExchange final : public Exchange {
  public:
   ClusterExchange(const Plan& plan, Node& node)
       : node_count_(plan.node_count),
         node_(node),
-        parameter_blocks_(take_value(node.begin_transaction({.label = "bench parameters"}))),
-        other_blocks_(take_value(node.begin_transaction({.label = "bench exchange"}))) {}
+        incarnation_(node.get_incarnation()),
+        blocks_(take_value(node.begin_transaction({.label = "bench exchange"}))) {}
 
   std::vector<std::string> exchange_values(ExchangeStep step, const std::string& value,
                                            const Waiter& wait) override {
-    if (step == ExchangeStep::preloaded) {
-      require_ok(parameter_blocks_.end({.acknowledge = true}));
+    if (step == ExchangeStep::parameters) {
+      return exchange_parameters(value, wait);
     }
-    publish_value(step, value);
-    const MonotonicTime deadline = read_clock() + kStartTimeout;
-    std::vector<std::string> values(node_count_);
+    publish_value(get_step_key(step, incarnation_), value);
+    // Polling must not disturb the measurement of the idle round trip.
+    const Duration interval = step == ExchangeStep::probed ? kIdlePollInterval : kPollInterval;
+    std::vector<std::string> values;
     for (NodeId peer = 0; peer < node_count_; ++peer) {
-      for (; !receive_value(step, peer, values[peer]); wait(kPollInterval)) {
-        if (step == ExchangeStep::parameters && read_clock() > deadline) {
-          throw Failure(fmt::format("node {} did not start `interlock bench` within {} minutes",
-                                    peer, kStartTimeout / 1min));
-        }
+      std::optional<std::string> received;
+      while (!(received = receive_value(step, peer))) {
+        wait(interval);
       }
+      values.push_back(*received);
     }
     return values;
   }
 
  private:
-  static std::string get_block_name(ExchangeStep step, Incarnation publisher, std::size_t index) {
-    return fmt::format("@{}/bench-exchange/{}/{}/{}", publisher.node, publisher.number,
-                       static_cast<int>(step), index);
+  static std::string get_step_key(ExchangeStep step, Incarnation publisher) {
+    return fmt::format("@{}/bench-exchange/{}/step-{}", publisher.node, publisher.number,
+                       static_cast<int>(step));
+  }
+  static std::string get_parameters_key(Incarnation publisher, Incarnation reader) {
+    return fmt::format("@{}/bench-exchange/{}/to-{}-{}", publisher.node, publisher.number,
+                       reader.node, reader.number);
   }
 
-  std::optional<Incarnation> find_member(NodeId node) const {
-    for (const Incarnation& member : node_.get_membership().members) {
-      if (member.node == node) {
-        return member;
+  std::vector<std::string> exchange_parameters(const std::string& value, const Waiter& wait) {
+    const MonotonicTime deadline = read_clock() + kStartTimeout;
+    std::set<Incarnation> readers;
+    std::vector<std::string> values(node_count_);
+    for (;; wait(kPollInterval)) {
+      std::size_t ready_count = 0;
+      for (const Incarnation& member : node_.get_membership().members) {
+        if (member.node >= node_count_) {
+          continue;
+        }
+        if (readers.insert(member).second) {
+          publish_value(get_parameters_key(incarnation_, member), value);
+        }
+        if (!participants_.contains(member)) {
+          if (const auto received = read_value(get_parameters_key(member, incarnation_))) {
+            values[member.node] = *received;
+            participants_.insert(member);
+          }
+        }
+        ready_count += participants_.count(member);
+      }
+      if (ready_count == node_count_) {
+        return values;
+      }
+      if (read_clock() > deadline) {
+        throw Failure(fmt::format("only {} of {} nodes started `interlock bench` within {} minutes",
+                                  ready_count, node_count_, kStartTimeout / 1min));
       }
     }
-    return std::nullopt;
   }
 
-  // Returns whether the wait for `peer` is over: it has a value, or is no longer in this run.
-  bool receive_value(ExchangeStep step, NodeId peer, std::string& value) {
-    const std::optional<Incarnation> publisher = find_member(peer);
-    if (!publisher) {
-      return step != ExchangeStep::parameters;
+  // Returns nothing while `peer` has yet to publish, and an empty value if it has left this run.
+  std::optional<std::string> receive_value(ExchangeStep step, NodeId peer) {
+    for (const Incarnation& member : node_.get_membership().members) {
+      if (member.node == peer) {
+        const bool is_in_later_run =
+            !participants_.contains(member) && read_value(get_parameters_key(member, incarnation_));
+        return is_in_later_run ? std::string() : read_value(get_step_key(step, member));
+      }
     }
-    return read_value(step, *publisher, value) ||
-           (step > ExchangeStep::preloaded &&
-            read_blocks(ExchangeStep::parameters, *publisher, 0, 1));
+    return std::string();
   }
 
-  void publish_value(ExchangeStep step, std::string_view value) {
-    Transaction& owner = step == ExchangeStep::parameters ? parameter_blocks_ : other_blocks_;
+  void publish_value(const std::string& key, std::string_view value) {
     const auto write_block = [&](std::size_t index, std::string_view bytes) {
-      const LockId lock =
-          take_value(owner.acquire(get_block_name(step, node_.get_incarnation(), index), Mode::EX));
+      const LockId lock = take_value(blocks_.acquire(fmt::format("{}/{}", key, index), Mode::EX));
       require_ok(node_.set_value(lock, bytes));
       require_ok(node_.convert(lock, Mode::PR));
     };
@@ -113,12 +143,12 @@ class ClusterExchange final : public Exchange {
   }
 
   // Returns the blocks from first_index on, concatenated, or nothing if one is unavailable.
-  std::optional<std::string> read_blocks(ExchangeStep step, Incarnation publisher,
-                                         std::size_t first_index, std::size_t count) {
+  std::optional<std::string> read_blocks(const std::string& key, std::size_t first_index,
+                                         std::size_t count) {
     std::vector<std::string> names(count);
     std::vector<LockSpecification> specifications(count);
     for (std::size_t index = 0; index < count; ++index) {
-      names[index] = get_block_name(step, publisher, first_index + index);
+      names[index] = fmt::format("{}/{}", key, first_index + index);
       specifications[index] = {names[index], Mode::PR};
     }
     Transaction transaction = take_value(node_.begin_transaction());
@@ -137,21 +167,20 @@ class ClusterExchange final : public Exchange {
     return bytes;
   }
 
-  bool read_value(ExchangeStep step, Incarnation publisher, std::string& value) {
+  std::optional<std::string> read_value(const std::string& key) {
     const std::optional<std::size_t> block_count =
-        parse_number(read_blocks(step, publisher, 0, 1).value_or(""), sizeof(Results));
-    if (!block_count || *block_count == 0) {
-      return block_count.has_value();
+        parse_number(read_blocks(key, 0, 1).value_or(""), sizeof(Results));
+    if (!block_count) {
+      return std::nullopt;
     }
-    const std::optional<std::string> bytes = read_blocks(step, publisher, 1, *block_count);
-    value = bytes.value_or("");
-    return bytes.has_value();
+    return *block_count == 0 ? std::string() : read_blocks(key, 1, *block_count);
   }
 
   std::uint32_t node_count_;
   Node& node_;
-  Transaction parameter_blocks_;
-  Transaction other_blocks_;
+  Incarnation incarnation_;
+  Transaction blocks_;
+  std::set<Incarnation> participants_;  // Those with which this incarnation exchanged parameters.
 };
 
 }  // namespace

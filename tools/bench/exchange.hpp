@@ -22,7 +22,7 @@ enum class ExchangeStep : std::uint8_t {
 
 class Exchange {
  public:
-  // Waits up to its argument, while the node keeps serving the others.
+  // Waits for `timeout`, while the node keeps serving the others.
   using Waiter = std::function<void(Duration timeout)>;
 
   virtual ~Exchange() = default;

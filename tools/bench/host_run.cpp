@@ -1,4 +1,6 @@
 // One host's part of a run across hosts. Every host ends with the results of all.
+#include <malloc.h>
+
 #include "bench/failure.hpp"
 #include "bench/outcome.hpp"
 #include "bench/worker.hpp"
@@ -6,6 +8,7 @@
 namespace interlock::bench {
 
 Outcome run_across_hosts(const Plan& plan) {
+  ::malloc_trim(0);  // The free memory of an earlier run would count in this one's RSS.
   const SharedRunState state;
   Worker worker(plan, plan.options.local_node, *state);
   worker.run_node();

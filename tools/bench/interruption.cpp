@@ -20,6 +20,16 @@ void install_interruption_handler() {
   }
 }
 
+InterruptionWatcher::InterruptionWatcher()
+    : thread_([this](const std::stop_token& destruction) {
+        while (!destruction.stop_requested() && !is_interrupted) {
+          std::this_thread::sleep_for(std::chrono::milliseconds(5));
+        }
+        if (is_interrupted) {
+          source_.request_stop();
+        }
+      }) {}
+
 void require_no_interruption() {
   if (is_interrupted.load(std::memory_order_relaxed)) {
     throw std::runtime_error("the run was interrupted by a signal");

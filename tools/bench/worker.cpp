@@ -85,7 +85,9 @@ bool Worker::join_cluster() {
     std::this_thread::sleep_for(kPollInterval);
   }
   if (plan_.options.backend == BackendKind::interlock || plan_.is_across_hosts()) {
-    node_ = take_value(Node::open(plan_.config_file, node_id_, {.join_timeout = 2min}));
+    const InterruptionWatcher watcher;
+    node_ = take_value(Node::open(plan_.config_file, node_id_,
+                                  {.join_timeout = 2min, .stop_token = watcher.get_token()}));
   }
   exchange_ = plan_.is_across_hosts() ? make_cluster_exchange(plan_, node_.value())
                                       : make_memory_exchange(plan_, node_id_, state_);
@@ -112,8 +114,11 @@ std::vector<std::string> Worker::exchange_values(ExchangeStep step, const std::s
     require_no_interruption();
     // No session is running, but the none backend answers other nodes only while it is polled.
     std::array<Event, 16> events;
-    backend_->poll_events(events, timeout);
-    backend_->run_batch([] {});
+    for (const MonotonicTime deadline = read_clock() + timeout; timeout > Duration();
+         timeout = deadline - read_clock()) {
+      backend_->poll_events(events, timeout);
+      backend_->run_batch([] {});
+    }
   });
 }
 

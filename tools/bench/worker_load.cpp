@@ -70,8 +70,12 @@ Worker::LoadEnding Worker::drive_executor(Executor& executor, UsageSampler& samp
     }
     control_.is_drained = executor.is_drained();
     if (control_.is_drained && plan_.is_across_hosts()) {
-      exchange_->exchange_values(ExchangeStep::drained, {},
-                                 [&](Duration) { run_iteration(executor, sampler); });
+      exchange_->exchange_values(ExchangeStep::drained, {}, [&](Duration timeout) {
+        const MonotonicTime deadline = read_clock() + timeout;
+        while (executor.get_time() < deadline) {
+          run_iteration(executor, sampler);
+        }
+      });
       return LoadEnding::completed;
     }
     if (state_.should_stop) {
