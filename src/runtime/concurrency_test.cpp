@@ -83,9 +83,9 @@ TEST_F(ConcurrencyTest, ExcludesAcrossThreadsAndNodes) {
 }
 
 TEST_F(ConcurrencyTest, LeaveEndsEveryConcurrentCall) {
-  std::vector<std::future<StatusCode>> workers;
-  for (int index = 0; index < 8; ++index) {
-    workers.push_back(std::async(std::launch::async, [this, index] {
+  std::array<std::future<StatusCode>, 8> workers;
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    workers[index] = std::async(std::launch::async, [this, index] {
       std::array<std::byte, 8> buffer{};
       StatusCode code = StatusCode::ok;
       for (; code == StatusCode::ok; ++grant_count_) {
@@ -93,7 +93,7 @@ TEST_F(ConcurrencyTest, LeaveEndsEveryConcurrentCall) {
                               : get_code(nodes_[0].acquire("@1/row", Mode::EX));
       }
       return code;
-    }));
+    });
   }
   EXPECT_TRUE(wait_until([this] { return grant_count_ > 200; }));
   EXPECT_OK(nodes_[0].leave());

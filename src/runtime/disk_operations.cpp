@@ -18,16 +18,11 @@ void DiskOperations::close() {
 }
 
 Status DiskOperations::submit(const Operation& operation, EventTarget target, Status* result) {
-  const auto complete = [this, target, result](Status status) {
-    const Event event{
-        .type = EventType::disk_completed, .status = status.get_code(), .context = target.context};
+  const auto complete = [this, target, result](const Status& status) {
     if (result != nullptr) {
-      *result = std::move(status);
+      *result = status;
     }
-    {
-      const EngineHost::Guard guard(host_);
-      host_.get_router().route_event({target.queue, event});
-    }
+    report_completion(target, status);
     remove_operation(target.queue);
   };
   const std::lock_guard lock(client_mutex_);
@@ -53,6 +48,19 @@ bool DiskOperations::drain(MonotonicTime deadline) {
 void DiskOperations::wait_for_queue(std::uint32_t queue) {
   std::unique_lock lock(count_mutex_);
   queue_drained_.wait(lock, [&] { return !counts_by_queue_.contains(queue); });
+}
+
+void DiskOperations::report_completion(EventTarget target, const Status& status) {
+  const EngineHost::Guard guard(host_);
+  if (status.get_code() == StatusCode::fenced) {
+    // No grant may follow an event from which the application learns of the fence.
+    host_.revoke_lease();
+  } else if (!status.is_ok()) {
+    log_.log_disk_error(status, read_clock());
+  }
+  const Event event{
+      .type = EventType::disk_completed, .status = status.get_code(), .context = target.context};
+  host_.get_router().route_event({target.queue, event});
 }
 
 Status DiskOperations::add_operation(std::uint32_t queue) {

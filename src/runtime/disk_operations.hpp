@@ -17,7 +17,7 @@ class DiskOperations {
   // Starts one operation on the client, and returns the client's result.
   using Operation = std::function<Status(DiskDataClient&, DiskDataClient::CompletionCallback)>;
 
-  explicit DiskOperations(EngineHost& host) : host_(host) {}
+  DiskOperations(EngineHost& host, NodeLog& log) : host_(host), log_(log) {}
 
   // Connects as this incarnation, unless it has stopped. Throws std::system_error.
   void open(const ClusterConfig& config);
@@ -33,10 +33,12 @@ class DiskOperations {
   void wait_for_queue(std::uint32_t queue);
 
  private:
+  void report_completion(EventTarget target, const Status& status);
   Status add_operation(std::uint32_t queue);
   void remove_operation(std::uint32_t queue);
 
   EngineHost& host_;
+  NodeLog& log_;
   std::mutex count_mutex_;
   std::condition_variable queue_drained_;
   boost::unordered_flat_map<std::uint32_t, std::size_t> counts_by_queue_;  // No zero entries.

@@ -41,7 +41,8 @@ void EngineHost::refresh_membership() {
   } else if (state == MemberState::fenced || state == MemberState::failed) {
     record_stop(state == MemberState::fenced ? NodeState::fenced : NodeState::failed,
                 membership_.get_state_reason());
-  } else if (const auto expiry = membership_.get_lease_expiry(); expiry != lease_expiry_.load()) {
+  } else if (const auto expiry = membership_.get_lease_expiry();
+             expiry != lease_expiry_.load() && !is_lease_revoked_) {
     lease_expiry_ = expiry;
     router_.restore_held_events();
   }
@@ -79,6 +80,11 @@ void EngineHost::take_output(MonotonicTime now, bool runs_timers, EngineOutput& 
   });
   output.control_requests.clear();
   output.control_requests.swap(control_requests_);
+}
+
+void EngineHost::revoke_lease() {
+  is_lease_revoked_ = true;
+  lease_expiry_ = MonotonicTime{};
 }
 
 void EngineHost::force_stop(NodeState state, std::string reason) {

@@ -61,6 +61,8 @@ class EngineHost {
   void refresh_membership();
   // Runs the engine's timers if `runs_timers` and they are due, and replaces `output`.
   void take_output(MonotonicTime now, bool runs_timers, EngineOutput& output);
+  // Ends the lease for good. The engine stops when its next renewal is refused.
+  void revoke_lease();
   // Stops the node without the engine's involvement, unless it has stopped.
   void force_stop(NodeState state, std::string reason);
 
@@ -100,6 +102,7 @@ class EngineHost {
   std::function<void()> stop_handler_;
   std::condition_variable_any state_changed_;
   std::atomic<MonotonicTime> lease_expiry_{};
+  bool is_lease_revoked_ = false;
   std::atomic<MemberId> self_ = MemberId::none;
   std::atomic<bool> is_stopped_ = false;
   NodeStatus final_status_;  // Immutable once is_stopped_.

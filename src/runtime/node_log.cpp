@@ -107,6 +107,13 @@ void NodeLog::log_progress(const Engine& engine, MonotonicTime now) {
                format_nodes(progress.awaited_nodes));
 }
 
+void NodeLog::log_disk_error(const Status& status, MonotonicTime now) {
+  if (now >= next_disk_error_time_) {
+    next_disk_error_time_ = now + std::chrono::seconds(1);
+    logger_->error("a disk operation failed: {}", status.get_message());
+  }
+}
+
 void NodeLog::log_stop(const NodeStatus& status) {
   logger_->log(status.state == NodeState::left ? spdlog::level::info : spdlog::level::err,
                "no longer a member: {}", status.reason);

@@ -26,6 +26,8 @@ class NodeLog {
   void log_node_event(const Event& event);
   // Logs the record's new joins, leaves and evictions, and each change of the rebuild phase.
   void log_progress(const Engine& engine, MonotonicTime now);
+  // An event has no message, so the cause is logged, at most once per second.
+  void log_disk_error(const Status& status, MonotonicTime now);
   void log_stop(const NodeStatus& status);
 
  private:
@@ -34,6 +36,7 @@ class NodeLog {
   std::shared_ptr<spdlog::logger> logger_;
   // Destroyed first: its thread writes the pending lines, and exits.
   std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
+  MonotonicTime next_disk_error_time_;
   std::uint32_t logged_event_epoch_ = 0;
   std::uint32_t logged_epoch_ = 0;
   RebuildPhase logged_phase_ = RebuildPhase::flushing;

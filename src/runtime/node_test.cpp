@@ -1,6 +1,7 @@
 // Joining, leaving, the lease, fencing and rejoining.
 #include <csignal>
 
+#include "disk/disk_client.hpp"
 #include "runtime/cluster_fixture.hpp"
 #include "runtime/fault_injection.hpp"
 
@@ -155,6 +156,22 @@ TEST_F(NodeTest, IsolatedNodeIsFencedRecoveredAndRejoins) {
   nodes_.push_back(get_value(Node::open(config_file_, 2)));
   EXPECT_GT(nodes_[2].get_incarnation(), victim);
   acquire_lock(2, "@0/row");
+}
+
+TEST_F(NodeTest, NoGrantFollowsFencedDiskOperation) {
+  open_nodes();
+  EXPECT_OK(nodes_[2].flush_disk());
+  const auto get_member = [this](NodeId id) {
+    return make_member_id(id, nodes_[id].get_incarnation().number);
+  };
+  DiskControlClient client(config_, [](const ControlReply&) {});
+  client.submit(
+      {.operation = ControlOperation::fence, .issuer = get_member(0), .target = get_member(2)});
+  std::array<std::byte, 8> buffer{};
+  ASSERT_TRUE(
+      wait_until([&] { return get_code(nodes_[2].read_disk(0, buffer)) == StatusCode::fenced; }));
+  EXPECT_FALSE(nodes_[2].is_lease_valid());
+  EXPECT_CODE(nodes_[2].acquire("@2/row", Mode::EX), fenced);
 }
 
 TEST_F(NodeTest, EmptyDiskStopsNodesAndRefusesRejoin) {

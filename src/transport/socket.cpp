@@ -42,8 +42,8 @@ posix::FileDescriptor create_socket(const SocketAddress& address) {
   const int enabled = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  // A host's default may be BBR, which paces small packets, and periodically cuts its window to 4
-  // of them. Reno does neither, and every process may select it. See journal/transport.md.
+  // A host's default may be BBR, which periodically cuts its window to 4 packets.
+  // Reno does not, and every process may select it. See journal/transport.md.
   constexpr std::string_view kCongestionControl = "reno";
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
