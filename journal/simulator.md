@@ -1,0 +1,132 @@
+# The simulator
+
+## Problem
+
+The engine's races need two or three events within one round trip: a release that crosses a view
+change, a grant that arrives just after a lease lapsed. Multi-process tests reach few such schedules
+per minute, and cannot repeat one. The simulator has to reach many, and to judge them without
+trusting the engine.
+
+## Decisions
+
+**Judge from the applications' view.** The checks read calls and events, never a master's queues.
+A check of the queues would repeat the engine's logic, and would miss bugs between the master and
+the application: four of the seven below lie wholly in the requester. The price is that every check
+must allow for messages in flight, which caused most of the false alarms below. Two facts do come
+from the engine: the sequence number of a queued request, which the order check verifies against
+what applications can observe, and, for the deadlock oracle only, which grants are in flight.
+Without the second, a request that the master has already granted seems to wait for a later
+conversion, and the oracle would accept a victim of that phantom cycle.
+
+**Faults declare what they excuse.** Each fault records its silence, the nodes that it may get
+evicted, and how many. Time bounds such as "every blocker has its notice" apply whenever the cluster
+has been stable for 20 network delays plus 5 ms, and not only at the end of a run.
+
+**Bursts instead of a steady load.** A failure takes over a second to detect, and a race lasts
+microseconds. So the workload idles, and issues 150 operations within a few round trips around
+faults and view changes. A seed averages 4 simulated seconds, 320 grants and 9 ms of CPU time.
+
+**Most seeds leave out most operations.** Otherwise cancels and timeouts would end the waits that
+the deadlock and liveness checks need.
+
+## Bugs found in the engine
+
+Each now has a script in `tools/simulator/tests/regression_test.cpp`, which fails without the fix.
+Frequencies are from the run that found the bug; the workload changed between runs.
+
+| Bug | Check | Frequency | Fix |
+|---|---|---|---|
+| A same-mode conversion at its timeout was granted with an invalid value, with no failure anywhere. | `value` | 3 in 200 | It fails with `timeout`. |
+| At the stall bound the master dropped a queued request, and granted a later one before the owner knew. | `order` | 1 in 6,000 | The request keeps its position until its owner withdraws it. |
+| A request blocked by a crashed holder waited without bound while the disk was unreachable, since the holder could not be evicted. | `liveness` | 1 in 6,000 | Silent holders count as departed for the stall bound. |
+| The purge of a dead writer invalidated the value that its adopter had already written. | `value` | 1 in 60,000 | The adoption marks the dead lock. |
+| A release was acknowledged once this node saw the master depart. Another member, still in the old view, then read a stale value from that master. | `value` | 1 in 50,000 | The acknowledgement waits for every flush marker. |
+| A conversion from PR to CW whose grant was withheld by a lapsed lease counted as a PR holder, which closed a phantom cycle and cost a victim. | `deadlock` | 1 in 50,000 | Such a lock is reported as CR. |
+| After the first fix, a notice that waited for a withheld grant was lost when the request timed out. The first repair then delivered some notices twice. | `notice` | 1 in 50,000, then 1 in 5,000 | Only a same-mode conversion delivers it. |
+
+One finding was left as documented behaviour. An acknowledged down-conversion that reaches its
+timeout is reported granted, although it may not be visible yet. A failure would tell the caller
+that it still holds the old mode, which is worse. The checks exempt exactly this case.
+
+No seed found a bug in membership.
+
+## False alarms
+
+| The check assumed | Why that is wrong |
+|---|---|
+| A partition evicts at most its smaller side. | A node that has just joined does not count towards its side. Each join now adds one to the allowance. |
+| A link stall under 850 ms evicts nobody. | Peer heartbeats are 250 ms apart, so a stall of 770 ms can be 1 s of silence. |
+| Every member of a view is running. | A process can die while its join is in flight, and the join still commits. |
+| A value that anyone has read is visible to later readers. | A down-converter reads its own write before the master has it. |
+| An evicted node's try-locks and writes obey the rules. | It no longer hears of releases, and its writes may be void. |
+| A stable cluster answers within a fixed time. | With a request window of 1, a node's requests are answered one after another. |
+| `delegation_lifetime` may be 0. | The engine then spins, but the configuration refuses that value. |
+
+The script for the hot lock first limited the bytes per handoff to 500, a guess, and measured about
+535. The detector's traffic follows the elapsed time and not the handoffs, so the script now checks
+the number of rounds against the elapsed time.
+
+## Planted bugs
+
+35 bugs, one at a time, in a scratch copy. "Seed" is the first failing seed, counted from 0, with the
+simulator as it was then.
+
+| Area | Planted bug | Check | Seed |
+|---|---|---|---|
+| Queues | A compatible new request passes waiters. | `order` | 0 |
+| | A compatible conversion passes queued conversions. | `order` | 6 |
+| | PR to CW is granted without the provisional PW. | `liveness` | 69 |
+| | A new holder gets no notice for the waiters behind it. | `notice` | 0 |
+| | A release is acknowledged without asking the master. | `contention` | 46 |
+| | An answer is accepted for any attempt. | `exclusion` | 344 |
+| Directory | An erased resource keeps its directory entry. | `leak` | 0 |
+| | A moved shard answers before its registrations are in. | `exclusion` | 0 |
+| | Requests of an earlier epoch are routed. | `contention` | 9 |
+| | Resources are erased during a rebuild. | `liveness` | missed in 10,000, then 2,836 |
+| | A removal erases another master's entry. | none | missed in 10,000 |
+| Rebuild | Restored waiters are not sorted. | `order` | 34 |
+| | Restored conversions are not sorted. | `liveness` | 4,742 |
+| | The new master's sequence ignores the restored ones. | `order` | 10 |
+| | A CR holder's value counts as the latest. | `value` | 337 |
+| | A dead writer leaves the value valid. | `value` | 10 |
+| | The rebuild does not wait for the recovery. | `liveness` | 0 |
+| | The stall bound is 75 s. | `delay` | 27 |
+| | A restoration report of an earlier epoch counts. | `exclusion` | missed in 25,000; script |
+| Leases | Grants are delivered with a lapsed lease. | `lease` | 25 |
+| | Survivors wait 3% less than a lease. | `exclusion` | 3 |
+| | The lease runs from the reply. | `lease` | 329 |
+| | Delegated grants ignore the lease. | `lease` | 4,962 |
+| | Heartbeats age during a disk outage. | `eviction` | 736 |
+| Delegation | A request is queued before the recall is answered. | `order` | 2 |
+| | A try-lock conflicts with an unused delegation. | `contention` | 13 |
+| | PW does not recall CR delegations. | `value` | 38 |
+| | A dead master's delegation still grants. | `protocol` | 7,255 |
+| | An upgrade right survives its recall. | `exclusion` | 3 |
+| Deadlocks | Concurrent rounds ignore each other's victims. | `deadlock` | 397 |
+| | An attach starts no round. | `deadlock` | 77 |
+| | Only the victim is confirmed. | `deadlock` | 378 |
+| | A waiter whose grant is in flight waits for a later conversion. | `deadlock` | missed in 10,000, then 2,065 |
+| | The cancel hits any request of the victim's lock. | `deadlock` | missed in 10,000, then 13,850 |
+| | The confirmation ignores lock versions. | `deadlock` | missed in 50,000; script |
+
+Six were missed at first. In each of the five that were later caught, the checks were sufficient and
+the schedule was missing. These were added together, so the gain of each alone is not known:
+
+- a view that one node never sees, while another joins and leaves;
+- chains of faults at rebuild phases, weighted towards stalled links and graceful leaves;
+- series of short link stalls under a raised load, so that one link stalls for a whole round;
+- a new conversion right after a cancel.
+
+Seeds then caught three. Two still need a script, in `tests/rare_schedule_test.cpp`. The sixth, the
+removal, appears to change no behaviour: an entry names a new master only after the old master's
+removal has arrived or the old master has departed, and its messages are then dropped. That is an
+argument and not a proof, and the bug was not run again on the stronger simulator.
+
+Four planted bugs needed more than 4,700 seeds, so the 5,000 of CTest catch them only by luck. Run
+100,000 after a change to the protocol.
+
+## The long run
+
+Seeds 0 to 99,999 passed at the commit "Allow for the admission window in the answer deadline":
+110 simulated hours, 32 million grants, 957,000 deadlock victims and 1.45 million rebuilds, counted
+once per node. The run took 15.5 CPU minutes, and 3 min 34 s on 16 threads of a loaded machine.
