@@ -74,6 +74,7 @@ TEST_F(ClusterConfigTest, NamesFileKeyAndValueOfEachError) {
       {"metrics_address = 'host:65536'", "node[0].metrics_address = 'host:65536'"},
       {"socket_file = '/" + std::string(107, 's') + "'", "has 108 bytes"},
       {"[[node]]\nid = 64\naddress = 'b:1'", "node[1].id = 64: expected an integer from 0 to 63"},
+      {"[[node]]\nid = 1e119\naddress = 'b:1'", "expected an integer from 0 to 63"},
       {"[[node]]\nid = 3\naddress = 'b:1'", "node[1].id = 3 duplicates node[0].id"},
       {"[[node]]\nid = 4\naddress = 'disk-host:10809'", "duplicates disk.address"},
       {"[[node]]\nid = 4", "required key node[1].address is missing"},

@@ -144,7 +144,8 @@ class TableReader {
 NodeConfig read_node(const toml::table& table, std::size_t index,
                      const std::filesystem::path& directory) {
   TableReader reader(table, fmt::format("node[{}].", index), directory);
-  NodeConfig node = make_default_node(directory, table["id"].value_or(NodeId{0}));
+  NodeConfig node =
+      make_default_node(directory, table["id"].value_exact<std::int64_t>().value_or(0));
   visit_keys(node, reader);
   reader.verify_keys({"id", "address"});
   if (node.address.port == 0) {
