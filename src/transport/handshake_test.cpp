@@ -81,6 +81,16 @@ TEST_F(HandshakeTest, RefusesUnknownIdentity) {
   expect_client_error("same key file");
 }
 
+// Resending from there would read payload bytes as a header, and produce empty segments without
+// end.
+TEST(SessionTest, RefusesToResumeInsideAMessage) {
+  const TransportTiming timing;
+  Session session(timing);
+  session.append({}, make_message(std::string(20000, 'x')));
+  session.take_segment();
+  EXPECT_EQ(session.resume({}, 5).get_message(), "received_offset=5 is inside a message");
+}
+
 TEST_F(HandshakeTest, RefusesWrongSecret) {
   write_key_file(client_.config.key_file,
                  key_line_.substr(0, key_line_.find(':') + 1) + std::string(64, '0') + "\n");

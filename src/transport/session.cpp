@@ -65,6 +65,11 @@ Status Session::resume(MonotonicTime now, std::uint64_t peer_received_offset) {
     stall_timeout_ = std::min(2 * stall_timeout_, timing_.handshake_timeout);
   }
   Status status = acknowledge(now, peer_received_offset);
+  const std::size_t resent_size = sent_offset_ - acknowledged_offset_;
+  if (status.is_ok() && measure_whole_messages(retained_.get_bytes(), resent_size) != resent_size) {
+    status = {StatusCode::invalid_argument,
+              fmt::format("received_offset={} is inside a message", peer_received_offset)};
+  }
   sent_offset_ = acknowledged_offset_;
   progress_time_ = now;
   return status;

@@ -13,7 +13,8 @@ namespace interlock::transport {
 //
 // Invariants:
 //   1. acknowledged_offset_ <= sent_offset_ <= acknowledged_offset_ + retained_.get_size().
-//   2. retained_ holds every byte from acknowledged_offset_ on, and starts at a message boundary.
+//   2. retained_ holds every byte from acknowledged_offset_ on.
+//   3. sent_offset_ is a message boundary.
 //
 // Free of I/O. Not thread-safe.
 class Session {
@@ -33,7 +34,8 @@ class Session {
 
   // Fails if the segment acknowledges an offset that is out of range, or splits a message.
   Status receive_segment(MonotonicTime now, const Segment& segment);
-  // Continues on a new connection, from the offset that the peer has received.
+  // Continues on a new connection, from the offset that the peer has received. Fails if that is out
+  // of range or inside a message.
   Status resume(MonotonicTime now, std::uint64_t peer_received_offset);
 
   // Whether retained bytes have gone without an acknowledgement for the stall timeout.
