@@ -178,7 +178,7 @@ enum {
   INTERLOCK_NODE_MEMBER,
   INTERLOCK_NODE_LEFT,
   INTERLOCK_NODE_FENCED, /* Evicted. A new node may rejoin. */
-  INTERLOCK_NODE_FAILED  /* The disk is another cluster's, or an older copy. Do not rejoin. */
+  INTERLOCK_NODE_FAILED  /* A wrong disk, or a member broke the protocol. Do not rejoin. */
 };
 
 typedef struct interlock_node_status {

@@ -239,7 +239,7 @@ enum class NodeState : std::uint8_t {
   member,
   left,    // leave() was called.
   fenced,  // Evicted. A new Node may rejoin.
-  failed,  // The disk is another cluster's, or older than one this process saw. Do not rejoin.
+  failed,  // The disk is foreign or outdated, or a member broke the protocol. Do not rejoin.
 };
 
 struct NodeStatus {

@@ -90,9 +90,16 @@ void Engine::Components::settle() {
     try {
       dispatch_messages(context.self, outbox.take_bytes(node));
     } catch (const ProtocolError& error) {
-      INTERLOCK_CHECK(false, "a message to the local node was refused: {}", error.what());
+      stop_after_contradiction(error);
     }
   }
+}
+
+// A message that this node sent or parked was refused, so there is no session to end. Some member
+// broke the protocol earlier, and the locks here can no longer be trusted.
+void Engine::Components::stop_after_contradiction(const ProtocolError& error) {
+  membership.fail(fmt::format("a member broke the lock protocol: {}", error.what()));
+  context.lease_expiry = membership.get_lease_expiry();
 }
 
 bool Engine::Components::can_release_parked_messages() const {
@@ -107,8 +114,13 @@ void Engine::Components::advance() {
   if (is_active_) {
     requester.advance();
     rebuild.run_slice();
-    if (can_release_parked_messages()) {
-      router.release_parked_messages();
+    try {
+      if (can_release_parked_messages()) {
+        router.release_parked_messages();
+      }
+    } catch (const ProtocolError& error) {
+      stop_after_contradiction(error);
+      return settle();
     }
     master.get_resources().expire_idle_resources();
     stall_monitor.advance();

@@ -63,6 +63,7 @@ class Engine::Components final : private MembershipListener {
   void dispatch_message(MemberId sender, MessageType type, std::string_view payload);
   void dispatch_lock_message(MemberId sender, MessageType type, std::string_view payload);
   void report_member_changes(const View& previous_view);
+  void stop_after_contradiction(const ProtocolError& error);
   bool can_release_parked_messages() const;
   Status make_inactive_error() const;
 

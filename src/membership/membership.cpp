@@ -125,6 +125,12 @@ void MembershipAgent::leave(MonotonicTime now, bool needs_recovery) {
   run_pending_work(now);
 }
 
+void MembershipAgent::fail(std::string reason) {
+  if (!is_stopped()) {
+    stop(MemberState::failed, std::move(reason));
+  }
+}
+
 void MembershipAgent::finish_departure(MonotonicTime now, MemberId member) {
   if (is_stopped() || !is_departure(member) ||
       std::count(finished_departures_.begin(), finished_departures_.end(), member) != 0) {

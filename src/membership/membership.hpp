@@ -27,7 +27,7 @@ enum class MemberState : std::uint8_t {
   leaving,
   left,    // Final.
   fenced,  // Final. A new incarnation may join.
-  failed,  // Final. The disk or configuration is wrong; get_state_reason() says how.
+  failed,  // Final. The disk, configuration or lock state is wrong; see get_state_reason().
 };
 
 // Called from inside the methods of MembershipAgent, and must not call those that change it.
@@ -85,6 +85,8 @@ class MembershipAgent {
   // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
   // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.
   void leave(MonotonicTime now, bool needs_recovery);
+  // Enters the state `failed` at once. The other members evict this one.
+  void fail(std::string reason);
   // Removes the departure of `member` from the record, retrying until it is gone. Idempotent.
   void finish_departure(MonotonicTime now, MemberId member);
 

@@ -69,7 +69,9 @@ void MembershipAgent::receive_announcement(MonotonicTime now, std::string_view p
 
 void MembershipAgent::install_record(MonotonicTime now, std::uint64_t revision,
                                      MembershipRecord record) {
-  if (!continues_history(record_, record)) {
+  // A revision that was announced is read again from the disk, and must then be the same.
+  if (!continues_history(record_, record) ||
+      (revision == revision_ && record.epoch != record_.epoch)) {
     stop(MemberState::failed,
          fmt::format("the shared disk was replaced by an older one: revision {} (epoch {}) does "
                      "not follow from revision {} (epoch {}), which this node has seen",
