@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cassert>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -44,6 +45,7 @@ class Pool {
   }
 
   void free(PoolIndex index) {
+    assert(contains(index));
     Slot& slot = get_slot(index);
     slot.record.~Record();
     slot.next_free = std::exchange(first_free_, index);
@@ -51,8 +53,8 @@ class Pool {
     --size_;
   }
 
-  Record& operator[](PoolIndex index) { return get_slot(index).record; }
-  const Record& operator[](PoolIndex index) const { return get_slot(index).record; }
+  Record& operator[](PoolIndex index) { return get_record(index); }
+  const Record& operator[](PoolIndex index) const { return get_record(index); }
 
   // Accepts any index, so it can validate external input.
   bool contains(PoolIndex index) const {
@@ -91,6 +93,11 @@ class Pool {
   static std::uint64_t get_bit(PoolIndex index) { return std::uint64_t{1} << index % 64; }
   Slot& get_slot(PoolIndex index) const {
     return (*chunks_[index / kChunkSize])[index % kChunkSize];
+  }
+  // AddressSanitizer cannot see the use of a free slot, so builds without NDEBUG check for it.
+  Record& get_record(PoolIndex index) const {
+    assert(contains(index));
+    return get_slot(index).record;
   }
 
   std::vector<std::unique_ptr<Chunk>> chunks_;
