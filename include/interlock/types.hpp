@@ -110,7 +110,8 @@ struct RequestOptions {
   bool no_wait = false;
   // With no_wait: send blocking notices to the holders that cause the conflict.
   bool notify_blockers = false;
-  // For a down-conversion: complete only when the new mode is visible to every later request.
+  // For a down-conversion: complete only when the new mode is visible to every later request,
+  // or at its timeout, since the old mode is gone either way.
   bool acknowledge = false;
   // Fail with StatusCode::timeout after this long. Must not be negative.
   std::optional<std::chrono::nanoseconds> timeout;

@@ -22,7 +22,9 @@ class StallMonitor {
       return;
     }
     next_check_time_ = context_.now + kCheckInterval;
-    const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, kSilenceThreshold);
+    // Longer than two intervals between peer heartbeats.
+    const Duration silence_threshold = membership_.get_record().timing.suspicion_timeout * 3 / 5;
+    const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, silence_threshold);
     if (silent_nodes == 0 && rebuild_.is_complete()) {
       disturbed_since_ = kNever;
       return;
@@ -37,7 +39,6 @@ class StallMonitor {
 
  private:
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
-  static constexpr Duration kSilenceThreshold = std::chrono::milliseconds(600);
   static constexpr Duration kStallTimeout = std::chrono::milliseconds(7500);
   // A younger request may simply be in flight to a healthy master.
   static constexpr Duration kMinimumAge = std::chrono::milliseconds(500);

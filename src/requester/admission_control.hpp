@@ -44,9 +44,7 @@ class AdmissionControl {
   std::uint32_t get_unanswered_count(NodeId node) const {
     return destinations_[node].sent_unanswered_count + destinations_[node].backlog.size();
   }
-  bool must_wait(NodeId node) const {
-    return !has_room(node) || has_backlog(node);
-  }
+  bool must_wait(NodeId node) const { return !has_room(node) || has_backlog(node); }
   // Only time in which `node` answered ages the backlog. Silence is a failure or a pause, and its
   // requests wait.
   bool is_overloaded(NodeId node) const {
@@ -73,9 +71,8 @@ class AdmissionControl {
   void admit_backlogs(Admit&& admit) {
     visit_nodes(backlogged_nodes_, [&](NodeId node) {
       Destination& destination = destinations_[node];
-      for (std::uint32_t count = 0; count < context_.slice_size && !destination.backlog.empty() &&
-                                    has_room(node);
-           ++count) {
+      for (std::uint32_t count = 0;
+           count < context_.slice_size && !destination.backlog.empty() && has_room(node); ++count) {
         admit(destination.backlog.front().lock);
         destination.backlog.pop_front();
       }
