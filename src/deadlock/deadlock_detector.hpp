@@ -32,7 +32,7 @@ class DeadlockDetector {
   // epoch is never later than this node's. Throws ProtocolError.
   void receive_message(MonotonicTime now, NodeId sender, MessageType type,
                        std::string_view payload);
-  // Runs timers and one bounded slice of work.
+  // Runs timers and one bounded slice of work, or a few if the call is late.
   void advance_time(MonotonicTime now);
   // Read after every batch of input, so it must be cheap. A time in the past means more slices.
   MonotonicTime get_next_deadline() const;
@@ -50,6 +50,8 @@ class DeadlockDetector {
   Outbox& outbox_;
   WaitSource& source_;
   Duration wall_clock_offset_;
+  // When advance_time() last ran, if it left work to do.
+  MonotonicTime suspension_time_ = kNever;
   std::uint32_t epoch_ = 0;
   NodeId resolver_node_ = 0;
   std::deque<DeadlockReport> recent_deadlocks_;

@@ -184,6 +184,18 @@ TEST_F(DeadlockDetectorTest, Resolves5000ConvertersInOneRound) {
   EXPECT_EQ(cluster_.get_detector(0).get_recent_deadlocks().size(), kMaxRecentDeadlockCount);
 }
 
+// After a rebuild the resolver's node has both a backlog of waits and a slow event loop.
+TEST_F(DeadlockDetectorTest, MeetsTheBoundOnAResolverThatRunsEvery10Milliseconds) {
+  constexpr std::size_t kCycleCount = 5000;
+  cluster_.add_scenario(make_disjoint_cycles(kCycleCount));
+  Duration duration{};
+  for (; cluster_.get_victims().size() < kCycleCount && duration < 60s; duration += 10ms) {
+    cluster_.pause_node(0, 10ms);
+    cluster_.run_for(10ms);
+  }
+  EXPECT_LT(duration / 1ms, 2000);
+}
+
 TEST_F(DeadlockDetectorTest, ProceedsWithoutAPausedMember) {
   cluster_.pause_node(3, 1s);
   cluster_.add_scenario(make_disjoint_cycles(2));
