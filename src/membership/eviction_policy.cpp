@@ -69,16 +69,23 @@ class EvictionDecider {
     });
   }
 
-  // A firewall refuses connections too. So either the disk heartbeat must have stopped, or so many
-  // members must be refused that `node` would also lose as a running node in a partition.
+  // A firewall refuses connections too. So either the disk heartbeat must have stopped while no
+  // running established member gets through, or so many members must be refused that `node` would
+  // also lose as a running node in a partition.
   bool has_crashed(NodeId node) const {
     if (refused_nodes_[node] == 0) {
       return false;
     }
+    const NodeMask stopped_nodes = select_peers([&](NodeId peer) {
+      return input_.heartbeats.get_age(peer) >= input_.timing.get_crash_threshold();
+    });
+    if ((stopped_nodes & get_node_bit(node)) != 0 &&
+        (established_nodes_ & ~stopped_nodes & ~refused_nodes_[node]) == 0) {
+      return true;
+    }
     // A newcomer that this node has heard from may be established before its slot says so.
     const NodeMask voters = established_nodes_ | (input_.own_slot.contacted_nodes & nodes_);
-    return input_.heartbeats.get_age(node) >= input_.timing.get_crash_threshold() ||
-           2 * std::popcount(refused_nodes_[node] & established_nodes_) > std::popcount(voters);
+    return 2 * std::popcount(refused_nodes_[node] & established_nodes_) > std::popcount(voters);
   }
 
   // The links of a paused member look broken until some time after it resumes.

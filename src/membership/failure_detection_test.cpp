@@ -154,6 +154,25 @@ TEST_P(FailureDetectionTest, ShortPauseDuringPartitionCostsNoExtraNode) {
   expect_stable_members(0x7f, 1);
 }
 
+TEST_P(FailureDetectionTest, ShortPauseBehindOneRefusingLinkIsNoCrash) {
+  form_cluster();
+  cluster_.partition_nodes(0x80, 0x02, LinkState::refusing);
+  cluster_.run_for(cluster_.draw_duration(300ms));
+  cluster_.set_paused(0x02, true);
+  cluster_.run_for(400ms);
+  cluster_.set_paused(0x02, false);
+  expect_stable_members(0x7f, 1);
+}
+
+TEST_P(FailureDetectionTest, LargerSideWinsBehindRefusingFirewallRightAfterItsJoin) {
+  form_cluster(0x01);
+  cluster_.start_nodes(0x06);
+  cluster_.run_until_members(0x07);
+  cluster_.run_for(5ms + cluster_.draw_duration(50ms));
+  cluster_.partition_nodes(0x01, 0x06, LinkState::refusing);
+  expect_stable_members(0x06, 1);
+}
+
 TEST_P(FailureDetectionTest, RepeatedPausesDoNotPostponePartitionDecisionForever) {
   form_cluster();
   cluster_.set_links(0x01, 0x80, LinkState::blocked);
