@@ -18,7 +18,7 @@ drift by about 20% between sittings. Times are in µs.
 
 | Variant | Commit | `ticketing` p50 | p99 (range) | CPU per request | Idle round trip | `rows` requests/s |
 |---|---|---|---|---|---|---|
-| Engine thread; callers only send | 77d29ec | 737 | 2,048 (2,007 to 2,056) | 35.0 | 216 | 1.12 M |
+| Engine thread; callers only send | 9ce1fa2 | 737 | 2,048 (2,007 to 2,056) | 35.0 | 216 | 1.12 M |
 | A waiting caller runs the loop, and the background thread takes over at once when it returns | 87c54bc | 1,368 | 3,604 (3,457 to 3,736) | 31.2 | 180 | |
 | Takeover only by a watchdog while callers return quickly | 1f973e3 | 512 | 2,146 (1,876 to 2,179) | 25.0 | 183 | 1.11 M |
 | Spinning for 250 µs | 9794a18 | 219 | 1,466 (1,311 to 1,507) | 27.0 | 112 | 1.20 M |

@@ -53,9 +53,11 @@ Status Session::receive_segment(MonotonicTime now, const Segment& segment) {
   }
   if (size != 0) {
     received_offset_ += size;
-    const bool is_urgent = received_offset_ - reported_offset_ >= kMaxUnreportedSize;
-    acknowledgement_deadline_ =
-        std::min(acknowledgement_deadline_, is_urgent ? now : now + timing_.acknowledgement_delay);
+    const std::uint64_t unreported_size = received_offset_ - reported_offset_;
+    const Duration delay = unreported_size >= kMaxUnreportedSize
+                               ? Duration::zero()
+                               : timing_.acknowledgement_delay + get_extension(unreported_size);
+    acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
   }
   return acknowledge(now, segment.received_offset);
 }
@@ -76,7 +78,8 @@ Status Session::resume(MonotonicTime now, std::uint64_t peer_received_offset) {
 }
 
 bool Session::is_stalled(MonotonicTime now) const {
-  return !retained_.is_empty() && now - progress_time_ >= stall_timeout_;
+  return !retained_.is_empty() &&
+         now - progress_time_ >= stall_timeout_ + get_extension(retained_.get_size());
 }
 
 Status Session::acknowledge(MonotonicTime now, std::uint64_t offset) {

@@ -44,7 +44,12 @@ class Session {
  private:
   // Bytes received after which an acknowledgement is sent without waiting for other traffic.
   static constexpr std::uint64_t kMaxUnreportedSize = 256 * 1024;
+  // Two heartbeats.
+  static constexpr std::uint64_t kMaxIdleSize = 16;
 
+  Duration get_extension(std::uint64_t unacknowledged_size) const {
+    return unacknowledged_size <= kMaxIdleSize ? timing_.idle_extension : Duration::zero();
+  }
   Status acknowledge(MonotonicTime now, std::uint64_t offset);
 
   const TransportTiming& timing_;

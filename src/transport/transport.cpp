@@ -32,10 +32,14 @@ void Transport::send_messages(MonotonicTime now, NodeId node, std::string_view b
 }
 
 void Transport::advance_time(MonotonicTime now) {
-  if (now < environment_.next_deadline) {
+  if (now < std::min(environment_.next_deadline, next_tick_time_)) {
     return;
   }
-  environment_.next_deadline = now + environment_.config.timing.tick_interval;
+  // The deadline is later than the tick, so that on an idle node the ticks share the wake-ups of
+  // the lease renewals.
+  const Duration tick_interval = environment_.config.timing.tick_interval;
+  next_tick_time_ = now + tick_interval;
+  environment_.next_deadline = now + tick_interval * 9 / 4;
   acceptor_.advance_time(now);
   for (auto& [member, peer] : peers_) {
     peer.advance_time(now);

@@ -46,6 +46,7 @@ class Transport {
   std::map<MemberId, Peer> peers_;
   std::array<Peer*, kMaxNodeCount> members_{};  // The peers that are in the view.
   std::uint32_t epoch_ = 0;
+  MonotonicTime next_tick_time_;
   NodeMask blocked_nodes_ = 0;
   Acceptor acceptor_;  // Destroyed first, so that a peer's first probe finds the port closed.
 };

@@ -14,7 +14,7 @@ namespace interlock::transport {
 
 // The defaults suit a suspicion timeout of 1 s.
 struct TransportTiming {
-  // The resolution of the timers below.
+  // The resolution of the timers below on a busy node. On an idle one it is about twice that.
   Duration tick_interval = std::chrono::milliseconds(25);
   // The longest time between two connection attempts whose SYN is unanswered or refused.
   Duration max_retry_interval = std::chrono::milliseconds(40);
@@ -23,12 +23,15 @@ struct TransportTiming {
   // Without an acknowledgement or handshake progress for this long, a new connection is tried.
   Duration stall_timeout = std::chrono::milliseconds(200);
   Duration handshake_timeout = std::chrono::seconds(5);
+  // Added to acknowledgement_delay and stall_timeout while only heartbeats are unacknowledged, so
+  // that the next heartbeat carries the acknowledgement.
+  Duration idle_extension = std::chrono::milliseconds(175);
 };
 
 // Scales the defaults to `suspicion_timeout`.
 inline TransportTiming make_transport_timing(Duration suspicion_timeout) {
   return {suspicion_timeout / 40, suspicion_timeout / 25, suspicion_timeout / 8,
-          suspicion_timeout / 5, suspicion_timeout * 5};
+          suspicion_timeout / 5,  suspicion_timeout * 5,  suspicion_timeout * 7 / 40};
 }
 
 struct TransportConfig {
