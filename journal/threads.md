@@ -88,3 +88,10 @@ processing), 10% in `recv`, 10% in libssl and libcrypto, and 11% in the engine a
 Halving its cost per request should give about the second row. Not tried: moving `send` to a second
 thread, and a cheaper TLS record layer. Several engine shards were not built, because the engine is
 under a sixth of the thread's work.
+
+## Idle cost
+
+One idle `interlock node` used 1.7% of a core (1.2 to 1.8) in a cluster of 8, and 3.4% (3.2 to 3.8) in a
+cluster of 64 on the same 32 vCPUs; the disk client's share was about 0.6%. Two causes were then removed:
+each heartbeat drew an acknowledgement of its own, and the transport's tick woke the node 40 times a
+second. The result has not been measured again on a quiet machine.
