@@ -70,6 +70,10 @@ PLANTED_VIOLATIONS = {
                     [format_ring_member(1, 40, "deadlock")]),
     "no_surviving_converter": ("one_victim", [], format_storm(["ok", "deadlock", "deadlock"]),
                                format_storm(["deadlock"] * 3)),
+    "costlier_victim": (
+        "victim_cost", [],
+        ["episode 30 7 joined 2 0 9 20 deadlock", "episode 40 7 joined 2 1 9 20 ok"],
+        ["episode 40 7 joined 2 0 9 20 ok", "episode 30 7 joined 2 1 9 20 deadlock"]),
     "late_victim": ("deadlock_time", [[format_ring_member(0, 2_100_000, "deadlock")]],
                     [format_ring_member(1, 2_200_000, "ok", queued=200_000)],
                     [format_ring_member(1, 2_200_000, "ok")]),

@@ -17,8 +17,9 @@ enum class Kind : std::uint8_t {
   phantom,     // The last releases its lock just before it would close the ring: no victim.
   conversion,  // Two PR holders convert to EX: one victim.
   order,       // The responder requests a lock for which the initiator is already queued.
+  joined,      // The responder closes a cycle as a part of the initiator's transaction: one victim.
 };
-constexpr std::array kKindNames = {"ring", "chain", "phantom", "conversion", "order"};
+constexpr std::array kKindNames = {"ring", "chain", "phantom", "conversion", "order", "joined"};
 
 constexpr int kLevelCount = 3;
 constexpr int kSlotCount = 3;
@@ -36,6 +37,7 @@ struct Episode {
   int size;
 
   std::string get_name() const { return fmt::format("episode/{}", id); }
+  std::string get_second_name() const { return get_name() + "/second"; }
   Role get_role() const { return kind == Kind::ring ? Role::cyclic : Role::ordered; }
 };
 
@@ -102,6 +104,23 @@ Task close_episode(Driver& driver, TrackedTransaction& transaction, TrackedLock&
   }
 }
 
+// Joins the transaction whose ID is the second resource's value, and requests that resource.
+Task close_joined_episode(Driver& driver, TrackedLock& signal, Episode episode) {
+  TrackedLock reader(driver, nullptr, episode.get_second_name(), Role::ordered);
+  co_await reader.request_mode({Mode::CR});
+  const auto value = reader.is_held() ? reader.read_value() : std::nullopt;
+  reader.release_lock();
+  if (!value || (*value)[0] == 0) {
+    co_return;
+  }
+  TrackedTransaction joined(driver, 1, interlock::TransactionId{(*value)[0], (*value)[1]});
+  TrackedLock& lock = joined.add_lock(episode.get_second_name(), Role::cyclic);
+  lock.request_mode({Mode::EX, kTimeout});
+  co_await driver.wait_until([&] { return lock.has_position(); });
+  signal.release_lock();
+  co_await finish_request(driver, lock, episode, 1);
+}
+
 Task run_responder(Driver& driver, const Workload& workload, int level, int slot) {
   const std::string responder = get_responder_name(driver.incarnation.node, level, slot);
   std::uint64_t previous_id = 0;
@@ -121,7 +140,9 @@ Task run_responder(Driver& driver, const Workload& workload, int level, int slot
     const Episode episode{(*value)[0], static_cast<Kind>((*value)[1] / 256),
                           static_cast<int>((*value)[1] % 256)};
     previous_id = episode.id;
-    if (level == 0) {
+    if (episode.kind == Kind::joined) {
+      co_await close_joined_episode(driver, signal, episode);
+    } else if (level == 0) {
       co_await close_episode(driver, transaction, signal, episode);
     } else {
       co_await call_responder(driver, workload, transaction, episode, episode.size - level - 1);
@@ -148,11 +169,34 @@ Task initiate_order_episode(Driver& driver, const Workload& workload, TrackedLoc
   }
 }
 
+// `holder` holds the episode's resource here, and waits only on the responder's node.
+Task initiate_joined_episode(Driver& driver, const Workload& workload, TrackedTransaction& holder,
+                             Episode episode) {
+  TrackedTransaction waiter(driver);
+  TrackedLock& second = waiter.add_lock(episode.get_second_name(), Role::ordered);
+  co_await second.request_mode({Mode::EX});
+  if (!second.is_granted()) {
+    co_return;
+  }
+  second.write_value(holder.get_id().origin, holder.get_id().sequence);
+  co_await second.convert_down(Mode::PR);
+  TrackedTransaction caller(driver);
+  co_await call_responder(driver, workload, caller, episode, 0);
+  co_await driver.wait_until([&] { return second.has_blocking_notice(); }, 50 * kMillisecond);
+  if (second.has_blocking_notice()) {
+    TrackedLock& lock = waiter.add_lock(episode.get_name(), Role::cyclic);
+    lock.request_mode({Mode::EX, kTimeout});
+    co_await driver.wait_until([&] { return !lock.is_pending(); }, 5 * kSecond);
+    holder.end_transaction();
+    co_await finish_request(driver, lock, episode, 0);
+  }
+}
+
 Task initiate_episode(Driver& driver, const Workload& workload) {
   const auto kind = static_cast<Kind>(driver.draw_below(kKindNames.size()));
   const int size = 2 + static_cast<int>(kind <= Kind::phantom ? driver.draw_below(kLevelCount) : 0);
   const Episode episode{driver.random(), kind, size};
-  TrackedTransaction transaction(driver);
+  TrackedTransaction transaction(driver, kind == Kind::joined ? 1 : 0);
   TrackedLock& lock = transaction.add_lock(episode.get_name(),
                                            kind == Kind::conversion ? Role::cyclic : Role::ordered);
   co_await lock.request_mode({kind == Kind::conversion ? Mode::PR : Mode::EX});
@@ -161,9 +205,11 @@ Task initiate_episode(Driver& driver, const Workload& workload) {
   }
   if (kind == Kind::order) {
     co_await initiate_order_episode(driver, workload, lock, episode);
-    co_return;
+  } else if (kind == Kind::joined) {
+    co_await initiate_joined_episode(driver, workload, transaction, episode);
+  } else {
+    co_await call_responder(driver, workload, transaction, episode, 0);
   }
-  co_await call_responder(driver, workload, transaction, episode, 0);
   if (kind == Kind::conversion) {
     lock.request_mode({Mode::EX, kTimeout});
     co_await finish_request(driver, lock, episode, 0);

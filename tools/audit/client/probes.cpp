@@ -96,7 +96,7 @@ Task cache_lock(Driver& driver, int index) {
 Task probe_delay(Driver& driver) {
   while (true) {
     TrackedLock lock(driver, nullptr, fmt::format("probe/{}", driver.random()), Role::probe);
-    co_await lock.request_mode({Mode::PR});
+    co_await lock.request_mode({Mode::PR, driver.draw_below(4) == 0 ? 200 * kMillisecond : 0});
     co_await driver.sleep_at_most(kSecond);
     co_await lock.request_mode({Mode::EX});
     Completion release;

@@ -192,8 +192,12 @@ void TrackedLock::record_episode(std::uint64_t episode, std::string_view kind, i
                                 queued_time_, get_status_code_name(status_));
 }
 
-TrackedTransaction::TrackedTransaction(Driver& driver) : driver_(driver) {
-  Result<Transaction> result = driver.node.begin_transaction({.label = "audit"});
+TrackedTransaction::TrackedTransaction(Driver& driver, std::uint32_t victim_cost,
+                                       std::optional<TransactionId> joined_id)
+    : driver_(driver) {
+  const TransactionOptions options{.label = "audit", .victim_cost = victim_cost};
+  Result<Transaction> result = joined_id ? driver.node.join_transaction(*joined_id, options)
+                                         : driver.node.begin_transaction(options);
   if (driver.check_status(result.get_status(), "begin_transaction")) {
     transaction_.emplace(*std::move(result));
   }

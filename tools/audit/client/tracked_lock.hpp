@@ -101,12 +101,17 @@ class TrackedLock {
 // The destructor commits, which releases every lock.
 class TrackedTransaction {
  public:
-  explicit TrackedTransaction(Driver& driver);
+  // Begins a transaction, or joins the one with `joined_id`.
+  explicit TrackedTransaction(Driver& driver, std::uint32_t victim_cost = 0,
+                              std::optional<interlock::TransactionId> joined_id = std::nullopt);
   TrackedTransaction(const TrackedTransaction&) = delete;
   ~TrackedTransaction() { end_transaction(); }
 
   TrackedLock& add_lock(std::string name, Role role, bool is_recorded = true);
   void end_transaction();
+  interlock::TransactionId get_id() const {
+    return transaction_ ? transaction_->get_id() : interlock::TransactionId{};
+  }
 
  private:
   Driver& driver_;

@@ -1,4 +1,4 @@
-// Every transaction locks one table and then rows in ascending order, and only the single PW holder
+// Every transaction locks one table and then rows in descending order, and only the single PW holder
 // of a row converts. No cycle can form, so any deadlock error here is false.
 #include <algorithm>
 #include <cmath>
@@ -16,9 +16,9 @@ constexpr std::array kRowModes = {Mode::CR, Mode::CW, Mode::PR, Mode::PR,
 // One table lock, the rows, and a conversion for each row in PW.
 constexpr double kRequestsPerTransaction = 1 + kRowsPerTransaction * 1.25;
 
-// Zipf with exponent 1 over the ranks from 400 to 2 million.
+// Zipf with exponent 1 over the ranks from 1,000 to 2 million.
 std::int64_t draw_row(Driver& driver) {
-  std::uniform_real_distribution<double> exponent(std::log(400.0), std::log(2e6));
+  std::uniform_real_distribution<double> exponent(std::log(1e3), std::log(2e6));
   return static_cast<std::int64_t>(std::exp(exponent(driver.random)));
 }
 
@@ -49,7 +49,8 @@ Task run_transaction(Driver& driver, const Workload& workload) {
 
   std::array<std::int64_t, kRowsPerTransaction> rows{};
   std::generate(rows.begin(), rows.end(), [&] { return draw_row(driver); });
-  std::sort(rows.begin(), rows.end());
+  // The hottest row comes last, so that its holder waits for no other row.
+  std::sort(rows.begin(), rows.end(), std::greater());
   const std::span<std::int64_t> distinct_rows(rows.begin(), std::unique(rows.begin(), rows.end()));
   for (const std::int64_t row : distinct_rows) {
     const bool is_recorded = row % workload.sampling_interval == 0;
@@ -67,7 +68,7 @@ Task run_transaction(Driver& driver, const Workload& workload) {
   co_await driver.sleep_at_most(2 * kMillisecond);
 }
 
-// Starts transactions on a fixed schedule, and catches up on at most 2 s after a delay.
+// Starts transactions on a fixed schedule, and catches up on at most 1 s after a delay.
 Task run_session(Driver& driver, const Workload& workload) {
   const auto period = static_cast<Time>(kSecond * kRequestsPerTransaction * workload.session_count /
                                         workload.request_rate);
@@ -75,7 +76,7 @@ Task run_session(Driver& driver, const Workload& workload) {
   while (true) {
     co_await driver.sleep_for(std::max(start_time - read_clock(), Time{0}));
     co_await run_transaction(driver, workload);
-    start_time = std::max(start_time + period, read_clock() - 2 * kSecond);
+    start_time = std::max(start_time + period, read_clock() - kSecond);
   }
 }
 

@@ -3,14 +3,14 @@
 from collections import defaultdict
 from typing import NamedTuple
 
-from .history import SECOND, Incarnation
+from .history import DISK_OUTAGES, SECOND, Incarnation
 from .report import Report
 
 HOLDER_VALUE = "1"
 # The 2 s bound is promised through one node failure. These faults are more than that, and extend
 # the limit by their own duration.
-FAULTS_BEYOND_THE_BOUND = {"second_fault", "disk_pause", "disk_restart", "disk_power_loss",
-                           "packet_loss", "total_crash", "total_power_loss"}
+FAULTS_BEYOND_THE_BOUND = {"second_fault", "packet_loss", "total_crash", "total_power_loss",
+                           *DISK_OUTAGES}
 
 
 class Participant(NamedTuple):
@@ -37,7 +37,7 @@ def group_episodes(report: Report) -> dict[str, list[Participant]]:
 def check_episodes(report: Report) -> None:
     episodes = group_episodes(report)
     for participants in episodes.values():
-        if participants[0].kind in ("ring", "conversion", "storm"):
+        if participants[0].kind in ("ring", "conversion", "joined", "storm"):
             check_victims(report, participants)
             check_resolution_time(report, participants)
     for record in report.run.records["successor"]:
@@ -51,13 +51,15 @@ def check_victims(report: Report, participants: list[Participant]) -> None:
     victims = [member for member in participants if member.outcome == "deadlock"]
     expected_count = size - 1 if kind == "storm" else 1
     is_complete = len(participants) == size
-    # A conversion episode whose call to the responder failed can end with two grants.
-    needs_victims = is_complete and kind != "conversion" and all(
+    # The other kinds can end with two grants if the call to the responder fails.
+    needs_victims = is_complete and kind in ("ring", "storm") and all(
         member.outcome in ("ok", "deadlock") for member in participants)
     report.verify("one_victim", len(victims) == expected_count if needs_victims
                   else len(victims) <= expected_count, participants)
     if victims and kind != "storm":
         victim = victims[0]
+        if kind == "joined":  # The initiator's waiter has the lower victim cost.
+            report.verify("victim_cost", victim.position == 0, participants)
         if is_complete:
             is_real = not report.has_shared_clock or all(
                 member.submit < victim.end for member in participants)

@@ -14,6 +14,7 @@ FAULT_LOG_NAME = "faults.jsonl"
 IMAGE_NAME = "disk.img"
 USER_DATA_OFFSET = 128 * 1024
 BEACON_INDEX = 1024
+DISK_OUTAGES = {"disk_pause", "disk_restart", "disk_power_loss"}  # Kinds of fault.
 
 
 class Fault(NamedTuple):

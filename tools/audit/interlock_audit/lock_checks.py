@@ -105,8 +105,7 @@ def check_outcomes(report: Report) -> None:
         report.verify("outcome", is_outcome_allowed(request), request)
         if request.role != "cyclic":
             report.verify("no_false_deadlock", request.outcome != "deadlock", request)
-        if request.outcome in ("timeout", "cancelled"):
-            due = request.cancel if request.outcome == "cancelled" else (
-                request.submit + request.timeout)
+        if request.timeout > 0 or request.cancel:
+            due = request.cancel or request.submit + request.timeout
             lateness = request.owner.get_running_time(due, request.end)
             report.verify("timely_withdrawal", lateness <= report.get_limit(1), request)
