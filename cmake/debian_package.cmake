@@ -12,7 +12,12 @@ set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS nbdkit)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "pkgconf, redis-tools")
-# Also makes the package run ldconfig.
-set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
-set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+
+# CPack's own shlibs generator warns about the nbdkit plugin, which has no soname.
+get_target_property(soversion interlock_library SOVERSION)
+file(CONFIGURE OUTPUT debian/shlibs
+     CONTENT "libinterlock ${soversion} interlock (>= ${PROJECT_VERSION})\n")
+file(CONFIGURE OUTPUT debian/triggers CONTENT "activate-noawait ldconfig\n")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_BINARY_DIR}/debian/shlibs
+                                       ${PROJECT_BINARY_DIR}/debian/triggers)
 include(CPack)

@@ -132,7 +132,7 @@ def extract_debian_package(directory):
     assert {"nbdkit", "libnbd0", "libssl3", "libstdc++6"} <= set(dependencies)
     assert [name for name in dependencies if name.endswith("-dev")] == []
     run_command("dpkg-deb", "--raw-extract", package, directory / "root")
-    assert "ldconfig" in (directory / "root/DEBIAN/postinst").read_text()
+    assert "ldconfig" in (directory / "root/DEBIAN/triggers").read_text()
     return directory / "root/usr"
 
 
@@ -161,7 +161,8 @@ def test_debian_package_serves_c_and_cpp_programs_and_the_demo(tmp_path, create_
 
 def commit_working_tree(directory):
     """Returns the URL of a new repository with the sources as they are now, committed or not."""
-    shutil.copytree(REPOSITORY, directory, ignore=shutil.ignore_patterns("build*", "dist", ".*"))
+    ignored = shutil.ignore_patterns("build", "build-*", "dist", ".*")
+    shutil.copytree(REPOSITORY, directory, ignore=ignored)
     for command in (["init", "--initial-branch=main"], ["add", "."], ["commit", "--message=Test"]):
         run_command("git", "-c", "user.name=Test", "-c", "user.email=test@example.org", *command,
                     directory=directory)
