@@ -14,3 +14,6 @@ interlock_add_component(admin_client
           client/node_exchange.cpp client/record_client.cpp client/report_json.cpp
           client/text_table.cpp
   LIBRARIES interlock_admin interlock_disk nlohmann_json::nlohmann_json)
+
+interlock_add_test(admin_client SOURCES client/blocker_tree_test.cpp client/diagnosis_test.cpp
+                   LIBRARIES interlock_admin_client)

@@ -16,6 +16,8 @@ struct InitOptions {
   std::string disk_address;
   std::vector<std::string> node_addresses;
   std::uint64_t disk_size = DiskConfig{}.size;
+  std::string state_directory;
+  std::uint16_t metrics_port = 0;
 };
 
 Result<Address> parse_host(const std::string& text, std::uint16_t default_port) {
@@ -37,12 +39,17 @@ Status initialize_cluster(const InitOptions& options) {
     node_addresses.push_back(*address);
   }
   const std::filesystem::path config_file = std::filesystem::current_path() / options.config_file;
+  const std::filesystem::path directory = std::filesystem::weakly_canonical(config_file.parent_path());
   Result<ClusterConfig> config =
-      make_config(config_file.parent_path(), *disk_address, node_addresses);
+      make_config(directory / options.state_directory, *disk_address, node_addresses);
   if (!config.is_ok()) {
     return config.get_status();
   }
+  config->key_file = directory / config->key_file.filename();
   config->disk.size = options.disk_size;
+  for (NodeConfig& node : config->nodes) {
+    node.metrics_address = {node.address.host, options.metrics_port};
+  }
   Status status = create_config_files(*config, config_file);
   if (status.is_ok()) {
     fmt::print(
@@ -77,6 +84,14 @@ CommandRunner define_init_command(CLI::App& command) {
       ->transform(CLI::AsSizeValue(true))
       ->check(CLI::Range(kMinDiskSize, kMaxDiskSize))
       ->capture_default_str();
+  command
+      .add_option("--state-directory", options->state_directory,
+                  "Where the disk image, sockets and PID files go; by default beside the file")
+      ->type_name("DIR");
+  command
+      .add_option("--metrics-port", options->metrics_port,
+                  "Serve Prometheus metrics on this port of each node's host")
+      ->type_name("PORT");
   return [options] { return report_status(initialize_cluster(*options)); };
 }
 

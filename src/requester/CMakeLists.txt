@@ -5,3 +5,5 @@ interlock_add_component(
           requester_answers.cpp requester_background.cpp requester_transactions.cpp
           requester_wait_source.cpp
   LIBRARIES interlock_directory)
+
+interlock_add_test(request_monitor SOURCES request_monitor_test.cpp LIBRARIES interlock_requester)

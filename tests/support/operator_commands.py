@@ -1,0 +1,54 @@
+"""Runs the operator commands against a Cluster."""
+
+import json
+import re
+
+from support.cluster import run_interlock
+from support.waiting import TIMEOUT, wait_until
+
+# Every byte that a terminal, JSON, DOT or a shell treats specially, and its printed form.
+HOSTILE_BYTES = b'\x1b[2J"\\\n\r\x00\xff\xc2\x9b&lt;{}%s'
+HOSTILE_TEXT = r'\x1b[2J"\\\x0a\x0d\x00\xff\xc2\x9b&lt;{}%s'
+
+
+def run_operator(cluster, *arguments, status=0, timeout=TIMEOUT, config_file=None):
+    """Returns the CompletedProcess. `timeout` is that of the command, in seconds.
+
+    Checks the exit status unless `status` is None, and that the output is printable ASCII.
+    """
+    result = run_interlock(*arguments, "--config", config_file or cluster.config_file,
+                           "--timeout", round(timeout * 1000))
+    assert status in (None, result.returncode), result
+    assert re.fullmatch(r"[ -~\n]*", result.stdout + result.stderr), result
+    return result
+
+
+def get_report(cluster, *arguments, **options):
+    return json.loads(run_operator(cluster, *arguments, "--json", **options).stdout)
+
+
+def get_text(cluster, *arguments, **options):
+    return run_operator(cluster, *arguments, **options).stdout
+
+
+def get_codes(findings):
+    return {finding["code"] for finding in findings}
+
+
+def wait_for_problems(cluster, codes, **options):
+    """Waits until `status` reports exactly the problems `codes`, and returns its report."""
+    def find_report():
+        result = run_operator(cluster, "status", "--json", status=None, **options)
+        report = json.loads(result.stdout)
+        assert result.returncode == (1 if report["problems"] else 0)
+        return get_codes(report["problems"]) == set(codes) and report
+
+    return wait_until(find_report, f"the problems are {codes}")
+
+
+def connect_session(cluster, node_id, label):
+    """Returns a RESP3 connection with a labelled transaction, whose ID is in `.transaction`."""
+    client = cluster.connect(node_id, 3)
+    assert client.run_command("TXN.LABEL", label) == "OK"
+    client.transaction = client.run_command("TXN.ID").decode()
+    return client
