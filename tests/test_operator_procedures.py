@@ -7,6 +7,7 @@ import shutil
 from support.counter_load import CounterLoad
 from support.fault_cluster import create_fault_cluster, start_fault_cluster
 from support.operator_commands import (get_codes, get_report, run_operator, wait_for_problems)
+from support.waiting import TIMEOUT
 
 
 def replace_keys(key_file, lines):
@@ -62,6 +63,11 @@ def test_key_rotation_one_host_at_a_time_fails_no_request():
 
 def test_rolling_upgrade_fails_no_request_on_a_running_node():
     with start_fault_cluster(3) as cluster, CounterLoad(cluster) as load:
+        load.wait_for_commits(cluster.node_ids)
+        cluster.disk.terminate()
+        cluster.disk.wait(TIMEOUT)
+        cluster.start_disk()
+        wait_for_problems(cluster, [])
         cluster.binary = shutil.copy(cluster.binary, cluster.directory / "new-interlock")
         for node_id in cluster.node_ids:
             load.wait_for_commits(cluster.node_ids)

@@ -49,7 +49,7 @@ def test_paused_node_makes_each_result_partial():
             assert report["is_partial"]
             assert report["unanswered_nodes"] == [{
                 "node": 2, "address": cluster.addresses[3], "is_member": True,
-                "error": f"no answer within {PAUSE_TIMEOUT * 1000} ms"}]
+                "error": f"timed out after {PAUSE_TIMEOUT * 1000} ms"}]
         assert "node 0 last heard from it" in get_message(reports["status"], "member_unreachable")
         assert [lock["node"] for lock in reports["locks"]["locks"]] == [0, 1]
         assert reports["blockers"]["resources"][0]["holder_count"] == 0
@@ -86,7 +86,7 @@ def test_disk_outage_is_explained_and_locks_are_still_listed(is_paused):
         assert get_report(cluster, "locks", timeout=PAUSE_TIMEOUT)["match_count"] == 1
         for arguments in (["events"], ["evict", 1], ["admit", 1]):
             result = run_operator(cluster, *arguments, status=1, timeout=0.2)
-            assert f"cannot use the disk at {cluster.addresses[0]}" in result.stderr
+            assert "cannot use the disk" in result.stderr and cluster.addresses[0] in result.stderr
 
         if is_paused:
             cluster.disk.send_signal(signal.SIGCONT)

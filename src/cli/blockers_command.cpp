@@ -60,8 +60,8 @@ std::string format_holders(const Json& resource, const std::string& indent) {
   }
   std::string text;
   for (const Json& holder : resource["holders"]) {
-    text += fmt::format("{}{} holds {} for {}: {}\n", indent,
-                        holder["is_root"] == true ? "root" : "waiter",
+    text += fmt::format("{}{}, holding {} for {}: {}\n", indent,
+                        holder["is_root"] == true ? "root" : "blocked",
                         format_field(holder, "held_mode"), format_field(holder, "hold_age_ms"),
                         format_owner(holder));
   }
@@ -70,13 +70,13 @@ std::string format_holders(const Json& resource, const std::string& indent) {
 
 std::string format_waiter(const Json& waiter) {
   const Json& position = waiter["queue_position"];
-  const std::string request = waiter["held_mode"].is_null()
-                                  ? "waits for"
-                                  : "converts " + format_field(waiter, "held_mode") + " to";
-  return fmt::format("{} {} {} for {}: {}",
+  const std::string action = waiter["held_mode"].is_null()
+                                 ? "for"
+                                 : "to convert " + format_field(waiter, "held_mode") + " to";
+  return fmt::format("{} waiting {} {} {}: {}",
                      position.is_null() ? "(no answer from the master)" : "#" + position.dump(),
-                     request, format_field(waiter, "requested_mode"),
-                     format_field(waiter, "wait_age_ms"), format_owner(waiter));
+                     format_field(waiter, "wait_age_ms"), action,
+                     format_field(waiter, "requested_mode"), format_owner(waiter));
 }
 
 std::string format_resource(const Json& resource, const std::string& indent) {

@@ -39,7 +39,8 @@ Status initialize_cluster(const InitOptions& options) {
     node_addresses.push_back(*address);
   }
   const std::filesystem::path config_file = std::filesystem::current_path() / options.config_file;
-  const std::filesystem::path directory = std::filesystem::weakly_canonical(config_file.parent_path());
+  const std::filesystem::path directory =
+      std::filesystem::weakly_canonical(config_file.parent_path());
   Result<ClusterConfig> config =
       make_config(directory / options.state_directory, *disk_address, node_addresses);
   if (!config.is_ok()) {

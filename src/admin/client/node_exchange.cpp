@@ -31,7 +31,7 @@ class NodeExchange final : private transport::ConnectionOwner {
     if (resolution_.valid() && resolution_.wait_for(0s) == std::future_status::ready) {
       connect(now, resolution_.get());
     } else if (now - last_progress_time_ >= timeout) {
-      fail(fmt::format("no answer within {} ms", timeout / 1ms));
+      fail(fmt::format("timed out after {} ms", timeout / 1ms));
     }
   }
 

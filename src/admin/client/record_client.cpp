@@ -71,10 +71,10 @@ Result<ControlReply> RecordClient::run_request(ControlRequest request) {
   if (!reply_arrived_.wait_for(lock, timeout_,
                                [this] { return newest_reply_.id == last_request_id_; })) {
     return make_error(
-        fmt::format("no answer within {} ms", timeout_ / std::chrono::milliseconds(1)));
+        fmt::format("timed out after {} ms", timeout_ / std::chrono::milliseconds(1)));
   }
   if (newest_reply_.outcome > ControlOutcome::mismatch) {
-    return make_error(newest_reply_.bytes);
+    return Status(StatusCode::io_error, "cannot use the disk: " + newest_reply_.bytes);
   }
   return newest_reply_;
 }
