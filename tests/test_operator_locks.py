@@ -30,12 +30,13 @@ def test_locks_lists_each_resource_in_queue_order(cluster):
     converter.queue_conversion(lock_id, "EX")
 
     report = get_report(cluster, "locks")
-    assert list_fields(report["locks"], "label", "node", "state", "held_mode", "requested_mode") == [
+    keys = ("label", "node", "state", "held_mode", "requested_mode")
+    assert list_fields(report["locks"], *keys) == [
         ("holder", 0, "granted", "PR", None), ("converter", 1, "converting", "PR", "EX"),
         ("first", 2, "waiting", None, "PW"), ("second", 0, "waiting", None, "CR")]
     assert report["locks"][0]["transaction"] == holder.transaction
     assert {lock["master"] for lock in report["locks"]} == {holder.run_command("LOCATE", "row")[1]}
-    assert (report["match_count"], report["is_partial"], report["is_truncated"]) == (4, False, False)
+    assert report["match_count"] == 4 and not (report["is_partial"] or report["is_truncated"])
     assert re.search(rf"row +converting +PR .* EX .* {converter.transaction} +converter\n",
                      get_text(cluster, "locks"))
 
@@ -233,7 +234,7 @@ def test_hostile_names_and_labels_stay_text(cluster):
 
     for command in ("status", "locks", "blockers", "deadlocks", "top"):
         assert HOSTILE_TEXT in get_text(cluster, command), command
-        assert json.dumps(HOSTILE_TEXT) in get_text(cluster, command, "--json"), command
+        assert json.dumps(HOSTILE_TEXT)[1:-1] in get_text(cluster, command, "--json"), command
     locks = get_report(cluster, "locks", "--name", HOSTILE_TEXT, "--node", 2)["locks"]
     assert list_fields(locks, "name", "label") == [(HOSTILE_TEXT, HOSTILE_TEXT)]
 

@@ -26,7 +26,8 @@ def write_host_config(cluster, host, key_lines):
 
 
 def list_evictions(cluster):
-    return [event for event in get_report(cluster, "events")["events"] if event["type"] == "evicted"]
+    events = get_report(cluster, "events")["events"]
+    return [event for event in events if event["type"] == "evicted"]
 
 
 def test_key_rotation_one_host_at_a_time_fails_no_request():
@@ -100,7 +101,8 @@ def test_ninth_node_is_found_by_a_host_whose_file_does_not_list_it():
         cluster.connect(8).acquire_lock("ninth", "EX")
         # Without the disk, the other members' copies of the record name it.
         cluster.kill_disk()
-        assert [lock["node"] for lock in get_report(cluster, "locks", "--name", "ninth")["locks"]] == [8]
+        [lock] = get_report(cluster, "locks", "--name", "ninth")["locks"]
+        assert lock["node"] == 8
 
 
 def test_client_without_the_key_learns_and_changes_nothing(cluster):

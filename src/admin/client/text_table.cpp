@@ -26,13 +26,14 @@ std::string format_value(const Json& value) {
 
 std::string format_field(const Json& object, std::string_view key) {
   const auto field = object.find(key);
-  if (field == object.end() || field->empty() || *field == "") {
+  if (field == object.end() || field->empty()) {
     return "-";
   }
   if (key.ends_with("_ms")) {
     return format_duration(std::chrono::microseconds(std::llround(field->get<double>() * 1000)));
   }
-  return format_value(*field);
+  const std::string text = format_value(*field);
+  return text.empty() ? "-" : text;
 }
 
 std::string format_table(const Json& rows, std::span<const Column> columns) {
