@@ -167,6 +167,9 @@ void Worker::wait_for_members() {
   };
   const MonotonicTime deadline = read_clock() + 1min;
   while (node_ && !is_settled(node_->get_membership())) {
+    if (const NodeStatus status = node_->get_status(); status.state != NodeState::member) {
+      throw Failure("the node stopped before the load started: " + status.reason);
+    }
     if (read_clock() > deadline) {
       throw Failure(fmt::format("the cluster did not settle with {} members", plan_.node_count));
     }
