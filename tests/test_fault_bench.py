@@ -5,17 +5,21 @@ import json
 import pytest
 
 from support.cluster import run_interlock
+from support.fault_cluster import FAULT_TIMING
 
 BENCH_TIMEOUT = 180
+TIMING = [f"--set=timing.{line.replace(' ', '')}" for line in FAULT_TIMING.splitlines()[1:]]
 LOAD = ["--nodes", 8, "--rate", 4000, "--resources", 20_000, "--holders", 100, "--warmup", 0.2]
 
 
 def run_checked_bench(*arguments, faults=()):
     """Returns the report of a run in which no promise was broken and every transaction ended."""
     fault_options = [word for fault in faults for word in ("--fault", fault)]
-    result = run_interlock("bench", *arguments, *fault_options, "--json", timeout=BENCH_TIMEOUT)
-    assert result.returncode == 0, result.stdout + result.stderr
+    result = run_interlock("bench", *arguments, *TIMING, *fault_options, "--json",
+                           timeout=BENCH_TIMEOUT)
+    assert result.stdout, result.stderr
     report = json.loads(result.stdout)
+    assert result.returncode == 0, report["violations"][:3]
     assert (report["violation_count"], report["checked_fraction"]) == (0, 1)
     assert report["checked_request_count"] > 0
     assert report["unfinished_count"] == report["error_count"] == report["retryable_count"] == 0
@@ -23,10 +27,11 @@ def run_checked_bench(*arguments, faults=()):
     return report
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize("workload, faults, eviction_count", [
-    ("ticketing", ["isolate:1,2,4,7@0.5", "heal:1,2,4,7@3.5"], 4),
+    ("ticketing", ["isolate:1,2,4,7@0.5", "heal:1,2,4,7@4.9"], 4),
     ("ticketing", ["kill:0@0.5", "kill:1@0.6", "kill:2@0.8", "restart:0,1,2@3"], 3),
-    ("affinity", ["pause:2@0.5", "kill:5@1.6", "resume:2@3.5"], 2),
+    ("affinity", ["pause:2@0.5", "kill:5@2.7", "resume:2@4.9"], 2),
     ("hot-table", ["kill:3@1.9", "restart:3@3"], 1),
     ("deadlocks", ["kill:0@1", "restart:0@3"], 1),
 ], ids=["split", "kills_during_rebuilds", "pause_and_kill", "hot_table", "deadlocks"])
@@ -35,6 +40,7 @@ def test_workload_keeps_every_promise(workload, faults, eviction_count):
     assert report["eviction_count"] == eviction_count
 
 
+@pytest.mark.release_only
 def test_rolling_restart_fails_no_transaction():
     faults = [f"{action}:{node_id}@{0.75 * node_id}"
               for node_id in range(8) for action in ("leave", "restart")]
@@ -49,12 +55,12 @@ def test_trace_fault_hands_the_lock_to_the_waiter_and_the_node_returns(tmp_path,
     trace = tmp_path / "faults.trace"
     trace.write_text(f"""nodes 3
         txn 0 2 0 L:EX:@2/row W:600000000
-        txn 0 0 0 L:EX:@2/kept W:4000000
+        txn 0 0 0 L:EX:@2/kept W:5000000
         txn 500000 1 0 L:EX:@2/row
         txn 500000 1 1 L:PR:@2/kept
         fault 1000000 {fault} 2
-        fault 4000000 {undo} 2
-        txn 7000000 2 1 L:EX:@2/row
+        fault 5000000 {undo} 2
+        txn 10000000 2 1 L:EX:@2/row
         """)
     report = run_checked_bench("--trace", trace)
     assert (report["committed_count"], report["failed_node_transaction_count"]) == (4, 1)

@@ -137,7 +137,7 @@ def test_full_disk_fails_the_write_and_corrupts_nothing():
             check.load.wait_for_commits(cluster.node_ids, count=20)
             chunks, error = fill_disk(cluster.connect(0))
             assert error.code == "ERR"
-            assert "No space left" in cluster.read_log("disk")
+            wait_until(lambda: "No space left" in cluster.read_log("node-0"), "the cause is logged")
             cluster.kill_nodes(2)
             check.wait_for_takeover()
             cluster.kill_disk()

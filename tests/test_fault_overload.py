@@ -2,11 +2,12 @@
 
 import concurrent.futures
 import contextlib
-import socket
+import threading
 import time
 
 import pytest
 
+from support.cluster import get_resident_size
 from support.counter_load import CounterLoad
 from support.fault_cluster import FAULT_TIMING, start_fault_cluster
 from support.resp import encode_command
@@ -15,40 +16,46 @@ from support.waiting import wait_until
 
 MASTER_ID, FLOODED_IDS = 0, [1, 2]
 NAME = f"@{MASTER_ID}/contended"
-LIMITS = "[limits]\nmax_lock_count = 20000\nmax_unanswered_request_count = 2000\n"
+# Small, so that the memory that the limits permit, wait-for graphs included, is below MAX_GROWTH.
+LIMITS = "[limits]\nmax_lock_count = 1000\nmax_unanswered_request_count = 500\n"
 # An unbounded queue of this many requests would take several times MAX_GROWTH.
 REFUSAL_COUNT = 1_000_000
 MAX_GROWTH = 16 << 20
 
 
-def send_forever(connection, command):
-    batch = encode_command(*command) * 1000
-    with contextlib.suppress(BrokenPipeError):
-        while True:
-            connection.sendall(batch)
+def send_until_stopped(connection, command, is_stopping):
+    """Returns the number of retryable errors.
 
-
-def count_refusals(connection):
+    ASYNC commands are answered at once, so reading each batch's replies does not limit the load.
+    It keeps the connection's own buffers, up to 20 MiB, out of the measurement.
+    """
+    batch = encode_command(*command) * 2000 + encode_command("PING")
     refusal_count = 0
-    while data := connection.recv(1 << 20):
-        refusal_count += data.count(b"TRYAGAIN")
+    while not is_stopping.is_set():
+        connection.sendall(batch)
+        replies = bytearray()
+        while b"+PONG" not in replies:
+            data = connection.recv(1 << 20)
+            assert data, "the node closed the connection"
+            replies += data
+        refusal_count += replies.count(b"TRYAGAIN")
+    connection.close()
     return refusal_count
 
 
 @contextlib.contextmanager
 def flood_nodes(cluster, command):
-    """Sends `command` without a pause to each flooded node, and checks that each refused some."""
+    """Repeats `command` on each flooded node, and checks that each refused some."""
     connections = [cluster.connect(node_id, protocol=3).socket for node_id in FLOODED_IDS]
-    with concurrent.futures.ThreadPoolExecutor(2 * len(connections)) as executor:
-        senders = [executor.submit(send_forever, each, command) for each in connections]
-        readers = [executor.submit(count_refusals, each) for each in connections]
+    is_stopping = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(len(connections)) as executor:
+        senders = [executor.submit(send_until_stopped, connection, command, is_stopping)
+                   for connection in connections]
         try:
             yield
         finally:
-            for connection in connections:
-                connection.shutdown(socket.SHUT_RDWR)
-    assert [sender.result() for sender in senders] == [None] * len(senders)
-    assert min(reader.result() for reader in readers) > 0
+            is_stopping.set()
+    assert min(sender.result() for sender in senders) > 0
 
 
 def throttle_master(cluster, refusal_count):
@@ -65,11 +72,6 @@ def throttle_master(cluster, refusal_count):
 
     expected_count = get_refusal_count() + refusal_count
     wait_until(run_duty_cycle, f"{refusal_count} requests are refused")
-
-
-def get_resident_size(process):
-    with open(f"/proc/{process.pid}/status") as status:
-        return next(int(line.split()[1]) << 10 for line in status if line.startswith("VmRSS"))
 
 
 @pytest.mark.release_only

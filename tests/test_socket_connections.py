@@ -1,6 +1,5 @@
 """Connections that close, flood, never read, or are very many."""
 
-import pathlib
 import re
 import resource
 import signal
@@ -8,16 +7,11 @@ import socket
 
 import pytest
 
-from support.cluster import TOLERANT_TIMING, pause_process
+from support.cluster import TOLERANT_TIMING, get_resident_size, pause_process
 from support.resp import encode_command, get_error_code
 from support.waiting import wait_until
 
 MEBIBYTE = 1 << 20
-
-
-def get_resident_size(process):
-    status = pathlib.Path(f"/proc/{process.pid}/status").read_text()
-    return int(re.search(r"VmRSS:\s+(\d+) kB", status)[1]) * 1024
 
 
 def send_until_blocked(client, command):

@@ -58,6 +58,7 @@ class Cluster:
         self._temporary_directory = tempfile.TemporaryDirectory(prefix="interlock-")
         self.directory = pathlib.Path(self._temporary_directory.name)
         self.config_file = self.directory / "cluster.toml"
+        self.config_files = {}  # By log name, for a process with a file of its own.
         self.node_count = node_count
         self.binary = binary
         self.disk = None
@@ -90,7 +91,7 @@ class Cluster:
         with open(self.directory / f"{log_name}.log", "ab") as log:
             process = subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", *prefix, self.binary, *map(str, arguments),
-                 "--config", self.config_file],
+                 "--config", self.config_files.get(log_name, self.config_file)],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self._processes.append(process)
         return process
@@ -195,6 +196,11 @@ class Cluster:
             return pid_file.exists() and int(pid_file.read_text()) == process.pid
 
         wait_until(has_pid_file, f"{name} has written its PID file")
+
+
+def get_resident_size(process):
+    status = pathlib.Path(f"/proc/{process.pid}/status").read_text()
+    return int(re.search(r"VmRSS:\s+(\d+) kB", status)[1]) * 1024
 
 
 def pause_process(process):

@@ -2,7 +2,6 @@
 
 import contextlib
 import signal
-from unittest import mock
 
 from support.cluster import Cluster
 from support.namespaces import NODE_PORT, Network
@@ -36,20 +35,18 @@ class FaultCluster(Cluster):
         super().__init__(node_count, settings, **options)
         self.network = network
         self.node_ids = range(node_count)
-        self._node_config_files = {}
 
     def start_disk(self, prefix=()):
         return super().start_disk(self._get_host_prefix(DISK) + prefix)
 
     def spawn_node(self, node_id, prefix=()):
-        config_file = self._node_config_files.get(node_id, self.config_file)
-        with mock.patch.object(self, "config_file", config_file):
-            return super().spawn_node(node_id, self._get_host_prefix(node_id) + prefix)
+        return super().spawn_node(node_id, self._get_host_prefix(node_id) + prefix)
 
     def write_node_config(self, node_id, text):
         """Gives a node a configuration file of its own, from its next start."""
-        self._node_config_files[node_id] = self.directory / f"node-{node_id}.toml"
-        self._node_config_files[node_id].write_text(text)
+        config_file = self.directory / f"node-{node_id}.toml"
+        config_file.write_text(text)
+        self.config_files[f"node-{node_id}"] = config_file
 
     def kill_nodes(self, *node_ids):
         for node_id in node_ids:
