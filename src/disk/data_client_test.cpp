@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <random>
@@ -35,6 +38,21 @@ TEST_F(DataClientTest, TransfersUnalignedRangeLargerThanNbdLimit) {
   }
   EXPECT_EQ(client_.write_text(4097, bytes, false), StatusCode::ok);
   EXPECT_TRUE(client_.read_text(4096, bytes.size() + 2) == '\0' + bytes + '\0');
+}
+
+// A write to a sealed file fails with EPERM, which is also the NBD error of a fenced incarnation.
+TEST_F(DataClientTest, ReportsReadOnlyImageAsIoErrorAndNotAsFence) {
+  kill_service();
+  const posix::FileDescriptor image(::memfd_create("image", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  std::filesystem::remove(config_.disk.image_file);
+  std::filesystem::create_symlink(fmt::format("/proc/{}/fd/{}", ::getpid(), image.get()),
+                                  config_.disk.image_file);
+  start_service();
+  ASSERT_EQ(client_.write_text(0, "before"), StatusCode::ok);
+
+  ASSERT_EQ(::fcntl(image.get(), F_ADD_SEALS, F_SEAL_WRITE), 0);
+  EXPECT_EQ(client_.write_text(0, "after!"), StatusCode::io_error);
+  EXPECT_EQ(client_.read_text(0, 6), "before");
 }
 
 TEST_F(DataClientTest, ChecksRangeAndObserverAccess) {

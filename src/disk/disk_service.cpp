@@ -11,6 +11,15 @@ namespace {
 // EINVAL is taken by kMismatchError.
 constexpr int kMalformedRequestError = EIO;
 
+// The other error numbers of NBD have a meaning in the protocol. nbdkit would send the EROFS of a
+// failed file system as EPERM, and the client would take it for its fence.
+int translate_file_error(int error) {
+  if (error == 0) {
+    return 0;
+  }
+  return error == ENOSPC || error == EDQUOT || error == EFBIG ? ENOSPC : EIO;
+}
+
 }  // namespace
 
 DiskService::DiskService(std::unique_ptr<DiskImage> image)
@@ -35,7 +44,7 @@ int DiskService::read(const ExportName& connection, std::uint64_t offset, std::s
   if (connection.kind == ExportKind::control) {
     return gate_.is_fenced(connection.member) ? kFencedError : read_control(offset, buffer);
   }
-  const auto read_data = [&] { return image_->read_data(offset, buffer); };
+  const auto read_data = [&] { return translate_file_error(image_->read_data(offset, buffer)); };
   return is_observer(connection.member)
              ? read_data()
              : gate_.run_operation(connection.member, connection.generation, read_data);
@@ -48,13 +57,15 @@ int DiskService::write(const ExportName& connection, std::uint64_t offset, std::
   if (is_observer(connection.member)) {
     return kFencedError;
   }
-  return gate_.run_operation(connection.member, connection.generation,
-                             [&] { return image_->write_data(offset, bytes); });
+  return gate_.run_operation(connection.member, connection.generation, [&] {
+    return translate_file_error(image_->write_data(offset, bytes));
+  });
 }
 
 // A flush changes no data, so a fence need not drain it.
 int DiskService::flush(const ExportName& connection) {
-  return gate_.is_fenced(connection.member) ? kFencedError : image_->flush_data();
+  return gate_.is_fenced(connection.member) ? kFencedError
+                                            : translate_file_error(image_->flush_data());
 }
 
 int DiskService::read_control(std::uint64_t offset, std::span<char> buffer) {
