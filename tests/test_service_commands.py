@@ -14,6 +14,7 @@ import pytest
 import redis
 
 from support.cluster import BINARY, run_interlock
+from support.namespaces import Namespace
 from support.waiting import TIMEOUT, wait_until
 
 
@@ -158,3 +159,14 @@ def test_cluster_restarts_with_same_disk_after_sigkill(directory):
     assert (result.returncode, "describes 2 nodes, not 3" in result.stderr) == (2, True)
     with run_cluster(directory, 2):
         assert connect_to_node(directory, 1).execute_command("DISK.READ", 7, 6) == b"ticket"
+
+
+def test_disk_with_a_host_name_listens_on_every_interface(create_cluster):
+    """Debian resolves a host's own name to a loopback address, which other hosts cannot reach."""
+    with contextlib.closing(Namespace("net")) as host:
+        host.run_command("ip", "link", "set", "dev", "lo", "up")
+        # This name resolves to 127.0.0.1 everywhere, and is not the exempt `localhost`.
+        cluster = create_cluster(1, addresses=["LOCALHOST:10809", "127.0.0.1:7400"])
+        cluster.start_disk(prefix=host.prefix)
+        uri = get_disk_uri(cluster).replace("LOCALHOST", "127.0.0.2")
+        assert int(host.run_command("nbdinfo", "--size", uri)) >= 64 << 20

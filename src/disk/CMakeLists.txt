@@ -3,7 +3,7 @@ set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_servic
 interlock_add_component(disk
   SOURCES client_thread.cpp control_client.cpp data_client.cpp nbd_channel.cpp
           service_launcher.cpp ${service_sources}
-  LIBRARIES interlock_config PkgConfig::libnbd Threads::Threads)
+  LIBRARIES interlock_config interlock_transport PkgConfig::libnbd Threads::Threads)
 
 if(NOT INTERLOCK_BUILD_PROGRAM)
   return()

@@ -2,18 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <csignal>
 #include <cstdlib>
 
 #include "disk/disk_image.hpp"
+#include "posix/descriptor_limit.hpp"
 #include "posix/files.hpp"
+#include "transport/socket.hpp"
 
 namespace interlock::disk {
 namespace {
@@ -23,37 +23,23 @@ constexpr int kActivationDescriptor = 3;
 
 // Accepted sockets inherit the options. Keepalive, which nbdkit does not set, frees the threads of
 // a client whose host lost power.
-void set_listener_options(int socket) {
+void enable_keepalive(int socket) {
   const auto set_option = [socket](int level, int name, int value) {
     ::setsockopt(socket, level, name, &value, sizeof(value));
   };
-  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
 }
 
-Result<posix::FileDescriptor> listen_on(const Address& address) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(),
-                                      &hints, &found)) {
-    return Status(StatusCode::invalid_argument,
-                  fmt::format("cannot resolve disk.address = {}: {}", format_address(address),
-                              ::gai_strerror(error)));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> resolved(found, freeaddrinfo);
-  posix::FileDescriptor socket(::socket(resolved->ai_family, SOCK_STREAM, 0));
-  set_listener_options(socket.get());
-  if (::bind(socket.get(), resolved->ai_addr, resolved->ai_addrlen) != 0 ||
-      ::listen(socket.get(), SOMAXCONN) != 0) {
-    return Status(
-        StatusCode::invalid_argument,
-        posix::make_file_error("listen on disk.address =", format_address(address)).get_message());
-  }
-  return socket;
+// Passes `listener` to the next program as a blocking socket.
+void activate_socket(const posix::FileDescriptor& listener) {
+  ::dup2(listener.get(), kActivationDescriptor);
+  ::fcntl(kActivationDescriptor, F_SETFD, 0);
+  ::fcntl(kActivationDescriptor, F_SETFL, 0);
+  ::setenv("LISTEN_FDS", "1", 1);
+  ::setenv("LISTEN_PID", std::to_string(::getpid()).c_str(), 1);
 }
 
 Status execute_nbdkit(const ClusterConfig& config, const posix::FileDescriptor& listener) {
@@ -63,13 +49,9 @@ Status execute_nbdkit(const ClusterConfig& config, const posix::FileDescriptor& 
     return posix::make_file_error("read the nbdkit plugin", plugin);
   }
   // nbdkit uses three descriptors per connection, which 64 joining nodes take past 1024.
-  rlimit descriptor_limit{};
-  ::getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  ::dup2(listener.get(), kActivationDescriptor);
-  ::setenv("LISTEN_FDS", "1", 1);
-  ::setenv("LISTEN_PID", std::to_string(::getpid()).c_str(), 1);
+  posix::raise_descriptor_limit();
+  enable_keepalive(listener.get());
+  activate_socket(listener);
   // See restore_parent_death_signal() in the plugin.
   int parent_death_signal = 0;
   ::prctl(PR_GET_PDEATHSIG, &parent_death_signal);
@@ -101,8 +83,11 @@ Status execute_service(const ClusterConfig& config) {
       !image.is_ok()) {
     return image.get_status();
   }
-  const Result<posix::FileDescriptor> listener = listen_on(config.disk.address);
-  return listener.is_ok() ? execute_nbdkit(config, *listener) : listener.get_status();
+  const Result<posix::FileDescriptor> listener = transport::open_listener(config.disk.address);
+  if (!listener.is_ok()) {
+    return {StatusCode::invalid_argument, "disk.address: " + listener.get_status().get_message()};
+  }
+  return execute_nbdkit(config, *listener);
 }
 
 }  // namespace interlock::disk

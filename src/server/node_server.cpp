@@ -2,11 +2,11 @@
 
 #include <fmt/core.h>
 #include <sys/epoll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
 
+#include "posix/descriptor_limit.hpp"
 #include "posix/files.hpp"
 #include "server/connection_set.hpp"
 #include "server/listener.hpp"
@@ -36,13 +36,8 @@ constexpr Duration kUnsettledInterval = 5ms;
 // While events keep coming, the sockets are polled this often, to save system calls.
 constexpr Duration kBusySocketInterval = 20us;
 
-// Returns the number of clients that the raised limit allows.
-rlim_t raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur - std::min(kReservedDescriptorCount, limit.rlim_cur / 2);
+rlim_t get_max_connection_count(rlim_t descriptor_limit) {
+  return descriptor_limit - std::min(kReservedDescriptorCount, descriptor_limit / 2);
 }
 
 class NodeServer {
@@ -52,7 +47,7 @@ class NodeServer {
         epoll_(::epoll_create1(EPOLL_CLOEXEC)),
         state_{.node_id = options.node_id,
                .start_time = std::chrono::steady_clock::now(),
-               .max_connection_count = raise_descriptor_limit()},
+               .max_connection_count = get_max_connection_count(posix::raise_descriptor_limit())},
         connections_(state_, epoll_.get()) {}
 
   Status run() {
