@@ -4,18 +4,13 @@ import time
 
 import pytest
 
+from support.resource_model import CONFLICTS
 from support.resp import get_error_code
 
 MODES = ["NL", "CR", "CW", "PR", "PW", "EX"]
 ALTERNATIVE_MODES = ["N", "SS", "SX", "S", "SSX", "X"]
 COMPATIBLE_MODES = {
-    "NL": MODES,
-    "CR": ["NL", "CR", "CW", "PR", "PW"],
-    "CW": ["NL", "CR", "CW"],
-    "PR": ["NL", "CR", "PR"],
-    "PW": ["NL", "CR"],
-    "EX": ["NL"],
-}
+    mode: [other for other in MODES if other not in CONFLICTS[mode]] for mode in MODES}
 
 
 def get_grantable_modes(client, name):
