@@ -5,7 +5,8 @@
 namespace interlock::simulator {
 namespace {
 
-constexpr Duration kMinRetryableDelay = 5s;
+// The engine gives up on a stalled rebuild after 7.5 s of a clock that may run 1% fast.
+constexpr Duration kMinRetryableDelay = 7400ms;
 
 Request& get_pending_request(Lock& lock, std::string_view event_name) {
   if (!lock.request) {
@@ -178,7 +179,10 @@ void History::record_view(MemberId installer, std::uint32_t epoch,
 
 void History::record_eviction(MemberId id) {
   Member& member = get_member(id);
-  if (member.is_live() && member.has_installed_view) {
+  // A join can commit although its process has exited, which then never learns its member ID.
+  const bool may_have_exited =
+      !member.has_installed_view && (nodes_exited_during_join_ & get_node_bit(get_node(id))) != 0;
+  if (member.is_live() && !may_have_exited) {
     model_.faults.check_eviction(get_node(id));
   }
   if (!std::exchange(member.is_evicted, true)) {

@@ -26,8 +26,7 @@ using TransactionNumber = std::uint32_t;
 
 struct Member {
   MemberId id = MemberId::none;
-  bool has_installed_view =
-      false;  // Otherwise its process may have died before it learned of its join.
+  bool has_installed_view = false;
   bool is_paused = false;
   bool has_exited = false;
   bool is_leaving = false;
@@ -91,6 +90,7 @@ struct ModelOptions {
   std::int64_t max_clock_drift_ppm = 0;
   // In a cluster without faults, every consequence of an operation happens within this time.
   Duration propagation_time = 20ms;
+  std::uint32_t min_request_window = UINT32_MAX;  // Of any node.
   bool has_recovery_handlers = false;
 };
 

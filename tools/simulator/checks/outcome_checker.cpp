@@ -10,15 +10,18 @@ class OutcomeChecker : public Checker {
  public:
   using Checker::Checker;
 
-  // A node may admit its requests one at a time, so each earlier unanswered one can add a delay.
-  void handle_request(const Lock& lock, const Request&) override {
-    Duration delay{};
+  // A new lock waits for admission, and each full window of unanswered requests adds one delay.
+  void handle_request(const Lock& lock, const Request& request) override {
+    std::uint32_t unanswered_count = 0;
     model_.visit_pending_locks([&](const Lock& other, const Request& earlier) {
       if (&other != &lock && other.owner == lock.owner && !earlier.queued) {
-        delay += model_.options.propagation_time;
+        ++unanswered_count;
       }
     });
-    get_or_create(admission_delays_, lock.index) = delay;
+    const std::uint32_t window_count = request.kind == RequestKind::new_lock
+                                           ? unanswered_count / model_.options.min_request_window
+                                           : 0;
+    get_or_create(admission_delays_, lock.index) = window_count * model_.options.propagation_time;
   }
 
   void handle_grant(const Lock& lock, const Request& request) override {

@@ -124,6 +124,7 @@ void SimulatedNetwork::deliver_messages(Link& link, std::size_t max_count,
     link.messages.pop_front();
   }
   if (!bytes.empty()) {
+    delivered_byte_count_ += bytes.size();
     boost::hash_combine(digest_, std::hash<std::string>{}(bytes) + scheduler_.get_time().count());
     endpoints_.receive_messages(sender, receiver, bytes);
   }

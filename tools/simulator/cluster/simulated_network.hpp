@@ -55,6 +55,7 @@ class SimulatedNetwork {
   void resume_delivery(NodeId destination);
 
   std::uint64_t get_delivered_count(MessageType type) const { return delivered_counts_[type]; }
+  std::size_t get_delivered_byte_count() const { return delivered_byte_count_; }
   // A hash of every delivery and its time.
   std::size_t get_digest() const { return digest_; }
 
@@ -88,6 +89,7 @@ class SimulatedNetwork {
   NetworkOptions options_;
   std::vector<Link> links_;
   std::array<std::uint64_t, UINT8_MAX + 1> delivered_counts_{};  // By message type.
+  std::size_t delivered_byte_count_ = 0;
   std::size_t digest_ = 0;
 };
 

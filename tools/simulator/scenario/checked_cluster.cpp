@@ -34,6 +34,7 @@ ModelOptions make_model_options(const ClusterOptions& options) {
   return {.lease_period = options.engine.membership.timing.lease_period,
           .max_clock_drift_ppm = options.max_clock_drift_ppm,
           .propagation_time = 5ms + 20 * options.network.max_delay,
+          .min_request_window = options.customize_engine ? 1 : options.engine.limits.request_window,
           .has_recovery_handlers = options.engine.membership.has_recovery_handler};
 }
 
@@ -105,13 +106,15 @@ void CheckedCluster::handle_epoch_change(NodeId node, const View& view) {
 
 void CheckedCluster::handle_fence(MemberId member) { history_.record_fence(member); }
 
-void CheckedCluster::handle_process_exit(NodeId, const Engine& engine) {
+void CheckedCluster::handle_process_exit(NodeId node, const Engine& engine) {
   add_statistics(engine, coverage_);
   if (engine.get_membership().get_state() == MemberState::fenced) {
     increment_counter("engine", "fenced_while_running");
   }
   if (const MemberId member = engine.get_membership().get_self(); member != MemberId::none) {
     history_.record_exit(member);
+  } else {
+    history_.record_exit_during_join(node);
   }
 }
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "deadlock/wait_reporter.hpp"
+#include "deadlock/messages.hpp"
 #include "directory/shard_map.hpp"
 #include "simulator/scenario/scripted_cluster.hpp"
 
@@ -270,21 +270,28 @@ TEST_P(PriorArtTest, RunsNoDetectionRoundPerHandoffOfHotLock) {
   }
   cluster_.run_for(1s);
 
+  const SimulatedNetwork& network = cluster_.get_network();
   const auto count_rounds = [&] {
-    return cluster_.get_network().get_delivered_count(deadlock::WaitQuery::kType) /
-           (kNodeCount - 1);
+    return network.get_delivered_count(deadlock::WaitQuery::kType) / (kNodeCount - 1);
   };
   const std::uint64_t initial_round_count = count_rounds();
+  const std::size_t initial_byte_count = network.get_delivered_byte_count();
   const TrueTime start_time = cluster_.get_scheduler().get_time();
   for (ClientLock* lock : locks) {
     ASSERT_EQ(cluster_.wait_for_outcome(*lock), StatusCode::ok);
+    cluster_.run_for(1ms);
     client_.release_lock(*lock);
   }
-  // The rounds depend on the elapsed time alone: each node asks for one per threshold.
-  const auto interval_count =
-      (cluster_.get_scheduler().get_time() - start_time) / deadlock::kWaitThreshold + 1;
-  ASSERT_LT(interval_count * kNodeCount, kWaiterCount / 2);
-  EXPECT_LE(count_rounds() - initial_round_count, interval_count * kNodeCount);
+
+  // The resolver pauses for 10 ms after each round, however many handoffs there are.
+  const std::uint64_t round_count = count_rounds() - initial_round_count;
+  EXPECT_LE(round_count, (cluster_.get_scheduler().get_time() - start_time) / 10ms + 1);
+  // A round reports each wait once, and sends its transaction ID to each other node. On average
+  // half of the waiters remain, which leaves room for the headers and the handoffs themselves.
+  const std::size_t bytes_per_wait =
+      encode(deadlock::WaitEntry{}).size() + (kNodeCount - 1) * sizeof(TransactionId);
+  EXPECT_LT(network.get_delivered_byte_count() - initial_byte_count,
+            round_count * (kWaiterCount * 2 / 3) * bytes_per_wait);
 }
 
 TEST_P(PriorArtTest, EvictsMasterThatRenewsItsLeaseButAnswersNothing) {
