@@ -90,12 +90,12 @@ def test_bad_arguments_are_usage_errors(cluster, arguments, cause):
 
 
 def test_blockers_follows_a_chain_across_nodes_to_its_root(cluster):
-    idle, middle, ddl, reader, other, bystander = (
+    idle, middle, ddl, reader, other, unrelated = (
         connect_session(cluster, index % 3, label)
-        for index, label in enumerate(["idle", "middle", "ddl", "reader", "other", "bystander"]))
+        for index, label in enumerate(["idle", "middle", "ddl", "reader", "other", "unrelated"]))
     assert get_text(cluster, "blockers") == "No request is waiting.\n"
     other.acquire_lock("table", "CW")
-    bystander.acquire_lock("table", "NL")
+    unrelated.acquire_lock("table", "NL")
     idle.acquire_lock("row", "EX")
     middle.acquire_lock("table", "CW")
     # The transaction holds on node 1 and waits on node 0.
@@ -162,13 +162,13 @@ def test_find_and_clear_an_idle_holder_that_blocks_ddl_and_2000_sessions(cluster
 
 
 def test_abort_cancels_the_requests_of_every_part_and_of_no_other_transaction(cluster):
-    holder, victim, bystander = (connect_session(cluster, index, "") for index in range(3))
+    holder, victim, unrelated = (connect_session(cluster, index, "") for index in range(3))
     remote_part = cluster.connect(2)
     assert remote_part.run_command("TXN.JOIN", victim.transaction) == "OK"
     holder.acquire_lock("row", "EX")
     victim.acquire_lock("kept", "EX")
     lock_id = victim.queue_lock("row", "PR")
-    bystander.queue_lock("row", "PR")
+    unrelated.queue_lock("row", "PR")
     remote_part.send_command("LOCK", "row", "PR")
     cluster.wait_for_pending_requests(2, 2)
 
@@ -179,7 +179,7 @@ def test_abort_cancels_the_requests_of_every_part_and_of_no_other_transaction(cl
     assert get_error_code(remote_part.read_reply()) == "CANCELLED"
     assert not holder.can_lock("kept")
     pending = get_report(cluster, "locks", "--pending")["locks"]
-    assert [lock["transaction"] for lock in pending] == [bystander.transaction]
+    assert [lock["transaction"] for lock in pending] == [unrelated.transaction]
 
 
 def test_abort_cancels_a_request_outside_any_transaction(cluster):

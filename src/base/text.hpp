@@ -1,7 +1,8 @@
-// Printing and matching of user-supplied bytes.
+// Printing, matching and parsing of user-supplied bytes.
 #pragma once
 
 #include <algorithm>
+#include <charconv>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,12 +14,25 @@ std::string escape_bytes(std::string_view bytes);
 // The inverse. Returns nothing for any other use of a backslash.
 std::optional<std::string> unescape_bytes(std::string_view text);
 
-// Compares without regard to ASCII letter case. `keyword` is in upper case.
+// Compares without regard to ASCII letter case.
 inline bool matches_keyword(std::string_view text, std::string_view keyword) {
+  const auto fold_case = [](char byte) {
+    return byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte;
+  };
   return std::equal(text.begin(), text.end(), keyword.begin(), keyword.end(),
-                    [](char byte, char expected) {
-                      return (byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte) == expected;
-                    });
+                    [&](char left, char right) { return fold_case(left) == fold_case(right); });
+}
+
+// Returns nothing unless all of `text` is a decimal number from 0 to `maximum`.
+template <typename Number>
+std::optional<Number> parse_number(std::string_view text, Number maximum) {
+  Number value{};
+  const char* end = text.data() + text.size();
+  const auto result = std::from_chars(text.data(), end, value);
+  if (result.ec == std::errc{} && result.ptr == end && value >= Number{} && value <= maximum) {
+    return value;
+  }
+  return std::nullopt;
 }
 
 }  // namespace interlock

@@ -1,8 +1,6 @@
 // The text form of network addresses.
 #include <fmt/core.h>
 
-#include <charconv>
-
 #include "base/text.hpp"
 #include "config/cluster_config.hpp"
 #include "config/identifier.hpp"
@@ -23,11 +21,9 @@ Result<Address> parse_address(std::string_view text) {
     host = host.substr(1, host.size() - 2);
   }
   constexpr std::size_t kMaxHostSize = 253;
-  std::uint16_t port = 0;
-  const char* end = text.data() + text.size();
-  const auto parsed = std::from_chars(text.data() + separator_index + 1, end, port);
-  if (parsed.ptr != end || port == 0 ||
-      !is_identifier(host, kMaxHostSize, is_bracketed ? ":%" : "")) {
+  const std::uint16_t port =
+      parse_number<std::uint16_t>(text.substr(separator_index + 1), UINT16_MAX).value_or(0);
+  if (port == 0 || !is_identifier(host, kMaxHostSize, is_bracketed ? ":%" : "")) {
     return error;
   }
   return Address{std::string(host), port};

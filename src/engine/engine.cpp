@@ -25,19 +25,19 @@ Status Engine::receive_messages(MemberId sender, std::string_view bytes) {
     status = {StatusCode::invalid_argument,
               fmt::format("node {} broke the protocol: {}", get_node(sender), error.what())};
   }
-  components.settle();
+  components.process_local_messages();
   return status;
 }
 
 void Engine::receive_control_reply(const ControlReply& reply) {
   components_->membership.receive_control_reply(components_->context.now, reply);
   components_->context.lease_expiry = components_->membership.get_lease_expiry();
-  components_->settle();
+  components_->process_local_messages();
 }
 
 void Engine::record_connection_refused(MemberId peer) {
   components_->membership.record_connection_refused(components_->context.now, peer);
-  components_->settle();
+  components_->process_local_messages();
 }
 
 Outbox& Engine::get_outbox() { return components_->outbox; }
@@ -121,7 +121,7 @@ std::size_t Engine::abort_transaction(TransactionId id) {
     return 0;
   }
   const std::size_t part_count = components_->requester.abort_transaction(id);
-  components_->settle();
+  components_->process_local_messages();
   return part_count;
 }
 

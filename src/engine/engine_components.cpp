@@ -75,7 +75,7 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
   }
 }
 
-void Engine::Components::settle() {
+void Engine::Components::process_local_messages() {
   const NodeId node = config.membership.node;
   while (true) {
     if (is_active_ && !rebuild.is_complete()) [[unlikely]] {
@@ -120,7 +120,7 @@ void Engine::Components::advance() {
       }
     } catch (const ProtocolError& error) {
       stop_after_contradiction(error);
-      return settle();
+      return process_local_messages();
     }
     master.get_resources().expire_idle_resources();
     stall_monitor.advance();
@@ -128,7 +128,7 @@ void Engine::Components::advance() {
       detector.advance_time(context.now);
     }
   }
-  settle();
+  process_local_messages();
 }
 
 MonotonicTime Engine::Components::get_next_deadline() const {

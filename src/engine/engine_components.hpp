@@ -15,7 +15,7 @@ class Engine::Components final : private MembershipListener {
   // Throws ProtocolError.
   void dispatch_messages(MemberId sender, std::string_view bytes);
   // Ends each input and operation: delivers the messages that this node sent to itself.
-  void settle();
+  void process_local_messages();
   void advance();
   MonotonicTime get_next_deadline() const;
   // Ends this node's work as requester.
@@ -28,7 +28,7 @@ class Engine::Components final : private MembershipListener {
       return make_inactive_error();
     }
     auto result = operation();
-    settle();
+    process_local_messages();
     return result;
   }
 

@@ -13,7 +13,7 @@ class Acknowledgements {
   explicit Acknowledgements(NodeContext& context) : context_(context) {}
 
   // The caller holds the first part.
-  PoolIndex begin(const ReleaseOptions& options, EventTarget target, LockId lock) {
+  PoolIndex create_record(const ReleaseOptions& options, EventTarget target, LockId lock) {
     if (!options.acknowledge) {
       return 0;
     }

@@ -279,7 +279,7 @@ void Requester::fail_request(PoolIndex lock, StatusCode status) {
     link_.send_update(lock);
     visit_modes(blocked_modes, [&](Mode mode) { deliver_notice(lock, mode); });
   } else {
-    release(lock, false, 0);
+    release_record(lock, false, 0);
   }
 }
 
@@ -300,13 +300,13 @@ Status Requester::release_lock(LockId id, const ReleaseOptions& options, EventTa
   if (lock == 0) {
     return make_unknown_lock_error(id);
   }
-  const PoolIndex acknowledgement = acknowledgements_.begin(options, target, id);
-  release(lock, options.invalidate_value, acknowledgement);
+  const PoolIndex acknowledgement = acknowledgements_.create_record(options, target, id);
+  release_record(lock, options.invalidate_value, acknowledgement);
   acknowledgements_.finish_part(acknowledgement);
   return {};
 }
 
-void Requester::release(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement) {
+void Requester::release_record(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement) {
   LockRecord& record = table_[lock];
   if (record.request != 0) {
     report_failure(lock, StatusCode::cancelled);

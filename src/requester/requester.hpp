@@ -96,7 +96,7 @@ class Requester {
   // Whether the lock's request only awaits the acknowledgement of a mode that it already holds.
   bool awaits_acknowledgement(PoolIndex lock) const;
 
-  void release(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement);
+  void release_record(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement);
   // Releases one slice of the transaction's locks. Returns whether that finished it.
   bool release_transaction_slice(const EndingTransaction& ending);
 

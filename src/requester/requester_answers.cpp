@@ -199,7 +199,7 @@ void Requester::close_delegation(PoolIndex delegation) {
 void Requester::release_drained_delegation(PoolIndex lock, PoolIndex acknowledgement) {
   const Delegation& delegation = delegations_.get_delegation(lock);
   if (delegation.is_closed && delegation.covered_locks.empty()) {
-    release(lock, false, acknowledgement);
+    release_record(lock, false, acknowledgement);
   }
 }
 

@@ -67,7 +67,8 @@ Status Requester::end_transaction(TransactionHandle handle, const ReleaseOptions
   if (index == 0) {
     return make_unknown_transaction_error();
   }
-  const EndingTransaction ending{index, acknowledgements_.begin(options, target, LockId::none),
+  const EndingTransaction ending{index,
+                                 acknowledgements_.create_record(options, target, LockId::none),
                                  options.invalidate_value};
   TransactionRecord& transaction = table_.get_transaction(index);
   transaction.is_ended = true;
@@ -75,7 +76,7 @@ Status Requester::end_transaction(TransactionHandle handle, const ReleaseOptions
     if (table_[lock].is_attached) {
       table_.set_transaction(lock, 0, false);
     } else {
-      release(lock, ending.invalidate_value, ending.acknowledgement);
+      release_record(lock, ending.invalidate_value, ending.acknowledgement);
     }
   }
   if (!release_transaction_slice(ending)) {
@@ -87,7 +88,7 @@ Status Requester::end_transaction(TransactionHandle handle, const ReleaseOptions
 bool Requester::release_transaction_slice(const EndingTransaction& ending) {
   const IndexList<LockRecord>& locks = table_.get_transaction(ending.transaction).settled_locks;
   for (std::uint32_t count = 0; count < context_.slice_size && !locks.is_empty(); ++count) {
-    release(locks.get_front(), ending.invalidate_value, ending.acknowledgement);
+    release_record(locks.get_front(), ending.invalidate_value, ending.acknowledgement);
   }
   if (!locks.is_empty()) {
     return false;

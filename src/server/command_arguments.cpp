@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
-
 #include "base/text.hpp"
 
 namespace interlock::server {
@@ -48,15 +46,13 @@ std::string quote_argument(std::string_view text) {
 
 Result<std::int64_t> parse_integer(std::string_view argument_name, std::string_view text,
                                    std::int64_t maximum) {
-  std::int64_t value = 0;
-  const char* end = text.data() + text.size();
-  const auto result = std::from_chars(text.data(), end, value);
-  if (result.ec != std::errc{} || result.ptr != end || value < 0 || value > maximum) {
+  const std::optional<std::int64_t> value = parse_number(text, maximum);
+  if (!value) {
     return Status(StatusCode::invalid_argument,
                   fmt::format("{} must be an integer from 0 to {}, got {}", argument_name, maximum,
                               quote_argument(text)));
   }
-  return value;
+  return *value;
 }
 
 Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyntax syntax) {

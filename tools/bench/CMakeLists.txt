@@ -1,6 +1,6 @@
 # The trace parser and the statistics, which need no cluster.
 interlock_add_component(bench_input
-  SOURCES failure.cpp fault.cpp histogram.cpp results.cpp trace/spool.cpp trace/trace_parser.cpp
+  SOURCES failure.cpp fault.cpp results.cpp trace/spool.cpp trace/trace_parser.cpp
   LIBRARIES interlock_base)
 
 interlock_add_component(bench

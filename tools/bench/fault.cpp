@@ -9,8 +9,9 @@ namespace interlock::bench {
 
 Result<Fault> parse_fault(std::string_view action, std::string_view nodes, Duration offset,
                           std::size_t node_count) {
-  const auto* name = std::find_if(kFaultActionNames.begin(), kFaultActionNames.end(),
-                                  [&](std::string_view each) { return is_keyword(action, each); });
+  const auto* name =
+      std::find_if(kFaultActionNames.begin(), kFaultActionNames.end(),
+                   [&](std::string_view each) { return matches_keyword(action, each); });
   if (name == kFaultActionNames.end()) {
     return make_usage_error("fault action {} is not one of {}", quote_text(action),
                             fmt::join(kFaultActionNames, ", "));

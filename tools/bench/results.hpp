@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "bench/histogram.hpp"
+#include "base/histogram.hpp"
 #include "bench/script.hpp"
 
 namespace interlock::bench {

@@ -6,14 +6,21 @@
 #include <deque>
 #include <future>
 
+#include "base/histogram.hpp"
 #include "base/text.hpp"
 #include "checker/deadlock_checker.hpp"
-#include "checker/duration_histogram.hpp"
 #include "checker/lock_tracker.hpp"
 #include "checker/resource_checker.hpp"
 
 namespace interlock::checker {
 namespace {
+
+DurationSummary summarize_durations(const Histogram& histogram) {
+  const auto get_quantile = [&](double quantile) {
+    return histogram.get_quantile(quantile).value_or(Duration::zero());
+  };
+  return {histogram.get_sample_count(), get_quantile(0.5), get_quantile(0.99), get_quantile(1)};
+}
 
 // The events of this much recorded time are in memory at once.
 constexpr Duration kWindowDuration = std::chrono::milliseconds(200);
@@ -92,8 +99,8 @@ class SecondPass {
     deadlock_checker_.judge_requests(kNever, get_progress_times(kNever));
     collect_samples();
     report.unverified_deadlock_count = deadlock_checker_.get_unverified_count();
-    report.handoff = handoffs_.get_summary();
-    report.deadlock_resolution = resolutions_.get_summary();
+    report.handoff = summarize_durations(handoffs_);
+    report.deadlock_resolution = summarize_durations(resolutions_);
   }
 
  private:
@@ -151,14 +158,14 @@ class SecondPass {
   void collect_samples() {
     for (ResourceChecker& checker : resource_checkers_) {
       for (const HandoffSample& sample : checker.take_handoffs()) {
-        handoffs_.add_sample(sample.delay);
+        handoffs_.record_duration(sample.delay);
         if (options_.on_handoff) {
           options_.on_handoff(sample);
         }
       }
     }
     for (const DeadlockResolution& sample : deadlock_checker_.take_resolutions()) {
-      resolutions_.add_sample(sample.resolution);
+      resolutions_.record_duration(sample.resolution);
       if (options_.on_deadlock) {
         options_.on_deadlock({sample.name, sample.request_time, sample.resolution});
       }
@@ -170,8 +177,8 @@ class SecondPass {
   std::deque<LockTracker> trackers_;
   std::deque<ResourceChecker> resource_checkers_;
   DeadlockChecker deadlock_checker_;
-  DurationHistogram handoffs_;
-  DurationHistogram resolutions_;
+  Histogram handoffs_;
+  Histogram resolutions_;
 };
 
 CheckReport check_directory(const std::filesystem::path& directory, const CheckOptions& options) {

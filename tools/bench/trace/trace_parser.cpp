@@ -48,11 +48,11 @@ class LineParser {
     const std::string_view keyword = take_field();
     if (keyword.empty()) {
       parse_comment();
-    } else if (is_keyword(keyword, "txn")) {
+    } else if (matches_keyword(keyword, "txn")) {
       parse_transaction();
-    } else if (is_keyword(keyword, "fault")) {
+    } else if (matches_keyword(keyword, "fault")) {
       parse_fault_line();
-    } else if (is_keyword(keyword, "nodes")) {
+    } else if (matches_keyword(keyword, "nodes")) {
       parse_node_count();
     } else {
       refuse_line("{} is not nodes, txn, fault or a comment", quote_text(keyword));
@@ -82,7 +82,7 @@ class LineParser {
 
   void parse_comment() {
     take_prefix(remainder_, '#');
-    if (!is_keyword(take_field(), "measurement_window_us")) {
+    if (!matches_keyword(take_field(), "measurement_window_us")) {
       return;
     }
     const Duration start = parse_microseconds(take_field(), "the window's START");
@@ -164,18 +164,18 @@ class LineParser {
   void parse_step(std::string_view step) {
     std::string_view operands = step;
     const std::string_view letter = take_prefix(operands, ':');
-    if (is_keyword(letter, "l")) {
+    if (matches_keyword(letter, "l")) {
       parse_request(StepKind::lock, step, operands);
-    } else if (is_keyword(letter, "t")) {
+    } else if (matches_keyword(letter, "t")) {
       parse_request(StepKind::try_lock, step, operands);
-    } else if (is_keyword(letter, "c")) {
+    } else if (matches_keyword(letter, "c")) {
       const Mode mode = take_mode(step, operands);
       script_.add_conversion(find_lock_step(step, operands), mode);
-    } else if (is_keyword(letter, "u")) {
+    } else if (matches_keyword(letter, "u")) {
       std::uint32_t& lock_step_index = find_lock_step(step, operands);
       script_.add_release(lock_step_index);
       lock_step_index = shadowed_steps_[lock_step_index];
-    } else if (is_keyword(letter, "w")) {
+    } else if (matches_keyword(letter, "w")) {
       parse_think(operands);
     } else {
       refuse_line("step {} does not start with L:, T:, C:, U: or W:", quote_text(step));

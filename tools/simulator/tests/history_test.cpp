@@ -216,8 +216,9 @@ TEST_F(HistoryTest, RequiresInvalidValueAfterDeathOfWriter) {
 
 TEST_F(HistoryTest, RejectsVictimOutsideCycle) {
   close_cycle();
-  Lock& bystander = queue_lock(kFirst, Mode::EX, 3, "a");
-  EXPECT_VIOLATION(history_.record_failure(bystander, StatusCode::deadlock), "never on a cycle");
+  Lock& unrelated_waiter = queue_lock(kFirst, Mode::EX, 3, "a");
+  EXPECT_VIOLATION(history_.record_failure(unrelated_waiter, StatusCode::deadlock),
+                   "never on a cycle");
 }
 
 TEST_F(HistoryTest, RejectsSecondVictimOfCycle) {

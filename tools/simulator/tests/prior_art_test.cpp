@@ -251,15 +251,14 @@ TEST_P(PriorArtTest, SparesTransactionThatOnlyWaitsForCycle) {
   cluster_.acquire_lock(first, row_, Mode::EX);
   cluster_.acquire_lock(second, make_name(1), Mode::EX);
   // Both are cheaper victims. One is queued between the members of the cycle, and one behind them.
-  const ClientLock& bystander_ahead = queue_row(2, Mode::EX);
+  const ClientLock& waiter_ahead = queue_row(2, Mode::EX);
   const ClientLock& victim = cluster_.queue_lock(second, row_, Mode::EX);
-  const ClientLock& bystander_behind = queue_row(2, Mode::EX);
+  const ClientLock& waiter_behind = queue_row(2, Mode::EX);
   const ClientLock& survivor = cluster_.queue_lock(first, make_name(1), Mode::EX);
   cluster_.run_for(3s);
 
   EXPECT_EQ(victim.outcome, StatusCode::deadlock);
-  EXPECT_TRUE(survivor.is_pending() && bystander_ahead.is_pending() &&
-              bystander_behind.is_pending());
+  EXPECT_TRUE(survivor.is_pending() && waiter_ahead.is_pending() && waiter_behind.is_pending());
 }
 
 TEST_P(PriorArtTest, RunsNoDetectionRoundPerHandoffOfHotLock) {

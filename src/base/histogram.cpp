@@ -1,8 +1,8 @@
-#include "bench/histogram.hpp"
+#include "base/histogram.hpp"
 
 #include <cmath>
 
-namespace interlock::bench {
+namespace interlock {
 
 void Histogram::merge_samples(const Histogram& other) {
   for (std::size_t index = 0; index < bucket_counts_.size(); ++index) {
@@ -35,4 +35,4 @@ std::uint64_t Histogram::get_bucket_maximum(std::size_t index) {
   return ((index - (shift << kPrecisionBits) + 1) << shift) - 1;
 }
 
-}  // namespace interlock::bench
+}  // namespace interlock

@@ -8,7 +8,7 @@
 
 #include "base/time.hpp"
 
-namespace interlock::bench {
+namespace interlock {
 
 // Counts durations in log-linear buckets with a relative width under 1%. Recording is O(1).
 // Trivially copyable, and empty when all its bytes are zero. Not thread-safe.
@@ -46,4 +46,4 @@ class Histogram {
   std::array<std::uint64_t, (kValueBits - kPrecisionBits + 1) << kPrecisionBits> bucket_counts_{};
 };
 
-}  // namespace interlock::bench
+}  // namespace interlock
