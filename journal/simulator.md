@@ -64,7 +64,8 @@ No seed found a bug in membership.
 
 The script for the hot lock first limited the bytes per handoff to 500, a guess, and measured about
 535. The detector's traffic follows the elapsed time and not the handoffs, so the script now checks
-the number of rounds against the elapsed time.
+the number of rounds against the elapsed time. [The review](review.md) tightened that check, and
+added a bound on the bytes.
 
 ## Planted bugs
 

@@ -179,10 +179,8 @@ void History::record_view(MemberId installer, std::uint32_t epoch,
 
 void History::record_eviction(MemberId id) {
   Member& member = get_member(id);
-  // A join can commit although its process has exited, which then never learns its member ID.
-  const bool may_have_exited =
-      !member.has_installed_view && (nodes_exited_during_join_ & get_node_bit(get_node(id))) != 0;
-  if (member.is_live() && !may_have_exited) {
+  // A join can commit while its process has died or its reply is lost. Such a member has no lock.
+  if (member.is_live() && member.has_installed_view) {
     model_.faults.check_eviction(get_node(id));
   }
   if (!std::exchange(member.is_evicted, true)) {

@@ -34,7 +34,6 @@ class History {
 
   void record_view(MemberId installer, std::uint32_t epoch, const std::vector<MemberId>& members);
   void record_eviction(MemberId member);
-  void record_exit_during_join(NodeId node) { nodes_exited_during_join_ |= get_node_bit(node); }
   void record_lease_lapse(MemberId member);
   void record_fence(MemberId member);
   void record_pause(MemberId member, bool is_paused);
@@ -71,7 +70,6 @@ class History {
 
   const Scheduler& scheduler_;
   Model model_;
-  NodeMask nodes_exited_during_join_ = 0;
   std::map<std::string, Resource*, std::less<>> resources_by_name_;
   std::vector<std::unique_ptr<Checker>> checkers_;
   TransactionNumber transaction_count_ = 0;

@@ -106,15 +106,13 @@ void CheckedCluster::handle_epoch_change(NodeId node, const View& view) {
 
 void CheckedCluster::handle_fence(MemberId member) { history_.record_fence(member); }
 
-void CheckedCluster::handle_process_exit(NodeId node, const Engine& engine) {
+void CheckedCluster::handle_process_exit(NodeId, const Engine& engine) {
   add_statistics(engine, coverage_);
   if (engine.get_membership().get_state() == MemberState::fenced) {
     increment_counter("engine", "fenced_while_running");
   }
   if (const MemberId member = engine.get_membership().get_self(); member != MemberId::none) {
     history_.record_exit(member);
-  } else {
-    history_.record_exit_during_join(node);
   }
 }
 
