@@ -17,7 +17,8 @@ Status validate_name(std::string_view name);
 // Every request ends here, exactly once: a timeout, cancel or deadlock error needs no master, and
 // a grant that crosses one is undone. The held mode here is never above the master's record.
 //
-// The operations are those of Engine, in requester.cpp and requester_transactions.cpp.
+// The operations are those of Engine. They are in requester.cpp, requester_outcomes.cpp,
+// requester_transactions.cpp and requester_values.cpp.
 class Requester {
  public:
   Requester(NodeContext& context, const RequesterLimits& limits, const MasterPolicy& policy,
