@@ -1,0 +1,60 @@
+# Review of the code and its assumptions
+
+A reader who wrote none of the code checked it against the contract, and against the manuals of
+the libraries and the kernel.
+
+## Faults
+
+| Fault | Cause | Fix and test |
+|---|---|---|
+| A write to a read-only image returned `fenced`, which ends the node's lease. | The service passed the file system's error number to nbdkit. NBD has few error codes, and `EPERM` is the one that means fenced. | File errors travel as `ENOSPC` or `EIO`, so the service's log no longer tells the others apart. `ReportsReadOnlyImageAsIoErrorAndNotAsFence` seals the image under a running service. |
+| A disk whose address is a host name could listen on loopback alone. | The launcher had its own copy of the listener code, which bound the name's first address. Debian resolves a host's own name to 127.0.1.1. The nodes' copy already handled that. | One listener for both. `test_disk_with_a_host_name_listens_on_every_interface`. |
+
+Both tests fail without their fix.
+
+## Assumptions
+
+| Assumption | Result |
+|---|---|
+| nbdkit runs and answers one connection's commands in any order. | Relied on correctly: a flush is sent only after the reply to its writes. |
+| A flush covers writes of other connections. | True here, since all share one file. A durable write is repeated anyway if its connection changed. |
+| A fence drains accepted I/O, and a write with an unknown outcome cannot land late. | Each read and write counts itself under the mutex that checks the fence and the connection's generation. A restarted service waits for the old one's file lock. |
+| A failed `fdatasync` may not be retried. | The error is permanent for the process. |
+| A TLS 1.3 handshake that succeeds has used the pre-shared key. | Not true in general, since a server may answer with a certificate. The transport has an empty trust store and checks `SSL_session_reused`. |
+| The lease clock always runs. | False: `CLOCK_MONOTONIC` stops during a suspend. The disk's fence still holds, so this is now a stated limit. `CLOCK_BOOTTIME` would remove it, but every deadline and timer would have to move with it. |
+
+## What a socket client sees
+
+`tests/test_socket_model.py` compares replies, pushes and value blocks with a model of the grant
+rule, while the workload provokes delegations, upgrade rights and moves of the master. 400 seeds
+showed no difference. These deviations remain, and the manuals state them:
+
+- Pipelined releases and try-locks of different names are in flight together, so another client can
+  see them take effect in either order. It did not in 3,000 attempts on one host. Strict order would
+  cost one round trip per command.
+- A paused PR holder with an upgrade right delays a compatible request until its eviction, and then
+  leaves an empty value block invalid. A value that has bytes rules out the upgrade right.
+- `TIMEOUT 0` fails on a free resource unless the master is local.
+- For up to 500 ms after a lease lapses, `ASYNC` does not reply at once: 457 ms with a paused disk.
+  That wait lets a resumed node answer `FENCED`.
+
+## Checks that had been changed after a failure
+
+None of the changes hid a fault, but three checks had become looser than they must be.
+
+| Check | Finding | Now |
+|---|---|---|
+| Hot lock | The original script gives 7 rounds in about 74 ms and 528 to 540 bytes per handoff. The rounds follow the time, so the limit of 500 was a wrong guess. Its replacement allowed 10 times the real rate of rounds, dropped the 1 ms hold, and bounded no bytes. | The original workload, one round per 10 ms, and a byte limit derived from the size of a wait's entry. |
+| Answer deadline | It added a delay for every unanswered request, also with a window of 512 and for conversions, which skip admission. | One delay per full window, for new locks only. A run whose nodes draw their own settings assumes a window of 1. |
+| Unconfirmed down-conversion | Exempt after 5 s of instability, although the engine waits 7.5 s. | 7.4 s, which allows for clock drift. |
+| Eviction thresholds of 720 and 230 ms | Right: 1,000 and 500 ms, less one heartbeat interval and a margin. | Unchanged. |
+| Value visibility | Right: a loss propagates from the failure, and a down-converter reads its own write. | Unchanged. |
+| Eviction before the first view | Limiting the exemption to processes that had exited was a wrong guess. It failed 1 seed of 100,000 (84885), where the reply to a join is lost. | Unchanged. Such a member has no lock. |
+
+The other 99,999 seeds passed with all the tighter checks.
+
+## Structure
+
+Merged: two histograms, two listeners, two copies of raising the descriptor limit, three decimal
+parsers and two keyword comparisons. `requester.cpp` had three jobs, and is now three files. A scan
+for names that are declared and never used found one accessor in the transport.
