@@ -1,7 +1,7 @@
 interlock_add_component(deadlock
-  SOURCES cycle_search.cpp deadlock_detector.cpp detection_round.cpp resolver.cpp
-          victim_minimizer.cpp victim_registry.cpp victim_selector.cpp wait_for_graph.cpp
-          wait_reporter.cpp wait_table.cpp
+  SOURCES candidate_paths.cpp cycle_search.cpp deadlock_detector.cpp detection_round.cpp
+          resolver.cpp victim_minimizer.cpp victim_registry.cpp victim_selector.cpp
+          wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
   LIBRARIES interlock_base)
 
 if(INTERLOCK_BUILD_TESTS)

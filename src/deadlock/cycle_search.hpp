@@ -32,6 +32,10 @@ class CycleSearch {
 
   void set_removed(Vertex request, bool is_removed) { states_[request].is_removed = is_removed; }
   bool is_removed(Vertex vertex) const { return states_[vertex].is_removed; }
+  // Whether `vertex` is in the current scope and is not removed.
+  bool is_usable(Vertex vertex) const {
+    return states_[vertex].scope_number == scope_number_ && !states_[vertex].is_removed;
+  }
 
  private:
   struct VertexState {
@@ -50,9 +54,6 @@ class CycleSearch {
     WaitForGraph::TargetRange remaining_targets;
   };
 
-  bool is_usable(Vertex vertex) const {
-    return states_[vertex].scope_number == scope_number_ && !states_[vertex].is_removed;
-  }
   bool is_visited(Vertex vertex) const { return states_[vertex].search_number == search_number_; }
   void enter_vertex(Vertex vertex);
   void follow_next_edge(Frame& frame);

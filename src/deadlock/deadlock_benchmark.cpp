@@ -55,6 +55,8 @@ int main(int argument_count, char** arguments) {
   register_scenario("5_groups_of_4000", [] { return make_ring_of_groups(5, 4000); });
   register_scenario("20000_self_blocked", [] { return make_self_blocked_group(20'000); });
   register_scenario("20000_random_waits", [] { return make_random_waits(20'000); });
+  register_scenario("40000_random_waits", [] { return make_random_waits(40'000); });
+  register_scenario("100000_random_waits", [] { return make_random_waits(100'000); });
   benchmark::Initialize(&argument_count, arguments);
   benchmark::RunSpecifiedBenchmarks();
 }

@@ -133,6 +133,16 @@ class Analysis {
   SliceRunner runner_;
 };
 
+// No cycle then depends on the requested mode of a victim.
+void keep_one_request_per_transaction(Scenario& scenario) {
+  std::set<std::uint64_t> waiting_transactions;
+  for (LockSpec& lock : scenario) {
+    if (lock.requested_mode && !waiting_transactions.insert(lock.transaction).second) {
+      lock.held_mode = std::exchange(lock.requested_mode, std::nullopt);
+    }
+  }
+}
+
 void check_property(const std::function<void(const Scenario&)>& property) {
   EXPECT_TRUE(rc::check([&property] { property(generate_scenario()); }));
 }
@@ -155,7 +165,8 @@ TEST(DeadlockPropertyTest, GraphHasTheEdgesOfTheModelAndLinearSize) {
 TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideIt) {
   check_property([](const Scenario& scenario) {
     // A low limit selects the methods for large components.
-    const StepLimit step_limit{generate_integer(0, 3) * 20U, generate_integer(0, 1) * 1000U};
+    const StepLimit step_limit{generate_integer(0, 3) * 20U, generate_integer(0, 1) * 1000U,
+                               generate_integer(1, 8) * 1U};
     const auto cycles = Analysis(scenario).select_cycles(step_limit);
     RC_ASSERT(cycles.empty() == list_requests_on_cycles(scenario).empty());
     for (const std::vector<std::size_t>& cycle : cycles) {
@@ -176,17 +187,27 @@ TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideI
 
 TEST(DeadlockPropertyTest, VictimsBreakEveryCycleIfEachTransactionHasOneRequest) {
   check_property([](Scenario scenario) {
-    std::set<std::uint64_t> waiting_transactions;
-    for (LockSpec& lock : scenario) {
-      if (lock.requested_mode && !waiting_transactions.insert(lock.transaction).second) {
-        lock.held_mode = std::exchange(lock.requested_mode, std::nullopt);
-      }
-    }
+    keep_one_request_per_transaction(scenario);
     IndexSet victims;
-    for (const auto& cycle : Analysis(scenario).select_cycles({generate_integer(0, 3) * 20U, 0})) {
+    for (const auto& cycle : Analysis(scenario).select_cycles(
+             {generate_integer(0, 3) * 20U, 0, generate_integer(1, 8) * 1U})) {
       victims.insert(cycle.front());
     }
     RC_ASSERT(list_requests_on_cycles(scenario, victims).empty());
+  });
+}
+
+TEST(DeadlockPropertyTest, BatchSizeDoesNotAffectTheVictims) {
+  check_property([](Scenario scenario) {
+    const auto list_victims = [&scenario](std::size_t batch_size) {
+      IndexSet victims;
+      for (const auto& cycle : Analysis(scenario).select_cycles({0, 0, batch_size})) {
+        victims.insert(cycle.front());
+      }
+      return victims;
+    };
+    keep_one_request_per_transaction(scenario);
+    RC_ASSERT(list_victims(1) == list_victims(generate_integer(2, 12)));
   });
 }
 

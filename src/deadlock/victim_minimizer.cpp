@@ -4,30 +4,22 @@
 
 namespace interlock::deadlock {
 
-Task VictimMinimizer::decide_candidates(std::uint64_t search_step_limit,
+Task VictimMinimizer::decide_candidates(CandidateSpan candidates, std::uint64_t search_step_limit,
                                         std::vector<VertexList>& cycles) {
-  co_await search_.set_scope(component_);
-  std::uint64_t start_step_count = runner_.get_step_count();
-  while (next_index_ < candidates_.size()) {
-    const bool is_bulk_step = runner_.get_step_count() - start_step_count >= search_step_limit;
-    if (is_bulk_step) {
-      co_await restore_acyclic_run();
-    }
-    VictimCandidate& candidate = *candidates_[next_index_++];
-    if (!has_intact_cycle(candidate)) {
+  const std::uint64_t last_search_step = runner_.get_step_count() + search_step_limit;
+  while (!candidates.empty()) {
+    VictimCandidate& candidate = *candidates.front();
+    std::size_t decided_count = 1;
+    if (has_intact_cycle(candidate)) {
+      co_await apply_decision(candidate, cycles);
+    } else if (runner_.get_step_count() < last_search_step) {
       co_await search_.find_shortest_cycle(candidate.request, candidate.cycle);
-    }
-    if (is_bulk_step) {
-      co_await assign_substitute_cycles(candidate.cycle);
-      start_step_count = runner_.get_step_count();
-      search_step_limit *= 2;  // Bulk steps gain little in an irregular component.
-    }
-    co_await runner_.count_steps(4 + candidate.cycle.size());
-    if (candidate.cycle.empty()) {
-      search_.set_removed(candidate.request, false);
+      co_await apply_decision(candidate, cycles);
     } else {
-      cycles.push_back(std::move(candidate.cycle));
+      decided_count = std::min(batch_size_, candidates.size());
+      co_await decide_batch(candidates.first(decided_count), cycles);
     }
+    candidates = candidates.subspan(decided_count);
   }
 }
 
@@ -37,96 +29,64 @@ bool VictimMinimizer::has_intact_cycle(const VictimCandidate& candidate) const {
                       [this](Vertex vertex) { return search_.is_removed(vertex); });
 }
 
-// Binary search for the length of the run. A candidate with an intact cycle is already known to be
-// a victim, so it is moved behind the others. Leaves at least one candidate undecided.
-Task VictimMinimizer::restore_acyclic_run() {
-  const auto is_decided_first = [this](const VictimCandidate* first,
-                                       const VictimCandidate* second) {
-    return !has_intact_cycle(*first) && has_intact_cycle(*second);
+Task VictimMinimizer::decide_batch(CandidateSpan batch, std::vector<VertexList>& cycles) {
+  VertexList requests;
+  for (const VictimCandidate* candidate : batch) {
+    requests.push_back(candidate->request);
+  }
+  co_await paths_.find_paths(requests);
+  BatchSet restored;
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    VictimCandidate& candidate = *batch[index];
+    if (!has_intact_cycle(candidate)) {
+      co_await find_batch_cycle(index, restored, candidate.cycle);
+    }
+    restored[index] = candidate.cycle.empty();
+    co_await apply_decision(candidate, cycles);
+  }
+}
+
+// Breadth-first search over the `restored` members of the batch. The paths that it joins share no
+// vertex, because the graph has no cycle without the start.
+Task VictimMinimizer::find_batch_cycle(std::size_t start_index, const BatchSet& restored,
+                                       VertexList& cycle) {
+  struct Visit {
+    std::size_t member_index = 0;
+    std::size_t parent_index = 0;  // In `visits`.
   };
-  candidates_.erase(candidates_.begin(), candidates_.begin() + std::exchange(next_index_, 0));
-  co_await sort_in_slices(runner_, candidates_, is_decided_first);
-  for (std::size_t last_index = candidates_.size() - 1; next_index_ < last_index;) {
-    const std::size_t end = (next_index_ + last_index + 1) / 2;
-    std::vector<VertexList> components;
-    co_await set_run_removed(next_index_, end, false);
-    co_await search_.find_components(component_, components);
-    if (components.empty()) {
-      next_index_ = end;
-    } else {
-      co_await set_run_removed(next_index_, end, true);
-      last_index = end - 1;
-    }
-  }
-}
-
-Task VictimMinimizer::set_run_removed(std::size_t begin, std::size_t end, bool is_removed) {
-  for (std::size_t index = begin; index < end; ++index) {
-    search_.set_removed(candidates_[index]->request, is_removed);
-    co_await runner_.count_steps();
-  }
-}
-
-// Gives a cycle to each undecided candidate that waits for the request after the victim of `cycle`,
-// and for which the request before that victim waits.
-Task VictimMinimizer::assign_substitute_cycles(const VertexList& cycle) {
-  const auto is_request = [this](Vertex vertex) { return graph_.is_request(vertex); };
-  if (std::count_if(cycle.begin(), cycle.end(), is_request) < 2) {
-    co_return;
-  }
-  const VertexList path(std::find_if(cycle.begin() + 1, cycle.end(), is_request),
-                        std::find_if(cycle.rbegin(), cycle.rend(), is_request).base());
-  PathLocks incoming_paths;
-  PathLocks outgoing_paths;
-  co_await sort_in_slices(runner_, component_, std::less<>());
-  co_await find_paths_from(path.back(), incoming_paths);
-  co_await find_paths_to(path.front(), outgoing_paths);
-  for (std::size_t index = next_index_; index < candidates_.size(); ++index) {
-    VictimCandidate& candidate = *candidates_[index];
-    if (incoming_paths.contains(candidate.request) && outgoing_paths.contains(candidate.request)) {
-      candidate.cycle = {candidate.request, outgoing_paths.at(candidate.request)};
-      candidate.cycle.insert(candidate.cycle.end(), path.begin(), path.end());
-      candidate.cycle.push_back(incoming_paths.at(candidate.request));
-      std::erase(candidate.cycle, kNoIndex);
-    }
-    co_await runner_.count_steps(kRecordStepCount + candidate.cycle.size());
-  }
-}
-
-// Descending order is a topological order of the intermediate vertices.
-Task VictimMinimizer::find_paths_from(Vertex source, PathLocks& paths) {
-  paths.reserve(component_.size());
-  for (const Vertex target : graph_.list_targets(source)) {
-    paths.emplace(target, kNoIndex);
-  }
-  for (auto vertex = component_.rbegin(); vertex != component_.rend(); ++vertex) {
-    if (!graph_.is_request(*vertex) && paths.contains(*vertex)) {
-      const Vertex lock = graph_.get_kind(*vertex) == VertexKind::set ? paths.at(*vertex) : *vertex;
-      for (const Vertex target : graph_.list_targets(*vertex)) {
-        paths.emplace(target, lock);
-        co_await runner_.count_steps(4);
+  cycle.clear();
+  std::vector<Visit> visits{{start_index, 0}};
+  BatchSet unvisited = restored;
+  for (std::size_t index = 0; index < visits.size(); ++index) {
+    const BatchSet& successors = paths_.get_successors(visits[index].member_index);
+    if (successors[start_index]) {
+      std::vector<std::size_t> members{start_index};  // The cycle, from its end to its start.
+      for (std::size_t ancestor = index; ancestor != 0; ancestor = visits[ancestor].parent_index) {
+        members.push_back(visits[ancestor].member_index);
       }
+      for (std::size_t source = start_index; !members.empty(); members.pop_back()) {
+        co_await paths_.append_path(source, members.back(), cycle);
+        source = members.back();
+      }
+      co_return;
     }
-    co_await runner_.count_steps(4);
+    const BatchSet found = successors & unvisited;
+    unvisited ^= found;
+    for (std::size_t member = found._Find_first(); member < found.size();
+         member = found._Find_next(member)) {
+      visits.push_back({member, index});
+      runner_.count_steps();
+    }
+    co_await runner_.count_steps(kBatchSetStepCount);
   }
 }
 
-Task VictimMinimizer::find_paths_to(Vertex target, PathLocks& paths) {
-  paths.reserve(component_.size());
-  for (const bool is_request_pass : {false, true}) {
-    for (const Vertex vertex : component_) {
-      if (graph_.is_request(vertex) != is_request_pass) {
-        continue;
-      }
-      const bool is_lock = !is_request_pass && graph_.get_kind(vertex) != VertexKind::set;
-      for (const Vertex next : graph_.list_targets(vertex)) {
-        if (graph_.is_request(next) ? next == target : paths.contains(next)) {
-          const Vertex later_lock = graph_.is_request(next) ? kNoIndex : paths.at(next);
-          paths.emplace(vertex, is_lock ? vertex : later_lock);
-        }
-        co_await runner_.count_steps(4);
-      }
-    }
+Task VictimMinimizer::apply_decision(VictimCandidate& candidate, std::vector<VertexList>& cycles) {
+  co_await runner_.count_steps(4 + candidate.cycle.size());
+  if (candidate.cycle.empty()) {
+    search_.set_removed(candidate.request, false);
+  } else {
+    cycles.push_back(std::move(candidate.cycle));
   }
 }
 

@@ -160,5 +160,15 @@ TEST(VictimRulesTest, Resolves10000TransactionsThatBlockThemselves) {
   EXPECT_EQ(resolve_scenario(make_self_blocked_group(10'000)).size(), 10'000);
 }
 
+// A slice has a fixed number of steps, so the count is deterministic.
+TEST(VictimRulesTest, Resolves40000RandomWaitsInBoundedSteps) {
+  FakeCluster cluster;
+  cluster.add_scenario(make_random_waits(40'000));
+  cluster.run_for(std::chrono::seconds(2));
+  EXPECT_EQ(cluster.get_detector(0).get_next_deadline(), kNever);
+  EXPECT_GT(cluster.get_victims().size(), 5000);
+  EXPECT_LT(cluster.get_slice_count(0), 10'000);
+}
+
 }  // namespace
 }  // namespace interlock::deadlock

@@ -8,6 +8,8 @@ namespace {
 
 // The most requests of one cycle that remove_preferred_request() examines.
 constexpr std::size_t kMaxOverlapTestCount = 16;
+// Bounds StepLimit in the largest components, where one search already takes milliseconds.
+constexpr std::uint64_t kMaxStepLimit = 2'000'000;
 
 }  // namespace
 
@@ -22,7 +24,8 @@ Task VictimSelector::select_victims(std::vector<VertexList>& cycles) {
   co_await omit_dependent_cycles(cycles);
 }
 
-Task VictimSelector::resolve_component(VertexList& component, std::vector<VertexList>& cycles) {
+Task VictimSelector::resolve_component(const VertexList& component,
+                                       std::vector<VertexList>& cycles) {
   // Removing one request at a time costs several searches of the component per victim. Past the
   // limit, the remaining victims are selected by cost alone.
   const std::uint64_t step_limit = runner_.get_step_count() + get_step_limit(component);
@@ -43,7 +46,7 @@ Task VictimSelector::resolve_component(VertexList& component, std::vector<Vertex
     co_await remove_later_converters(part);
     if (candidates_.size() == candidate_count) {
       if (runner_.get_step_count() < step_limit) {
-        co_await remove_preferred_request(part, requests);
+        co_await remove_preferred_request(part, requests, step_limit);
       } else {
         co_await remove_all_requests(part);
       }
@@ -140,8 +143,9 @@ Task VictimSelector::remove_later_converters(const VertexList& component) {
 
 // Removes the first of `requests` that leaves the others on no cycle, or else the first.
 Task VictimSelector::remove_preferred_request(const VertexList& component,
-                                              const VertexList& requests) {
-  for (std::size_t index = 0; index < std::min(requests.size(), kMaxOverlapTestCount); ++index) {
+                                              const VertexList& requests, std::uint64_t last_step) {
+  const std::size_t test_count = std::min(requests.size(), kMaxOverlapTestCount);
+  for (std::size_t index = 0; index < test_count && runner_.get_step_count() < last_step; ++index) {
     std::vector<VertexList> remaining_components;
     search_.set_removed(requests[index], true);
     co_await search_.find_components(component, remaining_components);
@@ -164,7 +168,7 @@ Task VictimSelector::remove_all_requests(const VertexList& component) {
   }
 }
 
-Task VictimSelector::restore_redundant_candidates(VertexList& component,
+Task VictimSelector::restore_redundant_candidates(const VertexList& component,
                                                   std::vector<VertexList>& cycles) {
   std::vector<VictimCandidate*> order;
   order.reserve(candidates_.size());
@@ -178,8 +182,8 @@ Task VictimSelector::restore_redundant_candidates(VertexList& component,
            (second->is_later_converter || is_cheaper(second->request, first->request));
   };
   co_await sort_in_slices(runner_, order, is_restored_earlier);
-  VictimMinimizer minimizer(graph_, runner_, search_, component, std::move(order));
-  co_await minimizer.decide_candidates(get_step_limit(component), cycles);
+  co_await search_.set_scope(component);
+  co_await minimizer_.decide_candidates(order, get_step_limit(component), cycles);
 }
 
 // Cancelling a request also deletes the edges that its requested mode caused.
@@ -202,7 +206,8 @@ Task VictimSelector::omit_dependent_cycles(std::vector<VertexList>& cycles) {
 }
 
 std::uint64_t VictimSelector::get_step_limit(const VertexList& component) const {
-  return step_limit_.base_count + step_limit_.count_per_vertex * component.size();
+  return std::min(kMaxStepLimit,
+                  step_limit_.base_count + step_limit_.count_per_vertex * component.size());
 }
 
 void VictimSelector::add_candidate(VictimCandidate candidate) {

@@ -16,28 +16,35 @@
 
 namespace interlock::deadlock {
 
-// The steps that a method whose cost can be quadratic may use in one component.
+// The steps that a method whose cost can be quadratic may use in one component, and the size of the
+// batches that follow it.
 struct StepLimit {
   std::uint64_t base_count = 200'000;
   std::uint64_t count_per_vertex = 100;
+  std::size_t batch_size = kMaxBatchSize;
 };
 
 class VictimSelector {
  public:
   VictimSelector(const WaitForGraph& graph, SliceRunner& runner, StepLimit step_limit = {})
-      : graph_(graph), runner_(runner), search_(graph, runner), step_limit_(step_limit) {}
+      : graph_(graph),
+        runner_(runner),
+        search_(graph, runner),
+        minimizer_(graph, runner, search_, step_limit.batch_size),
+        step_limit_(step_limit) {}
 
   // Appends one cycle per victim, in the form of CycleSearch::find_shortest_cycle(). Call it once.
   Task select_victims(std::vector<VertexList>& cycles);
 
  private:
-  Task resolve_component(VertexList& component, std::vector<VertexList>& cycles);
+  Task resolve_component(const VertexList& component, std::vector<VertexList>& cycles);
   Task rank_requests(const VertexList& cycle, VertexList& requests);
   Task remove_common_request(const VertexList& component, VertexList requests);
   Task remove_later_converters(const VertexList& component);
-  Task remove_preferred_request(const VertexList& component, const VertexList& requests);
+  Task remove_preferred_request(const VertexList& component, const VertexList& requests,
+                                std::uint64_t last_step);
   Task remove_all_requests(const VertexList& component);
-  Task restore_redundant_candidates(VertexList& component, std::vector<VertexList>& cycles);
+  Task restore_redundant_candidates(const VertexList& component, std::vector<VertexList>& cycles);
   Task omit_dependent_cycles(std::vector<VertexList>& cycles);
   void add_candidate(VictimCandidate candidate);
   std::uint64_t get_step_limit(const VertexList& component) const;
@@ -46,6 +53,7 @@ class VictimSelector {
   const WaitForGraph& graph_;
   SliceRunner& runner_;
   CycleSearch search_;
+  VictimMinimizer minimizer_;
   StepLimit step_limit_;
   std::vector<VictimCandidate> candidates_;  // Of the current component.
 };

@@ -138,8 +138,8 @@ Vertex WaitForGraph::add_union(Vertex set, Vertex member) {
     return member;
   }
   const Vertex result = add_vertex(VertexKind::set, kNoIndex);
-  add_edge(result, set);
   add_edge(result, member);
+  add_edge(result, set);
   return result;
 }
 

@@ -9,7 +9,7 @@
 //      The exception is a resource that no cycle can cross: its requests have no outgoing edges.
 //   2. Every cycle contains a request and an intermediate vertex.
 //   3. The vertex of a request equals its index in WaitTable::get_locks().
-//   4. An edge from an intermediate vertex leads to a lower vertex.
+//   4. A request lists the locks that block it before its queue, and a queue lists its head first.
 #pragma once
 
 #include <array>
