@@ -86,6 +86,11 @@ void validate_record(const MembershipRecord& record) {
   require(record.departures.size() <= kMaxDepartureCount, "too many departures");
   require(record.rejoin_backoffs.size() <= kMaxNodeCount, "too many rejoin backoffs");
   require(record.events.size() <= kMaxEventCount, "too many events");
+  for (const Duration duration : {record.timing.lease_period, record.timing.renewal_interval,
+                                  record.timing.suspicion_timeout}) {
+    require(duration > Duration::zero() && duration <= std::chrono::hours(24),
+            "a timing value is not positive, or exceeds 24 hours");
+  }
   validate_incarnations(record);
   for (const RejoinBackoff& backoff : record.rejoin_backoffs) {
     require(backoff.node < kMaxNodeCount, "the node of a rejoin backoff is out of range");

@@ -1,4 +1,4 @@
-// Findings of the engine fuzzer: lies that a node notices only later must stop it cleanly.
+// Findings of the engine and membership fuzzers. Each lie must be refused, or stop a node cleanly.
 #include <gmock/gmock.h>
 
 #include "membership/membership_messages.hpp"
@@ -51,6 +51,14 @@ TEST(ProtocolViolationTest, AnnouncementThatDiffersFromTheStoredRevisionStopsThe
                 .bytes = encode_record(record)});
   ASSERT_TRUE(cluster.inject_messages(1, 0, frame_message(announcement)).is_ok());
   EXPECT_THAT(get_failure_reason(cluster, 0), HasSubstr("does not follow from revision"));
+}
+
+// Multiples of such a timeout would overflow.
+TEST(ProtocolViolationTest, RecordWithExtremeTimingIsRefused) {
+  for (const Duration timeout : {Duration::min(), Duration::max()}) {
+    const MembershipRecord record{.timing = {.suspicion_timeout = timeout}};
+    EXPECT_THROW(decode_record(encode_record(record)), ProtocolError);
+  }
 }
 
 }  // namespace
