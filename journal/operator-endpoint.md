@@ -85,3 +85,5 @@ true rates are 50,000 and 25,000.
 - The test of partial results uses a suspicion timeout of 600 s, and its waiter vanished after 8 s. It
   did so on a healthy cluster too. The stall monitor called a peer silent after a fixed 600 ms, while
   peer heartbeats come every quarter of the suspicion timeout.
+- Leases do not lapse together. Just after the disk died, `status` saw one valid lease and suggested that
+  only the operator's host was affected. It now says so only while every member has its lease.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <string_view>
+
 #include "base/member_id.hpp"
 #include "base/time.hpp"
 
@@ -14,6 +17,14 @@ enum class RebuildPhase : std::uint8_t {
   resuming,     // Purging departed incarnations' locks and granting again.
   complete,
 };
+
+// Returns the enumerator's name, or "unknown" for a value that a later version reported.
+constexpr std::string_view get_rebuild_phase_name(RebuildPhase phase) {
+  constexpr std::array kNames{"flushing",   "registering", "restoring", "fencing",
+                              "recovering", "resuming",    "complete"};
+  static_assert(kNames.size() == static_cast<std::size_t>(RebuildPhase::complete) + 1);
+  return phase <= RebuildPhase::complete ? kNames[static_cast<std::size_t>(phase)] : "unknown";
+}
 
 struct RebuildProgress {
   RebuildPhase phase = RebuildPhase::flushing;

@@ -4,7 +4,6 @@
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
-#include <array>
 #include <cstdlib>
 #include <future>
 
@@ -16,10 +15,6 @@ namespace interlock::detail {
 namespace {
 
 constexpr std::size_t kMaxPendingLineCount = 512;
-
-constexpr std::array<std::string_view, 7> kRebuildPhaseNames = {
-    "flushing", "registering", "restoring", "fencing", "recovering", "resuming", "complete"};
-static_assert(kRebuildPhaseNames.size() == static_cast<std::size_t>(RebuildPhase::complete) + 1);
 
 spdlog::level::level_enum read_log_level() {
   const char* variable = std::getenv("INTERLOCK_LOG_LEVEL");
@@ -101,8 +96,7 @@ void NodeLog::log_progress(const Engine& engine, MonotonicTime now) {
                                       [](const Departure& entry) { return entry.needs_recovery; });
   logger_->log(is_notable ? spdlog::level::info : spdlog::level::debug,
                "epoch={} members={} rebuild_phase={} elapsed_ms={:.1f} awaited_nodes={}",
-               view.epoch, format_nodes(view.nodes),
-               kRebuildPhaseNames.at(static_cast<std::size_t>(progress.phase)),
+               view.epoch, format_nodes(view.nodes), get_rebuild_phase_name(progress.phase),
                std::chrono::duration<double, std::milli>(now - progress.start_time).count(),
                format_nodes(progress.awaited_nodes));
 }

@@ -60,13 +60,14 @@ class Diagnoser {
 
   void check_disk() {
     if (!survey_.disk.is_ok()) {
-      const bool is_renewing = select_members(std::mem_fn(&NodeReport::has_lease)) != 0;
-      add_problem(
-          "disk_unavailable", 0,
-          survey_.disk.get_status().get_message() +
-              (is_renewing ? ". Members still hold leases, so only this host may be affected"
-                           : ". Until it is back, no grant is delivered and no node joins "
-                             "or is evicted; held locks stay held"));
+      const bool is_renewing =
+          !members_.empty() && select_members(std::not_fn(&NodeReport::has_lease)) == 0;
+      add_problem("disk_unavailable", 0,
+                  survey_.disk.get_status().get_message() +
+                      (is_renewing ? ". Every member still has its lease, so the outage has just "
+                                     "begun or only this host is affected"
+                                   : ". Until it is back, no grant is delivered and no node joins "
+                                     "or is evicted; held locks stay held"));
     }
   }
 

@@ -65,7 +65,9 @@ TEST_F(DiagnosisTest, NamesTheRecoveryHandlerOrItsAbsence) {
 
 TEST_F(DiagnosisTest, DistinguishesThisHostsDiskPathFromAnOutage) {
   survey_.disk = Status(StatusCode::io_error, "no answer");
-  EXPECT_THAT(describe_problems(), HasSubstr("only this host may be affected"));
+  EXPECT_THAT(describe_problems(), HasSubstr("only this host is affected"));
+  get_report(0).remaining_lease = 0ms;
+  EXPECT_THAT(describe_problems(), HasSubstr("no grant is delivered and no node joins"));
 }
 
 TEST_F(DiagnosisTest, DoesNotBlameTheDiskForAProvisionalMember) {

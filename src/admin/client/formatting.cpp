@@ -6,16 +6,8 @@
 #include <array>
 
 namespace interlock::admin {
-namespace {
 
 using namespace std::chrono_literals;
-
-std::string_view get_enumerator_name(const auto& names, auto value) {
-  const auto index = static_cast<std::size_t>(value);
-  return index < names.size() ? names[index] : "unknown";
-}
-
-}  // namespace
 
 std::string format_duration(Duration duration) {
   if (duration < 1ms) {
@@ -52,15 +44,10 @@ std::string format_count(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string_view get_rebuild_phase_name(RebuildPhase phase) {
-  return get_enumerator_name(std::array{"flushing", "registering", "restoring", "fencing",
-                                        "recovering", "resuming", "complete"},
-                             phase);
-}
-
 std::string_view get_member_state_name(MemberState state) {
-  return get_enumerator_name(std::array{"joining", "member", "leaving", "left", "fenced", "failed"},
-                             state);
+  constexpr std::array kNames{"joining", "member", "leaving", "left", "fenced", "failed"};
+  const auto index = static_cast<std::size_t>(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
 }
 
 }  // namespace interlock::admin

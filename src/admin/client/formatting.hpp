@@ -7,7 +7,6 @@
 #include "base/member_id.hpp"
 #include "base/time.hpp"
 #include "membership/membership.hpp"
-#include "recovery/rebuild_progress.hpp"
 
 namespace interlock::admin {
 
@@ -21,8 +20,7 @@ std::string format_nodes(NodeMask nodes);
 // Returns "1 NOUN" or "COUNT NOUNs".
 std::string format_count(std::uint64_t count, std::string_view noun);
 
-// Both return the enumerator's name, or "unknown" for a value of a later version.
-std::string_view get_rebuild_phase_name(RebuildPhase phase);
+// Returns the enumerator's name, or "unknown" for a value of a later version.
 std::string_view get_member_state_name(MemberState state);
 
 }  // namespace interlock::admin
