@@ -146,3 +146,11 @@ def test_eviction_or_exit_needs_a_fault(tmp_path, ending, fault_start, killed, e
     violations = check_histories(tmp_path, [[f"{ending} 50000000"]], faults=[fault])
     assert ("no_unexplained_exit" in violations) == is_violation
     assert "rejoin" in violations
+
+
+@pytest.mark.parametrize("kind, outcome, is_violation", [
+    ("disk_pause", "ok", False), ("disk_pause", "retryable", True), ("pause", "ok", True)])
+def test_only_a_disk_outage_may_delay_a_grant(tmp_path, kind, outcome, is_violation):
+    fault = {"kind": kind, "start": 1, "end": 15, "killed": [], "evictable": []}
+    probe = format_request(15_100_000, 1, "PR", 1_000_000, role="probe", outcome=outcome)
+    assert ("rebuild_delay" in check_histories(tmp_path, [[probe]], faults=[fault])) == is_violation

@@ -103,6 +103,15 @@ class Run:
         return (fault for fault in self.faults
                 if fault.start - 1 <= end and start <= fault.end + margin)
 
+    def is_within_limit(self, request: Request, delay: int, limit: int) -> bool:
+        """A disk outage lapses every lease and so withholds grants: it extends a grant's limit."""
+        if delay <= limit or request.outcome != "ok":
+            return delay <= limit
+        start, end = map(request.owner.get_unix_time, (request.submit, request.end))
+        outage = sum(max(0, min(end, fault.end) - max(start, fault.start))
+                     for fault in self.faults if fault.kind in DISK_OUTAGES)
+        return delay <= limit + outage * SECOND
+
 
 class HistoryReader:
     """Adds one client process's history to a Run."""

@@ -108,4 +108,6 @@ def check_outcomes(report: Report) -> None:
         if request.timeout > 0 or request.cancel:
             due = request.cancel or request.submit + request.timeout
             lateness = request.owner.get_running_time(due, request.end)
-            report.verify("timely_withdrawal", lateness <= report.get_limit(1), request)
+            report.verify("timely_withdrawal",
+                          report.run.is_within_limit(request, lateness, report.get_limit(1)),
+                          request)

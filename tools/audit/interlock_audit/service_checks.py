@@ -3,7 +3,7 @@
 import statistics
 from collections import Counter, defaultdict
 
-from .history import DISK_OUTAGES, SECOND, Incarnation, Record, Request
+from .history import SECOND, Incarnation, Record
 from .report import Report
 
 MEBIBYTE = 1 << 20
@@ -11,20 +11,12 @@ MEMORY_CHECK_MIN_SECONDS = 600
 MAX_MEMORY_GROWTH = 1.1
 
 
-def get_disk_outage_time(report: Report, request: Request) -> float:
-    """Returns the microseconds of the request's wait in which the disk could renew no lease."""
-    start, end = map(request.owner.get_unix_time, (request.submit, request.end))
-    return sum(max(0, min(end, fault.end) - max(start, fault.start)) * SECOND
-               for fault in report.run.faults if fault.kind in DISK_OUTAGES)
-
-
 def check_delays(report: Report) -> None:
     for request in report.run.requests:
         if request.role in ("probe", "cached"):
             delay = request.owner.get_running_time(request.submit, request.end)
-            excess = delay - report.get_limit(10)
             report.verify("rebuild_delay",
-                          excess <= 0 or excess <= get_disk_outage_time(report, request), request)
+                          report.run.is_within_limit(request, delay, report.get_limit(10)), request)
             report.record_duration(f"{request.role} delay", request.owner, request.end, delay)
     for record in report.run.records["statistics"]:
         wait = record.owner.get_running_time(record.time - int(record.fields[1]), record.time)
