@@ -29,7 +29,8 @@ releases them while the old holder is still paused. With the unfenced build the 
 **Timing.** Most tests double the default periods. The deadlock bound and the 3 s disk outage are claims
 about the defaults, so those tests keep them. The `bench` tests began with the defaults too. Under the
 sanitizers at a load average of 140, their 8 nodes were evicted for silence with no fault injected. They
-now use the doubled periods, and those with 8 nodes run only in the optimized build.
+now use the doubled periods under a sanitizer, and those with 8 nodes run only in the optimized build,
+with the defaults ([review](review.md)).
 
 ## Faults found
 
@@ -59,7 +60,7 @@ The second was a wrong guess: every report that arrives moves the deadline to th
   both bounded. A client that reads slowly fills its connection's buffers: the node stayed at 81 to
   86 MiB from 2 to 8 million refusals. And the resolver builds a graph of all 40,000 waits, in rounds
   that overlap while a member is late: it rose in steps of 15 to 25 MiB, to at most 63 MiB in four runs
-  of 12 million refusals. The test now reads its replies, and allows 1,000 locks per node.
+  of 12 million refusals. The test now reads its replies, and has a case with 1,000 locks per node.
 - A lock on a resource that has a value never gets an upgrade right, by design.
 
 ## Open

@@ -53,6 +53,15 @@ None of the changes hid a fault, but three checks had become looser than they mu
 
 The other 99,999 seeds passed with all the tighter checks.
 
+Two tests of the fault suite had been changed too:
+
+| Test | Finding | Now |
+|---|---|---|
+| Faults in `interlock bench` | They failed only under the sanitizers, but the doubled timing also applied to the optimized build. That stopped testing the promises at the default settings. | The optimized build has the default timing, and the 8-node tests have their original schedules. Only a sanitizer build doubles the periods. |
+| Overload | The old limit of 16 MiB was below a connection's documented 20 MiB of buffers, so the test was wrong. But the smaller limits were needless for try-locks, and they dropped the case of 40,000 waits. | Try-locks have the original limits. The long queue is back, with an allowance for 8 wait-for graphs. That allowance is too large to expose a small leak, which the case with small limits does. |
+
+Both files then passed 3 runs of 3, at a load average of about 40.
+
 ## Structure
 
 Merged: two histograms, two listeners, two copies of raising the descriptor limit, three decimal

@@ -1,6 +1,7 @@
 """Faults in `interlock bench`, whose history checker judges the five promises."""
 
 import json
+import os
 
 import pytest
 
@@ -8,7 +9,10 @@ from support.cluster import run_interlock
 from support.fault_cluster import FAULT_TIMING
 
 BENCH_TIMEOUT = 180
-TIMING = [f"--set=timing.{line.replace(' ', '')}" for line in FAULT_TIMING.splitlines()[1:]]
+# The promises are about the default timing. Only a sanitizer's slowdown gets longer periods.
+SANITIZER_TIMING = [
+    f"--set=timing.{line.replace(' ', '')}" for line in FAULT_TIMING.splitlines()[1:]]
+TIMING = SANITIZER_TIMING if os.environ.get("INTERLOCK_SANITIZER") else []
 LOAD = ["--nodes", 8, "--rate", 4000, "--resources", 20_000, "--holders", 100, "--warmup", 0.2]
 
 
@@ -29,9 +33,9 @@ def run_checked_bench(*arguments, faults=()):
 
 @pytest.mark.release_only
 @pytest.mark.parametrize("workload, faults, eviction_count", [
-    ("ticketing", ["isolate:1,2,4,7@0.5", "heal:1,2,4,7@4.9"], 4),
+    ("ticketing", ["isolate:1,2,4,7@0.5", "heal:1,2,4,7@3.5"], 4),
     ("ticketing", ["kill:0@0.5", "kill:1@0.6", "kill:2@0.8", "restart:0,1,2@3"], 3),
-    ("affinity", ["pause:2@0.5", "kill:5@2.7", "resume:2@4.9"], 2),
+    ("affinity", ["pause:2@0.5", "kill:5@1.6", "resume:2@3.5"], 2),
     ("hot-table", ["kill:3@1.9", "restart:3@3"], 1),
     ("deadlocks", ["kill:0@1", "restart:0@3"], 1),
 ], ids=["split", "kills_during_rebuilds", "pause_and_kill", "hot_table", "deadlocks"])

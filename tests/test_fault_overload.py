@@ -16,11 +16,14 @@ from support.waiting import wait_until
 
 MASTER_ID, FLOODED_IDS = 0, [1, 2]
 NAME = f"@{MASTER_ID}/contended"
-# Small, so that the memory that the limits permit, wait-for graphs included, is below MAX_GROWTH.
-LIMITS = "[limits]\nmax_lock_count = 1000\nmax_unanswered_request_count = 500\n"
+LIMITS = "[limits]\nmax_lock_count = 20000\nmax_unanswered_request_count = 2000\n"
+# The memory that these permit, wait-for graphs included, is below MAX_GROWTH.
+SMALL_LIMITS = "[limits]\nmax_lock_count = 1000\nmax_unanswered_request_count = 500\n"
 # An unbounded queue of this many requests would take several times MAX_GROWTH.
 REFUSAL_COUNT = 1_000_000
 MAX_GROWTH = 16 << 20
+# The resolver runs at most 8 rounds at once, and a graph of 40,000 waits takes up to 25 MiB.
+MAX_GRAPH_SIZE = 8 * 25 << 20
 
 
 def send_until_stopped(connection, command, is_stopping):
@@ -75,9 +78,14 @@ def throttle_master(cluster, refusal_count):
 
 
 @pytest.mark.release_only
-@pytest.mark.parametrize("options", [["NOWAIT"], []], ids=["unanswered", "queued"])
-def test_excess_requests_are_refused_in_bounded_memory_and_nobody_is_evicted(options):
-    with start_fault_cluster(3, FAULT_TIMING + LIMITS) as cluster:
+@pytest.mark.parametrize("options, limits, max_growth", [
+    (["NOWAIT"], LIMITS, MAX_GROWTH),
+    ([], SMALL_LIMITS, MAX_GROWTH),
+    ([], LIMITS, MAX_GROWTH + MAX_GRAPH_SIZE),
+], ids=["unanswered", "queued", "long_queue"])
+def test_excess_requests_are_refused_in_bounded_memory_and_nobody_is_evicted(
+        options, limits, max_growth):
+    with start_fault_cluster(3, FAULT_TIMING + limits) as cluster:
         incarnations = cluster.get_incarnations(cluster.node_ids)
         resource = QueuedResource(cluster, MASTER_ID, FLOODED_IDS)
         blocker = acquire_lock(cluster, MASTER_ID, NAME, "EX")
@@ -86,7 +94,7 @@ def test_excess_requests_are_refused_in_bounded_memory_and_nobody_is_evicted(opt
             sizes = {process: get_resident_size(process) for process in cluster.nodes.values()}
             throttle_master(cluster, REFUSAL_COUNT)
             for process, size in sizes.items():
-                assert get_resident_size(process) - size < MAX_GROWTH
+                assert get_resident_size(process) - size < max_growth
 
         assert blocker.client.run_command("UNLOCKALL") == 1
         prober = cluster.connect(MASTER_ID)
