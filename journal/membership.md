@@ -55,7 +55,7 @@ then a greedy pass for the lexicographic rule. Worst time for 64 nodes, on a loa
 over 2,020 random graphs (at 17% broken links), 14 ms over 440 circulant graphs. It runs only while
 a link is timed out.
 
-## Mass start: not solved on a loaded host
+## Mass start
 
 Joins retry their swap at once: 8 nodes join in 10 ms and, before the limit below, 64 in 38 ms. That
 model has no CPU cost. 64 real processes started at once on a loaded host took 74 s and 389 epochs
@@ -64,7 +64,26 @@ to settle, with evictions for timed-out links.
 We added a limit of 8 unconnected newcomers. One run each, on 32 cores at a load average of 75 to
 100 from other work: after 15 s, epoch 160 without it and 132 with it, with evictions in both. So its
 gain is not shown. In another run with the limit, the sampled nodes used about 6% of a core each,
-handshakes were being reset, and nobody was evicted in the first 7 s. This needs a quiet host.
+handshakes were being reset, and nobody was evicted in the first 7 s.
+
+We then blamed the rebuilds, which cost three messages per pair of members for each join. That was
+wrong. A profile of the start had 53% of its samples in libcrypto, in big-number arithmetic: the
+host's OpenSSL configuration preferred P-384, and 64 nodes need 2,016 handshakes. `openssl speed`
+gave 910 key exchanges a second for P-384, 18,592 for P-256 and 23,739 for X25519. The handshakes
+saturated the cores, links timed out, and each evicted node rejoined with 63 more handshakes. The
+transport now sets P-256, which unlike X25519 is also available in FIPS mode.
+
+64 processes started at once under `taskset` on 4 cores, at a load average of 50 to 90:
+
+| Variant | Until every node has 64 members and has rebuilt | CPU time of the nodes | Evictions |
+|---|---|---|---|
+| P-384 | not settled; stopped after 25 s | 90 s | many |
+| P-384, joins installed in batches | not settled; stopped after 23 s | 87 s | many |
+| P-256, joins installed in batches | 4.7 s, 3.8 s | 14.1 s, 10.8 s | none |
+| P-256 | 3.8 s, 3.5 s | 12.7 s, 11.8 s | none |
+
+Batching meant that a node postponed a record that only added members, until the record stopped
+changing. It gained nothing, so it was removed.
 
 ## Planted bugs
 

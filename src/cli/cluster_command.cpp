@@ -59,8 +59,8 @@ class ClusterSupervisor {
     }
   }
 
-  // Each join makes every member rebuild. Nodes join one at a time, because 64 simultaneous joins
-  // can saturate a host until members evict each other. Returns ok also after a termination signal.
+  // The first node joins alone, so that it is the oldest member in every run. The others start
+  // together. Returns ok also after a termination signal.
   Status start_processes(TerminationSignals& signals) {
     Result<ChildProcess> disk = start_disk(get_config_file(directory_), directory_ / "disk.log");
     if (!disk.is_ok()) {
@@ -76,6 +76,9 @@ class ClusterSupervisor {
         return process.get_status();
       }
       running_[name] = &nodes_.emplace_back(*std::move(process));
+      if (nodes_.size() != 1 && nodes_.size() != config_.nodes.size()) {
+        continue;
+      }
       if (Status status = wait_until_joined(signals);
           !status.is_ok() || signals.wait_for_signal(0s)) {
         return status;

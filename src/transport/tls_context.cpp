@@ -10,6 +10,9 @@ namespace {
 
 constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kCipherSuiteCode = {0x13, 0x01};
+// Matches the strength of the cipher suite. A host's default can be P-384, whose key exchange costs
+// 20 times as much, and 64 nodes need 2,016 handshakes.
+constexpr const char* kKeyExchangeGroupName = "P-256";
 
 // Returns null on failure.
 SSL_SESSION* create_key_session(SSL* ssl, const PresharedKey& key) {
@@ -34,10 +37,11 @@ TlsContext::TlsContext(std::filesystem::path key_file, std::vector<PresharedKey>
       context_(SSL_CTX_new(TLS_method()), SSL_CTX_free),
       buffer_method_(TlsStream::create_buffer_method(), BIO_meth_free) {
   SSL_CTX* context = context_.get();
-  INTERLOCK_CHECK(context != nullptr &&
-                      SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-                      SSL_CTX_set_ciphersuites(context, kCipherSuiteName) == 1,
-                  "OpenSSL does not support TLS 1.3 with {}", kCipherSuiteName);
+  INTERLOCK_CHECK(
+      context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+          SSL_CTX_set_ciphersuites(context, kCipherSuiteName) == 1 &&
+          SSL_CTX_set1_groups_list(context, kKeyExchangeGroupName) == 1,
+      "OpenSSL does not support TLS 1.3 with {} and {}", kCipherSuiteName, kKeyExchangeGroupName);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
