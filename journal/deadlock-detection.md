@@ -79,7 +79,32 @@ between runs, so the slice count, which is deterministic, is the better measure.
 
 I expected the two searches to meet after about the square root of the vertices. They saved only a
 third of the steps. That changes neither the growth nor the miss of the 2 s bound, and needs reversed
-edges, so I removed it (it is in commit fef5f66) and kept the doubling. The limit is in the manual.
+edges, so I removed it (it is in commit fef5f66) and kept the doubling.
+
+## One search per batch
+
+The bulk steps are now gone. `CandidatePaths` makes one depth-first search for 1,024 candidates,
+with a bit set per vertex, and the candidates are then decided in order on those bit sets. The
+victims are the same, because the order is. The step limit of the quadratic methods is capped at
+2 million, since 100 steps per vertex had become a large share of the total.
+
+An incremental topological order (Pearce-Kelly) was considered and not built: it bounds the cost of
+insertions that succeed, but each victim is a failed insertion and still costs a search.
+
+| Variant | 20,000 random waits | 40,000 (7,076 victims) | 100,000 | 5 groups of 4,000 |
+|---|---|---|---|---|
+| Bulk steps | 29,057 slices, 4.3 s | not run | not run | 384 ms |
+| Batches of 1,024 | 3,128 slices, 0.35 s | 6,440 slices, 0.92 s | 5.0 s | 228 ms |
+| Batches of 2,048 | 3,275 slices, 0.32 s | 6,498 slices, 1.1 s | 3.9 s | 475 ms |
+| Batches of 4,096 | 3,782 slices, 0.46 s | 7,307 slices, 1.0 s | 3.7 s | 2,064 ms |
+| 1,024, with shortcuts | 3,067 slices, 0.43 s | 6,214 slices, 1.1 s | 3.9 s | 240 ms |
+
+The load average was 40 to 90 on 32 cores, and the times are noisy: the second row's 40,000 took
+from 0.92 to 2.2 s in five runs. Shortcuts are a compact copy of the edges that skips lock vertices.
+They halved the search's share of the profile, from 27% to 14%. Run side by side, 100,000 waits took
+6.2 and 6.3 s without them and 4.2 and 4.5 s with them; at 40,000 the difference was within the
+noise. The profile is now flat. Half of the steps at 40,000 are confirmations, of cycles with 107
+members on average.
 
 ## Planted bugs
 

@@ -45,21 +45,36 @@ class CandidatePaths {
     LinkIndex alternative = kEmptyLink;  // For the members that `next` does not reach.
   };
 
+  // An edge of the graph, extended over a lock vertex and over a transaction with one request.
+  // Every batch traverses the same edges, and in this form they cause far fewer cache misses.
+  struct Shortcut {
+    Vertex target = 0;
+    Vertex lock = kNoIndex;  // The lock vertex that it skips, if any.
+  };
+
   struct VertexState {
     std::uint32_t batch_number = 0;  // The batch for which `link` is valid.
     LinkIndex link = kEmptyLink;
+    // The vertex's range in shortcuts_. Set at its first visit.
+    std::uint32_t begin_index = kNoIndex;
+    std::uint32_t end_index = kNoIndex;
   };
 
   struct Frame {
     Vertex vertex = 0;
-    LinkIndex link = kEmptyLink;  // For the targets that are done.
-    WaitForGraph::TargetRange remaining_targets;
+    LinkIndex link = kEmptyLink;  // For the shortcuts before `next_index`.
+    std::uint32_t next_index = 0;
+    std::uint32_t end_index = 0;
   };
 
   Task reset_links(const VertexList& batch);
   Task search_from(Vertex source);
-  void follow_next_edge(Frame& frame);
+  void enter_vertex(Vertex vertex);
+  Shortcut make_shortcut(Vertex target) const;
+  void follow_next_shortcut(Frame& frame);
+  void set_link(Vertex vertex, LinkIndex link);
   LinkIndex merge_links(LinkIndex preferred, LinkIndex alternative);
+  // Returns `next` if it is kEmptyLink, or if `vertex` is kNoIndex.
   LinkIndex prepend_vertex(Vertex vertex, LinkIndex next);
   LinkIndex add_link(const Link& link);
   std::uint32_t add_set(const BatchSet& set);
@@ -70,6 +85,7 @@ class CandidatePaths {
   const CycleSearch& search_;
   std::uint32_t batch_number_ = 0;
   std::vector<VertexState> states_;
+  std::vector<Shortcut> shortcuts_;
   std::vector<Link> links_;
   std::vector<BatchSet> sets_;
   std::vector<LinkIndex> source_links_;  // By index in the batch.

@@ -72,6 +72,7 @@ Task VictimMinimizer::find_batch_cycle(std::size_t start_index, const BatchSet& 
     }
     const BatchSet found = successors & unvisited;
     unvisited ^= found;
+    // libstdc++ provides the scan of set bits that the standard omits.
     for (std::size_t member = found._Find_first(); member < found.size();
          member = found._Find_next(member)) {
       visits.push_back({member, index});
