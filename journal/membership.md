@@ -85,6 +85,14 @@ transport now sets P-256, which unlike X25519 is also available in FIPS mode.
 Batching meant that a node postponed a record that only added members, until the record stopped
 changing. It gained nothing, so it was removed.
 
+## Probes before a rejoin
+
+With a backoff alone, each rejoin into a lasting partition cost the members a rebuild that waited
+about a second for the eviction, and the node stayed out for up to 16 s after the heal. It now probes
+the members first. The backoff remains for the case in which no probe fails, because a handshake can
+succeed on a link that loses larger packets. A probe sends no Hello, so it needs no change to the
+protocol. Nodes that were evicted as crashed do not probe, so that a restart is not delayed.
+
 ## Planted bugs
 
 The tests passed on their first run, so we planted ten bugs, one at a time. Nine were caught: half

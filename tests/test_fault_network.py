@@ -50,18 +50,33 @@ def test_partition_evicts_exactly_the_losers_which_rejoin_after_it_heals(partiti
         check.load.wait_for_commits(NODE_IDS)
 
 
-@pytest.mark.parametrize("partition, verdict", [
-    ("four_four", "drop"), ("five_three", "reject_tcp"), ("one_link", "drop")])
-def test_losers_that_rejoin_while_the_partition_persists_displace_nobody(partition, verdict):
+@pytest.mark.parametrize("partition", ["four_four", "one_link"])
+def test_losers_do_not_rejoin_until_the_partition_heals(partition):
     links, victim_ids = PARTITIONS[partition]
     with (start_fault_cluster(8, has_network=True) as cluster,
           check_survival(cluster, victim_ids) as check):
-        cluster.network.block(links, VERDICTS[verdict])
+        cluster.network.block(links, VERDICTS["drop"])
+        check.wait_for_takeover()
+        check.wait_for_fence_notices()
+        epoch = cluster.get_info(check.survivor_ids[0])["epoch"]
+        time.sleep(4)  # Twice the first rejoin delay.
+        assert cluster.get_info(check.survivor_ids[0])["epoch"] == epoch
+        cluster.network.heal()
+        cluster.wait_for_members(NODE_IDS)
+        check.load.wait_for_commits(NODE_IDS)
+
+
+def test_losers_that_rejoin_while_the_partition_persists_displace_nobody():
+    """Refused connections look like a crash, so each loser rejoins before it probes."""
+    links, victim_ids = PARTITIONS["five_three"]
+    with (start_fault_cluster(8, has_network=True) as cluster,
+          check_survival(cluster, victim_ids) as check):
+        cluster.network.block(links, VERDICTS["reject_tcp"])
         check.wait_for_takeover()
         check.wait_for_fence_notices()
         observer_id = check.survivor_ids[0]
-        wait_until(lambda: victim_ids[0] in cluster.get_member_ids(observer_id),
-                   f"node {victim_ids[0]} tries to rejoin")
+        wait_until(lambda: cluster.get_info(victim_ids[0])["rejoin_count"] >= 2,
+                   f"node {victim_ids[0]} has rejoined and has been evicted again")
         cluster.wait_for_departure(victim_ids[0], observer_id)
         check.load.wait_for_commits(check.survivor_ids, count=50)
         cluster.network.heal()

@@ -40,6 +40,14 @@ void Engine::record_connection_refused(MemberId peer) {
   components_->process_local_messages();
 }
 
+std::vector<ProbeRequest> Engine::take_probe_requests() {
+  return components_->membership.take_probe_requests();
+}
+
+void Engine::record_probe_result(MemberId member, bool is_reachable) {
+  components_->membership.record_probe_result(member, is_reachable);
+}
+
 Outbox& Engine::get_outbox() { return components_->outbox; }
 std::vector<EngineEvent>& Engine::get_events() { return components_->events; }
 std::vector<ControlRequest>& Engine::get_control_requests() {

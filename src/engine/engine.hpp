@@ -40,6 +40,9 @@ class Engine {
   Status receive_messages(MemberId sender, std::string_view bytes);
   void receive_control_reply(const ControlReply& reply);
   void record_connection_refused(MemberId peer);
+  // See MembershipAgent::take_probe_requests().
+  std::vector<ProbeRequest> take_probe_requests();
+  void record_probe_result(MemberId member, bool is_reachable);
 
   // The bytes for a node are meant for its incarnation in get_membership().get_view().
   Outbox& get_outbox();

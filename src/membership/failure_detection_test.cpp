@@ -202,6 +202,26 @@ TEST_P(FailureDetectionTest, RejoiningMajorityNeverDisplacesSurvivorsAndBacksOff
   expect_members_within(kAllNodes, 18s);
 }
 
+TEST_P(FailureDetectionTest, RejoinsOnlyAfterFailedProbesSucceed) {
+  form_cluster();
+  cluster_.partition_nodes(0x80, 0x7f);
+  expect_members_within(0x7f, 2s);
+  cluster_.run_for(1s);
+  MembershipAgent& agent = cluster_.start_process(cluster_.make_config(7)).agent;
+  cluster_.run_for(200ms);
+  const std::vector<ProbeRequest> requests = agent.take_probe_requests();
+  ASSERT_EQ(requests.size(), 7);
+  for (const ProbeRequest& request : requests) {
+    agent.record_probe_result(request.member, get_node(request.member) != 3);
+  }
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.get_evictions().size(), 1);
+  EXPECT_THAT(agent.get_state_reason(), testing::HasSubstr("cannot reach node 3"));
+  cluster_.partition_nodes(0x80, 0x7f, LinkState::open);
+  agent.record_probe_result(requests[3].member, true);
+  expect_members_within(kAllNodes, 300ms);
+}
+
 TEST_P(FailureDetectionTest, IdleNodeWakesOncePerRenewal) {
   form_cluster();
   const int start_count = cluster_.get_process(0).timer_count;

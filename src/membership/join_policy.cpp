@@ -31,16 +31,59 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
       return decision;
     }
   } else if (const Duration delay = get_rejoin_delay(record, config_.node);
-             now < *start_time_ + delay) {
-    return {JoinAction::wait,
-            fmt::format("the members could not reach node {}, so it waits {} ms before it rejoins; "
-                        "`interlock admit` ends the wait",
-                        config_.node, delay / std::chrono::milliseconds(1))};
+             delay != Duration::zero()) {
+    if (JoinDecision decision = decide_rejoin(now, record, delay);
+        decision.action != JoinAction::join) {
+      return decision;
+    }
   }
   if (count_running_newcomers(record) >= kMaxNewcomerCount) {
     return {JoinAction::wait, "waiting for the nodes that joined last to reach the other members"};
   }
   return {};
+}
+
+void JoinPolicy::record_probe_result(MemberId member, bool is_reachable) {
+  if (probed_members_[get_node(member)] == member) {
+    (is_reachable ? reached_nodes_ : failed_nodes_) |= get_node_bit(get_node(member));
+  }
+}
+
+void JoinPolicy::request_probes(const MembershipRecord& record) {
+  for (const MemberEntry& member : record.members) {
+    const NodeId node = get_node(member.id);
+    if (std::exchange(probed_members_[node], member.id) != member.id) {
+      reached_nodes_ &= ~get_node_bit(node);
+      failed_nodes_ &= ~get_node_bit(node);
+      probe_requests_.push_back({member.id, member.address});
+    }
+  }
+}
+
+// A probe that succeeds after a failure shows that the partition has healed. If no probe has
+// failed, the fault may be one that probes cannot detect, so `delay` applies.
+JoinDecision JoinPolicy::decide_rejoin(MonotonicTime now, const MembershipRecord& record,
+                                       Duration delay) {
+  request_probes(record);
+  NodeMask unreached_nodes = 0;  // Running members only.
+  visit_nodes(record.get_member_nodes() & ~reached_nodes_, [&](NodeId node) {
+    const bool is_running = heartbeats_.get_age(node) < config_.timing.suspicion_timeout;
+    unreached_nodes |= is_running ? get_node_bit(node) : 0;
+  });
+  if (const NodeMask unreachable_nodes = unreached_nodes & failed_nodes_; unreachable_nodes != 0) {
+    return {JoinAction::wait,
+            fmt::format("node {} cannot reach node {}, and waits for that before it rejoins; "
+                        "`interlock admit` ends the wait",
+                        config_.node, std::countr_zero(unreachable_nodes))};
+  }
+  const bool has_healed = unreached_nodes == 0 && (failed_nodes_ & reached_nodes_) != 0;
+  if (has_healed || now >= start_time_.value_or(now) + delay) {
+    return {};
+  }
+  return {JoinAction::wait,
+          fmt::format("the members could not reach node {}, so it waits {} ms before it rejoins; "
+                      "`interlock admit` ends the wait",
+                      config_.node, delay / std::chrono::milliseconds(1))};
 }
 
 int JoinPolicy::count_running_newcomers(const MembershipRecord& record) const {

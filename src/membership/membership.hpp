@@ -81,6 +81,12 @@ class MembershipAgent {
   }
   // The port of `peer` refused a connection.
   void record_connection_refused(MonotonicTime now, MemberId peer);
+  // The driver probes these members for a node that waits to rejoin, and reports each result. The
+  // next tick acts on it.
+  std::vector<ProbeRequest> take_probe_requests() { return join_policy_.take_probe_requests(); }
+  void record_probe_result(MemberId member, bool is_reachable) {
+    join_policy_.record_probe_result(member, is_reachable);
+  }
 
   // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
   // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.

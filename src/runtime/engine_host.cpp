@@ -64,12 +64,15 @@ void EngineHost::take_output(MonotonicTime now, bool runs_timers, EngineOutput& 
   has_output_.store(false, std::memory_order_relaxed);
 
   output.new_view.reset();
+  output.probe_requests.clear();
   if (get_self() != MemberId::none) {
     if (const View& view = membership_.get_view(); view.epoch != taken_epoch_) [[unlikely]] {
       taken_epoch_ = view.epoch;
       output.new_view = view;
     }
     log_.log_progress(engine_, now_);
+  } else {
+    output.probe_requests = engine_.take_probe_requests();
   }
   output.bytes.clear();
   output.slices.clear();

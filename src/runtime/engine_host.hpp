@@ -26,6 +26,7 @@ struct EngineOutput {
   std::string bytes;             // The concatenation of `slices`.
   std::vector<Slice> slices;
   std::vector<ControlRequest> control_requests;
+  std::vector<ProbeRequest> probe_requests;
   MonotonicTime deadline = kNever;  // When take_output() must next be called with runs_timers.
 };
 

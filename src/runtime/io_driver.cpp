@@ -74,6 +74,11 @@ void IoDriver::handle_connection_refused(MemberId peer) {
   }
 }
 
+void IoDriver::handle_probe_result(MemberId member, bool is_reachable) {
+  const EngineHost::Guard guard(host_);
+  host_.get_engine().record_probe_result(member, is_reachable);
+}
+
 void IoDriver::receive_control_reply(const ControlReply& reply) {
   if (const EngineHost::Guard guard(host_); !host_.is_stopped()) {
     host_.set_time(read_clock());
@@ -119,6 +124,9 @@ void IoDriver::send_output(MonotonicTime now, bool runs_timers) {
   }
   for (ControlRequest& request : output_.control_requests) {
     control_client_->submit(std::move(request));
+  }
+  for (const ProbeRequest& request : output_.probe_requests) {
+    transport_->start_probe(request.member, request.address);
   }
   if (runs_timers) {
     transport_->advance_time(now);

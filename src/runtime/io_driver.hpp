@@ -47,6 +47,7 @@ class IoDriver final : public transport::TransportListener, public transport::Po
  private:
   Status receive_messages(MemberId sender, std::string_view bytes) override;
   void handle_connection_refused(MemberId peer) override;
+  void handle_probe_result(MemberId member, bool is_reachable) override;
   void adopt_operator_connection(posix::FileDescriptor socket) override {
     operator_handler_(std::move(socket));
   }

@@ -11,6 +11,7 @@ Transport::Transport(TransportConfig config, posix::FileDescriptor listening_soc
 void Transport::set_view(MonotonicTime now, MemberId self, const View& view) {
   environment_.self = self;
   epoch_ = view.epoch;
+  probers_.clear();
   for (NodeId node = 0; node < kMaxNodeCount; ++node) {
     const MemberId member = view.members[node];
     if (member == MemberId::none || member == self) {
@@ -31,6 +32,12 @@ void Transport::send_messages(MonotonicTime now, NodeId node, std::string_view b
   }
 }
 
+void Transport::start_probe(MemberId member, const std::string& address) {
+  probers_.erase(get_node(member));
+  probers_.try_emplace(get_node(member), environment_, member, address);
+  environment_.schedule_advance({});
+}
+
 void Transport::advance_time(MonotonicTime now) {
   if (now < std::min(environment_.next_deadline, next_tick_time_)) {
     return;
@@ -41,6 +48,9 @@ void Transport::advance_time(MonotonicTime now) {
   next_tick_time_ = now + tick_interval;
   environment_.next_deadline = now + tick_interval * 9 / 4;
   acceptor_.advance_time(now);
+  for (auto& [node, prober] : probers_) {
+    prober.advance_time(now, (blocked_nodes_ & get_node_bit(node)) != 0);
+  }
   for (auto& [member, peer] : peers_) {
     peer.advance_time(now);
   }

@@ -7,6 +7,7 @@
 #include "protocol/view.hpp"
 #include "transport/acceptor.hpp"
 #include "transport/peer.hpp"
+#include "transport/prober.hpp"
 
 namespace interlock::transport {
 
@@ -25,6 +26,8 @@ class Transport {
   void set_view(MonotonicTime now, MemberId self, const View& view);
   // Sends whole messages to the incarnation of `node` in the view, with at most one system call.
   void send_messages(MonotonicTime now, NodeId node, std::string_view bytes);
+  // Probes `member` until it is reached, or until set_view(). Replaces the probe of its node.
+  void start_probe(MemberId member, const std::string& address);
 
   void advance_time(MonotonicTime now);
   MonotonicTime get_next_deadline() const { return environment_.next_deadline; }
@@ -45,6 +48,7 @@ class Transport {
   Environment environment_;
   std::map<MemberId, Peer> peers_;
   std::array<Peer*, kMaxNodeCount> members_{};  // The peers that are in the view.
+  std::map<NodeId, Prober> probers_;
   std::uint32_t epoch_ = 0;
   MonotonicTime next_tick_time_;
   NodeMask blocked_nodes_ = 0;

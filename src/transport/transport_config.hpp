@@ -50,6 +50,8 @@ class TransportListener {
   virtual Status receive_messages(MemberId sender, std::string_view bytes) = 0;
   // Repeated for as long as the port of the member `peer` refuses connections.
   virtual void handle_connection_refused(MemberId peer) = 0;
+  // One attempt that Transport::start_probe() began has ended.
+  virtual void handle_probe_result(MemberId /*member*/, bool /*is_reachable*/) {}
   // The first unread byte of `socket` is kOperatorPreamble. The default closes it.
   virtual void adopt_operator_connection(posix::FileDescriptor /*socket*/) {}
 

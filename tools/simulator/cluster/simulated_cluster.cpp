@@ -201,6 +201,23 @@ void SimulatedCluster::report_refusal(NodeId node, MemberId peer) {
       });
 }
 
+// Repeats until the probe succeeds, or the engine that requested it has joined or is replaced.
+void SimulatedCluster::probe_member(NodeId node, MemberId member) {
+  constexpr Duration kProbeInterval = std::chrono::milliseconds(200);
+  scheduler_.schedule_after(kProbeInterval, [this, node, member, count = nodes_[node].start_count] {
+    deliver_input(node, count, [this, node, member](Engine& engine) {
+      const NodeId peer_node = get_node(member);
+      const bool is_reachable =
+          nodes_[peer_node].engine && !nodes_[peer_node].refuses_connections &&
+          !network_.is_link_held(node, peer_node) && !network_.is_link_held(peer_node, node);
+      engine.record_probe_result(member, is_reachable);
+      if (!is_reachable && engine.get_membership().get_state() == MemberState::joining) {
+        probe_member(node, member);
+      }
+    });
+  });
+}
+
 void SimulatedCluster::handle_disk_effect(const ControlRequest& request) {
   if (request.operation == ControlOperation::swap_record) {
     INTERLOCK_TRACE(scheduler_, "disk: {} writes revision {}", format_member(request.issuer),
@@ -219,6 +236,9 @@ void SimulatedCluster::collect_output(NodeId node) {
   report_events(node);
   send_messages(node);
   send_control_requests(node);
+  for (const ProbeRequest& request : nodes_[node].engine->take_probe_requests()) {
+    probe_member(node, request.member);
+  }
   const MembershipAgent& membership = get_engine(node).get_membership();
   if (!is_final(membership.get_state())) {
     schedule_timer(node);

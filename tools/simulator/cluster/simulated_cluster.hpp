@@ -133,6 +133,7 @@ class SimulatedCluster : private NetworkEndpoints {
   template <typename Input>
   void deliver_input(NodeId node, std::uint32_t start_count, Input&& input);
   void report_refusal(NodeId node, MemberId peer);
+  void probe_member(NodeId node, MemberId member);
   void handle_disk_effect(const ControlRequest& request);
 
   void collect_output(NodeId node);
