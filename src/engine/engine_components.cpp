@@ -5,6 +5,8 @@
 namespace interlock {
 namespace {
 
+constexpr std::size_t kMinPrefetchedSize = 128;
+
 // Passes the payload to `role` if `type` is that of one of Messages. Returns whether it was.
 template <typename... Messages, typename Role>
 bool dispatch_to(Role& role, MemberId sender, MessageType type, std::string_view payload) {
@@ -36,12 +38,14 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
 
 void Engine::Components::dispatch_messages(MemberId sender, std::string_view bytes) {
   while (!bytes.empty()) {
-    if (bytes.size() < kMessageHeaderSize || bytes.size() < get_message_size(bytes)) {
-      throw ProtocolError("a message is truncated");
+    // A lone message has no other to overlap its cache misses with.
+    std::string_view group = bytes.substr(
+        0, bytes.size() < kMinPrefetchedSize ? bytes.size() : router.prefetch_resources(bytes));
+    bytes.remove_prefix(group.size());
+    while (!group.empty()) {
+      const Frame frame = take_frame(group);
+      dispatch_message(sender, frame.type, frame.payload);
     }
-    const std::size_t size = get_message_size(bytes);
-    dispatch_message(sender, bytes[0], bytes.substr(kMessageHeaderSize, size - kMessageHeaderSize));
-    bytes.remove_prefix(size);
   }
 }
 

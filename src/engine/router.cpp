@@ -4,7 +4,9 @@ namespace interlock {
 
 NodeId Router::find_route(const HashedName& name) const {
   const NodeId directory_node = directory_.get_shard_map().get_directory_node(name);
-  if (directory_node == context_.get_local_node() || master_.get_resources().find(name) != 0) {
+  const ResourceTable& resources = master_.get_resources();
+  if (directory_node == context_.get_local_node() ||
+      (resources.may_be_assigned(name) && resources.find(name) != 0)) {
     return context_.get_local_node();
   }
   const std::optional<NodeId> master = route_cache_.find(name);
@@ -12,12 +14,27 @@ NodeId Router::find_route(const HashedName& name) const {
 }
 
 void Router::record_route(const HashedName& name, NodeId master) {
-  if (master == directory_.get_shard_map().get_directory_node(name) ||
-      master == context_.get_local_node()) {
+  if (master == directory_.get_shard_map().get_directory_node(name)) {
     route_cache_.erase(name);
   } else {
     route_cache_.insert(name, master);
   }
+}
+
+std::size_t Router::prefetch_resources(std::string_view messages) const {
+  std::array<std::uint64_t, 32> hashes;
+  std::size_t hash_count = 0;
+  std::string_view rest = messages;
+  while (!rest.empty() && hash_count < hashes.size()) {
+    const Frame frame = take_frame(rest);
+    if (frame.type == AcquireMessage::kType || frame.type == RestoreMessage::kType) {
+      Route route;
+      Decoder(frame.payload).read(route);
+      hashes[hash_count++] = HashedName(route.name).hash;
+    }
+  }
+  master_.get_resources().prefetch(std::span(hashes).first(hash_count));
+  return messages.size() - rest.size();
 }
 
 template <typename Message>
@@ -115,9 +132,7 @@ void Router::handle(MemberId /*sender*/, const AssignMessage& message) {
   if (resources.find(name) != 0) {
     throw ProtocolError("an assignment names a resource that this node already masters");
   }
-  const PoolIndex resource = resources.create(name);
-  resources[resource].is_assigned = true;
-  resources[resource].usage.set_leader(context_.get_local_node(), policy_.remaster_threshold - 1);
+  const PoolIndex resource = resources.create_assigned(name);
   if (message.acquire.route.epoch == context_.view.epoch) {
     route_message(message.acquire);
   } else {

@@ -5,12 +5,31 @@ namespace {
 
 // Expiry runs this much late, so that one wake-up serves many resources.
 constexpr int kExpirySlackDivisor = 512;
+constexpr std::size_t kPrefetchDistance = 4;
 
 }  // namespace
 
 PoolIndex ResourceTable::create(const HashedName& name) {
   ++idle_count_;
   return resources_.insert(name);
+}
+
+PoolIndex ResourceTable::create_assigned(const HashedName& name) {
+  const PoolIndex index = create(name);
+  resources_[index].is_assigned = true;
+  resources_[index].usage.set_leader(context_.get_local_node(), policy_.remaster_threshold - 1);
+  std::uint8_t& count = assigned_counts_[get_filter_index(name)];
+  count += count != UINT8_MAX ? 1 : 0;
+  return index;
+}
+
+void ResourceTable::prefetch(std::span<const std::uint64_t> hashes) const {
+  for (const std::uint64_t hash : hashes) {
+    resources_.prefetch_slot(hash);
+  }
+  for (const std::uint64_t hash : hashes) {
+    resources_.prefetch_record(hash);
+  }
 }
 
 void ResourceTable::mark_busy(PoolIndex index) {
@@ -43,7 +62,11 @@ void ResourceTable::erase(PoolIndex index) {
   if (directory_node != context_.get_local_node()) {
     context_.outbox.send(directory_node, RemoveMessage{name.bytes});
   }
-  resources_.erase(index);
+  if (resources_[index].is_assigned) {
+    std::uint8_t& count = assigned_counts_[get_filter_index(name)];
+    count -= count != UINT8_MAX ? 1 : 0;
+  }
+  resources_.erase(index, name.hash);
   --idle_count_;
 }
 
@@ -75,7 +98,20 @@ void ResourceTable::expire_idle_resources() {
   }
 }
 
+// The oldest resources have left the cache, and the queue tells which come next.
+void ResourceTable::prefetch_expiring() const {
+  if (expiry_queue_.size() <= 2 * kPrefetchDistance) {
+    return;
+  }
+  get_records().prefetch(expiry_queue_[2 * kPrefetchDistance].index);
+  const PoolIndex index = expiry_queue_[kPrefetchDistance].index;
+  if (get_records().contains(index)) {
+    resources_.prefetch_slot(HashedName(resources_[index].name.get_view()).hash);
+  }
+}
+
 void ResourceTable::check_oldest_entry() {
+  prefetch_expiring();
   const ExpiryEntry entry = expiry_queue_.front();
   expiry_queue_.pop_front();
   if (!get_records().contains(entry.index) ||

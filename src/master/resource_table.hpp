@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 
 #include "base/name_table.hpp"
 #include "directory/shard_map.hpp"
@@ -36,11 +37,18 @@ class ResourceTable {
       : context_(context), policy_(policy), shard_map_(shard_map) {}
 
   PoolIndex find(const HashedName& name) const { return resources_.find(name); }
+  // False if this node certainly was not assigned `name`. Reads no table that outgrows the cache.
+  bool may_be_assigned(const HashedName& name) const {
+    return assigned_counts_[get_filter_index(name)] != 0;
+  }
+  // Starts the cache misses of find() for each hash.
+  void prefetch(std::span<const std::uint64_t> hashes) const;
   Resource& operator[](PoolIndex index) { return resources_[index]; }
   const Pool<Resource>& get_records() const { return resources_.get_records(); }
 
   // The new resource is idle. The caller follows with mark_busy() or mark_idle().
   PoolIndex create(const HashedName& name);
+  PoolIndex create_assigned(const HashedName& name);
   void mark_busy(PoolIndex index);
   // May erase any idle resource, this one included.
   void mark_idle(PoolIndex index);
@@ -64,6 +72,10 @@ class ResourceTable {
     std::uint16_t ticket = 0;
   };
 
+  static constexpr std::size_t kFilterSize = 1 << 16;
+
+  static std::size_t get_filter_index(const HashedName& name) { return name.hash >> 48; }
+  void prefetch_expiring() const;
   bool is_over_limit() const {
     return is_erasure_allowed_ && expiry_queue_.size() > policy_.max_idle_resource_count;
   }
@@ -75,6 +87,8 @@ class ResourceTable {
   const ShardMap& shard_map_;
   NameTable<Resource> resources_;
   std::deque<ExpiryEntry> expiry_queue_;
+  // Assigned resources by hash. A count that reaches 255 stays there.
+  std::array<std::uint8_t, kFilterSize> assigned_counts_{};
   std::uint32_t idle_count_ = 0;
   std::uint16_t last_ticket_ = 0;
   bool is_erasure_allowed_ = false;

@@ -6,6 +6,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "protocol/codec.hpp"
+
 namespace interlock {
 
 inline constexpr std::uint32_t kMinProtocolVersion = 1;
@@ -26,6 +28,23 @@ inline std::size_t get_message_size(std::string_view bytes) {
   std::uint32_t header = 0;
   std::memcpy(&header, bytes.data(), sizeof(header));
   return kMessageHeaderSize + (header >> 8);
+}
+
+struct Frame {
+  MessageType type = 0;
+  std::string_view payload;
+};
+
+// Removes the first message from `bytes`. Throws ProtocolError if it is truncated.
+inline Frame take_frame(std::string_view& bytes) {
+  if (bytes.size() < kMessageHeaderSize || bytes.size() < get_message_size(bytes)) [[unlikely]] {
+    throw ProtocolError("a message is truncated");
+  }
+  const std::size_t size = get_message_size(bytes);
+  const Frame frame{static_cast<MessageType>(bytes[0]),
+                    {bytes.data() + kMessageHeaderSize, size - kMessageHeaderSize}};
+  bytes.remove_prefix(size);
+  return frame;
 }
 
 }  // namespace interlock
