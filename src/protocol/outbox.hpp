@@ -35,34 +35,53 @@ class Outbox {
     sent_message_count_ += node != local_node_ ? 1 : 0;
   }
 
+  // Like send(), but does not make `node` pending. The message goes with the next one that does.
+  template <typename Message>
+  void send_held(NodeId node, const Message& message) {
+    const NodeMask pending_nodes = pending_nodes_;
+    send(node, message);
+    pending_nodes_ = pending_nodes;
+    held_nodes_ |= get_node_bit(node);
+  }
+  NodeMask get_held_nodes() const { return held_nodes_; }
+  void stop_holding(NodeMask nodes) { pending_nodes_ |= held_nodes_ & nodes; }
+  // Stops holding the messages that were already held at the previous call.
+  void age_held_messages() { stop_holding(std::exchange(aged_nodes_, held_nodes_)); }
+
   template <typename Message>
   void broadcast(NodeMask nodes, const Message& message) {
     visit_nodes(nodes, [&](NodeId node) { send(node, message); });
   }
 
-  // Returns the nodes whose buffer is not empty.
+  // Returns the nodes whose buffer is due to be taken.
   NodeMask get_pending_nodes() const { return pending_nodes_; }
 
   // Empties the buffer of `node` and returns its whole messages. The view stays valid until the
   // next take_bytes(), also while more messages are sent.
   std::string_view take_bytes(NodeId node) {
-    pending_nodes_ &= ~get_node_bit(node);
     Buffer& buffer = buffers_[node];
+    const std::size_t size = buffer.size;
     buffer.storage.swap(taken_storage_);
-    return {taken_storage_.data(), std::exchange(buffer.size, 0)};
+    ++buffer.take_count;
+    discard_bytes(node);
+    return {taken_storage_.data(), size};
   }
 
   void discard_bytes(NodeId node) {
     pending_nodes_ &= ~get_node_bit(node);
+    held_nodes_ &= ~get_node_bit(node);
+    aged_nodes_ &= ~get_node_bit(node);
     buffers_[node].size = 0;
   }
 
+  std::uint64_t get_take_count(NodeId node) const { return buffers_[node].take_count; }
   std::uint64_t get_sent_message_count() const { return sent_message_count_; }
 
  private:
   struct Buffer {
     std::vector<char> storage;
     std::size_t size = 0;
+    std::uint64_t take_count = 0;
   };
 
   char* extend_buffer(NodeId node, std::size_t size) {
@@ -77,6 +96,8 @@ class Outbox {
   std::array<Buffer, kMaxNodeCount> buffers_;
   std::vector<char> taken_storage_;
   NodeMask pending_nodes_ = 0;
+  NodeMask held_nodes_ = 0;
+  NodeMask aged_nodes_ = 0;
   NodeId local_node_ = 0;
   std::uint64_t sent_message_count_ = 0;
 };

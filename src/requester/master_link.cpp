@@ -101,10 +101,11 @@ void MasterLink::send_release(PoolIndex lock) {
   }
   if (has_live_master(record)) {
     const bool acknowledge = record.acknowledgement != 0;
-    context_.outbox.send(
+    release_delay_.send_release(
         get_node(record.master),
         ReleaseMessage{record.handle, table_.get_lock_id(lock), record.held_mode.value_or(Mode::NL),
-                       acknowledge, take_written_value(record)});
+                       acknowledge, take_written_value(record)},
+        acknowledge || record.is_awaited);
     if (acknowledge) {
       return;
     }

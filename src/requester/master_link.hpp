@@ -6,6 +6,7 @@
 #include "requester/acknowledgements.hpp"
 #include "requester/admission_control.hpp"
 #include "requester/lock_table.hpp"
+#include "requester/release_delay.hpp"
 #include "requester/route_resolver.hpp"
 
 namespace interlock {
@@ -16,12 +17,14 @@ namespace interlock {
 class MasterLink {
  public:
   MasterLink(NodeContext& context, LockTable& table, RouteResolver& routes,
-             Acknowledgements& acknowledgements, AdmissionControl& admission)
+             Acknowledgements& acknowledgements, AdmissionControl& admission,
+             ReleaseDelay& release_delay)
       : context_(context),
         table_(table),
         routes_(routes),
         acknowledgements_(acknowledgements),
-        admission_(admission) {}
+        admission_(admission),
+        release_delay_(release_delay) {}
 
   // Sends a new lock's request to `node`, or holds it back if it is an adoption that must wait.
   void send_acquire(PoolIndex lock, NodeId node);
@@ -65,6 +68,7 @@ class MasterLink {
   RouteResolver& routes_;
   Acknowledgements& acknowledgements_;
   AdmissionControl& admission_;
+  ReleaseDelay& release_delay_;
   std::uint32_t restoring_count_ = 0;  // Of the current epoch.
   bool are_adoptions_allowed_ = false;
   std::vector<LockId> unsent_adoptions_;

@@ -54,6 +54,7 @@ struct LockRecord {
   bool is_upgradable : 1 = false;
   bool is_attached : 1 = false;
   bool has_blocked : 1 = false;
+  bool is_awaited : 1 = false;  // Its release may let another request proceed.
 
   bool is_delegation() const { return delegation != 0 && binding != Binding::covered; }
 };

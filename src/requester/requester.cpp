@@ -38,7 +38,8 @@ Requester::Requester(NodeContext& context, const RequesterLimits& limits,
       table_(context, random_seed),
       acknowledgements_(context),
       admission_(context, limits.request_window),
-      link_(context, table_, routes, acknowledgements_, admission_),
+      release_delay_(context, policy.max_release_delay),
+      link_(context, table_, routes, acknowledgements_, admission_, release_delay_),
       delegations_(context, table_, policy) {}
 
 Status Requester::make_unknown_lock_error(LockId lock) {

@@ -123,6 +123,7 @@ class Requester {
   LockTable table_;
   Acknowledgements acknowledgements_;
   AdmissionControl admission_;
+  ReleaseDelay release_delay_;
   MasterLink link_;
   DelegationCache delegations_;
   UpgradePredictor upgrade_predictor_;

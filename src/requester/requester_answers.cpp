@@ -132,12 +132,14 @@ void Requester::handle(MemberId /*sender*/, const ReleasedMessage& message) {
   }
 }
 
-void Requester::handle(MemberId /*sender*/, const BlockingMessage& message) {
+void Requester::handle(MemberId sender, const BlockingMessage& message) {
   for (const LockId id : message.locks) {
     const PoolIndex lock = table_.find_record(id);
     if (lock == 0) {
+      release_delay_.record_waiter(get_node(sender));
       continue;
     }
+    table_[lock].is_awaited = true;
     if (!table_[lock].is_delegation()) {
       deliver_notice(lock, message.blocked_mode);
       continue;
@@ -168,10 +170,11 @@ void Requester::deliver_notice(PoolIndex lock, Mode blocked_mode) {
   }
 }
 
-void Requester::handle(MemberId /*sender*/, const RecallMessage& message) {
+void Requester::handle(MemberId sender, const RecallMessage& message) {
   // A lock that is gone, or no longer recallable, has already sent its answer.
   const PoolIndex lock = table_.find_record(message.lock);
   if (lock == 0 || table_[lock].is_released) {
+    release_delay_.record_waiter(get_node(sender));
     return;
   }
   if (table_[lock].is_upgradable) {

@@ -14,10 +14,12 @@ MonotonicTime Requester::get_next_deadline() const {
       (!withheld_grants_.empty() && context_.is_lease_valid())) {
     return context_.now;
   }
-  return std::min(table_.get_next_timeout(), delegations_.get_next_deadline());
+  return std::min({table_.get_next_timeout(), delegations_.get_next_deadline(),
+                   release_delay_.get_next_deadline()});
 }
 
 void Requester::advance() {
+  release_delay_.advance();
   deliver_withheld_grants();
   while (table_.get_next_timeout() <= context_.now) {
     fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
@@ -101,6 +103,7 @@ void Requester::fail_stalled_requests(MonotonicTime start_time, NodeMask silent_
 }
 
 void Requester::stop() {
+  context_.outbox.stop_holding(context_.view.nodes);
   table_.get_requests().visit_all([this](PoolIndex request) {
     report_failure(table_.get_requests()[request].lock, StatusCode::fenced);
   });

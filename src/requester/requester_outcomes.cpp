@@ -88,6 +88,10 @@ Status Requester::release_lock(LockId id, const ReleaseOptions& options, EventTa
 
 void Requester::release_record(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement) {
   LockRecord& record = table_[lock];
+  // Only a plain holder is sure to be told when somebody waits for it.
+  record.is_awaited = record.is_awaited || record.has_blocked || record.request != 0 ||
+                      record.is_delegation() || record.binding != Binding::bound ||
+                      !record.held_mode;
   if (record.request != 0) {
     report_failure(lock, StatusCode::cancelled);
   }
