@@ -46,6 +46,7 @@ TlsContext::TlsContext(std::filesystem::path key_file, std::vector<PresharedKey>
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_keylog_callback(context, TlsStream::receive_secret);
   SSL_CTX_set_app_data(context, this);
   SSL_CTX_set_psk_use_session_callback(context, select_client_key);
   SSL_CTX_set_psk_find_session_callback(context, find_server_key);

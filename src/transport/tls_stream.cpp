@@ -2,22 +2,18 @@
 
 #include <openssl/err.h>
 
+#include <utility>
+
 #include "base/check.hpp"
 
 namespace interlock::transport {
-namespace {
 
-// RFC 8446, section 5.5, allows about 2^24.5 full records under one AES-GCM key. A write has at
-// most 17 records.
-constexpr std::uint32_t kWritesPerKey = 1U << 20;
-
-}  // namespace
-
-TlsStream::TlsStream(TlsContext& context, ConnectionRole role)
-    : ssl_(SSL_new(context.get_native_context()), SSL_free) {
+TlsStream::TlsStream(TlsContext& context, ConnectionRole role, std::uint64_t records_per_key)
+    : ssl_(SSL_new(context.get_native_context()), SSL_free), records_per_key_(records_per_key) {
   BIO* bio = BIO_new(context.get_buffer_method());
   INTERLOCK_CHECK(ssl_ != nullptr && bio != nullptr, "OpenSSL is out of memory");
   BIO_set_data(bio, this);
+  SSL_set_app_data(ssl_.get(), this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (role == ConnectionRole::client) {
@@ -40,39 +36,47 @@ BIO_METHOD* TlsStream::create_buffer_method() {
   return method;
 }
 
+// A line is a label, the client's random value and the secret, the last two in hexadecimal.
+void TlsStream::receive_secret(const SSL* ssl, const char* line) {
+  auto* stream = static_cast<TlsStream*>(SSL_get_app_data(ssl));
+  const std::string_view text = line;
+  const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (stream == nullptr || (!is_client_secret && !text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) {
+    return;
+  }
+  TrafficSecret secret{};
+  std::size_t size = 0;
+  const int result =
+      OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1, '\0');
+  INTERLOCK_CHECK(result == 1 && size == secret.size(), "secret_size={}", size);
+  if (is_client_secret == (SSL_is_server(ssl) == 0)) {
+    stream->writer_.emplace(secret, stream->records_per_key_);
+  } else {
+    stream->reader_.emplace(secret);
+  }
+  OPENSSL_cleanse(secret.data(), secret.size());
+}
+
 Status TlsStream::decrypt(std::string_view ciphertext, ByteQueue& plaintext) {
-  input_ = ciphertext;
-  if (!is_established_) [[unlikely]] {
+  if (!is_established()) [[unlikely]] {
+    input_ = ciphertext;
     if (SSL_do_handshake(ssl_.get()) != 1) {
       return take_error();
     }
     if (SSL_session_reused(ssl_.get()) != 1) {
       return {StatusCode::io_error, "TLS: the handshake did not use the pre-shared key"};
     }
-    is_established_ = true;
+    // Without read-ahead or tickets, OpenSSL has neither read nor written a record under the
+    // traffic secrets, so both directions start at record 0.
+    ssl_.reset();
+    ciphertext = std::exchange(input_, {});
   }
-  // Without read-ahead OpenSSL buffers at most one record, and each call returns a whole one.
-  while (!input_.empty()) {
-    constexpr int kCapacity = SSL3_RT_MAX_PLAIN_LENGTH;
-    const int size = SSL_read(ssl_.get(), plaintext.reserve(kCapacity), kCapacity);
-    if (size > 0) {
-      plaintext.commit(size);
-    } else if (Status status = take_error(); !status.is_ok()) {
-      return status;
-    }
-  }
-  return {};
+  return reader_.value().read_data(ciphertext, plaintext);
 }
 
-Status TlsStream::encrypt(std::string_view plaintext) {
-  if (++write_count_ % kWritesPerKey == 0) [[unlikely]] {
-    SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
-  }
-  if (SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) {
-    ERR_clear_error();
-    return {StatusCode::io_error, "TLS: SSL_write failed"};
-  }
-  return {};
+void TlsStream::encrypt(std::string_view plaintext) {
+  INTERLOCK_CHECK(is_established(), "the handshake is incomplete");
+  writer_.value().write_data(plaintext, output_);
 }
 
 int TlsStream::read_input(BIO* bio, char* buffer, int size) {
@@ -101,8 +105,8 @@ Status TlsStream::take_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_last_error());
   ERR_clear_error();
   return {StatusCode::io_error,
-          fmt::format("TLS: {}{}", reason != nullptr ? reason : "the peer ended the stream",
-                      is_established_ ? "" : " (do both sides have the same key file?)")};
+          fmt::format("TLS: {} (do both sides have the same key file?)",
+                      reason != nullptr ? reason : "the peer ended the stream")};
 }
 
 }  // namespace interlock::transport

@@ -4,32 +4,38 @@
 #include <openssl/ssl.h>
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "transport/byte_queue.hpp"
+#include "transport/record_layer.hpp"
 #include "transport/tls_context.hpp"
 
 namespace interlock::transport {
 
 enum class ConnectionRole : std::uint8_t { client, server };
 
-// OpenSSL never sees the socket. So the owner makes one system call for any number of records, and
-// no write can raise SIGPIPE. After an error the stream must be destroyed. Not thread-safe.
+// OpenSSL runs the handshake, and never sees the socket. So the owner makes one system call for any
+// number of records, and no write can raise SIGPIPE. After an error the stream must be destroyed.
+// Not thread-safe.
 class TlsStream {
  public:
-  TlsStream(TlsContext& context, ConnectionRole role);
+  TlsStream(TlsContext& context, ConnectionRole role,
+            std::uint64_t records_per_key = RecordWriter::kRecordsPerKey);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 
   static BIO_METHOD* create_buffer_method();
+  // OpenSSL's key log callback, which is how it hands over the traffic secrets.
+  static void receive_secret(const SSL* ssl, const char* line);
 
   // Whether the peer has proved that it has the key.
-  bool is_established() const { return is_established_; }
+  bool is_established() const { return ssl_ == nullptr; }
   // Consumes all of `ciphertext`: advances the handshake, and appends to `plaintext`. A client
   // starts its handshake with empty `ciphertext`.
   Status decrypt(std::string_view ciphertext, ByteQueue& plaintext);
   // Needs is_established().
-  Status encrypt(std::string_view plaintext);
+  void encrypt(std::string_view plaintext);
   // The ciphertext that waits to be sent.
   ByteQueue& get_output() { return output_; }
 
@@ -39,11 +45,12 @@ class TlsStream {
   // Called after an OpenSSL call that did not succeed. Returns ok if it only needs more input.
   Status take_error();
 
-  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;  // Null after the handshake.
   std::string_view input_;
   ByteQueue output_;
-  std::uint32_t write_count_ = 0;
-  bool is_established_ = false;
+  std::uint64_t records_per_key_;
+  std::optional<RecordWriter> writer_;
+  std::optional<RecordReader> reader_;
 };
 
 }  // namespace interlock::transport
