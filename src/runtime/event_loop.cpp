@@ -8,6 +8,9 @@
 namespace interlock::detail {
 namespace {
 
+// A yield takes longer than a poll, and input that arrives meanwhile waits for it.
+constexpr int kStepsPerYield = 8;
+
 // Between two polls an event loop submits a batch, and would only contend with the background
 // thread. After a blocking call, a thread that is not back at once has turned to other work.
 Duration get_max_quick_absence(const EventQueue& queue) {
@@ -19,11 +22,13 @@ Duration get_max_quick_absence(const EventQueue& queue) {
 template <typename Condition>
 bool spin_until(SpinPolicy& policy, MonotonicTime send_time, MonotonicTime& now,
                 Condition&& is_ready) {
-  while (policy.should_spin(now, send_time)) {
+  for (int step = 0; policy.should_spin(now, send_time); ++step) {
     if (is_ready()) {
       return true;
     }
-    sched_yield();
+    if (step % kStepsPerYield == kStepsPerYield - 1) {
+      sched_yield();
+    }
     const MonotonicTime start_time = std::exchange(now, read_clock());
     policy.record_step(start_time, now);
   }
@@ -102,7 +107,13 @@ bool EventLoop::finish_wait(Poll& poll) {
 
 bool EventLoop::wait_as_owner(Poll& poll) {
   const auto is_ready = [&] {
-    poll_descriptors(poll, false);
+    // With only the loop to watch, running it finds its input in one system call less.
+    if (poll.watched_descriptor >= 0) {
+      poll_descriptors(poll, false);
+    } else if (driver_.run_iteration()) {
+      owner_spin_policy_.record_input(poll.now);
+      return true;
+    }
     return poll.is_loop_readable || poll.is_watched_readable || poll.now >= poll.deadline ||
            poll.has_changed();
   };

@@ -22,14 +22,18 @@ IoDriver::IoDriver(const ClusterConfig& config, std::vector<PresharedKey> keys,
   timer_.set_deadline(read_clock());
 }
 
-void IoDriver::run_iteration() {
+bool IoDriver::run_iteration() {
+  bool was_ready = false;
   {
     const std::lock_guard lock(mutex_);
     iteration_time_ = read_clock();
-    poller_.dispatch(iteration_time_);
-    send_output(iteration_time_, true);
+    was_ready = poller_.dispatch(iteration_time_);
+    if (was_ready || iteration_time_ >= timer_.get_deadline()) {
+      send_output(iteration_time_, true);
+    }
   }
   flush();
+  return was_ready;
 }
 
 void IoDriver::set_blocked_nodes(NodeMask nodes) {

@@ -25,7 +25,8 @@ class IoDriver final : public transport::TransportListener, public transport::Po
   // Readable while run_iteration() has work.
   int get_descriptor() const { return poller_.get_descriptor(); }
   // Reads each ready connection once, runs the timers that are due, and sends. Never blocks.
-  void run_iteration();
+  // Returns whether a connection or the timer was ready.
+  bool run_iteration();
   // Sends the engine's output, or leaves it to the thread that is sending.
   void flush() {
     if (host_.has_output()) {

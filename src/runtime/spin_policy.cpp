@@ -15,8 +15,9 @@ constexpr int kMaxScore = 32;
 // A step takes about 1 µs, unless another thread runs on the core meanwhile.
 constexpr Duration kMaxUndisturbedStep = 20us;
 // Spinning is suspended once the lost time exceeds a quarter of the elapsed time by kMaxLostTime.
+// That leaves the kernel time to move one of two threads that share a core while others are free.
 constexpr int kLossDecayDivisor = 4;
-constexpr Duration kMaxLostTime = 2ms;
+constexpr Duration kMaxLostTime = 16ms;
 // The suspension grows while the core is found busy again within kRecurrenceInterval.
 constexpr Duration kRecurrenceInterval = 100ms;
 constexpr Duration kMinSuspension = 5ms;

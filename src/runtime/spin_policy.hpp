@@ -11,11 +11,11 @@ namespace interlock::detail {
 // Free of I/O. Not thread-safe.
 class SpinPolicy {
  public:
-  static constexpr Duration kSpinWindow = std::chrono::microseconds(250);
+  static constexpr Duration kSpinWindow = std::chrono::microseconds(500);
 
   // Input arrived at `now`.
   void record_input(MonotonicTime now);
-  // One step of a spin, which includes sched_yield(), ran from `start_time` to `end_time`.
+  // One step of a spin, which may include sched_yield(), ran from `start_time` to `end_time`.
   void record_step(MonotonicTime start_time, MonotonicTime end_time);
   // `send_time` is when this node last sent, and so since when it may expect a reply.
   bool should_spin(MonotonicTime now, MonotonicTime send_time) const;

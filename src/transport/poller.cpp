@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.hpp"
 #include "posix/system_call.hpp"
@@ -40,14 +41,14 @@ void Poller::wait_until(MonotonicTime deadline) const {
   ppoll(&request, 1, &interval, nullptr);
 }
 
-void Poller::dispatch(MonotonicTime now) {
+bool Poller::dispatch(MonotonicTime now) {
   ready_count_ = epoll_wait(epoll_.get(), ready_events_.data(), ready_events_.size(), 0);
   for (int index = 0; index < ready_count_; ++index) {
     if (auto* handler = static_cast<PollHandler*>(ready_events_[index].data.ptr)) {
       handler->handle_events(now, ready_events_[index].events);
     }
   }
-  ready_count_ = 0;
+  return std::exchange(ready_count_, 0) > 0;
 }
 
 }  // namespace interlock::transport

@@ -37,7 +37,7 @@ class Poller {
   // Blocks until a descriptor is ready or `deadline` has come, and sometimes returns earlier.
   void wait_until(MonotonicTime deadline) const;
   // Calls the handler of each ready descriptor once. Never blocks.
-  void dispatch(MonotonicTime now);
+  bool dispatch(MonotonicTime now);
 
  private:
   posix::FileDescriptor epoll_;
