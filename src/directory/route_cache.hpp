@@ -1,6 +1,7 @@
 // Masters that this node has recently used and that are not their name's directory node.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -10,7 +11,7 @@
 
 namespace interlock {
 
-// Direct-mapped, with a fixed size of 512 KiB from the first entry on. An entry is only a hint: a
+// Direct-mapped, with a fixed size of 64 KiB, which stays in cache. An entry is only a hint: a
 // node that does not master the name forwards the request to the directory node.
 class RouteCache {
  public:
@@ -18,7 +19,7 @@ class RouteCache {
     if (slots_.empty()) {
       return std::nullopt;
     }
-    const std::uint32_t slot = slots_[get_index(name)];
+    const NodeId slot = slots_[get_index(name)];
     return slot / kMaxNodeCount == get_tag(name) ? std::optional(slot % kMaxNodeCount)
                                                  : std::nullopt;
   }
@@ -35,13 +36,15 @@ class RouteCache {
   }
 
  private:
-  static constexpr std::size_t kSlotCount = 1 << 17;
+  static constexpr std::size_t kSlotCount = 1 << 15;
 
   static std::size_t get_index(const HashedName& name) { return (name.hash >> 16) % kSlotCount; }
   // Never 0, which marks an empty slot.
-  static std::uint32_t get_tag(const HashedName& name) { return (name.hash >> 40) | 1; }
+  static std::uint32_t get_tag(const HashedName& name) {
+    return std::max<std::uint32_t>(name.hash >> 54, 1);
+  }
 
-  std::vector<std::uint32_t> slots_;
+  std::vector<std::uint16_t> slots_;
 };
 
 }  // namespace interlock

@@ -72,9 +72,9 @@ class ResourceTable {
     std::uint16_t ticket = 0;
   };
 
-  static constexpr std::size_t kFilterSize = 1 << 16;
+  static constexpr std::size_t kFilterSize = 1 << 15;
 
-  static std::size_t get_filter_index(const HashedName& name) { return name.hash >> 48; }
+  static std::size_t get_filter_index(const HashedName& name) { return name.hash >> 49; }
   void prefetch_expiring() const;
   bool is_over_limit() const {
     return is_erasure_allowed_ && expiry_queue_.size() > policy_.max_idle_resource_count;
