@@ -62,7 +62,7 @@ void visit_keys(MasterPolicy& policy, auto& visit) {
   visit("remaster_threshold", policy.remaster_threshold, 1, 100);
   visit("is_delegation_enabled", policy.is_delegation_enabled);
   visit("delegation_threshold", policy.delegation_threshold, 1, 255);
-  visit("max_release_delay_ms", policy.max_release_delay, 0, 10);
+  visit("max_release_delay_ms", policy.max_release_delay, 0, 2);
   visit("delegation_lifetime_ms", policy.delegation_lifetime, 1, 3'600'000);
   visit("max_delegation_count", policy.max_delegation_count, 1, 100'000'000);
   visit("is_local_upgrade_enabled", policy.is_local_upgrade_enabled);

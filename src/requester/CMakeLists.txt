@@ -6,3 +6,5 @@ interlock_add_component(
   LIBRARIES interlock_directory)
 
 interlock_add_test(request_monitor SOURCES request_monitor_test.cpp LIBRARIES interlock_requester)
+interlock_add_test(flow_control SOURCES admission_control_test.cpp release_delay_test.cpp
+                   LIBRARIES interlock_requester)

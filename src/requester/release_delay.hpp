@@ -9,15 +9,15 @@
 namespace interlock {
 
 // A packet costs far more than a message. On a busy link, a release that nobody is known to wait
-// for is therefore held until the next message to that node, for max_delay at most. On a quiet link
-// it is sent at once. See journal/batching.md.
+// for is therefore held until the next message to that node, for max_delay at most. On a quiet
+// link, or if it writes the value block, it is sent at once. See journal/batching.md.
 class ReleaseDelay {
  public:
   ReleaseDelay(NodeContext& context, Duration max_delay)
       : context_(context), max_delay_(max_delay) {}
 
   void send_release(NodeId node, const ReleaseMessage& message, bool is_awaited) {
-    if (is_awaited || !is_busy(node)) {
+    if (is_awaited || message.written_value || !is_busy(node)) {
       context_.outbox.send(node, message);
       return;
     }

@@ -40,7 +40,6 @@ class Connection final : public PollHandler {
   const posix::FileDescriptor& get_socket() const { return socket_; }
   MonotonicTime get_start_time() const { return start_time_; }
 
-  bool is_connected() const { return is_connected_; }
   bool has_tls() const { return tls_.has_value(); }
   bool is_authenticated() const { return tls_ && tls_->is_established(); }
   bool has_failed() const { return !error_.empty(); }

@@ -36,7 +36,7 @@ class Poller {
 
   // Blocks until a descriptor is ready or `deadline` has come, and sometimes returns earlier.
   void wait_until(MonotonicTime deadline) const;
-  // Calls the handler of each ready descriptor once. Never blocks.
+  // Calls the handler of each ready descriptor once. Returns whether there was one. Never blocks.
   bool dispatch(MonotonicTime now);
 
  private:

@@ -31,7 +31,7 @@ void randomize_engine(Random& random, EngineConfig& config) {
                      .max_transaction_count = random.draw_choice({2U, 8U}),
                      .max_unanswered_request_count = random.draw_choice({1U, 4U})};
   }
-  config.policy.max_release_delay = random.draw_choice({0ms, 1ms, 10ms});
+  config.policy.max_release_delay = random.draw_choice({0ms, 1ms, 2ms});
   config.limits.request_window = random.draw_choice({1U, 3U, config.limits.request_window});
 }
 

@@ -1,0 +1,75 @@
+#include "requester/release_delay.hpp"
+
+#include <gtest/gtest.h>
+
+namespace interlock {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId kMaster = 1;
+
+class ReleaseDelayTest : public testing::Test {
+ protected:
+  // Sends packets at `interval` for 20 ms, each with a release.
+  void send_traffic(Duration interval) {
+    for (const MonotonicTime end_time = context_.now + 20ms; context_.now < end_time;) {
+      delay_.send_release(kMaster, {}, false);
+      outbox_.take_bytes(kMaster);
+      context_.now += interval;
+      delay_.advance();
+    }
+  }
+  bool is_pending() const { return outbox_.get_pending_nodes() == get_node_bit(kMaster); }
+
+  View view_;
+  Outbox outbox_;
+  std::vector<EngineEvent> events_;
+  NodeContext context_{view_, outbox_, events_, 1024, make_member_id(0, 1)};
+  ReleaseDelay delay_{context_, 1ms};
+};
+
+TEST_F(ReleaseDelayTest, SendsAtOnceOnQuietLink) {
+  send_traffic(1ms);
+  delay_.send_release(kMaster, {}, false);
+  EXPECT_TRUE(is_pending());
+}
+
+TEST_F(ReleaseDelayTest, SendsHeldReleaseAheadOfNextMessage) {
+  send_traffic(100us);
+  delay_.send_release(kMaster, {}, false);
+  EXPECT_FALSE(is_pending());
+  outbox_.send(kMaster, RecallMessage{});
+  ASSERT_TRUE(is_pending());
+  std::string_view bytes = outbox_.take_bytes(kMaster);
+  EXPECT_EQ(take_frame(bytes).type, ReleaseMessage::kType);
+  EXPECT_EQ(take_frame(bytes).type, RecallMessage::kType);
+}
+
+TEST_F(ReleaseDelayTest, HoldsNoLongerThanMaxDelay) {
+  send_traffic(100us);
+  const MonotonicTime release_time = context_.now;
+  delay_.send_release(kMaster, {}, false);
+  while (!is_pending()) {
+    context_.now = delay_.get_next_deadline();
+    ASSERT_LE(context_.now, release_time + 1ms);
+    delay_.advance();
+  }
+  EXPECT_GT(context_.now, release_time);
+}
+
+TEST_F(ReleaseDelayTest, SendsWhatAnotherRequestNeeds) {
+  send_traffic(100us);
+  delay_.send_release(kMaster, {}, true);
+  EXPECT_TRUE(is_pending());
+  outbox_.take_bytes(kMaster);
+  delay_.send_release(kMaster, {.written_value = ValueField("value")}, false);
+  EXPECT_TRUE(is_pending());
+  outbox_.take_bytes(kMaster);
+  delay_.send_release(kMaster, {}, false);
+  delay_.record_waiter(kMaster);
+  EXPECT_TRUE(is_pending());
+}
+
+}  // namespace
+}  // namespace interlock
