@@ -131,3 +131,13 @@ def test_disk_outage_delays_grants_and_not_timeouts(create_cluster):
     cluster.disk.send_signal(signal.SIGCONT)
     assert client.read_reply() > 0
     assert holder.run_command("UNLOCKALL") == 1
+
+
+def test_restart_waits_for_the_port_of_a_dying_predecessor(create_cluster):
+    cluster = create_cluster(1).start()
+    for _ in range(5):
+        predecessor = cluster.nodes[0]
+        predecessor.kill()
+        successor = cluster.start_node(0)
+        assert cluster.get_info(0)["process_id"] == successor.pid
+        predecessor.wait(TIMEOUT)

@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <memory>
+#include <thread>
 
 #include "posix/files.hpp"
 #include "posix/signals.hpp"
@@ -80,13 +81,21 @@ Result<posix::FileDescriptor> open_listener(const Address& address) {
   if (!local.is_ok()) {
     return local.get_status();
   }
-  posix::FileDescriptor socket = create_socket(*local);
-  if (bind(socket.get(), get_native_address(*local), local->size) != 0 ||
-      listen(socket.get(), SOMAXCONN) != 0) {
+  // A killed predecessor keeps its port until the kernel has freed its memory.
+  using namespace std::chrono_literals;
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + 1s;
+  while (true) {
+    posix::FileDescriptor socket = create_socket(*local);
+    if (bind(socket.get(), get_native_address(*local), local->size) == 0 &&
+        listen(socket.get(), SOMAXCONN) == 0) {
+      return socket;
+    }
     const int error_number = errno;
-    return posix::make_file_error("listen on", format_address(address), error_number);
+    if (error_number != EADDRINUSE || std::chrono::steady_clock::now() > deadline) {
+      return posix::make_file_error("listen on", format_address(address), error_number);
+    }
+    std::this_thread::sleep_for(5ms);
   }
-  return socket;
 }
 
 posix::FileDescriptor begin_connect(const SocketAddress& address) {
