@@ -35,7 +35,7 @@ TEST(NameTableTest, MatchesOrderedMap) {
     if (index == 0) {
       expected[name] = table.insert(HashedName(name));
     } else if (random() % 2 == 0) {
-      table.erase(index, HashedName(name).hash);
+      table.erase(index);
       expected.erase(name);
     }
   }

@@ -60,14 +60,6 @@ class Pool {
   bool contains(PoolIndex index) const {
     return index != 0 && index < end_ && (allocation_bits_[index / 64] & get_bit(index)) != 0;
   }
-  // Accepts 0, and any index that was ever allocated.
-  void prefetch(PoolIndex index) const {
-    if (index != 0) {
-      const char* bytes = reinterpret_cast<const char*>(&get_slot(index));
-      __builtin_prefetch(bytes);
-      __builtin_prefetch(bytes + sizeof(Slot) - 1);
-    }
-  }
   std::uint32_t get_size() const { return size_; }
 
   // Calls visit(index) for the records in `slot_count` slots from `cursor`. `visit` may allocate

@@ -31,7 +31,7 @@ void Directory::record_master(const HashedName& name, MemberId master) {
 void Directory::remove_master(const HashedName& name, MemberId master) {
   const PoolIndex index = entries_.find(name);
   if (index != 0 && entries_[index].master == master) {
-    entries_.erase(index, name.hash);
+    entries_.erase(index);
   }
 }
 
@@ -79,9 +79,9 @@ void Directory::run_slice() {
   sweep_cursor_ =
       entries_.get_records().scan(*sweep_cursor_, context_.slice_size, [this](PoolIndex index) {
         const Entry& entry = entries_[index];
-        const HashedName name(entry.name.get_view());
-        if (!context_.view.contains(entry.master) || !is_current(entry, shards_[get_shard(name)])) {
-          entries_.erase(index, name.hash);
+        if (!context_.view.contains(entry.master) ||
+            !is_current(entry, shards_[get_shard(HashedName(entry.name.get_view()))])) {
+          entries_.erase(index);
         }
       });
 }

@@ -5,8 +5,6 @@
 namespace interlock {
 namespace {
 
-constexpr std::size_t kMinPrefetchedSize = 128;
-
 // Passes the payload to `role` if `type` is that of one of Messages. Returns whether it was.
 template <typename... Messages, typename Role>
 bool dispatch_to(Role& role, MemberId sender, MessageType type, std::string_view payload) {
@@ -38,14 +36,8 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
 
 void Engine::Components::dispatch_messages(MemberId sender, std::string_view bytes) {
   while (!bytes.empty()) {
-    // A lone message has no other to overlap its cache misses with.
-    std::string_view group = bytes.substr(
-        0, bytes.size() < kMinPrefetchedSize ? bytes.size() : router.prefetch_resources(bytes));
-    bytes.remove_prefix(group.size());
-    while (!group.empty()) {
-      const Frame frame = take_frame(group);
-      dispatch_message(sender, frame.type, frame.payload);
-    }
+    const Frame frame = take_frame(bytes);
+    dispatch_message(sender, frame.type, frame.payload);
   }
 }
 

@@ -21,22 +21,6 @@ void Router::record_route(const HashedName& name, NodeId master) {
   }
 }
 
-std::size_t Router::prefetch_resources(std::string_view messages) const {
-  std::array<std::uint64_t, 32> hashes;
-  std::size_t hash_count = 0;
-  std::string_view rest = messages;
-  while (!rest.empty() && hash_count < hashes.size()) {
-    const Frame frame = take_frame(rest);
-    if (frame.type == AcquireMessage::kType || frame.type == RestoreMessage::kType) {
-      Route route;
-      Decoder(frame.payload).read(route);
-      hashes[hash_count++] = HashedName(route.name).hash;
-    }
-  }
-  master_.get_resources().prefetch(std::span(hashes).first(hash_count));
-  return messages.size() - rest.size();
-}
-
 template <typename Message>
 void Router::route_message(const Message& message) {
   const Route& route = message.route;

@@ -21,8 +21,6 @@ class Router final : public RouteResolver {
   NodeId find_route(const HashedName& name) const override;
   void record_route(const HashedName& name, NodeId master) override;
 
-  // Overlaps the cache misses of the first few routed messages. Returns the bytes it looked at.
-  std::size_t prefetch_resources(std::string_view messages) const;
   void handle(MemberId sender, const AcquireMessage& message);
   void handle(MemberId sender, const RestoreMessage& message);
   void handle(MemberId sender, const LocateMessage& message);

@@ -5,7 +5,6 @@ namespace {
 
 // Expiry runs this much late, so that one wake-up serves many resources.
 constexpr int kExpirySlackDivisor = 512;
-constexpr std::size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -21,15 +20,6 @@ PoolIndex ResourceTable::create_assigned(const HashedName& name) {
   std::uint8_t& count = assigned_counts_[get_filter_index(name)];
   count += count != UINT8_MAX ? 1 : 0;
   return index;
-}
-
-void ResourceTable::prefetch(std::span<const std::uint64_t> hashes) const {
-  for (const std::uint64_t hash : hashes) {
-    resources_.prefetch_slot(hash);
-  }
-  for (const std::uint64_t hash : hashes) {
-    resources_.prefetch_record(hash);
-  }
 }
 
 void ResourceTable::mark_busy(PoolIndex index) {
@@ -66,7 +56,7 @@ void ResourceTable::erase(PoolIndex index) {
     std::uint8_t& count = assigned_counts_[get_filter_index(name)];
     count -= count != UINT8_MAX ? 1 : 0;
   }
-  resources_.erase(index, name.hash);
+  resources_.erase(index);
   --idle_count_;
 }
 
@@ -98,20 +88,7 @@ void ResourceTable::expire_idle_resources() {
   }
 }
 
-// The oldest resources have left the cache, and the queue tells which come next.
-void ResourceTable::prefetch_expiring() const {
-  if (expiry_queue_.size() <= 2 * kPrefetchDistance) {
-    return;
-  }
-  get_records().prefetch(expiry_queue_[2 * kPrefetchDistance].index);
-  const PoolIndex index = expiry_queue_[kPrefetchDistance].index;
-  if (get_records().contains(index)) {
-    resources_.prefetch_slot(HashedName(resources_[index].name.get_view()).hash);
-  }
-}
-
 void ResourceTable::check_oldest_entry() {
-  prefetch_expiring();
   const ExpiryEntry entry = expiry_queue_.front();
   expiry_queue_.pop_front();
   if (!get_records().contains(entry.index) ||

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <span>
 
 #include "base/name_table.hpp"
 #include "directory/shard_map.hpp"
@@ -41,8 +40,6 @@ class ResourceTable {
   bool may_be_assigned(const HashedName& name) const {
     return assigned_counts_[get_filter_index(name)] != 0;
   }
-  // Starts the cache misses of find() for each hash.
-  void prefetch(std::span<const std::uint64_t> hashes) const;
   Resource& operator[](PoolIndex index) { return resources_[index]; }
   const Pool<Resource>& get_records() const { return resources_.get_records(); }
 
@@ -75,7 +72,6 @@ class ResourceTable {
   static constexpr std::size_t kFilterSize = 1 << 15;
 
   static std::size_t get_filter_index(const HashedName& name) { return name.hash >> 49; }
-  void prefetch_expiring() const;
   bool is_over_limit() const {
     return is_erasure_allowed_ && expiry_queue_.size() > policy_.max_idle_resource_count;
   }
