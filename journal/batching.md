@@ -26,6 +26,23 @@ These were temporary switches. None was committed to the main branch, since none
 The first option rarely finds a reply and a request for the same one of 7 peers. The second would need
 to exempt locks that have had a blocking notice, and even without that exemption it left p99 unchanged.
 
+## Releases that ride, second attempt
+
+The hold of 200 µs above was shorter than the mean gap between packets to one peer, about 240 µs, so it
+saved few. Commit a75e8eb holds a release for 0.5 to 1 ms, and only where that is likely to be free:
+
+- The link has carried at least two packets per millisecond.
+- The lock has had no blocking notice, and is not a delegation or a withdrawn request. A notice or recall
+  for a lock that is already gone sends the held bytes at once, and ends holding on that link for a while.
+- The release is not acknowledged, and writes no value block.
+
+By itself, p99 went from 1,613, 2,113 and 1,515 to 1,220, 1,359 and 1,146 in three interleaved rounds.
+The median handoff fell too, from 123, 137 and 76 to 96, 81 and 63, because the loop was less busy.
+
+The setting first allowed 10 ms. With that value 10 of 5,490 simulator seeds failed: a request conflicted
+with, or read the value from before, a release that was older than the simulator's bound of 6 ms. The
+range is now 0 to 2 ms, value writes are never held, and the checks are unchanged.
+
 ## A slow network
 
 The kernel had no `netem`, so the network was emulated inside the process: each received segment
@@ -53,5 +70,6 @@ minimum is used because the smoothed round trip includes delayed acknowledgement
 The trade-off is real: p99 falls by 31% where packets are dear, and rises by 14% where they are cheap,
 with 70% fewer segments. A long round trip inside one cluster usually means a tunnel, so pacing is on.
 
-In the emulation the round trip was added to the value read from `TCP_INFO`. The pacer has not yet run
-on separate hosts.
+In the emulation the round trip was added to the value read from `TCP_INFO`. On 8 machines with a
+round trip of 3 to 4 ms, p99 with the pacer was 31 ms against the `valkey` backend's 73 ms. It was not
+measured there with the pacer off.

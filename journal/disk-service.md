@@ -95,3 +95,10 @@ runs shared the host with other work (load average 45 to 66 afterwards).
 
 With real nodes, a 3 s pause of the service and a kill with a 3 s outage changed no epoch, at 8 and at 64 nodes. An
 idle node of 8 cost 1.2 to 1.3% of a core, plus 0.3 to 0.4% in the service. One of 64 cost 2.6 to 3.1%, plus 0.4 to 0.5%.
+
+## The service died with its shell
+
+The first run on separate machines never formed a cluster. `interlock disk &` ended as soon as the shell
+that started it did: nbdkit 1.32 calls `prctl(PR_SET_PDEATHSIG, SIGTERM)` even without
+`--exit-with-parent`, as `strace` showed. Every local test had kept the parent alive. The plugin now
+restores the setting that the process had before, and a test starts the service from a shell that exits.

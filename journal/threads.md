@@ -68,9 +68,9 @@ The longer mutex spin made no measurable difference to `ticketing` or `rows`. Wi
 threads the rate stays near 70,000/s in every variant. The likely bound is the one thread that issues
 every wake-up; it was not profiled. High rates need a completion queue.
 
-## What bounds p99 now
+## What bounded p99 next
 
-In the last sitting p99 was 1,606 (1,491 to 1,638), and the `valkey` backend's, on Debian's Redis, was 1,851
+At that point p99 was 1,606 (1,491 to 1,638), and the `valkey` backend's, on Debian's Redis, was 1,851
 (1,753 to 2,179). The medians were 285 and 713.
 
 **Wrong guess: that the tail comes from stalls.** Timing every phase of the loop on two nodes found at
@@ -85,9 +85,44 @@ The tail is queueing on the node's one thread:
 
 At peak that thread is about 75% busy: 30% in `send` (which on loopback includes the receiver's TCP
 processing), 10% in `recv`, 10% in libssl and libcrypto, and 11% in the engine and the load generator.
-Halving its cost per request should give about the second row. Not tried: moving `send` to a second
-thread, and a cheaper TLS record layer. Several engine shards were not built, because the engine is
-under a sixth of the thread's work.
+Halving its cost per request should give about the second row. Several engine shards were not built,
+because the engine is under a sixth of the thread's work.
+
+## The cost of one packet
+
+The `none` backend sends 2.3 times as many messages as Interlock and still had the lower p99 (877 against
+1,098), so the loss was per packet. Each candidate got a temporary switch. The table gives p99 in three
+interleaved rounds of 2.5 s; each row differs from the second in one way. The host was disturbed during
+the first round.
+
+| Variant | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Releases sent at once | 1,613 | 2,113 | 1,515 |
+| Releases ride on other traffic ([batching.md](batching.md)) | 1,220 | 1,359 | 1,146 |
+| No encryption after the handshake (to measure only) | 724 | 610 | 561 |
+| Spin on `epoll_wait` itself, and yield every 16th step | 1,449 | 1,236 | 835 |
+| Never suspend spinning, with a window of 2 ms | 1,081 | 925 | 1,081 |
+| All three | 765 | 477 | 462 |
+| `valkey` backend | 5,767 | 1,581 | 1,318 |
+
+**Wrong guess: that 11% of the thread could be worth only 11% of the latency.** libssl and libcrypto had
+that share of the samples, yet removing them halved p99. OpenSSL 3.0 looks up cipher parameters by name
+for every record (`strcmp` was among the top symbols). The likely reasons for the larger effect are that
+this work lies on all four legs of a round trip, and that the thread ran near saturation.
+
+Encryption cannot go, so the options were GnuTLS for the whole connection, kernel TLS (which a host may
+lack, and which would need a fallback), and keeping OpenSSL's handshake while protecting the records with
+a plain AES-GCM. Only the last was built, with Nettle, which libnbd already depends on. It is 150 lines,
+the bytes on the wire are unchanged, and the tests exchange records with OpenSSL in both directions.
+
+| Commit | p50, three runs | p99, three runs | Idle round trip |
+|---|---|---|---|
+| 22689bd: records through Nettle | 98, 117, 116 | 387, 466, 464 | 65 to 102 |
+| da9a9e9: also spin on the loop, a window of 500 µs, suspension after 16 ms lost | 88, 88, 87 | 344, 358, 342 | 18 to 19 |
+| `valkey` backend, in the runs of the first row | 532, 503, 466 | 1,417, 1,302, 1,245 | 74 to 83 |
+
+The price of spinning is one busy core per node at peak. Moving `send` to a second thread was not tried,
+since the target was met without a second busy core.
 
 ## Idle cost
 
