@@ -39,12 +39,15 @@ TlsContext::TlsContext(std::filesystem::path key_file, std::vector<PresharedKey>
   SSL_CTX* context = context_.get();
   INTERLOCK_CHECK(
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+          SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
           SSL_CTX_set_ciphersuites(context, kCipherSuiteName) == 1 &&
           SSL_CTX_set1_groups_list(context, kKeyExchangeGroupName) == 1,
       "OpenSSL does not support TLS 1.3 with {} and {}", kCipherSuiteName, kKeyExchangeGroupName);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // The host's openssl.cnf may have disabled TLS 1.3, or required client certificates.
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_NO_TLSv1_3);
+  SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_keylog_callback(context, TlsStream::receive_secret);
   SSL_CTX_set_app_data(context, this);
