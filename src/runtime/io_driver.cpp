@@ -41,6 +41,7 @@ void IoDriver::set_blocked_nodes(NodeMask nodes) {
     const std::lock_guard lock(mutex_);
     if (transport_) {
       transport_->set_blocked_nodes(nodes);
+      timer_.set_deadline(read_clock());  // The transport's deadline has moved to now.
     }
   }
   run_iteration();
