@@ -1,5 +1,6 @@
 """Partitions and resets under load, with each process in a network namespace of its own."""
 
+import subprocess
 import time
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from support.fault_cluster import DISK, LEASE_PERIOD, SUSPICION_TIMEOUT, start_fault_cluster
 from support.namespaces import DROP, REJECT_ICMP, REJECT_TCP, list_links, list_two_way_links
 from support.survival import check_survival
-from support.waiting import wait_until
+from support.waiting import TIMEOUT, wait_until
 
 NODE_IDS = range(8)
 
@@ -61,6 +62,28 @@ def test_losers_do_not_rejoin_until_the_partition_heals(partition):
         epoch = cluster.get_info(check.survivor_ids[0])["epoch"]
         time.sleep(4)  # Twice the first rejoin delay.
         assert cluster.get_info(check.survivor_ids[0])["epoch"] == epoch
+        cluster.network.heal()
+        cluster.wait_for_members(NODE_IDS)
+        check.load.wait_for_commits(NODE_IDS)
+
+
+@pytest.mark.parametrize("partition", ["four_four", "one_link"])
+def test_losers_that_are_admitted_while_the_partition_persists_displace_nobody(partition):
+    """`interlock admit` skips the probes, so each loser rejoins into the partition."""
+    links, victim_ids = PARTITIONS[partition]
+    with (start_fault_cluster(8, has_network=True) as cluster,
+          check_survival(cluster, victim_ids) as check):
+        cluster.network.block(links, VERDICTS["drop"])
+        check.wait_for_takeover()
+        check.wait_for_fence_notices()
+        for victim_id in victim_ids:
+            subprocess.run([*cluster.network.hosts[DISK].prefix, cluster.binary, "admit",
+                            str(victim_id), "--config", cluster.config_file],
+                           check=True, timeout=TIMEOUT)
+        wait_until(lambda: all(cluster.get_info(victim_id)["rejoin_count"] >= 2
+                               for victim_id in victim_ids),
+                   f"nodes {victim_ids} have rejoined and have been evicted again")
+        check.load.wait_for_commits(check.survivor_ids, count=50)
         cluster.network.heal()
         cluster.wait_for_members(NODE_IDS)
         check.load.wait_for_commits(NODE_IDS)
