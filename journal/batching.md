@@ -26,7 +26,7 @@ These were temporary switches. None was committed to the main branch, since none
 The first option rarely finds a reply and a request for the same one of 7 peers. The second would need
 to exempt locks that have had a blocking notice, and even without that exemption it left p99 unchanged.
 
-## Releases that ride, second attempt
+## Piggybacked releases, second attempt
 
 The hold of 200 µs above was shorter than the mean gap between packets to one peer, about 240 µs, so it
 saved few. Commit a75e8eb holds a release for 0.5 to 1 ms, and only where that is likely to be free:

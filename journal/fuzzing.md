@@ -37,7 +37,7 @@ that driver ran another 199,000 inputs without a finding.
 - libFuzzer's entropic schedule took 42% of the engine fuzzer's time. `-entropic=0` took it from about 30 to 54
   inputs per second.
 - The transport fuzzer manages under 30 inputs per second. The first guess was the TLS context; it is the handshake,
-  for which this host's OpenSSL configuration selects P-384. Hence the separate `session` fuzzer, 370 times as fast.
+  for which the host's OpenSSL configuration then selected P-384. Hence the separate `session` fuzzer, 370 times as fast.
 - Clang 14 cannot compile the deadlock detector's coroutines with `-fsanitize=function`, so that check is off.
 - A fixed seed did not make runs repeat. Without mutations from compared values, four of the seven do. `socket` has
   real threads; why `config` and `trace` still drift was not found.

@@ -39,8 +39,8 @@ caught), so established members choose first. The flag lives in the slot: in the
 cost a swap and n² announcements per join. Without backoff the rejoin test failed and the test
 program was stopped after 10 minutes and 4.8 GB of join and eviction loops.
 
-The cap of 16 s trades disturbance against the time to rejoin after a heal. A connection probe
-before the join would remove both, but the transport connects only incarnations in the record.
+The cap of 16 s trades disturbance against the time to rejoin after a heal. A probe before the
+join removes both, and was [added later](#probes-before-a-rejoin).
 
 ## Bounding departures
 

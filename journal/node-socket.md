@@ -61,7 +61,7 @@ hiredis has a reader for replies, and it allocates an object per element and has
 So arrays have a parser of their own, which returns views into the input. Inline commands go through `sdssplitargs`, to get
 the quoting of Redis.
 
-## Cases that the contract leaves open
+## Edge cases
 
 | Case | Choice |
 |---|---|

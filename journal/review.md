@@ -1,7 +1,7 @@
 # Review of the code and its assumptions
 
-A reader who wrote none of the code checked it against the contract, and against the manuals of
-the libraries and the kernel.
+The code was read against the [guarantees](../docs/guarantees.md), and against the manuals of the
+libraries and the kernel.
 
 ## Faults
 
@@ -9,8 +9,9 @@ the libraries and the kernel.
 |---|---|---|
 | A write to a read-only image returned `fenced`, which ends the node's lease. | The service passed the file system's error number to nbdkit. NBD has few error codes, and `EPERM` is the one that means fenced. | File errors travel as `ENOSPC` or `EIO`, so the service's log no longer tells the others apart. `ReportsReadOnlyImageAsIoErrorAndNotAsFence` seals the image under a running service. |
 | A disk whose address is a host name could listen on loopback alone. | The launcher had its own copy of the listener code, which bound the name's first address. Debian resolves a host's own name to 127.0.1.1. The nodes' copy already handled that. | One listener for both. `test_disk_with_a_host_name_listens_on_every_interface`. |
+| With `MaxProtocol = TLSv1.2`, `Protocol = -TLSv1.3` or `VerifyMode = Require` in the host's `openssl.cnf`, no node could connect, and the log blamed the key file. | The TLS context inherited those three settings. | It overrides them. `test_openssl_configuration.py`. A security level above 3 still refuses AES-128. |
 
-Both tests fail without their fix.
+The first two tests fail without their fix. The third fault was reproduced with `interlock cluster`.
 
 ## Assumptions
 
@@ -61,6 +62,9 @@ Two tests of the fault suite had been changed too:
 | Overload | The old limit of 16 MiB was below a connection's documented 20 MiB of buffers, so the test was wrong. But the smaller limits were needless for try-locks, and they dropped the case of 40,000 waits. | Try-locks have the original limits. The long queue is back, with an allowance for 8 wait-for graphs. That allowance is too large to expose a small leak, which the case with small limits does. |
 
 Both files then passed 3 runs of 3, at a load average of about 40.
+
+Once nodes probed before a rejoin, the 4-4 and one-link partitions no longer tested a rejoin into a
+lasting partition. A new test forces that rejoin with `interlock admit`.
 
 ## Structure
 

@@ -98,7 +98,7 @@ the first round.
 | Variant | Round 1 | Round 2 | Round 3 |
 |---|---|---|---|
 | Releases sent at once | 1,613 | 2,113 | 1,515 |
-| Releases ride on other traffic ([batching.md](batching.md)) | 1,220 | 1,359 | 1,146 |
+| Releases piggybacked on other traffic ([batching.md](batching.md)) | 1,220 | 1,359 | 1,146 |
 | No encryption after the handshake (to measure only) | 724 | 610 | 561 |
 | Spin on `epoll_wait` itself, and yield every 16th step | 1,449 | 1,236 | 835 |
 | Never suspend spinning, with a window of 2 ms | 1,081 | 925 | 1,081 |

@@ -11,7 +11,8 @@ These were settled by reasoning, unless a measurement is given.
 
 - **OpenSSL on memory buffers.** On a socket it writes each record separately, reads each header
   separately, and can raise SIGPIPE. With a custom BIO, any number of records costs one system call.
-  libssl and libcrypto still take about 10% of a node's thread at peak.
+  libssl and libcrypto still took about 10% of a node's thread at peak, so Nettle now protects the
+  records ([threads.md](threads.md)).
 - **Byte offsets, acknowledged in each segment header.** Sequence numbers per message would need
   the transport to number every message. An offset costs 8 bytes per packet.
 - **The newer incarnation is the client.** If both sides connected, they would need a rule for

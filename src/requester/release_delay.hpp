@@ -1,4 +1,4 @@
-// Lets releases ride on other traffic to their master.
+// Piggybacks releases on other traffic to their master.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The compatibility matrix as the specification prints it. Deliberately not lock/mode.hpp.
+// The compatibility matrix as docs/guarantees.md prints it. Deliberately not lock/mode.hpp.
 #pragma once
 
 #include <algorithm>

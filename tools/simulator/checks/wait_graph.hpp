@@ -1,4 +1,4 @@
-// The deadlock oracle: the wait-for graph of the specification, and a brute-force execution of the
+// The deadlock oracle: the wait-for graph of docs/deadlocks.md, and a brute-force execution of the
 // grant rule that must agree with it.
 #pragma once
 
