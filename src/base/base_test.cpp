@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <interlock/types.hpp>
 #include <map>
 #include <random>
@@ -44,10 +45,8 @@ TEST(NameTableTest, MatchesOrderedMap) {
 
 TEST(PoolTest, ScansLiveRecordsInSlices) {
   Pool<Record> pool;
-  std::vector<PoolIndex> expected;
-  for (int count = 0; count < 3000; ++count) {
-    expected.push_back(pool.allocate());
-  }
+  std::vector<PoolIndex> expected(3000);
+  std::generate(expected.begin(), expected.end(), [&] { return pool.allocate(); });
   std::erase_if(expected,
                 [&](PoolIndex index) { return index % 3 == 0 && (pool.free(index), true); });
   std::vector<PoolIndex> visited;
