@@ -1,5 +1,5 @@
-// Every transaction locks one table and then rows in descending order, and only the single PW holder
-// of a row converts. No cycle can form, so any deadlock error here is false.
+// Every transaction locks one table and then rows in descending order, and only the single PW
+// holder of a row converts. No cycle can form, so any deadlock error here is false.
 #include <algorithm>
 #include <cmath>
 
