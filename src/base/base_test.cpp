@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <interlock/types.hpp>
@@ -57,6 +59,24 @@ TEST(PoolTest, ScansLiveRecordsInSlices) {
   EXPECT_FALSE(pool.contains(0));
   EXPECT_FALSE(pool.contains(UINT32_MAX));
   EXPECT_EQ(pool.allocate(), 3000U);
+}
+
+TEST(PoolTest, UnmapsItsChunksWhenDestroyed) {
+  const std::size_t page_size = ::sysconf(_SC_PAGESIZE);
+  const auto is_mapped = [page_size](char* address) {
+    unsigned char residency = 0;
+    return ::mincore(address - reinterpret_cast<std::uintptr_t>(address) % page_size, 1,
+                     &residency) == 0;
+  };
+  char* last_record = nullptr;
+  {
+    Pool<Record> pool;
+    for (int count = 0; count < 5000; ++count) {
+      last_record = reinterpret_cast<char*>(&pool[pool.allocate()]);
+    }
+    ASSERT_TRUE(is_mapped(last_record));
+  }
+  EXPECT_FALSE(is_mapped(last_record));
 }
 
 TEST(IndexListTest, KeepsOrderThroughErasure) {

@@ -1,13 +1,13 @@
 // Records addressed by 32-bit indexes.
 #pragma once
 
-#include <array>
 #include <cassert>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
+
+#include "base/page_buffer.hpp"
 
 namespace interlock {
 
@@ -34,7 +34,8 @@ class Pool {
     } else {
       index = end_++;
       if (index / kChunkSize == chunks_.size()) {
-        chunks_.emplace_back(new Chunk);
+        // Most pools never outgrow one chunk, which is not worth a system call.
+        chunks_.emplace_back(kChunkSize * sizeof(Slot), chunks_.empty() ? SIZE_MAX : 0);
         allocation_bits_.resize(chunks_.size() * kChunkSize / 64);
       }
     }
@@ -83,16 +84,14 @@ class Pool {
   static constexpr std::uint32_t kChunkSize = 1024;
 
   union Slot {
-    Slot() {}
-    ~Slot() {}
+    ~Slot() = delete;
     Record record;
     PoolIndex next_free;
   };
-  using Chunk = std::array<Slot, kChunkSize>;
 
   static std::uint64_t get_bit(PoolIndex index) { return std::uint64_t{1} << index % 64; }
   Slot& get_slot(PoolIndex index) const {
-    return (*chunks_[index / kChunkSize])[index % kChunkSize];
+    return reinterpret_cast<Slot*>(chunks_[index / kChunkSize].get_data())[index % kChunkSize];
   }
   // AddressSanitizer cannot see the use of a free slot, so builds without NDEBUG check for it.
   Record& get_record(PoolIndex index) const {
@@ -100,7 +99,7 @@ class Pool {
     return get_slot(index).record;
   }
 
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  std::vector<PageBuffer> chunks_;
   std::vector<std::uint64_t> allocation_bits_;
   PoolIndex end_ = 1;
   PoolIndex first_free_ = 0;

@@ -3,8 +3,9 @@
 
 #include <algorithm>
 #include <cstring>
-#include <memory>
 #include <string_view>
+
+#include "base/page_buffer.hpp"
 
 namespace interlock::transport {
 
@@ -15,14 +16,14 @@ class ByteQueue {
   bool is_empty() const { return begin_ == end_; }
   std::size_t get_size() const { return end_ - begin_; }
   // Valid until the next call that changes the queue.
-  std::string_view get_bytes() const { return {storage_.get() + begin_, get_size()}; }
+  std::string_view get_bytes() const { return {storage_.get_data() + begin_, get_size()}; }
 
   // Returns space for `size` bytes at the end. commit() adds a prefix of it to the queue.
   char* reserve(std::size_t size) {
-    if (end_ + size > capacity_) [[unlikely]] {
+    if (end_ + size > storage_.get_size()) [[unlikely]] {
       relocate(get_size() + size);
     }
-    return storage_.get() + end_;
+    return storage_.get_data() + end_;
   }
   void commit(std::size_t size) { end_ += size; }
 
@@ -35,7 +36,7 @@ class ByteQueue {
     begin_ += size;
     if (is_empty()) {
       begin_ = end_ = 0;
-      if (capacity_ > kMaxIdleCapacity) [[unlikely]] {
+      if (storage_.get_size() > kMaxIdleCapacity) [[unlikely]] {
         *this = {};
       }
     }
@@ -49,20 +50,19 @@ class ByteQueue {
   void relocate(std::size_t required_size) {
     const std::string_view bytes = get_bytes();
     const std::size_t capacity = std::max(2 * required_size, kMinCapacity);
-    if (capacity <= capacity_ && capacity_ <= std::max(4 * capacity, kMaxIdleCapacity)) {
-      std::memmove(storage_.get(), bytes.data(), bytes.size());
+    if (capacity <= storage_.get_size() &&
+        storage_.get_size() <= std::max(4 * capacity, kMaxIdleCapacity)) {
+      std::memmove(storage_.get_data(), bytes.data(), bytes.size());
     } else {
-      capacity_ = capacity + capacity / 2;
-      auto storage = std::make_unique_for_overwrite<char[]>(capacity_);
-      std::copy(bytes.begin(), bytes.end(), storage.get());
+      PageBuffer storage(capacity + capacity / 2);
+      std::copy(bytes.begin(), bytes.end(), storage.get_data());
       storage_ = std::move(storage);
     }
     begin_ = 0;
     end_ = bytes.size();
   }
 
-  std::unique_ptr<char[]> storage_;
-  std::size_t capacity_ = 0;
+  PageBuffer storage_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
 };
