@@ -131,3 +131,10 @@ Four planted bugs needed more than 4,700 seeds, so the 5,000 of CTest catch them
 Seeds 0 to 99,999 passed at the commit "Allow for the admission window in the answer deadline":
 110 simulated hours, 32 million grants, 957,000 deadlock victims and 1.45 million rebuilds, counted
 once per node. The run took 15.5 CPU minutes, and 3 min 34 s on 16 threads of a loaded machine.
+
+## A false leak
+
+After resources began to move on a join, 1 of 100,000 seeds (96554) reported two leaked resources. No
+resource had moved in it. A partition of 1.002 s had caused an eviction 40 ms after it healed, the workload
+had finished meanwhile, and the recovery handler then adopted two locks that nobody was left to release. The
+scenario now waits for the cluster to be stable again and drains a second time. The leak check is unchanged.

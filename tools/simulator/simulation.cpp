@@ -72,6 +72,9 @@ void run_scenario(CheckedCluster& cluster, Random& random, Duration network_dela
   schedule.run_faults();
   cluster.get_scheduler().run_for(workload.start_burst() + 100ms);
   workload.drain_sessions();
+  // An eviction can be decided just as its fault ends, and its handler then adopts locks late.
+  cluster.wait_until_stable();
+  workload.drain_sessions();
   // A delegation expires first, and then its resource. Either may take two sweeps.
   cluster.wait_until_empty(4 * kMaxLifetime + 2s);
 }
