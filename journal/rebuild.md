@@ -46,5 +46,18 @@ These were compared on paper, by listing the races of each. Only the last was bu
 ## What it gives up
 
 A graceful leave does not hand over value blocks, so one that only NL and CR locks keep becomes
-invalid. A resource that always has a lock stays with its rebuilt master after the old node rejoins,
-and then costs a third hop.
+invalid.
+
+## Moving locked resources to a joiner
+
+At first a resource that always had a lock stayed with its rebuilt master after the old node rejoined. I
+expected that to cost only a third hop. The audit showed more: after repeated partitions, long-lived nodes
+mastered up to 426,000 resources and rejoined ones as few as 30,000, against a share of 250,000, and their
+memory differed accordingly.
+
+A migration protocol of its own would have to forward messages that are in flight to the old master. The
+rebuild already has a barrier and a way to report locks, so a master now sends `Unbind` instead of
+`Register`, forgets the resource, and ignores late updates. The requester treats the lock as lost. Only the
+value block needed care, since a join must not invalidate it. `Unbind` carries the master's copy and a count
+of the lock's writes, from which the requester knows whether its own copy is newer. A writer among other
+holders is not moved, because its release could cross the move with a value that they would never learn.

@@ -62,7 +62,8 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
                   LocateMessage>(router, sender, type, payload) ||
       dispatch_to<ReleaseMessage, UpdateMessage, SplitMessage>(master, sender, type, payload) ||
       dispatch_to<GrantedMessage, RefusedMessage, QueuedMessage, BoundMessage, BlockingMessage,
-                  ReleasedMessage, RecallMessage>(requester, sender, type, payload) ||
+                  ReleasedMessage, RecallMessage, UnbindMessage>(requester, sender, type,
+                                                                 payload) ||
       dispatch_to<LocatedMessage>(locator, sender, type, payload) ||
       dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage>(
           rebuild, sender, type, payload);

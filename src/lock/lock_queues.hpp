@@ -24,6 +24,9 @@ struct MasterLock {
   bool is_recallable : 1 = false;
   // Its owner has departed, and an adoption has already invalidated the value block for it.
   bool is_adopted : 1 = false;
+  bool is_delegation : 1 = false;
+  // Writes of the value block, modulo 16. At most two are ever in flight.
+  std::uint8_t write_count : 4 = 0;
 };
 
 struct PendingRequest {

@@ -40,6 +40,9 @@ void Master::handle(PoolIndex resource_index, const AcquireMessage& message) {
 }
 
 void Master::handle(MemberId sender, const UpdateMessage& message) {
+  if (find_lock(sender, message.handle, message.lock) == 0) {
+    return;  // It crossed an UnbindMessage, so the requester repeats it to the next master.
+  }
   const PoolIndex lock = get_held_lock(sender, message.handle, message.lock);
   const PoolIndex resource_index = queues_.get_lock(lock).resource;
   Resource& resource = resources_[resource_index];
@@ -49,6 +52,7 @@ void Master::handle(MemberId sender, const UpdateMessage& message) {
   }
   if (message.written_value) {
     values_.assign(resource.value, *message.written_value);
+    ++queues_.get_lock(lock).write_count;
   }
   queues_.withdraw_request(resource.queues, lock);
   queues_.set_held_mode(resource.queues, lock, message.held_mode);
@@ -69,7 +73,7 @@ void Master::handle(MemberId sender, const UpdateMessage& message) {
 }
 
 void Master::handle(MemberId sender, const ReleaseMessage& message) {
-  // The lock is unknown if this release crossed its refusal.
+  // The lock is unknown if this release crossed its refusal or its UnbindMessage.
   if (const PoolIndex lock = find_lock(sender, message.handle, message.lock)) {
     const PoolIndex resource_index = queues_.get_lock(lock).resource;
     Resource& resource = resources_[resource_index];
@@ -157,7 +161,8 @@ void Master::decide_delegation(Resource& resource, PoolIndex lock, ModeRequest r
     return;
   }
   queues_.set_held_mode(resource.queues, lock, request.mode, true);
-  const MasterLock& record = queues_.get_lock(lock);
+  MasterLock& record = queues_.get_lock(lock);
+  record.is_delegation = true;
   context_.send(record.owner, GrantedMessage{.handle = lock,
                                              .lock = record.id,
                                              .attempt = request.attempt,

@@ -35,6 +35,9 @@ class Master final : private QueueListener {
   // nodes' requests. resume_granting() starts to purge their locks and to unfreeze resources.
   void install_view(bool has_lost_member);
   void resume_granting();
+  // Has the holders of a quiet resource restore their locks at its new directory node, and erases
+  // it. Returns false, and changes nothing, if the resource must stay.
+  bool relinquish_resource(PoolIndex resource);
   bool has_background_work() const;
   void run_slice();
   // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`.
@@ -71,6 +74,7 @@ class Master final : private QueueListener {
   // A holder on one of `silent_nodes` counts as departed.
   bool has_departed_holder(const Resource& resource, ModeMask modes,
                            NodeMask silent_nodes = 0) const;
+  std::vector<PoolIndex> list_movable_locks(const Resource& resource) const;
   void withdraw_departed_request(PoolIndex pending);
   void purge_departed_lock(PoolIndex lock);
   void unfreeze_resource(PoolIndex resource);

@@ -4,6 +4,11 @@
 #include "master/master.hpp"
 
 namespace interlock {
+namespace {
+
+constexpr std::size_t kMaxMovedLockCount = 16;
+
+}  // namespace
 
 PoolIndex Master::create_frozen_resource(const HashedName& name) {
   const PoolIndex index = resources_.create(name);
@@ -79,6 +84,47 @@ bool Master::decide_adoption(Resource& resource, PoolIndex lock, ModeRequest req
                           record.is_adopted = !context_.view.contains(record.owner);
                         });
   queues_.grant(resource.queues, lock, request);
+  return true;
+}
+
+// Returns every lock of the resource, or none if it must stay. A writer must be alone, since its
+// release could cross the move with a value that the other holders would never learn.
+std::vector<PoolIndex> Master::list_movable_locks(const Resource& resource) const {
+  if (resource.is_assigned || resource.is_frozen || LockQueues::has_requests(resource.queues)) {
+    return {};
+  }
+  const Pool<MasterLock>& records = queues_.get_locks();
+  std::vector<PoolIndex> locks;
+  bool has_writer = false;
+  for (const Mode mode : kAllModes) {
+    const IndexList<MasterLock>& holders = resource.queues.holders[get_mode_index(mode)];
+    for (PoolIndex lock = holders.get_front(); lock != 0; lock = holders.get_next(records, lock)) {
+      const MasterLock& record = records[lock];
+      if (record.is_recallable || record.is_delegation || !context_.view.contains(record.owner) ||
+          locks.size() == kMaxMovedLockCount) {
+        return {};
+      }
+      has_writer = has_writer || can_write_value(mode);
+      locks.push_back(lock);
+    }
+  }
+  return has_writer && locks.size() > 1 ? std::vector<PoolIndex>() : locks;
+}
+
+bool Master::relinquish_resource(PoolIndex resource_index) {
+  Resource& resource = resources_[resource_index];
+  const std::vector<PoolIndex> locks = list_movable_locks(resource);
+  if (locks.empty()) {
+    return false;
+  }
+  for (const PoolIndex lock : locks) {
+    const MasterLock& record = queues_.get_lock(lock);
+    context_.send(record.owner,
+                  UnbindMessage{record.id, record.write_count, values_.get_field(resource.value)});
+    queues_.destroy_lock(resource.queues, lock);
+  }
+  values_.clear(resource.value);
+  resources_.erase(resource_index);
   return true;
 }
 

@@ -56,8 +56,8 @@ void ResourceTable::erase(PoolIndex index) {
     std::uint8_t& count = assigned_counts_[get_filter_index(name)];
     count -= count != UINT8_MAX ? 1 : 0;
   }
+  idle_count_ -= resources_[index].is_idle ? 1 : 0;
   resources_.erase(index);
-  --idle_count_;
 }
 
 void ResourceTable::schedule_expiry(PoolIndex index) {

@@ -49,7 +49,7 @@ class ResourceTable {
   void mark_busy(PoolIndex index);
   // May erase any idle resource, this one included.
   void mark_idle(PoolIndex index);
-  // Needs can_erase(index). Tells the directory node, if that is another node.
+  // Needs a resource without locks or value. Tells the directory node, if that is another node.
   void erase(PoolIndex index);
   bool can_erase(PoolIndex index) const {
     return is_erasure_allowed_ && resources_[index].is_idle && !resources_[index].is_frozen;

@@ -182,4 +182,13 @@ struct RestorationDoneMessage {
   std::uint32_t epoch = 0;
 };
 
+// The sender has given up the lock's resource to its new directory node. The requester restores the
+// lock there. `value` is the latest if the sender has had all `write_count` writes of this lock.
+struct UnbindMessage {
+  static constexpr MessageType kType = 21;
+  LockId lock = LockId::none;
+  std::uint8_t write_count = 0;
+  ValueField value;
+};
+
 }  // namespace interlock

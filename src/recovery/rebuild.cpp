@@ -92,6 +92,7 @@ void Rebuild::enter_phase(RebuildPhase phase) {
       break;
     case RebuildPhase::restoring:
       roles_.directory.finish_registration();
+      roles_.requester.restore_unbound_locks();
       break;
     case RebuildPhase::fencing:
       roles_.master.get_resources().set_erasure_allowed(true);
@@ -118,7 +119,9 @@ void Rebuild::report_local_progress() {
     has_reported_registration_ = true;
     context_.outbox.broadcast(view.nodes, RegistrationDoneMessage{view.epoch});
   }
-  if (!has_reported_restoration_ && roles_.requester.is_restoration_done()) {
+  // Until every registration is in, a master may still unbind locks.
+  if (!has_reported_restoration_ && phase_ == RebuildPhase::restoring &&
+      roles_.requester.is_restoration_done()) {
     has_reported_restoration_ = true;
     context_.outbox.broadcast(view.nodes, RestorationDoneMessage{view.epoch});
   }
@@ -143,7 +146,11 @@ void Rebuild::register_resource(PoolIndex resource) {
   const HashedName name(roles_.master.get_resources()[resource].name.get_view());
   const ShardId shard = get_shard(name);
   const NodeId owner = roles_.directory.get_shard_map().get_owner(shard);
-  if (unregistered_shards_.test(shard) && owner != context_.get_local_node()) {
+  if (!unregistered_shards_.test(shard) || owner == context_.get_local_node()) {
+    return;
+  }
+  // A moved resource is frozen until the rebuild ends, which after a failure would take too long.
+  if (!context_.view.departures.empty() || !roles_.master.relinquish_resource(resource)) {
     context_.outbox.send(owner, RegisterMessage{context_.view.epoch, name.bytes});
   }
 }

@@ -47,7 +47,7 @@ void MasterLink::send_restore(PoolIndex lock, NodeId node) {
   RestoreMessage message{.route = begin_route(record, node, true),
                          .lock = table_.get_lock_id(lock),
                          .held_mode = record.held_mode};
-  if (record.held_mode > Mode::CR) {
+  if (record.held_mode > Mode::CR || record.has_latest_value) {
     message.value = table_.get_values().get_field(record.value);
   }
   if (record.request != 0 && table_.get_request(lock).sequence != 0) {
@@ -73,6 +73,7 @@ std::optional<ValueField> MasterLink::take_written_value(LockRecord& record) {
     return std::nullopt;
   }
   record.has_unsent_value = false;
+  ++record.write_count;
   return std::optional<ValueField>(std::in_place, table_.get_values().get_field(record.value));
 }
 
@@ -130,6 +131,8 @@ bool MasterLink::bind_lock(PoolIndex lock, MemberId master, MasterHandle handle)
   record.binding = Binding::bound;
   record.master = master;
   record.handle = handle;
+  record.write_count = 0;
+  record.has_latest_value = false;
   if (record.is_released) {
     send_release(lock);
     return false;
@@ -138,6 +141,16 @@ bool MasterLink::bind_lock(PoolIndex lock, MemberId master, MasterHandle handle)
     send_update(lock);
   }
   return true;
+}
+
+void MasterLink::unbind_lock(PoolIndex lock, const UnbindMessage& message) {
+  LockRecord& record = table_[lock];
+  // With a write in flight, this lock's own copy is the latest.
+  if (message.write_count == record.write_count) {
+    table_.get_values().assign(record.value, message.value);
+  }
+  record.has_latest_value = true;
+  record.master = MemberId::none;
 }
 
 void MasterLink::forget_master(PoolIndex lock) {

@@ -39,6 +39,8 @@ class MasterLink {
 
   // Records a master's answer. Returns false if the lock was released, and may now be destroyed.
   bool bind_lock(PoolIndex lock, MemberId master, MasterHandle handle);
+  // Makes a bound lock lost, as if its master had departed.
+  void unbind_lock(PoolIndex lock, const UnbindMessage& message);
   // The master has refused and forgotten the lock.
   void forget_master(PoolIndex lock);
   // Destroys the record of a released lock that no master knows any more.

@@ -50,6 +50,8 @@ struct LockRecord {
   bool is_restoring : 1 = false;
   bool has_unsent_change : 1 = false;
   bool has_unsent_value : 1 = false;
+  bool has_latest_value : 1 = false;  // Whatever its mode, from an UnbindMessage until it is bound.
+  std::uint8_t write_count : 4 = 0;   // See MasterLock::write_count.
   bool has_staged_value : 1 = false;
   bool is_upgradable : 1 = false;
   bool is_attached : 1 = false;

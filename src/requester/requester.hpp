@@ -53,6 +53,7 @@ class Requester {
   void handle(MemberId sender, const BlockingMessage& message);
   void handle(MemberId sender, const ReleasedMessage& message);
   void handle(MemberId sender, const RecallMessage& message);
+  void handle(MemberId sender, const UnbindMessage& message);
 
   // Timers, sliced work and rebuilds, in requester_background.cpp.
   MonotonicTime get_next_deadline() const;
@@ -60,6 +61,8 @@ class Requester {
   void install_view();
   // Needs every flush marker of the epoch.
   void begin_restoration();
+  // Begins it again if a master has unbound a lock meanwhile.
+  void restore_unbound_locks();
   // After begin_restoration(): whether every lost lock has a master again.
   bool is_restoration_done() const;
   void allow_adoptions() { link_.allow_adoptions(); }
@@ -133,6 +136,7 @@ class Requester {
   // Pending requests are resent first, since somebody waits for them.
   ScanCursor request_cursor_;
   ScanCursor lock_cursor_;
+  bool has_unbound_lock_ = false;
 };
 
 }  // namespace interlock

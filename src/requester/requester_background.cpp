@@ -52,6 +52,26 @@ void Requester::install_view() {
 void Requester::begin_restoration() {
   request_cursor_ = 0;
   lock_cursor_ = 0;
+  has_unbound_lock_ = false;
+}
+
+void Requester::restore_unbound_locks() {
+  if (has_unbound_lock_) {
+    begin_restoration();
+  }
+}
+
+void Requester::handle(MemberId sender, const UnbindMessage& message) {
+  const PoolIndex lock = table_.find_record(message.lock);
+  if (lock == 0 || table_[lock].is_released) {
+    return;  // Its release is in flight.
+  }
+  const LockRecord& record = table_[lock];
+  if (record.binding != Binding::bound || record.master != sender || record.is_delegation()) {
+    throw ProtocolError("a master unbinds a lock that is not bound to it");
+  }
+  link_.unbind_lock(lock, message);
+  has_unbound_lock_ = true;
 }
 
 bool Requester::is_restoration_done() const {

@@ -27,7 +27,7 @@ class MessageForger {
       AcquireMessage, RestoreMessage, LocateMessage, UpdateMessage, ReleaseMessage, SplitMessage,
       GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
-      FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage,
+      FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
       deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
       deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport>;

@@ -62,13 +62,13 @@ std::string format_payload(MessageType type, std::string_view payload) {
 
 std::string format_message(std::string_view bytes) {
   using namespace deadlock;
-  return format_payload<AcquireMessage, RestoreMessage, LocateMessage, UpdateMessage,
-                        ReleaseMessage, SplitMessage, GrantedMessage, QueuedMessage, RefusedMessage,
-                        BoundMessage, BlockingMessage, ReleasedMessage, RecallMessage,
-                        LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
-                        FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage,
-                        ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport,
-                        ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport>(
+  return format_payload<
+      AcquireMessage, RestoreMessage, LocateMessage, UpdateMessage, ReleaseMessage, SplitMessage,
+      GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
+      RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
+      FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
+      ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport,
+      ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport>(
       static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
 }
 

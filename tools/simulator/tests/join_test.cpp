@@ -1,0 +1,81 @@
+// A joining node takes over the locked resources of its directory shards.
+#include <gtest/gtest.h>
+
+#include "simulator/scenario/scripted_cluster.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr std::string_view kRow = "@2/row";
+constexpr NodeId kJoiner = 2;
+
+class JoinTest : public testing::Test {
+ protected:
+  // Leaves kRow held in EX, by a node that is neither its master nor the joiner.
+  void SetUp() override {
+    injector_.leave_cluster(kJoiner);
+    cluster_.run_for(1s);
+    ClientLock& probe = acquire_row(0, Mode::NL);
+    old_master_ = cluster_.get_master(probe).value();
+    holder_ = &acquire_row(1 - old_master_, Mode::EX);
+    client_.release_lock(probe);
+    cluster_.run_for(10ms);
+  }
+
+  ClientLock& acquire_row(NodeId node, Mode mode) {
+    return cluster_.acquire_lock(cluster_.begin_transaction(node), kRow, mode);
+  }
+
+  void write_and_convert_down() {
+    client_.set_value(*holder_, "written");
+    client_.request_conversion(*holder_, Mode::NL);
+  }
+
+  void verify_moved_value() {
+    cluster_.run_for(1s);
+    EXPECT_EQ(cluster_.get_master(*holder_), kJoiner);
+    const ValueBlock value = *cluster_.read_value(kJoiner, acquire_row(kJoiner, Mode::PR).id);
+    EXPECT_TRUE(value.is_valid);
+    EXPECT_EQ(value.get_bytes(), "written");
+  }
+
+  ScriptedCluster cluster_{
+      {.node_count = 3, .engine = {.policy = {.placement = Placement::directory_node}}}};
+  Client& client_ = cluster_.get_client();
+  FaultInjector& injector_ = cluster_.get_injector();
+  NodeId old_master_ = 0;
+  ClientLock* holder_ = nullptr;
+};
+
+TEST_F(JoinTest, MovesHeldLock) {
+  injector_.start_node(kJoiner);
+  cluster_.run_for(1s);
+  EXPECT_EQ(cluster_.get_master(*holder_), kJoiner);
+  EXPECT_EQ(cluster_.try_lock(kJoiner, kRow, Mode::CR), StatusCode::conflict);
+}
+
+TEST_F(JoinTest, MovesValueThatOnlyNullLockKeeps) {
+  write_and_convert_down();
+  cluster_.run_for(10ms);
+  injector_.start_node(kJoiner);
+  verify_moved_value();
+}
+
+TEST_F(JoinTest, MovesValueWhoseWriteCrossesTheMove) {
+  const Engine& master = cluster_.get_engine(old_master_);
+  injector_.start_node(kJoiner);
+  cluster_.wait_until([&] { return master.get_statistics().mastered_lock_count == 0; });
+  ASSERT_EQ(cluster_.get_master(*holder_), old_master_);
+  write_and_convert_down();
+  verify_moved_value();
+}
+
+TEST_F(JoinTest, KeepsContendedResourceWithItsMaster) {
+  const ClientLock& waiter = cluster_.queue_lock(cluster_.begin_transaction(0), kRow, Mode::EX);
+  injector_.start_node(kJoiner);
+  cluster_.run_for(1s);
+  EXPECT_EQ(cluster_.get_master(waiter), old_master_);
+}
+
+}  // namespace
+}  // namespace interlock::simulator
