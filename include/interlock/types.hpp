@@ -96,7 +96,8 @@ struct TransactionId {
 INTERLOCK_API std::string format_transaction_id(TransactionId id);
 INTERLOCK_API std::optional<TransactionId> parse_transaction_id(std::string_view text);
 
-// A resource's value block, as read with a lock's latest grant.
+// A resource's value block, as read with a lock's latest grant. A node's join may refresh the copy
+// of an NL or CR lock.
 struct ValueBlock {
   bool is_valid = true;  // False when the latest value may have been lost.
   std::uint8_t size = 0;

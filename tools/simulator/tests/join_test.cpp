@@ -70,6 +70,16 @@ TEST_F(JoinTest, MovesValueWhoseWriteCrossesTheMove) {
   verify_moved_value();
 }
 
+TEST_F(JoinTest, KeepsValueValidWhenDownConversionTimesOutDuringTheMove) {
+  client_.set_value(*holder_, "written");
+  client_.request_conversion(*holder_, Mode::CR);
+  cluster_.run_for(10ms);
+  injector_.start_node(kJoiner);
+  cluster_.wait_until([&] { return cluster_.get_master(*holder_) != old_master_; });
+  client_.request_conversion(*holder_, Mode::NL, {.timeout = 0ms});
+  verify_moved_value();
+}
+
 TEST_F(JoinTest, KeepsContendedResourceWithItsMaster) {
   const ClientLock& waiter = cluster_.queue_lock(cluster_.begin_transaction(0), kRow, Mode::EX);
   injector_.start_node(kJoiner);
