@@ -10,7 +10,7 @@ interlock_add_test(runtime LIBRARIES interlock_runtime interlock_cluster
                            node_test.cpp)
 if(INTERLOCK_BUILD_TESTS)
   add_executable(call_benchmark call_benchmark.cpp)
-  target_link_libraries(call_benchmark PRIVATE interlock_runtime interlock_cluster
+  target_link_libraries(call_benchmark PRIVATE interlock_c_api interlock_cluster
                                                benchmark::benchmark_main)
   add_dependencies(runtime_test interlock_cli)
   add_dependencies(call_benchmark interlock_cli)

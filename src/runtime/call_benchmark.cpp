@@ -1,11 +1,14 @@
-// The cost of one lock and its release through each way of waiting. Two nodes run in this process,
-// and the master has no application thread. See journal/threads.md.
+// The cost of one lock and its release through each way of waiting. Three nodes run in this
+// process: a master with no application thread, and a requester for each API. See
+// journal/threads.md.
 #include <benchmark/benchmark.h>
 #include <fmt/core.h>
+#include <interlock/interlock.h>
 #include <poll.h>
 
 #include <atomic>
 #include <interlock/interlock.hpp>
+#include <memory>
 
 #include "cluster/local_cluster.hpp"
 #include "posix/temporary_directory.hpp"
@@ -13,13 +16,22 @@
 namespace interlock {
 namespace {
 
-struct TwoNodeCluster {
+using CNode = std::unique_ptr<interlock_node, decltype(&interlock_node_destroy)>;
+
+CNode open_c_node(const std::filesystem::path& config_file, NodeId node_id) {
+  interlock_node* node = nullptr;
+  interlock_node_open(config_file.c_str(), node_id, nullptr, &node);
+  return {node, interlock_node_destroy};
+}
+
+struct TestCluster {
   posix::TemporaryDirectory directory;
   std::filesystem::path config_file = get_config_file(directory.get_path());
-  ClusterConfig config = *prepare_local_cluster(directory.get_path(), 2);
+  ClusterConfig config = *prepare_local_cluster(directory.get_path(), 3);
   ChildProcess disk = *start_disk(config_file, directory.get_path() / "disk.log");
   Node master = *Node::open(config_file, 0);
   Node requester = *Node::open(config_file, 1);
+  CNode c_requester = open_c_node(config_file, 2);
 };
 
 // Calls lock_and_release(name) with names that `home_node` masters.
@@ -37,19 +49,19 @@ void run_requests(benchmark::State& state, NodeId home_node, Function&& lock_and
   state.SetItemsProcessed(state.iterations());
 }
 
-Node& get_requester() {
-  static TwoNodeCluster cluster;
-  return cluster.requester;
+TestCluster& get_cluster() {
+  static TestCluster cluster;
+  return cluster;
 }
 
 void measure_blocking_call(benchmark::State& state, NodeId home_node) {
-  Node& node = get_requester();
+  Node& node = get_cluster().requester;
   run_requests(state, home_node,
                [&node](const std::string& name) { return node.acquire(name, Mode::EX).is_ok(); });
 }
 
 void measure_queue(benchmark::State& state, NodeId home_node, bool uses_descriptor) {
-  CompletionQueue queue = *get_requester().create_queue();
+  CompletionQueue queue = *get_cluster().requester.create_queue();
   pollfd request{uses_descriptor ? queue.get_file_descriptor() : -1, POLLIN};
   run_requests(state, home_node, [&](const std::string& name) {
     Event event;
@@ -63,6 +75,33 @@ void measure_queue(benchmark::State& state, NodeId home_node, bool uses_descript
   });
 }
 
+void measure_c_blocking_call(benchmark::State& state, NodeId home_node) {
+  interlock_node* node = get_cluster().c_requester.get();
+  run_requests(state, home_node, [node](const std::string& name) {
+    interlock_lock* lock = nullptr;
+    const interlock_status status = interlock_node_acquire(
+        node, name.data(), name.size(), INTERLOCK_EX, nullptr, nullptr, nullptr, &lock);
+    interlock_lock_destroy(lock);
+    return status == INTERLOCK_OK;
+  });
+}
+
+void measure_c_queue(benchmark::State& state, NodeId home_node) {
+  interlock_queue* queue = nullptr;
+  interlock_node_create_queue(get_cluster().c_requester.get(), &queue);
+  run_requests(state, home_node, [queue](const std::string& name) {
+    interlock_lock_id lock = 0;
+    interlock_event event{};
+    std::size_t event_count = 0;
+    return interlock_queue_request_lock(queue, nullptr, name.data(), name.size(), INTERLOCK_EX,
+                                        nullptr, nullptr, &lock) == INTERLOCK_OK &&
+           interlock_queue_poll(queue, &event, sizeof event, 1, -1, &event_count) == INTERLOCK_OK &&
+           event.type == INTERLOCK_EVENT_GRANTED &&
+           interlock_queue_release(queue, lock, nullptr, nullptr) == INTERLOCK_OK;
+  });
+  interlock_queue_destroy(queue);
+}
+
 BENCHMARK_CAPTURE(measure_blocking_call, local, 1)->UseRealTime()->Threads(1)->Threads(4);
 BENCHMARK_CAPTURE(measure_blocking_call, remote, 0)
     ->UseRealTime()
@@ -72,6 +111,10 @@ BENCHMARK_CAPTURE(measure_blocking_call, remote, 0)
 BENCHMARK_CAPTURE(measure_queue, local, 1, false)->UseRealTime();
 BENCHMARK_CAPTURE(measure_queue, remote, 0, false)->UseRealTime()->Threads(1)->Threads(4);
 BENCHMARK_CAPTURE(measure_queue, remote_with_descriptor, 0, true)->UseRealTime();
+BENCHMARK_CAPTURE(measure_c_blocking_call, local, 2)->UseRealTime();
+BENCHMARK_CAPTURE(measure_c_blocking_call, remote, 0)->UseRealTime()->Threads(1)->Threads(64);
+BENCHMARK_CAPTURE(measure_c_queue, local, 2)->UseRealTime();
+BENCHMARK_CAPTURE(measure_c_queue, remote, 0)->UseRealTime();
 
 }  // namespace
 }  // namespace interlock

@@ -1,0 +1,1 @@
+"""The cases and the driver of scripts/benchmark. See docs/performance.md."""

@@ -1,0 +1,168 @@
+"""The named cases of scripts/benchmark. A name is GROUP/CASE[/VARIANT]."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import clients, programs
+from .figures import Figures
+
+TICKETING = "--workload ticketing"
+MEMORY = "bytes_per_lock live_resources"
+OUTCOMES = "retryable_count error_count unfinished_count eviction_count"
+RECOVERY = f"""recovery_ms rebuilt_resource_count unaffected_request_latency_us.p99
+    max_request_delay_ms {OUTCOMES}"""
+RESOLUTION = "deadlock_resolution_ms.p50 deadlock_resolution_ms.p99 deadlock_resolution_ms.max"
+HOT_TABLE = " ".join(f"hot_table.{key}" for key in """ddl_grant_delay_ms.max min_victims_per_group
+    max_victims_per_group other_victim_count upgrade_resolution_ms.max""".split())
+CYCLES = " ".join(f"deadlocks.{key}" for key in """cycle_count cycles_with_no_victim
+    cycles_with_several_victims chain_victim_count""".split())
+ROLLING_RESTART = " ".join(f"--fault leave:{node}@{1.5 * node} --fault restart:{node}@{1.5 * node}"
+                           for node in range(8))
+OVERLAPPING_FAULTS = " ".join(f"--fault {fault}" for fault in """pause:5@0.30 isolate:3@0.32
+    pause:1,6,0@1.32 resume:5@1.40 kill:4@2.22 resume:1,6,0@2.42 heal:3@2.82 restart:4@3.62
+    leave:6@3.94 pause:7@3.96 restart:6@3.99 resume:7@4.01 leave:1,5@4.96 restart:1,5@5.26
+    kill:2@6.46 leave:7,0,4@6.66 restart:2@7.86 restart:7,0,4@9.16""".split())
+
+
+@dataclass(frozen=True)
+class Case:
+    """One measurement: function(binary, *arguments)."""
+
+    name: str
+    function: Callable[..., Figures]
+    arguments: tuple[str | int, ...]
+
+    def uses_baseline(self) -> bool:
+        return self.name.endswith("/baseline")
+
+    def run_once(self, binary: Path) -> Figures:
+        return self.function(binary, *self.arguments)
+
+
+def create_bench_cases(name: str, options: str, figure_paths: str = "",
+                       variants: str = "interlock") -> list[Case]:
+    """Returns one case per variant, which is a backend or `baseline`."""
+    return [Case(f"{name}/{variant}", programs.measure_bench,
+                 (options + (f" --backend {variant}" if variant in ("valkey", "none") else ""),
+                  figure_paths))
+            for variant in variants.split()]
+
+
+def create_target_cases() -> list[Case]:
+    every_variant = "interlock valkey none baseline"
+    both_versions = "interlock baseline"
+    cases = create_bench_cases("targets/peak", f"{TICKETING} --duration 5",
+                               f"{MEMORY} transaction_lock_time_us.p999 request_latency_us.p99",
+                               every_variant)
+    cases += create_bench_cases(
+        "targets/triple", f"{TICKETING} --duration 3 --rate 900000 --resources 4000000", MEMORY,
+        every_variant)
+    cases += create_bench_cases("targets/node-down", f"{TICKETING} --duration 15 --fault kill:3@0",
+                                "lock_time_after_recovery_us.p99 live_resources", both_versions)
+    cases += create_bench_cases("targets/seven-nodes", f"{TICKETING} --duration 3 --nodes 7")
+    cases += create_bench_cases("targets/affinity", "--workload affinity --duration 10", "",
+                                every_variant)
+    cases += create_bench_cases("targets/hot-row", "--workload hot-row --duration 2",
+                                "handoff_us.p50 handoff_us.p99 idle_round_trip_us.p50",
+                                "interlock valkey baseline")
+    for holder_count, variants in ((5000, both_versions), (50_000, "interlock")):
+        cases += create_bench_cases(
+            f"targets/hot-table-{holder_count}",
+            f"--workload hot-table --duration 5 --holders {holder_count}", HOT_TABLE, variants)
+    cases += create_bench_cases("targets/deadlocks", "--workload deadlocks --duration 4",
+                                f"{RESOLUTION} {CYCLES}", both_versions)
+    for session_count in (256, 512, 768, 1024, 1536, 2048, 3072, 4096, 8192):
+        cases += create_bench_cases(
+            f"rows/{session_count}", f"--workload rows --duration 2 --sessions {session_count}",
+            "request_latency_us.p99 checked_fraction", every_variant)
+    return cases
+
+
+def create_fault_cases() -> list[Case]:
+    cases = []
+    for action in ("kill", "pause", "isolate"):
+        cases += create_bench_cases(
+            f"faults/{action}", f"{TICKETING} --duration 2.5 --fault {action}:3@0.5", RECOVERY,
+            "interlock baseline")
+    cases += create_bench_cases(
+        "faults/rolling-restart", f"{TICKETING} --duration 13 {ROLLING_RESTART}",
+        f"{RECOVERY} failed_node_transaction_count")
+    return cases + create_bench_cases(
+        "faults/overlapping", "--workload deadlocks --rate 60000 --resources 300000 --duration 11 "
+        f"--seed 12 {OVERLAPPING_FAULTS}", f"{RECOVERY} {RESOLUTION}")
+
+
+def create_load_cases() -> list[Case]:
+    cases = create_bench_cases(
+        "sustained/peak", f"{TICKETING} --duration 60",
+        f"{MEMORY} memory_mib.first memory_mib.middle memory_mib.last {OUTCOMES}",
+        "interlock valkey baseline")
+    for rate in (100, 300, 600, 900, 1200, 1500, 2000, 2500, 3000, 4000):
+        cases += create_bench_cases(f"load/{rate}k", f"{TICKETING} --duration 2 --rate {rate}000",
+                                    "retryable_count", "interlock valkey none")
+    overload_figures = f"{MEMORY} memory_mib.first memory_mib.max {OUTCOMES} {RESOLUTION}"
+    cases += create_bench_cases(
+        "limits/stretch",
+        f"{TICKETING} --duration 3 --rate 3000000 --sessions 400000 --resources 20000000",
+        overload_figures)
+    cases += create_bench_cases(
+        "limits/overload", f"{TICKETING} --duration 2 --rate 6000000 --sessions 400000",
+        f"{overload_figures} committed_count")
+    for node_count in (8, 16, 32, 64):
+        options = f"{TICKETING} --nodes {node_count}"
+        cases += create_bench_cases(f"nodes/{node_count}/peak", f"{options} --duration 2", OUTCOMES)
+        cases += create_bench_cases(f"nodes/{node_count}/kill",
+                                    f"{options} --duration 2 --fault kill:3@0.5", RECOVERY)
+        cases.append(Case(f"nodes/{node_count}/idle", clients.measure_idle_cluster, (node_count,)))
+    return cases
+
+
+def create_mechanism_cases() -> list[Case]:
+    settings = {"default": "",
+                "no-delegation": "--set policy.is_delegation_enabled=false",
+                "no-upgrade": "--set policy.is_local_upgrade_enabled=false",
+                "no-release-delay": "--set policy.max_release_delay_ms=0",
+                "first-requester": "--set policy.placement=first_requester",
+                "directory-node": "--set policy.placement=directory_node"}
+    placements = ("default", "first-requester", "directory-node")
+    cases = [Case(f"mechanisms/{workload}/{name}", programs.measure_bench,
+                  (f"--workload {workload} --duration 3 {settings[name]}", "bytes_per_lock"))
+             for workload, names in (("ticketing", settings), ("affinity", placements))
+             for name in names]
+    return cases + [
+        Case(f"mechanisms/{workload}/{name}", programs.measure_trace, (workload, settings[name]))
+        for workload, names in (("recalled-table", ("default", "no-delegation")),
+                                ("shifting-affinity", placements))
+        for name in names]
+
+
+def create_interface_cases() -> list[Case]:
+    cases = [Case("interfaces/calls", programs.measure_micro_benchmark, ("call_benchmark", ".")),
+             Case("interfaces/python", clients.measure_python_client, ()),
+             Case("interfaces/redis-cli", clients.measure_command_line,
+                  ("redis-cli -s {directory}/node-0.sock LOCK name EX",)),
+             Case("interfaces/status", clients.measure_command_line,
+                  ("{binary} status --config {directory}/cluster.toml",))]
+    for depth in (1, 64):
+        cases.append(Case(f"socket/depth-{depth}/valkey", clients.measure_valkey_socket, (depth,)))
+        cases += [Case(f"socket/depth-{depth}/{node_count}-nodes-{option.lower() or 'wait'}",
+                       clients.measure_node_socket, (node_count, option, depth))
+                  for node_count in (1, 8) for option in ("NOWAIT", "")]
+    return cases
+
+
+def create_cases() -> list[Case]:
+    operator_options = f"{TICKETING} --duration 5"
+    return [
+        *create_target_cases(), *create_fault_cases(), *create_load_cases(),
+        *create_mechanism_cases(), *create_interface_cases(),
+        *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
+               (workload, f"--backend {backend}"))
+          for workload in ("order-entry", "page-cache")
+          for backend in ("interlock", "valkey", "none")),
+        Case("operator/without", programs.measure_bench, (operator_options, "")),
+        Case("operator/with", programs.measure_with_operator, (operator_options,)),
+        Case("resolver/large-graphs", programs.measure_micro_benchmark,
+             ("deadlock_benchmark", "^(cycle_of_1000|5000_cycles|behind_|through_)")),
+    ]

@@ -1,0 +1,111 @@
+"""Measures the node socket, the Python client, the command line and idle nodes."""
+
+import contextlib
+import csv
+import os
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import interlock
+
+from .figures import Figures
+
+
+@contextlib.contextmanager
+def start_server(command: list[str], ready_text: str) -> Iterator[None]:
+    """Runs `command` for the scope, which starts when it has printed `ready_text`."""
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
+                          text=True) as process:
+        try:
+            assert process.stdout is not None
+            if not any(ready_text in line for line in process.stdout):
+                raise RuntimeError(f"{command[0]} exited before it printed {ready_text!r}")
+            yield
+        finally:
+            process.terminate()
+
+
+@contextlib.contextmanager
+def start_cluster(binary: Path, node_count: int) -> Iterator[Path]:
+    """Yields the directory of a local cluster."""
+    with tempfile.TemporaryDirectory() as directory, start_server(
+            [str(binary), "cluster", "--nodes", str(node_count), "--directory", directory],
+            "ready"):
+        yield Path(directory)
+
+
+def run_socket_load(socket_file: Path, command: str, pipeline_depth: int) -> Figures:
+    """Sends `command` over 50 connections. Its __rand_int__ takes 2 million values."""
+    request_count = 1_000_000 if pipeline_depth > 1 else 200_000
+    output = subprocess.check_output(
+        ["redis-benchmark", "-s", str(socket_file), "--csv", "-c", "50", "-P", str(pipeline_depth),
+         "-r", "2000000", "-n", str(request_count), *command.split()],
+        text=True, stderr=subprocess.DEVNULL)
+    row = next(csv.DictReader(output.splitlines()))
+    return {"requests_per_s": float(row["rps"]), "p50_us": float(row["p50_latency_ms"]) * 1000,
+            "p99_us": float(row["p99_latency_ms"]) * 1000}
+
+
+def measure_node_socket(binary: Path, node_count: int, option: str, pipeline_depth: int) -> Figures:
+    with start_cluster(binary, node_count) as directory:
+        return run_socket_load(directory / "node-0.sock", f"LOCK k:__rand_int__ CR {option}",
+                               pipeline_depth)
+
+
+def measure_valkey_socket(_binary: Path, pipeline_depth: int) -> Figures:
+    with tempfile.TemporaryDirectory() as directory:
+        socket_file = Path(directory) / "valkey.sock"
+        with start_server(["valkey-server", "--port", "0", "--unixsocket", str(socket_file),
+                           "--save", "", "--dir", directory], "Ready to accept"):
+            return run_socket_load(socket_file, "SET k:__rand_int__ v NX PX 30000", pipeline_depth)
+
+
+def time_calls(call: Callable[[int], object], call_count: int) -> Figures:
+    """Runs call(index) sequentially, `call_count` times."""
+    durations_us = []
+    for index in range(call_count):
+        start_s = time.perf_counter()
+        call(index)
+        durations_us.append((time.perf_counter() - start_s) * 1e6)
+    percentiles = statistics.quantiles(durations_us, n=100, method="inclusive")
+    return {"requests_per_s": 1e6 / statistics.mean(durations_us), "p50_us": percentiles[49],
+            "p99_us": percentiles[98]}
+
+
+def measure_python_client(binary: Path) -> Figures:
+    """One thread's lock and acknowledged release, on 8 nodes."""
+    with start_cluster(binary, 8) as directory:
+        with interlock.Client(directory / "node-0.sock") as client:
+            return time_calls(lambda index: client.acquire(f"k:{index}", "EX").release(), 5000)
+
+
+def measure_command_line(binary: Path, command: str) -> Figures:
+    """One process per call of `command`, which may use {binary} and {directory}, on 8 nodes."""
+    with start_cluster(binary, 8) as directory:
+        arguments = [word.format(binary=binary, directory=directory) for word in command.split()]
+        return time_calls(lambda _: subprocess.check_output(arguments), 100)
+
+
+def read_cpu_time_s(pid_files: list[Path]) -> float:
+    """Returns the user and system time of the processes that `pid_files` name."""
+    tick_count = 0
+    for pid_file in pid_files:
+        fields = Path(f"/proc/{int(pid_file.read_text())}/stat").read_text().rpartition(")")[2]
+        tick_count += sum(map(int, fields.split()[11:13]))
+    return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def measure_idle_cluster(binary: Path, node_count: int) -> Figures:
+    """The mean share of a core that one idle node uses."""
+    duration_s = 4
+    with start_cluster(binary, node_count) as directory:
+        pid_files = list(directory.glob("node-*.pid"))
+        time.sleep(1)
+        start_cpu_s = read_cpu_time_s(pid_files)
+        time.sleep(duration_s)
+        cpu_s = read_cpu_time_s(pid_files) - start_cpu_s
+    return {"cpu_percent_per_node": 100 * cpu_s / duration_s / node_count}

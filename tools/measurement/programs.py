@@ -1,0 +1,92 @@
+"""Runs `interlock bench` and the micro-benchmarks, and selects figures from their reports."""
+
+import itertools
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from .figures import Figures, get_figure
+
+TRACE_GENERATOR = Path(__file__).parent.parent / "workloads" / "generate_trace.py"
+COMMON_FIGURES = """requests_per_s transaction_lock_time_us.p50 transaction_lock_time_us.p99
+    messages_per_request cpu_us_per_request"""
+OPERATOR_COMMANDS = ["status", "blockers", "locks --prefix seat/1", "deadlocks", "events",
+                     "top --count 1 --interval 100"]
+
+
+def select_figures(output: str, figure_paths: str) -> Figures:
+    """Parses a report, and adds the figures that summarize its lists."""
+    if not output:
+        raise RuntimeError("`interlock bench` printed no report")
+    report: dict[str, Any] = json.loads(output)
+    sizes_mib = [(sample["rss_bytes"] - sample["generator_bytes"]) / 2**20
+                 for sample in report["memory_timeline"]] or [0]
+    report["memory_mib"] = {"first": sizes_mib[0], "middle": sizes_mib[len(sizes_mib) // 2],
+                            "last": sizes_mib[-1], "max": max(sizes_mib)}
+    if table := report.get("hot_table"):
+        victim_counts = table["table_victims_per_group"] + table["row_victims_per_group"]
+        table["min_victims_per_group"] = min(victim_counts, default=None)
+        table["max_victims_per_group"] = max(victim_counts, default=None)
+    if report["violation_count"]:
+        print(f"violations: {report['violations']}", file=sys.stderr)
+    paths = f"{COMMON_FIGURES} {figure_paths}".split()
+    if report["backend"] != "none":
+        paths.append("violation_count")
+    return {path: get_figure(report, path) for path in paths}
+
+
+def measure_bench(binary: Path, options: str, figure_paths: str) -> Figures:
+    result = subprocess.run([binary, "bench", "--json", *options.split()], stdout=subprocess.PIPE,
+                            text=True, check=False)
+    return select_figures(result.stdout, figure_paths)
+
+
+def measure_trace(binary: Path, workload: str, options: str) -> Figures:
+    """Replays a generated trace. The generator ends before the cluster starts."""
+    with subprocess.Popen([sys.executable, TRACE_GENERATOR, workload, "--duration", "3"],
+                          stdout=subprocess.PIPE) as generator:
+        result = subprocess.run(
+            [binary, "bench", "--json", "--trace", "/dev/stdin", *options.split()],
+            stdin=generator.stdout, stdout=subprocess.PIPE, text=True, check=False)
+    return select_figures(result.stdout, "aborted_count")
+
+
+def measure_with_operator(binary: Path, options: str) -> Figures:
+    """Runs OPERATOR_COMMANDS back to back against the benchmark's cluster."""
+    command_count = 0
+    commands = itertools.cycle(OPERATOR_COMMANDS)
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as output:
+        with subprocess.Popen([binary, "bench", "--json", *options.split()], stdout=output,
+                              env=os.environ | {"TMPDIR": directory}) as bench:
+            while bench.poll() is None:
+                if config_file := next(Path(directory).glob("*/cluster.toml"), None):
+                    result = subprocess.run(
+                        [binary, *next(commands).split(), "--config", config_file],
+                        capture_output=True, check=False)
+                    command_count += result.returncode == 0
+                else:
+                    time.sleep(0.05)
+        output.seek(0)
+        return select_figures(output.read(), "") | {"command_count": command_count}
+
+
+def measure_micro_benchmark(binary: Path, program: str, name_pattern: str) -> Figures:
+    """Runs a Google Benchmark program that lies beside `binary`."""
+    output = subprocess.check_output(
+        [binary.with_name(program), "--benchmark_format=json", "--benchmark_min_time=0.2",
+         f"--benchmark_filter={name_pattern}"], stderr=subprocess.DEVNULL)
+    figures = {}
+    for result in json.loads(output)["benchmarks"]:
+        name = result["name"].removeprefix("measure_").replace("/real_time", "")
+        if "items_per_second" in result:
+            figures[f"{name}.requests_per_s"] = result["items_per_second"]
+        else:
+            name = name.partition("/")[0]
+            figures[f"{name}.time_{result['time_unit']}"] = result["real_time"]
+            figures[f"{name}.victims"] = result["victims"]
+    return figures

@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Prints a seeded trace for `interlock bench --trace`. See docs/performance.md.
+
+No workload can deadlock: each takes its conflicting locks in one global order.
+"""
+
+import argparse
+import itertools
+import random
+import sys
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+WARMUP_US = 1_000_000
+
+
+@dataclass(frozen=True)
+class Arrival:
+    """One transaction's start time and node, and the trace's random number generator."""
+
+    start_us: int
+    node: int
+    node_count: int
+    generator: random.Random
+
+
+def format_row_name(table: str, warehouse: int, key: int) -> str:
+    """Returns a name of 60 to 200 bytes, whose length depends on `key` alone."""
+    name = f"tenant/acme-retail/schema/public/{table}/warehouse={warehouse:04}/key={key:010}/"
+    return name.ljust(60 + key * 7919 % 141, "x")
+
+
+def create_order_entry(arrival: Arrival) -> list[str]:
+    """A mix like TPC-C: 10 to 60 locks with long names, 90% in the node's own warehouses."""
+    generator = arrival.generator
+    home_node = arrival.node if generator.random() < 0.9 else generator.randrange(
+        arrival.node_count)
+    warehouse = home_node * 32 + generator.randrange(32)
+
+    def lock_row(mode: str, table: str, key: int, owner: int = warehouse) -> str:
+        return f"L:{mode}:{format_row_name(table, owner, key)}"
+
+    def select_items(low: int, high: int) -> list[int]:
+        """TPC-C's non-uniform distribution over 100,000 items."""
+        return sorted({(generator.getrandbits(13) | generator.randrange(100_000)) % 100_000
+                       for _ in range(generator.randint(low, high))})
+
+    def lock_tables(mode: str, *tables: str) -> list[str]:
+        return [lock_row(mode, table, 0, 9999) for table in tables]
+
+    district = generator.randrange(10)
+    customer = district * 3000 + generator.randrange(3000)
+    new_key = generator.getrandbits(32)
+    kind = generator.random()
+    if kind < 0.45:  # New order.
+        steps = lock_tables("CW", "district_table", "stock_table", "order_table", "line_table")
+        steps += [lock_row("CR", "warehouse", 0), lock_row("EX", "district", district),
+                  lock_row("PR", "customer", customer), lock_row("EX", "order", new_key)]
+        for index, item in enumerate(select_items(5, 15)):
+            steps += [lock_row("PR", "item", item, 9999), lock_row("EX", "stock", item),
+                      lock_row("EX", "line", new_key + index)]
+    elif kind < 0.9:  # Payment: an index scan by last name, then one update.
+        steps = lock_tables("CW", "district_table", "customer_table", "history_table")
+        steps += [lock_row("CW", "warehouse", 0), lock_row("EX", "district", district)]
+        steps += [lock_row("PR", "customer_index", customer + index) for index in range(3)]
+        steps += [lock_row("PR", "customer", customer),
+                  f"C:EX:{format_row_name('customer', warehouse, customer)}",
+                  lock_row("EX", "history", new_key)]
+    else:  # Stock level.
+        steps = lock_tables("CR", "stock_table")
+        steps += [lock_row("PR", "stock", item) for item in select_items(30, 59)]
+    return steps + ["W:1000"]
+
+
+def create_page_cache(arrival: Arrival) -> list[str]:
+    """Cached read locks on uniform pages for 0.2 to 2 s, range scans, and 1% writers."""
+    generator = arrival.generator
+    page = generator.randrange(5_000_000)
+    kind = generator.random()
+    if kind < 0.89:
+        return [f"L:PR:p{page:x}", f"W:{generator.randint(200_000, 2_000_000)}"]
+    if kind < 0.99:
+        pages = range(page, page + generator.randint(20, 200))
+        return [f"L:PR:p{index:x}" for index in pages] + ["W:5000"]
+    # A writer defers a page that a cache holds; its wait would measure only the cache's lifetime.
+    return [f"T:EX:p{page:x}", "W:500"]
+
+
+def create_recalled_table(arrival: Arrival) -> list[str]:
+    """Readers of one resource, and a writer in every 500 transactions."""
+    mode = "EX" if arrival.generator.randrange(500) == 0 else "PR"
+    return [f"L:{mode}:catalog", "W:50"]
+
+
+def create_shifting_affinity(arrival: Arrival) -> list[str]:
+    """EX on 4 rows of a working set of 5,000 that moves to the next node every 250 ms."""
+    working_set = (arrival.node + arrival.start_us // 250_000) % arrival.node_count
+    rows = sorted(arrival.generator.sample(range(5000), 4))
+    return [f"L:EX:row/{working_set}/{row}" for row in rows] + ["W:1000"]
+
+
+@dataclass(frozen=True)
+class Workload:
+    create_steps: Callable[[Arrival], list[str]]
+    transactions_per_s: int
+
+
+WORKLOADS = {
+    "order-entry": Workload(create_order_entry, 11_000),
+    "page-cache": Workload(create_page_cache, 25_000),
+    "recalled-table": Workload(create_recalled_table, 50_000),
+    "shifting-affinity": Workload(create_shifting_affinity, 75_000),
+}
+
+
+def generate_lines(workload: Workload, node_count: int, duration_s: float,
+                   seed: int) -> Iterator[str]:
+    """Yields a trace with Poisson arrivals on uniform nodes, each in a session of its own."""
+    generator = random.Random(seed)
+    end_us = WARMUP_US + round(duration_s * 1e6)
+    yield f"nodes {node_count}\n# measurement_window_us {WARMUP_US} {end_us}\n"
+    start_us = 0.0
+    for session in itertools.count():
+        start_us += generator.expovariate(workload.transactions_per_s / 1e6)
+        if start_us >= end_us:
+            return
+        arrival = Arrival(int(start_us), generator.randrange(node_count), node_count, generator)
+        steps = " ".join(workload.create_steps(arrival))
+        yield f"txn {arrival.start_us} {arrival.node} {session} {steps}\n"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload", choices=WORKLOADS)
+    parser.add_argument("--nodes", type=int, default=8, choices=range(1, 65), metavar="1..64")
+    parser.add_argument("--duration", type=float, default=5, help="seconds, after 1 s of warm-up")
+    parser.add_argument("--transactions-per-s", type=int, help="default: the workload's own")
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    workload = WORKLOADS[options.workload]
+    if options.transactions_per_s is not None:
+        workload = Workload(workload.create_steps, options.transactions_per_s)
+    if options.duration <= 0 or workload.transactions_per_s <= 0:
+        parser.error("--duration and --transactions-per-s must be positive")
+    sys.stdout.writelines(generate_lines(workload, options.nodes, options.duration, options.seed))
+
+
+if __name__ == "__main__":
+    main()
