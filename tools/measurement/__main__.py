@@ -31,10 +31,10 @@ def parse_options() -> tuple[argparse.Namespace, list[Case]]:
         parser.exit()
     if options.repeats < 1:
         parser.error(f"--repeats must be at least 1, not {options.repeats}")
-    for binary in filter(None, (options.binary, options.baseline_binary)):
-        if not binary.is_file():
+    for binary in (options.binary, options.baseline_binary):
+        if binary and not binary.is_file():
             parser.error(f"{binary} does not exist; scripts/build builds it")
-    selected_cases = {}
+    selected_cases: dict[str, Case] = {}
     for pattern in options.patterns:
         matches = {case.name: case for case in cases if fnmatch.fnmatchcase(case.name, pattern)
                    and (options.baseline_binary or not case.uses_baseline())}

@@ -72,7 +72,7 @@ def create_target_cases() -> list[Case]:
             f"--workload hot-table --duration 5 --holders {holder_count}", HOT_TABLE, variants)
     cases += create_bench_cases("targets/deadlocks", "--workload deadlocks --duration 4",
                                 f"{RESOLUTION} {CYCLES}", both_versions)
-    for session_count in (256, 512, 768, 1024, 1536, 2048, 3072, 4096, 8192):
+    for session_count in (256, 384, 512, 768, 1024, 1536, 2048, 3072, 4096, 8192):
         cases += create_bench_cases(
             f"rows/{session_count}", f"--workload rows --duration 2 --sessions {session_count}",
             "request_latency_us.p99 checked_fraction", every_variant)

@@ -1,0 +1,58 @@
+"""The trace generators, and the driver of scripts/benchmark."""
+
+import json
+import math
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from measurement.cases import create_cases
+from measurement.figures import get_figure, summarize_runs
+from support.cluster import BINARY
+
+ROOT = Path(__file__).parent.parent
+
+
+def generate_trace(workload, seed=1):
+    return subprocess.check_output(
+        [sys.executable, ROOT / "tools/workloads/generate_trace.py", workload, "--nodes", "2",
+         "--duration", "0.2", "--transactions-per-s", "200", "--seed", str(seed)], text=True)
+
+
+@pytest.mark.parametrize("workload",
+                         ["order-entry", "page-cache", "recalled-table", "shifting-affinity"])
+def test_trace_depends_on_seed_and_replays_without_abort(workload):
+    trace = generate_trace(workload)
+    assert trace == generate_trace(workload) != generate_trace(workload, seed=2)
+    report = json.loads(subprocess.check_output(
+        [BINARY, "bench", "--json", "--trace", "/dev/stdin", "--set",
+         "timing.suspicion_timeout_ms=10000"], input=trace, text=True))
+    assert report["committed_count"] > 0
+    assert (report["aborted_count"], report["violation_count"]) == (0, 0)
+
+
+def test_order_entry_has_documented_sizes():
+    for line in generate_trace("order-entry").splitlines()[2:]:
+        names = [step[5:] for step in line.split() if step.startswith("L:")]
+        assert 10 <= len(names) <= 60
+        assert all(60 <= len(name) <= 200 for name in names)
+
+
+def test_worst_run_is_lowest_rate_and_highest_latency():
+    runs = [{"requests_per_s": rate, "p99": get_figure({"time": {"p99": latency}}, "time.p99")}
+            for rate, latency in ((30, 5), (10, None), (20, 7))]
+    assert list(summarize_runs(runs)) == [("requests_per_s", 20, 10), ("p99", 7, math.inf)]
+
+
+def test_case_names_are_unique():
+    names = [case.name for case in create_cases()]
+    assert len(names) == len(set(names))
+
+
+def test_unknown_pattern_is_refused():
+    result = subprocess.run([ROOT / "scripts/benchmark", "--binary", BINARY, "missing/*"],
+                            capture_output=True, text=True)
+    assert result.returncode == 2
+    assert "no case matches 'missing/*'" in result.stderr
