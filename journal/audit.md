@@ -58,7 +58,7 @@ The one-host figures come from a 32-core machine that other work kept at a load 
    the loaded host, and detection 0.33 s more. The docs promise 2 s through one node's failure, but the
    requirement says every cycle, so the check keeps the limit for partitions. In a run with 1.5 s
    between faults, one cycle also took 2.27 s where packet loss and a second fault were adjacent.
-5. **Memory is not flat under repeated partitions. Open.** In 17 minutes, long-lived processes grew
+5. **Memory is not flat under repeated partitions.** In 17 minutes, long-lived processes grew
    from about 90 to 150 or 165 MiB, and a rejoin returned only part of it. A node that only witnessed
    170 departures at a fifth of the load stayed between 44 and 47 MiB after its first minute. Two
    115 s runs of 4-4 partitions compared glibc's defaults with `MALLOC_ARENA_MAX=1
@@ -66,3 +66,8 @@ The one-host figures come from a 32-core machine that other work kept at a load 
    and levelled off at 127 MiB with those settings, and rejoined nodes ended at 82 to 122 MiB against 74 to
    94. So the allocator retains a part, and the rest looks like the high-water mark of mastering twice
    the share. A small leak is not excluded, and no long run without faults was made.
+
+   There were two causes. The heap kept a fenced incarnation's tables: a node that had just rejoined and
+   mastered nothing still had 116 to 153 MiB. Commit c1ef5f3 maps pool chunks and large buffers directly,
+   and in 100 s of 4-4 partitions a rejoined node was then back at 46 to 83 MiB. And mastership drifted
+   to the oldest nodes, which commit 90004da ends; see [rebuild.md](rebuild.md).
