@@ -6,11 +6,13 @@ upgrade rights, and an engine thread. Later figures are compared with it, each s
 ## Peak load for 60 s
 
 `interlock bench --workload ticketing --duration 60`, which is the case `sustained/peak/*` of `scripts/benchmark`: 8 nodes, 40,000
-sessions, on a 32-vCPU AMD EPYC VM that ran nothing else. One run each. Memory is the nodes' RSS less the load generator's.
+sessions, on a 32-vCPU AMD EPYC VM that ran nothing else. One run each, the baseline's in a sitting of its own. Memory is the nodes' RSS less the load generator's.
 
 | | Requests/s | Live resources | Violations | MiB at 0, 30 and 60 s | Lock time p50, µs | p99 | Messages per request | Bytes per lock |
 |---|---|---|---|---|---|---|---|---|
 | `baseline` | 299,749 | 2,000,260 | 0 | 663, 678, 678 | 3,293 | 28,180 | 2.63 | 355 |
+| Commit ca713b5 | 299,814 | 2,002,060 | 0 | 577, 586, 586 | 89 | 389 | 1.11 | 307 |
+| Its `valkey` backend | 299,814 | 2,000,550 | 0 | 381, 382, 382 | 485 | 1,319 | 4.00 | 200 |
 
 The baseline's 60 s run was taken while other tenants disturbed the host: over that sitting the vCPUs waited for 3.5% of the time that they
 ran, against under 0.1% in the next one. There, three interleaved runs of 5 s gave it a p50 of 2,015 µs and a p99 of 5,243 (worst 5,603), against

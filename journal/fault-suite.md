@@ -69,7 +69,8 @@ About 40 runs of `interlock bench` had random schedules of some 20 overlapping f
 60,000 requests/s. The checker's first messages for each run showed no violation of exclusion or order. Two schedules of the
 `deadlocks` workload had cycles that outlived 2 s: in 5 of 7 runs before the slice change, and 4 of 6 after
 it. Those four ran at a load average above 120, where recovery took 6 to 19 s; the last two runs passed.
-They should be repeated on an idle machine. One of them:
+One of them was repeated twice on an idle machine, as the case `faults/overlapping` of `scripts/benchmark`,
+with no violation: the longest cycles lasted 1,022 and 1,063 ms. It is:
 
     interlock bench --workload deadlocks --rate 60000 --resources 300000 --duration 11 --seed 12 \
       --fault pause:5@0.30 --fault isolate:3@0.32 --fault pause:1,6,0@1.32 --fault resume:5@1.40 \
