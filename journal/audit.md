@@ -71,3 +71,20 @@ The one-host figures come from a 32-core machine that other work kept at a load 
    mastered nothing still had 116 to 153 MiB. Commit c1ef5f3 maps pool chunks and large buffers directly,
    and in 100 s of 4-4 partitions a rejoined node was then back at 46 to 83 MiB. And mastership drifted
    to the oldest nodes, which commit 90004da ends; see [rebuild.md](rebuild.md).
+
+## The 30-minute runs
+
+Both ran on commit ca713b5; docs/audit.md has the figures. Two findings are open.
+
+6. **Six deadlocks took 2.04 to 2.75 s on the separate machines. Open.** The report names five. Two closed
+   during a graceful leave, whose rebuild took 1.37 s on those machines and was followed 1.6 s later by a
+   rejoin of 1.58 s. Moving locked resources to a joiner has made that second rebuild longer. The other three
+   closed with no node failure, so rebuilds are not the only cause. Across hosts the time is an upper bound.
+   On one host the worst without a fault was 0.17 s. The unconfirmed guess is that a general round collects
+   every wait, thousands of them behind DDL, in slices on a thread that is nearly saturated. To try: report
+   only the waits of transactions that block somebody, and keep restored waits visible during a rebuild.
+7. **Memory still rises under faults. Open.** Mastership is now even: one process held 245,000 to 255,000
+   resources between faults throughout, yet went from 85 to 128 MiB, in steps. On one host the ratchet
+   across rejoins is gone (90 to 117 MiB over 28 minutes), but one process of seven grew by 12%. Pools, name
+   tables and the outbox never shrink, so a node keeps the peak of its worst partition. That this is the
+   whole cause is not shown. To try: allocate from the lowest chunk, and unmap chunks that empty.
