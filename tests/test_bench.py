@@ -118,6 +118,25 @@ def test_deadlocks_loses_one_member_per_cycle_and_none_per_chain():
 
 
 @pytest.mark.parametrize(
+    "workload, cycle_count, request_count",
+    [
+        ("long-cycle", 1, 600),
+        ("many-cycles", 300, 1200),
+        ("long-queue", 1, 304),
+        ("large-transaction", 1, 303),
+    ],
+)
+def test_large_deadlock_loses_one_member_per_cycle(workload, cycle_count, request_count):
+    report = run_report(f"--workload {workload} {SMALL_LOAD} --deadlock-size 300 --duration 2")
+    deadlocks = report["deadlocks"]
+    assert deadlocks["cycle_count"] == deadlocks["cycles_with_one_victim"] == cycle_count
+    assert deadlocks["cycle_resolution_ms"]["count"] == cycle_count
+    assert report["aborted_count"] == cycle_count + deadlocks["ticketing_victim_count"]
+    assert report["request_count"] == report["request_latency_us"]["count"] + request_count
+    assert 5 < deadlocks["lock_time_after_closing_us"]["count"] < 40
+
+
+@pytest.mark.parametrize(
     "fault, undo, eviction_count",
     [
         ("kill", "restart", 1),
@@ -208,6 +227,8 @@ def test_violation_makes_the_exit_status_1(tmp_path):
         ("--workload rows --set policy.colour=red", "colour"),
         ("--workload rows --set placement", "TABLE.KEY=VALUE"),
         ("--workload rows --history .", "not an empty directory"),
+        ("--workload large-transaction --duration 5", "--duration 5 is shorter"),
+        ("--workload many-cycles --duration 3600", "7200000 cycles"),
         ("--trace missing.trace", "missing.trace"),
         ("--trace input.trace", "line 3"),
     ],

@@ -55,6 +55,9 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   add_number(command, "--resources", options.resource_count, 1, 1e9,
              "Seats, or the names of rows (2000000)");
   add_number(command, "--holders", options.holder_count, 1, 4e6, "Holders of hot-table (5000)");
+  add_number(command, "--deadlock-size", options.deadlock_size, 2, 4e6,
+             "Transactions of long-cycle (1000), cycles of many-cycles (5000), waiters of "
+             "long-queue (20000), or locks of large-transaction (500000)");
   add_number(command, "--duration", options.duration_seconds, 0.01, bench::kMaxDurationSeconds,
              "Seconds to measure (10)");
   add_number(command, "--warmup", options.warmup_seconds, 0, bench::kMaxWarmupSeconds,

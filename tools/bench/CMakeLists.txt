@@ -12,6 +12,7 @@ interlock_add_component(bench
           process_usage.cpp recovery_tracker.cpp report.cpp run_state.cpp text_report.cpp
           usage_sampler.cpp worker.cpp worker_load.cpp
           workloads/arrivals.cpp workloads/deadlocks.cpp workloads/hot_table.cpp
+          workloads/large_deadlocks.cpp
           workloads/probes.cpp workloads/resident_locks.cpp workloads/ticketing.cpp
           workloads/trace_replay.cpp workloads/workloads.cpp
   LIBRARIES interlock_bench_input interlock_checker interlock_cluster interlock_history

@@ -2,6 +2,7 @@
 // expects now_ to be a reading from just before the call.
 #include "bench/clock.hpp"
 #include "bench/executor.hpp"
+#include "bench/workloads/large_deadlocks.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -211,6 +212,10 @@ void Executor::measure_transaction(const Session& session, StatusCode status) {
   record_sample(category.lock_time);
   if (script.category == Category::main && script.start_time >= recovery_end_time_) {
     record_sample(results_.lock_time_after_recovery);
+  }
+  if (script.category == Category::main && plan_.deadlock_size != 0 &&
+      LargeDeadlock(plan_).is_after_closing(script.start_time - window_.start)) {
+    record_sample(results_.lock_time_after_closing);
   }
 }
 

@@ -16,10 +16,15 @@ enum class WorkloadKind : std::uint8_t {
   hot_row,
   hot_table,
   deadlocks,
+  long_cycle,
+  many_cycles,
+  long_queue,
+  large_transaction,
   trace,
 };
-inline constexpr std::array<std::string_view, 7> kWorkloadNames{
-    "ticketing", "affinity", "rows", "hot-row", "hot-table", "deadlocks", "trace"};
+inline constexpr std::array<std::string_view, 11> kWorkloadNames{
+    "ticketing",  "affinity",    "rows",       "hot-row",           "hot-table", "deadlocks",
+    "long-cycle", "many-cycles", "long-queue", "large-transaction", "trace"};
 
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
@@ -41,6 +46,7 @@ struct Options {
   std::optional<std::uint32_t> session_count;
   std::uint32_t resource_count = 2'000'000;
   std::uint32_t holder_count = 5000;
+  std::optional<std::uint32_t> deadlock_size;
   double duration_seconds = 10;
   double warmup_seconds = 1;
   std::uint64_t seed = 1;

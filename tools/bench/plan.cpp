@@ -7,8 +7,10 @@
 #include "bench/failure.hpp"
 #include "bench/interruption.hpp"
 #include "bench/parsing.hpp"
+#include "bench/results.hpp"
 #include "bench/trace/spool.hpp"
 #include "bench/trace/trace_parser.hpp"
+#include "bench/workloads/large_deadlocks.hpp"
 #include "config/cluster_config.hpp"
 #include "posix/files.hpp"
 
@@ -37,6 +39,18 @@ Value take_input(Result<Value> result, const std::string& context) {
   return *std::move(result);
 }
 
+void plan_large_deadlock(Plan& plan) {
+  const Options& options = plan.options;
+  plan.deadlock_size = options.deadlock_size.value_or(get_default_deadlock_size(options.workload));
+  const LargeDeadlock deadlock(plan);
+  const std::uint64_t cycle_count = deadlock.count_groups(plan) * deadlock.cycle_count;
+  require_usage(cycle_count > 0, "--duration {} is shorter than the {} s that one deadlock takes",
+                options.duration_seconds, get_seconds(deadlock.get_commit_offset()));
+  require_usage(cycle_count <= kMaxGroupCount,
+                "--deadlock-size and --duration give {} cycles, and the limit is {}", cycle_count,
+                kMaxGroupCount);
+}
+
 void plan_workload(Plan& plan, std::uint32_t default_node_count) {
   const Options& options = plan.options;
   plan.node_count = options.node_count.value_or(default_node_count) * plan.get_shard_count();
@@ -52,6 +66,9 @@ void plan_workload(Plan& plan, std::uint32_t default_node_count) {
   plan.window_start = make_duration(options.warmup_seconds);
   plan.window_end = plan.window_start + make_duration(options.duration_seconds);
   plan.load_end = plan.window_end;
+  if (is_large_deadlock(options.workload)) {
+    plan_large_deadlock(plan);
+  }
 }
 
 TraceSummary spool_trace(const Plan& plan) {

@@ -18,6 +18,7 @@ struct Plan {
 
   std::uint32_t node_count = 0;
   std::uint32_t session_count = 0;
+  std::uint32_t deadlock_size = 0;  // 0 unless the workload has a large deadlock.
   double offered_rate = 0;  // Requests per second; 0 for a closed loop, or a trace with no window.
   Duration window_start{};
   Duration window_end{};

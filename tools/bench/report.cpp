@@ -2,6 +2,7 @@
 
 #include "bench/clock.hpp"
 #include "bench/usage_sampler.hpp"
+#include "bench/workloads/large_deadlocks.hpp"
 #include "bench/workloads/workloads.hpp"
 
 namespace interlock::bench {
@@ -180,24 +181,42 @@ json describe_hot_table(const Plan& plan, const Results& results, const HistoryF
   };
 }
 
-json describe_deadlocks(const Plan& plan, const Results& results, const HistoryFindings& findings) {
-  const std::vector<int> victims = get_victim_counts(
-      plan, make_wait_group_schedule(plan, Category::cycle), results.victim_counts);
+// `victims` has one count per cycle.
+json describe_cycles(const std::vector<int>& victims, const Results& results,
+                     const HistoryFindings& findings) {
   const auto count_cycles = [&](int victim_count) -> std::size_t {
     return std::count(victims.begin(), victims.end(), victim_count);
   };
-  const GroupSchedule chains = make_wait_group_schedule(plan, Category::chain);
   return {
       {"cycle_count", victims.size()},
       {"cycles_with_no_victim", count_cycles(0)},
       {"cycles_with_one_victim", count_cycles(1)},
       {"cycles_with_several_victims", victims.size() - count_cycles(0) - count_cycles(1)},
-      {"chain_count",
-       chains.count_groups_before(plan.window_end) - chains.count_groups_before(plan.window_start)},
       {"chain_victim_count", results.get_category(Category::chain).deadlock_count},
       {"ticketing_victim_count", results.get_category(Category::main).deadlock_count},
       {"cycle_resolution_ms", summarize_histogram(findings.cycle_resolution, 1ms)},
   };
+}
+
+json describe_deadlocks(const Plan& plan, const Results& results, const HistoryFindings& findings) {
+  const GroupSchedule cycles = make_wait_group_schedule(plan, Category::cycle);
+  const GroupSchedule chains = make_wait_group_schedule(plan, Category::chain);
+  json report =
+      describe_cycles(get_victim_counts(plan, cycles, results.victim_counts), results, findings);
+  report["chain_count"] =
+      chains.count_groups_before(plan.window_end) - chains.count_groups_before(plan.window_start);
+  return report;
+}
+
+json describe_large_deadlock(const Plan& plan, const Results& results,
+                             const HistoryFindings& findings) {
+  const LargeDeadlock deadlock(plan);
+  const auto victims =
+      std::span(results.victim_counts).first(deadlock.count_groups(plan) * deadlock.cycle_count);
+  json report = describe_cycles({victims.begin(), victims.end()}, results, findings);
+  report["size"] = plan.deadlock_size;
+  report["lock_time_after_closing_us"] = summarize_histogram(results.lock_time_after_closing, 1us);
+  return report;
 }
 
 }  // namespace
@@ -217,6 +236,9 @@ json make_report(const Plan& plan, const Outcome& outcome) {
   }
   if (plan.options.workload == WorkloadKind::deadlocks) {
     report["deadlocks"] = describe_deadlocks(plan, results, findings);
+  }
+  if (is_large_deadlock(plan.options.workload)) {
+    report["deadlocks"] = describe_large_deadlock(plan, results, findings);
   }
   if (plan.is_across_hosts()) {
     report["missing_nodes"] = outcome.missing_nodes;

@@ -35,6 +35,7 @@ void Results::merge_results(const Results& other) {
   }
   think_overshoot.merge_samples(other.think_overshoot);
   lock_time_after_recovery.merge_samples(other.lock_time_after_recovery);
+  lock_time_after_closing.merge_samples(other.lock_time_after_closing);
   achieved_request_count += other.achieved_request_count;
   last_completion_offset = std::max(last_completion_offset, other.last_completion_offset);
   max_request_delay = std::max(max_request_delay, other.max_request_delay);

@@ -40,6 +40,7 @@ struct Results {
   std::array<CategoryResults, kCategoryCount> categories;
   Histogram think_overshoot;
   Histogram lock_time_after_recovery;
+  Histogram lock_time_after_closing;         // See LargeDeadlock::is_after_closing().
   std::uint64_t achieved_request_count = 0;  // Completed in the window.
   Duration last_completion_offset{};
   Duration max_request_delay{};

@@ -39,6 +39,7 @@ constexpr std::array kLoadRows{
     Row{"/deadlocks/cycles_with_one_victim", "cycles with exactly one victim"},
     Row{"/deadlocks/chain_victim_count", "victims among open chains"},
     Row{"/deadlocks/cycle_resolution_ms", "cycle resolution (ms)"},
+    Row{"/deadlocks/lock_time_after_closing_us", "lock time after closing (us)"},
 };
 
 constexpr std::array kFaultRows{

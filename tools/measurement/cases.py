@@ -17,6 +17,8 @@ HOT_TABLE = " ".join(f"hot_table.{key}" for key in """ddl_grant_delay_ms.max min
     max_victims_per_group other_victim_count upgrade_resolution_ms.max""".split())
 CYCLES = " ".join(f"deadlocks.{key}" for key in """cycle_count cycles_with_no_victim
     cycles_with_several_victims chain_victim_count""".split())
+LARGE_DEADLOCK = " ".join(f"deadlocks.{key}" for key in """cycle_resolution_ms.max
+    lock_time_after_closing_us.p50 lock_time_after_closing_us.p99""".split())
 ROLLING_RESTART = " ".join(f"--fault leave:{node}@{1.5 * node} --fault restart:{node}@{1.5 * node}"
                            for node in range(8))
 OVERLAPPING_FAULTS = " ".join(f"--fault {fault}" for fault in """pause:5@0.30 isolate:3@0.32
@@ -72,6 +74,9 @@ def create_target_cases() -> list[Case]:
             f"--workload hot-table --duration 5 --holders {holder_count}", HOT_TABLE, variants)
     cases += create_bench_cases("targets/deadlocks", "--workload deadlocks --duration 4",
                                 f"{RESOLUTION} {CYCLES}", both_versions)
+    for workload in ("long-cycle", "many-cycles", "long-queue", "large-transaction"):
+        cases += create_bench_cases(f"targets/{workload}", f"--workload {workload} --duration 7",
+                                    f"{CYCLES} {LARGE_DEADLOCK} {OUTCOMES}")
     for session_count in (256, 384, 512, 768, 1024, 1536, 2048, 3072, 4096, 8192):
         cases += create_bench_cases(
             f"rows/{session_count}", f"--workload rows --duration 2 --sessions {session_count}",

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "bench/clock.hpp"
+#include "bench/workloads/large_deadlocks.hpp"
 #include "bench/workloads/workloads.hpp"
 
 namespace interlock::bench {
@@ -17,7 +18,7 @@ constexpr std::array<Duration, 3> kRequestIntervals{0us, 10us, 50us};
 
 bool has_seats(WorkloadKind workload) {
   return workload == WorkloadKind::ticketing || workload == WorkloadKind::hot_table ||
-         workload == WorkloadKind::deadlocks;
+         workload == WorkloadKind::deadlocks || is_large_deadlock(workload);
 }
 
 // Sweeps the seats, and requests those that this node should hold and does not.

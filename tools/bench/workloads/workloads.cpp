@@ -3,6 +3,7 @@
 
 #include "bench/clock.hpp"
 #include "bench/workloads/distinct_indexes.hpp"
+#include "bench/workloads/large_deadlocks.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -75,6 +76,9 @@ SourceList make_load_sources(const SourceContext& context) {
     for (const Category category : {Category::cycle, Category::chain}) {
       sources.push_back(make_group_source(context, make_wait_group_schedule(plan, category)));
     }
+  }
+  if (is_large_deadlock(plan.options.workload)) {
+    sources.push_back(make_group_source(context, make_large_deadlock_schedule(plan, context.node)));
   }
   sources.push_back(make_resident_source(context, ResidentRole::takeover));
   if (context.start_time > context.origin) {
