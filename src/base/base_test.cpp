@@ -58,7 +58,7 @@ TEST(PoolTest, ScansLiveRecordsInSlices) {
   EXPECT_EQ(visited, expected);
   EXPECT_FALSE(pool.contains(0));
   EXPECT_FALSE(pool.contains(UINT32_MAX));
-  EXPECT_EQ(pool.allocate(), 3000U);
+  EXPECT_EQ(pool.allocate(), 3U);
 }
 
 TEST(PoolTest, UnmapsItsChunksWhenDestroyed) {

@@ -10,7 +10,7 @@
 namespace interlock {
 
 // Record has a member `StoredName name`. The index is split into segments that grow one at a time,
-// so that no insertion rehashes more than 1/256 of the table. Not thread-safe.
+// so that no insertion rehashes more than 1/128 of the table. Not thread-safe.
 template <typename Record>
 class NameTable {
  public:
@@ -35,12 +35,26 @@ class NameTable {
     records_.free(index);
   }
 
+  // Also shrinks the next few segments, if half of their buckets would leave room to grow.
+  void trim_memory(TrimBudget& budget) {
+    records_.trim_memory(budget);
+    for (std::size_t count = 0; count < kTrimmedSegmentCount && !budget.is_spent(); ++count) {
+      Segment& segment = segments_[trim_cursor_++ % kSegmentCount];
+      const std::size_t size = segment.bucket_count() * sizeof(Slot);
+      if (size >= kMinMappedSize / 2 && segment.size() < segment.bucket_count() * 3 / 8) {
+        segment.rehash(segment.size() * 4 / 3);
+        budget.spend(4 * size);
+      }
+    }
+  }
+
   Record& operator[](PoolIndex index) { return records_[index]; }
   const Record& operator[](PoolIndex index) const { return records_[index]; }
   const Pool<Record>& get_records() const { return records_; }
 
  private:
-  static constexpr std::size_t kSegmentCount = 256;
+  static constexpr std::size_t kSegmentCount = 128;
+  static constexpr std::size_t kTrimmedSegmentCount = 4;
 
   struct Slot {
     std::uint32_t tag;
@@ -64,7 +78,7 @@ class NameTable {
       return query.tag == slot.tag && query.records[slot.index].name.get_view() == query.name;
     }
   };
-  using Segment = boost::unordered_flat_set<Slot, SlotHash, SlotEquality>;
+  using Segment = boost::unordered_flat_set<Slot, SlotHash, SlotEquality, PageAllocator<Slot>>;
 
   // The low 16 bits select the directory shard, so they are not uniform within one node.
   static std::size_t get_segment_index(const HashedName& name) {
@@ -74,6 +88,7 @@ class NameTable {
 
   Pool<Record> records_;
   std::array<Segment, kSegmentCount> segments_;
+  std::size_t trim_cursor_ = 0;
 };
 
 }  // namespace interlock

@@ -1,21 +1,19 @@
-// Storage that returns to the kernel when it is freed.
+// An owned block of uninitialized bytes. See page_allocator.hpp.
 #pragma once
 
-#include <cstddef>
 #include <memory>
+
+#include "base/page_allocator.hpp"
 
 namespace interlock {
 
-// A large buffer is mapped by itself. In the C library's heap, the tables of a fenced incarnation
-// and the buffers of a burst stay resident, and the next ones grow in another thread's arena.
 class PageBuffer {
  public:
-  static constexpr std::size_t kMinMappedSize = 32 * 1024;
-
   PageBuffer() = default;
-  // The bytes are uninitialized. Below `min_mapped_size` they come from the heap. Throws
-  // std::bad_alloc.
-  explicit PageBuffer(std::size_t size, std::size_t min_mapped_size = kMinMappedSize);
+  // Throws std::bad_alloc.
+  explicit PageBuffer(std::size_t size) : PageBuffer(size, size >= kMinMappedSize) {}
+  PageBuffer(std::size_t size, bool is_mapped)
+      : bytes_(static_cast<char*>(allocate_block(size, is_mapped)), {size, is_mapped}) {}
 
   char* get_data() const { return bytes_.get(); }
   std::size_t get_size() const { return bytes_ ? bytes_.get_deleter().size : 0; }
@@ -24,7 +22,7 @@ class PageBuffer {
   struct Deleter {
     std::size_t size;
     bool is_mapped;
-    void operator()(char* bytes) const;
+    void operator()(char* bytes) const { free_block(bytes, size, is_mapped); }
   };
 
   std::unique_ptr<char, Deleter> bytes_;

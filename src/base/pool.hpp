@@ -7,15 +7,14 @@
 #include <utility>
 #include <vector>
 
+#include "base/index_allocator.hpp"
 #include "base/page_buffer.hpp"
+#include "base/trim_budget.hpp"
 
 namespace interlock {
 
-// Index 0 is never allocated, and stands for "no record".
-using PoolIndex = std::uint32_t;
-
-// Grows by fixed chunks, so records never move and growth never copies them. Freed slots are
-// reused last in, first out, which keeps the working set in cache. Not thread-safe.
+// Grows by fixed chunks, so records never move and growth never copies them. A free slot holds no
+// state, so trim_memory() can discard any page without a record. Not thread-safe.
 template <typename Record>
 class Pool {
  public:
@@ -28,39 +27,41 @@ class Pool {
 
   // Returns the index of a default-initialized record.
   PoolIndex allocate() {
-    PoolIndex index = first_free_;
-    if (index != 0) {
-      first_free_ = get_slot(index).next_free;
-    } else {
-      index = end_++;
-      if (index / kChunkSize == chunks_.size()) {
-        // Most pools never outgrow one chunk, which is not worth a system call.
-        chunks_.emplace_back(kChunkSize * sizeof(Slot), chunks_.empty() ? SIZE_MAX : 0);
-        allocation_bits_.resize(chunks_.size() * kChunkSize / 64);
-      }
+    const PoolIndex index = indexes_.allocate();
+    if (index >= end_) [[unlikely]] {
+      extend_to(index);
     }
-    new (&get_slot(index).record) Record;
-    allocation_bits_[index / 64] |= get_bit(index);
+    chunks_[index / kChunkSize].quiet_pass_count = 0;
+    new (get_slot(index)) Record;
     ++size_;
     return index;
   }
 
   void free(PoolIndex index) {
-    assert(contains(index));
-    Slot& slot = get_slot(index);
-    slot.record.~Record();
-    slot.next_free = std::exchange(first_free_, index);
-    allocation_bits_[index / 64] &= ~get_bit(index);
+    get_record(index).~Record();
+    indexes_.free(index);
+    chunks_[index / kChunkSize].has_freed_slot = true;
     --size_;
+  }
+
+  // Discards the free pages of chunks that have had no allocation for kQuietPassCount calls, so a
+  // load that merely fluctuates causes no page faults.
+  void trim_memory(TrimBudget& budget) {
+    for (std::size_t index = chunks_.size(); index-- > 1 && !budget.is_spent();) {
+      Chunk& chunk = chunks_[index];
+      if (chunk.has_freed_slot && ++chunk.quiet_pass_count >= kQuietPassCount) {
+        chunk.has_freed_slot = false;
+        chunk.quiet_pass_count = 0;
+        discard_free_pages(index * kChunkSize, budget);
+      }
+    }
   }
 
   Record& operator[](PoolIndex index) { return get_record(index); }
   const Record& operator[](PoolIndex index) const { return get_record(index); }
 
   // Accepts any index, so it can validate external input.
-  bool contains(PoolIndex index) const {
-    return index != 0 && index < end_ && (allocation_bits_[index / 64] & get_bit(index)) != 0;
-  }
+  bool contains(PoolIndex index) const { return index < end_ && indexes_.contains(index); }
   std::uint32_t get_size() const { return size_; }
 
   // Calls visit(index) for the records in `slot_count` slots from `cursor`. `visit` may allocate
@@ -82,27 +83,49 @@ class Pool {
 
  private:
   static constexpr std::uint32_t kChunkSize = 1024;
+  static constexpr std::uint8_t kQuietPassCount = 20;
 
-  union Slot {
-    ~Slot() = delete;
-    Record record;
-    PoolIndex next_free;
+  struct Chunk {
+    PageBuffer buffer;
+    std::uint8_t quiet_pass_count = 0;
+    bool has_freed_slot = false;  // Since its free pages were last discarded.
   };
 
-  static std::uint64_t get_bit(PoolIndex index) { return std::uint64_t{1} << index % 64; }
-  Slot& get_slot(PoolIndex index) const {
-    return reinterpret_cast<Slot*>(chunks_[index / kChunkSize].get_data())[index % kChunkSize];
+  void extend_to(PoolIndex index) {
+    end_ = index + 1;
+    if (index / kChunkSize == chunks_.size()) {
+      // Most pools never outgrow one chunk, which is not worth a system call.
+      chunks_.push_back({PageBuffer(kChunkSize * sizeof(Record), !chunks_.empty())});
+    }
+  }
+
+  void discard_free_pages(PoolIndex chunk_start, TrimBudget& budget) {
+    budget.spend(0);
+    const PoolIndex chunk_end = chunk_start + kChunkSize;
+    for (PoolIndex index = chunk_start; index < chunk_end; ++index) {
+      const PoolIndex run_start = index;
+      while (index < chunk_end && !contains(index)) {
+        ++index;
+      }
+      if (const std::size_t size =
+              discard_pages(get_slot(run_start), (index - run_start) * sizeof(Record))) {
+        budget.spend(size);
+      }
+    }
+  }
+
+  char* get_slot(PoolIndex index) const {
+    return chunks_[index / kChunkSize].buffer.get_data() + index % kChunkSize * sizeof(Record);
   }
   // AddressSanitizer cannot see the use of a free slot, so builds without NDEBUG check for it.
   Record& get_record(PoolIndex index) const {
     assert(contains(index));
-    return get_slot(index).record;
+    return *reinterpret_cast<Record*>(get_slot(index));
   }
 
-  std::vector<PageBuffer> chunks_;
-  std::vector<std::uint64_t> allocation_bits_;
-  PoolIndex end_ = 1;
-  PoolIndex first_free_ = 0;
+  std::vector<Chunk> chunks_;
+  IndexAllocator indexes_;
+  PoolIndex end_ = 1;  // Above the highest index that was ever allocated.
   std::uint32_t size_ = 0;
 };
 

@@ -45,6 +45,7 @@ class Directory {
 
   bool has_background_work() const { return sweep_cursor_.has_value(); }
   void run_slice();
+  void trim_memory(TrimBudget& budget) { entries_.trim_memory(budget); }
 
   std::uint32_t get_entry_count() const { return entries_.get_records().get_size(); }
 

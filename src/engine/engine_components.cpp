@@ -5,6 +5,8 @@
 namespace interlock {
 namespace {
 
+constexpr std::size_t kMaxIdleEventCount = 8192;
+
 // Passes the payload to `role` if `type` is that of one of Messages. Returns whether it was.
 template <typename... Messages, typename Role>
 bool dispatch_to(Role& role, MemberId sender, MessageType type, std::string_view payload) {
@@ -103,7 +105,22 @@ bool Engine::Components::can_release_parked_messages() const {
   return router.has_parked_messages() && rebuild.get_progress().phase >= RebuildPhase::restoring;
 }
 
+// Needs no deadline of its own, since each lease renewal calls advance().
+void Engine::Components::trim_memory() {
+  next_trim_time_ = context.now + kTrimInterval;
+  TrimBudget budget;
+  master.trim_memory(budget);
+  requester.trim_memory(budget);
+  directory.trim_memory(budget);
+  if (events.capacity() > kMaxIdleEventCount) {
+    events.shrink_to_fit();
+  }
+}
+
 void Engine::Components::advance() {
+  if (next_trim_time_ <= context.now) {
+    trim_memory();
+  }
   if (membership.get_next_deadline() <= context.now) {
     membership.advance_time(context.now);
     context.lease_expiry = membership.get_lease_expiry();

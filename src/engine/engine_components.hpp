@@ -65,10 +65,12 @@ class Engine::Components final : private MembershipListener {
   void report_member_changes(const View& previous_view);
   void stop_after_contradiction(const ProtocolError& error);
   bool can_release_parked_messages() const;
+  void trim_memory();
   Status make_inactive_error() const;
 
   // From the join until the node stops or begins to leave.
   bool is_active_ = false;
+  MonotonicTime next_trim_time_;
 };
 
 }  // namespace interlock

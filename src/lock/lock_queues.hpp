@@ -123,6 +123,12 @@ class LockQueues {
     return !has_requests(heads) && get_held_modes(heads) == 0;
   }
 
+  void trim_memory(TrimBudget& budget) {
+    locks_.trim_memory(budget);
+    requests_.trim_memory(budget);
+    contentions_.trim_memory(budget);
+  }
+
   MasterLock& get_lock(PoolIndex lock) { return locks_[lock]; }
   const Pool<MasterLock>& get_locks() const { return locks_; }
   const Pool<PendingRequest>& get_requests() const { return requests_; }

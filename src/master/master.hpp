@@ -43,6 +43,12 @@ class Master final : private QueueListener {
   // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`.
   void refuse_stalled_requests(NodeMask silent_nodes);
 
+  void trim_memory(TrimBudget& budget) {
+    resources_.trim_memory(budget);
+    queues_.trim_memory(budget);
+    values_.trim_memory(budget);
+  }
+
   std::uint32_t get_lock_count() const { return queues_.get_locks().get_size(); }
 
  private:

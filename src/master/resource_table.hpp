@@ -59,6 +59,7 @@ class ResourceTable {
   void set_erasure_allowed(bool is_allowed) { is_erasure_allowed_ = is_allowed; }
   MonotonicTime get_next_deadline() const;
   void expire_idle_resources();
+  void trim_memory(TrimBudget& budget) { resources_.trim_memory(budget); }
 
   std::uint32_t get_idle_count() const { return idle_count_; }
 

@@ -4,8 +4,8 @@
 #include <array>
 #include <cstring>
 #include <utility>
-#include <vector>
 
+#include "base/byte_queue.hpp"
 #include "base/check.hpp"
 #include "base/member_id.hpp"
 #include "protocol/codec.hpp"
@@ -60,18 +60,16 @@ class Outbox {
   // next take_bytes(), also while more messages are sent.
   std::string_view take_bytes(NodeId node) {
     Buffer& buffer = buffers_[node];
-    const std::size_t size = buffer.size;
-    buffer.storage.swap(taken_storage_);
+    taken_bytes_.clear();
+    std::swap(buffer.bytes, taken_bytes_);
     ++buffer.take_count;
-    discard_bytes(node);
-    return {taken_storage_.data(), size};
+    reset_state(node);
+    return taken_bytes_.get_bytes();
   }
 
   void discard_bytes(NodeId node) {
-    pending_nodes_ &= ~get_node_bit(node);
-    held_nodes_ &= ~get_node_bit(node);
-    aged_nodes_ &= ~get_node_bit(node);
-    buffers_[node].size = 0;
+    reset_state(node);
+    buffers_[node].bytes.clear();
   }
 
   std::uint64_t get_take_count(NodeId node) const { return buffers_[node].take_count; }
@@ -79,22 +77,26 @@ class Outbox {
 
  private:
   struct Buffer {
-    std::vector<char> storage;
-    std::size_t size = 0;
+    ByteQueue bytes;
     std::uint64_t take_count = 0;
   };
 
   char* extend_buffer(NodeId node, std::size_t size) {
-    Buffer& buffer = buffers_[node];
-    if (buffer.size + size > buffer.storage.size()) [[unlikely]] {
-      buffer.storage.resize(2 * (buffer.size + size));
-    }
+    ByteQueue& bytes = buffers_[node].bytes;
+    char* const space = bytes.reserve(size);
+    bytes.commit(size);
     pending_nodes_ |= get_node_bit(node);
-    return buffer.storage.data() + std::exchange(buffer.size, buffer.size + size);
+    return space;
+  }
+
+  void reset_state(NodeId node) {
+    pending_nodes_ &= ~get_node_bit(node);
+    held_nodes_ &= ~get_node_bit(node);
+    aged_nodes_ &= ~get_node_bit(node);
   }
 
   std::array<Buffer, kMaxNodeCount> buffers_;
-  std::vector<char> taken_storage_;
+  ByteQueue taken_bytes_;
   NodeMask pending_nodes_ = 0;
   NodeMask held_nodes_ = 0;
   NodeMask aged_nodes_ = 0;

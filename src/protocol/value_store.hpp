@@ -59,6 +59,8 @@ class ValueStore {
     value = StoredValue::empty;
   }
 
+  void trim_memory(TrimBudget& budget) { blocks_.trim_memory(budget); }
+
  private:
   Pool<ValueBlock> blocks_;
 };

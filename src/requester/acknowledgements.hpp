@@ -44,6 +44,8 @@ class Acknowledgements {
     });
   }
 
+  void trim_memory(TrimBudget& budget) { records_.trim_memory(budget); }
+
  private:
   struct Record {
     EventTarget target;

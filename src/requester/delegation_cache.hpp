@@ -47,6 +47,7 @@ class DelegationCache {
   // Checks the oldest delegation. Returns its lock if it is open and has been unused, or else 0.
   PoolIndex take_expired();
 
+  void trim_memory(TrimBudget& budget) { delegations_.trim_memory(budget); }
   std::uint32_t get_size() const { return delegations_.get_size(); }
 
  private:

@@ -67,6 +67,13 @@ class LockTable {
   TransactionSummary summarize_transaction(PoolIndex lock) const;
   LockDescription describe_lock(PoolIndex lock) const;
 
+  void trim_memory(TrimBudget& budget) {
+    locks_.trim_memory(budget);
+    requests_.trim_memory(budget);
+    transactions_.trim_memory(budget);
+    values_.trim_memory(budget);
+  }
+
  private:
   static std::uint32_t mix_seed(std::uint64_t seed) { return seed * 0x9e3779b97f4a7c15U >> 33; }
   std::uint32_t take_generation();

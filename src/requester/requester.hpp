@@ -72,6 +72,12 @@ class Requester {
   void stop();
   bool holds_write_lock() const;
 
+  void trim_memory(TrimBudget& budget) {
+    table_.trim_memory(budget);
+    acknowledgements_.trim_memory(budget);
+    delegations_.trim_memory(budget);
+  }
+
   const LockTable& get_table() const { return table_; }
   const RequestMonitor& get_monitor() const { return monitor_; }
   std::uint32_t get_delegation_count() const { return delegations_.get_size(); }

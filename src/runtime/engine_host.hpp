@@ -23,7 +23,7 @@ struct EngineOutput {
   };
 
   std::optional<View> new_view;  // Applies before `bytes` are sent.
-  std::string bytes;             // The concatenation of `slices`.
+  ByteQueue bytes;               // The concatenation of `slices`.
   std::vector<Slice> slices;
   std::vector<ControlRequest> control_requests;
   std::vector<ProbeRequest> probe_requests;

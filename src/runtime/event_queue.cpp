@@ -47,7 +47,7 @@ std::size_t EventQueue::take_events(std::span<Event> output, LeaseState lease) {
 void EventQueue::restore_held_events(WakeList& wake_list) {
   if (!held_events_.empty()) {
     events_.insert(events_.begin() + head_index_, held_events_.begin(), held_events_.end());
-    held_events_ = {};
+    held_events_ = PageVector<Event>();
     held_locks_ = {};
     notify_consumer(wake_list);
   }

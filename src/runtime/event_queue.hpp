@@ -6,8 +6,8 @@
 #include <interlock/interlock.hpp>
 #include <memory>
 #include <span>
-#include <vector>
 
+#include "base/page_allocator.hpp"
 #include "runtime/wake_signal.hpp"
 
 namespace interlock::detail {
@@ -72,9 +72,9 @@ class EventQueue {
   void discard_taken_events();
 
   std::uint32_t id_ = 0;
-  std::vector<Event> events_;
+  PageVector<Event> events_;
   std::size_t head_index_ = 0;
-  std::vector<Event> held_events_;
+  PageVector<Event> held_events_;
   boost::unordered_flat_set<LockId> held_locks_;
 
   std::atomic<std::uint32_t> change_count_ = 0;

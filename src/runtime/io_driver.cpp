@@ -121,7 +121,7 @@ void IoDriver::send_output(MonotonicTime now, bool runs_timers) {
   if (output_.new_view) [[unlikely]] {
     transport_->set_view(now, host_.get_self(), *output_.new_view);
   }
-  std::string_view bytes = output_.bytes;
+  std::string_view bytes = output_.bytes.get_bytes();
   for (const EngineOutput::Slice& slice : output_.slices) {
     transport_->send_messages(now, slice.node, bytes.substr(0, slice.size));
     bytes.remove_prefix(slice.size);

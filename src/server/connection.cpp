@@ -128,7 +128,7 @@ void Connection::write_output() {
   if (!socket_.is_open()) {
     return;
   }
-  transport::ByteQueue& output = session_.get_writer().get_buffer();
+  ByteQueue& output = session_.get_writer().get_buffer();
   while (is_writable_ && !has_peer_closed_ && !output.is_empty()) {
     const std::string_view bytes = output.get_bytes();
     const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);

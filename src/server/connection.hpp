@@ -2,9 +2,9 @@
 
 #include <cstdint>
 
+#include "base/byte_queue.hpp"
 #include "posix/file_descriptor.hpp"
 #include "server/session.hpp"
-#include "transport/byte_queue.hpp"
 
 namespace interlock::server {
 
@@ -50,7 +50,7 @@ class Connection {
   posix::FileDescriptor socket_;
   int epoll_;
   Session session_;
-  transport::ByteQueue input_;
+  ByteQueue input_;
   Pause pause_ = Pause::input_needed;
   bool is_readable_ = true;
   bool is_writable_ = true;

@@ -4,7 +4,7 @@
 #include <interlock/types.hpp>
 #include <string_view>
 
-#include "transport/byte_queue.hpp"
+#include "base/byte_queue.hpp"
 
 namespace interlock::server {
 
@@ -14,7 +14,7 @@ std::string_view get_error_code(StatusCode code);
 // Encodes RESP2 or RESP3 values into the output buffer that it owns. Not thread-safe.
 class RespWriter {
  public:
-  transport::ByteQueue& get_buffer() { return buffer_; }
+  ByteQueue& get_buffer() { return buffer_; }
   bool is_resp3() const { return is_resp3_; }
   void set_resp3(bool is_resp3) { is_resp3_ = is_resp3; }
 
@@ -40,7 +40,7 @@ class RespWriter {
   void write_line(std::string_view prefix, std::string_view text);
   void write_number(char type, std::int64_t value);
 
-  transport::ByteQueue buffer_;
+  ByteQueue buffer_;
   bool is_resp3_ = false;
 };
 

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <interlock/types.hpp>
 
-#include "transport/byte_queue.hpp"
+#include "base/byte_queue.hpp"
 
 namespace interlock::transport {
 

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "transport/byte_queue.hpp"
+#include "base/byte_queue.hpp"
 #include "transport/segment.hpp"
 #include "transport/transport_config.hpp"
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-#include "transport/byte_queue.hpp"
+#include "base/byte_queue.hpp"
 #include "transport/record_layer.hpp"
 #include "transport/tls_context.hpp"
 

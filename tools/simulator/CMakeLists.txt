@@ -29,3 +29,6 @@ if(INTERLOCK_SANITIZER)
   set(seed_count 400)
 endif()
 target_compile_definitions(simulation_test PRIVATE INTERLOCK_SIMULATOR_SEED_COUNT=${seed_count})
+if(NOT INTERLOCK_SANITIZER) # A sanitizer's own memory dominates the resident size.
+  interlock_add_test(engine_memory SOURCES tests/memory_test.cpp LIBRARIES interlock_simulator)
+endif()

@@ -2,15 +2,16 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <cstring>
 #include <string_view>
 
 #include "base/page_buffer.hpp"
 
-namespace interlock::transport {
+namespace interlock {
 
 // Appending and consuming cost amortized O(size), and allocate nothing in a steady state. The
-// storage of a burst is freed when the queue is next empty. Not thread-safe.
+// storage of a burst is freed once the queue has long used little of it. Not thread-safe.
 class ByteQueue {
  public:
   bool is_empty() const { return begin_ == end_; }
@@ -35,23 +36,34 @@ class ByteQueue {
   void consume(std::size_t size) {
     begin_ += size;
     if (is_empty()) {
-      begin_ = end_ = 0;
-      if (storage_.get_size() > kMaxIdleCapacity) [[unlikely]] {
+      clear();
+    }
+  }
+
+  void clear() {
+    if (storage_.get_size() > kMaxSmallCapacity) [[unlikely]] {
+      small_use_count_ = end_ < storage_.get_size() / kMaxSlackFactor ? small_use_count_ + 1 : 0;
+      if (small_use_count_ == kMaxSmallUseCount || storage_.get_size() > kMaxIdleCapacity) {
         *this = {};
       }
     }
+    begin_ = end_ = 0;
   }
 
  private:
   static constexpr std::size_t kMinCapacity = 4096;
+  // Storage up to this size is kept. Above kMaxIdleCapacity it is freed when the queue is empty.
+  static constexpr std::size_t kMaxSmallCapacity = 64 * 1024;
   static constexpr std::size_t kMaxIdleCapacity = std::size_t{2} << 20;
+  static constexpr std::size_t kMaxSlackFactor = 16;
+  static constexpr std::uint32_t kMaxSmallUseCount = 1024;
 
   // Moves the bytes to the start of a storage of at least twice `required_size`.
   void relocate(std::size_t required_size) {
     const std::string_view bytes = get_bytes();
     const std::size_t capacity = std::max(2 * required_size, kMinCapacity);
     if (capacity <= storage_.get_size() &&
-        storage_.get_size() <= std::max(4 * capacity, kMaxIdleCapacity)) {
+        storage_.get_size() <= std::max(kMaxSlackFactor * required_size, kMaxSmallCapacity)) {
       std::memmove(storage_.get_data(), bytes.data(), bytes.size());
     } else {
       PageBuffer storage(capacity + capacity / 2);
@@ -65,6 +77,8 @@ class ByteQueue {
   PageBuffer storage_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  // Consecutive times that the queue emptied with less than 1/kMaxSlackFactor of storage_ used.
+  std::uint32_t small_use_count_ = 0;
 };
 
-}  // namespace interlock::transport
+}  // namespace interlock

@@ -1,0 +1,150 @@
+// Containers return the memory of a burst to the kernel.
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <random>
+#include <set>
+
+#include "base/byte_queue.hpp"
+#include "base/name_table.hpp"
+
+namespace interlock {
+namespace {
+
+constexpr PoolIndex kBurstSize = 100'000;
+
+struct Record {
+  StoredName name;
+  std::uint64_t number = 0;
+};
+
+bool is_resident(const void* address) {
+  const std::size_t offset = reinterpret_cast<std::uintptr_t>(address) % ::sysconf(_SC_PAGESIZE);
+  unsigned char residency = 0;
+  return ::mincore(const_cast<char*>(static_cast<const char*>(address)) - offset, 1, &residency) ==
+             0 &&
+         residency % 2 == 1;
+}
+
+void run_trim_passes(auto& container, int pass_count) {
+  for (int pass = 0; pass < pass_count; ++pass) {
+    TrimBudget budget;
+    container.trim_memory(budget);
+  }
+}
+
+TEST(IndexAllocatorTest, AllocatesLowestFreeIndex) {
+  IndexAllocator allocator;
+  std::set<PoolIndex> free_indexes;
+  PoolIndex end = 1;
+  std::mt19937 random(1);
+  for (int step = 0; step < 200'000; ++step) {
+    if (end == 1 || random() % 5 < 3) {
+      const PoolIndex expected =
+          free_indexes.empty() ? end++ : free_indexes.extract(free_indexes.begin()).value();
+      ASSERT_EQ(allocator.allocate(), expected);
+    } else if (const PoolIndex index = 1 + random() % (end - 1); allocator.contains(index)) {
+      ASSERT_TRUE(free_indexes.insert(index).second);
+      allocator.free(index);
+    }
+  }
+  EXPECT_GT(end, 5 * 4096U);
+}
+
+class PoolTrimTest : public testing::Test {
+ protected:
+  // Keeps the records whose index is a multiple of `kept_interval`.
+  void run_burst(PoolIndex kept_interval = UINT32_MAX) {
+    addresses_.clear();
+    for (PoolIndex index = 1; index <= kBurstSize; ++index) {
+      addresses_.push_back(&pool_[pool_.allocate()]);
+      addresses_.back()->number = index;
+    }
+    for (PoolIndex index = 1; index <= kBurstSize; ++index) {
+      if (index % kept_interval != 0) {
+        pool_.free(index);
+      }
+    }
+  }
+
+  double get_resident_fraction() const {
+    return static_cast<double>(std::ranges::count_if(addresses_, is_resident)) / kBurstSize;
+  }
+
+  Pool<Record> pool_;
+  std::vector<Record*> addresses_;
+};
+
+TEST_F(PoolTrimTest, DiscardsPagesAfterEachBurst) {
+  for (int burst = 0; burst < 2; ++burst) {
+    run_burst();
+    ASSERT_EQ(get_resident_fraction(), 1);
+    run_trim_passes(pool_, 100);
+    EXPECT_LT(get_resident_fraction(), 0.02);
+    EXPECT_FALSE(pool_.contains(kBurstSize));
+  }
+}
+
+TEST_F(PoolTrimTest, KeepsOnlyPagesOfScatteredRecords) {
+  constexpr PoolIndex kKeptInterval = 641;
+  run_burst(kKeptInterval);
+  run_trim_passes(pool_, 100);
+  EXPECT_LT(get_resident_fraction(),
+            0.02 + 1.0 * ::sysconf(_SC_PAGESIZE) / (kKeptInterval * sizeof(Record)));
+  pool_.visit_all([this](PoolIndex index) { EXPECT_EQ(pool_[index].number, index); });
+  EXPECT_EQ(pool_.get_size(), kBurstSize / kKeptInterval);
+}
+
+TEST_F(PoolTrimTest, KeepsPagesOfRecurringBursts) {
+  for (int burst = 0; burst < 3; ++burst) {
+    run_burst();
+    run_trim_passes(pool_, 15);
+    EXPECT_EQ(get_resident_fraction(), 1);
+  }
+}
+
+TEST_F(PoolTrimTest, LimitsOnePassToItsBudget) {
+  run_burst();
+  run_trim_passes(pool_, 20);
+  EXPECT_LT(get_resident_fraction(), 1);
+  EXPECT_GT(get_resident_fraction(), 0.6);
+}
+
+TEST(NameTableTrimTest, FindsRemainingNamesAfterShrinking) {
+  NameTable<Record> table;
+  for (PoolIndex index = 1; index <= 2 * kBurstSize; ++index) {
+    table.insert(HashedName(std::to_string(index)));
+  }
+  for (PoolIndex index = 1001; index <= 2 * kBurstSize; ++index) {
+    table.erase(index);
+  }
+  run_trim_passes(table, 100);
+  for (PoolIndex index = 1; index <= 2000; ++index) {
+    ASSERT_EQ(table.find(HashedName(std::to_string(index))), index <= 1000 ? index : 0);
+  }
+}
+
+// The parameter is the number of bytes that stay in the queue, as in a session at peak load.
+class ByteQueueTrimTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(ByteQueueTrimTest, FreesStorageOfBurstUnderSmallTraffic) {
+  constexpr std::size_t kBurstByteCount = 500'000;
+  ByteQueue queue;
+  queue.append(std::string(kBurstByteCount, 'x'));
+  const char* const burst_storage = &queue.get_bytes()[kBurstByteCount / 2];
+  queue.consume(kBurstByteCount - GetParam());
+  ASSERT_TRUE(is_resident(burst_storage));
+  const std::string message(1000, 'y');
+  for (int count = 0; count < 2000; ++count) {
+    queue.append(message);
+    queue.consume(message.size());
+  }
+  EXPECT_FALSE(is_resident(burst_storage));
+  EXPECT_EQ(queue.get_bytes(), std::string(GetParam(), 'y'));
+}
+
+INSTANTIATE_TEST_SUITE_P(Backlogs, ByteQueueTrimTest, testing::Values(0, 100));
+
+}  // namespace
+}  // namespace interlock

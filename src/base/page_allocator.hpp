@@ -1,0 +1,46 @@
+// Storage that returns to the kernel when it is freed.
+//
+// The C library's heap keeps what a burst or a fenced incarnation has freed, and a library must
+// not trim its host's heap. So each large block is mapped by itself. Thread-safe.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace interlock {
+
+// Smaller blocks come from the heap, since a mapping costs two system calls and whole pages.
+inline constexpr std::size_t kMinMappedSize = 16 * 1024;
+
+// The bytes are uninitialized. Throws std::bad_alloc.
+void* allocate_block(std::size_t size, bool is_mapped);
+// `size` and `is_mapped` are those of allocate_block().
+void free_block(void* block, std::size_t size, bool is_mapped);
+// Returns the whole pages within `size` bytes at `bytes` to the kernel, and returns their size.
+// They stay addressable, and their content is lost.
+std::size_t discard_pages(char* bytes, std::size_t size);
+
+// For standard and Boost containers whose size follows the load.
+template <typename Value>
+struct PageAllocator {
+  using value_type = Value;
+
+  PageAllocator() = default;
+  template <typename Other>
+  PageAllocator(const PageAllocator<Other>& /*other*/) {}  // NOLINT(google-explicit-constructor)
+
+  Value* allocate(std::size_t count) {
+    const std::size_t size = count * sizeof(Value);
+    return static_cast<Value*>(allocate_block(size, size >= kMinMappedSize));
+  }
+  void deallocate(Value* values, std::size_t count) {
+    const std::size_t size = count * sizeof(Value);
+    free_block(values, size, size >= kMinMappedSize);
+  }
+  bool operator==(const PageAllocator&) const = default;
+};
+
+template <typename Value>
+using PageVector = std::vector<Value, PageAllocator<Value>>;
+
+}  // namespace interlock
