@@ -58,7 +58,7 @@ class ActivityTask final : public QueryTask {
     const Duration window = get_sampled_window();
     for (const NameSample& sample : samples_) {
       if (sample.time <= start_time_ && start_time_ - sample.time <= window) {
-        resources_[std::string(sample.name.get_view())].requests_per_s +=
+        resources_[sample.name].requests_per_s +=
             sample.weight / std::chrono::duration<double>(window).count();
       }
     }

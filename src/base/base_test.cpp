@@ -32,7 +32,7 @@ TEST(NameTableTest, MatchesOrderedMap) {
   std::mt19937 random(1);
   for (int step = 0; step < 200'000; ++step) {
     const auto number = random() % 20'000;
-    const std::string name = std::string(number % 40, '\0') + std::to_string(number);
+    const std::string name = std::string(number % 251, '\0') + std::to_string(number);
     const PoolIndex index = table.find(HashedName(name));
     ASSERT_EQ(index, expected.contains(name) ? expected[name] : 0);
     if (index == 0) {

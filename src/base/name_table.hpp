@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/name.hpp"
-#include "base/pool.hpp"
+#include "base/name_store.hpp"
 
 namespace interlock {
 
@@ -24,7 +24,7 @@ class NameTable {
   // `name` must not be in the table.
   PoolIndex insert(const HashedName& name) {
     const PoolIndex index = records_.allocate();
-    records_[index].name.assign(name.bytes);
+    names_.assign(records_[index].name, name.bytes);
     segments_[get_segment_index(name)].insert(Slot{get_tag(name), index});
     return index;
   }
@@ -32,12 +32,14 @@ class NameTable {
   void erase(PoolIndex index) {
     const HashedName name(records_[index].name.get_view());
     segments_[get_segment_index(name)].erase(Slot{get_tag(name), index});
+    names_.clear(records_[index].name);
     records_.free(index);
   }
 
   // Also shrinks the next few segments, if half of their buckets would leave room to grow.
   void trim_memory(TrimBudget& budget) {
     records_.trim_memory(budget);
+    names_.trim_memory(budget);
     for (std::size_t count = 0; count < kTrimmedSegmentCount && !budget.is_spent(); ++count) {
       Segment& segment = segments_[trim_cursor_++ % kSegmentCount];
       const std::size_t size = segment.bucket_count() * sizeof(Slot);
@@ -87,6 +89,7 @@ class NameTable {
   static std::uint32_t get_tag(const HashedName& name) { return name.hash >> 32; }
 
   Pool<Record> records_;
+  NameStore names_;
   std::array<Segment, kSegmentCount> segments_;
   std::size_t trim_cursor_ = 0;
 };

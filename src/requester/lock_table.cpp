@@ -89,7 +89,7 @@ PoolIndex LockTable::find_transaction_lock(PoolIndex transaction_index, const Ha
 PoolIndex LockTable::create_lock(std::string_view name, EventTarget notice_target) {
   const PoolIndex lock = locks_.allocate();
   LockRecord& record = locks_[lock];
-  record.name.assign(name);
+  names_.assign(record.name, name);
   record.notice_context = notice_target.context;
   record.notice_queue = notice_target.queue;
   record.generation = take_generation();
@@ -99,6 +99,7 @@ PoolIndex LockTable::create_lock(std::string_view name, EventTarget notice_targe
 void LockTable::destroy_lock(PoolIndex lock) {
   values_.clear(locks_[lock].value);
   values_.clear(locks_[lock].staged_value);
+  names_.clear(locks_[lock].name);
   locks_.free(lock);
 }
 

@@ -71,6 +71,7 @@ class LockTable {
     locks_.trim_memory(budget);
     requests_.trim_memory(budget);
     transactions_.trim_memory(budget);
+    names_.trim_memory(budget);
     values_.trim_memory(budget);
   }
 
@@ -86,6 +87,7 @@ class LockTable {
   Pool<LockRecord> locks_;
   Pool<RequestRecord> requests_;
   Pool<TransactionRecord> transactions_;
+  NameStore names_;
   ValueStore values_;
   boost::intrusive::multiset<RequestRecord> timeouts_;
   IndexList<RequestRecord> waits_;  // Oldest first.

@@ -8,6 +8,7 @@
 
 #include "base/index_list.hpp"
 #include "base/name.hpp"
+#include "base/name_store.hpp"
 #include "base/time.hpp"
 #include "protocol/engine_event.hpp"
 #include "protocol/value_store.hpp"

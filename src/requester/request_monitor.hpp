@@ -6,9 +6,9 @@
 #include <bit>
 #include <cstdint>
 #include <random>
+#include <string>
 #include <vector>
 
-#include "base/name.hpp"
 #include "base/time.hpp"
 
 namespace interlock {
@@ -18,7 +18,7 @@ inline constexpr std::size_t kLatencyBucketCount = 26;
 inline constexpr std::size_t kMaxNameSampleCount = 2048;
 
 struct NameSample {
-  StoredName name;
+  std::string name;
   MonotonicTime time;
   std::uint32_t weight = 0;  // The number of requests that it stands for.
 };
@@ -27,9 +27,9 @@ struct NameSample {
 // A request that is not sampled costs one decrement. Deterministic. Not thread-safe.
 class RequestMonitor {
  public:
-  void record_request(MonotonicTime now, const StoredName& name) {
+  void record_request(MonotonicTime now, std::string_view name) {
     if (--countdown_ == 0) [[unlikely]] {
-      take_sample(now, name.get_view());
+      take_sample(now, name);
     }
   }
 

@@ -21,10 +21,8 @@ class NameSamplingTest : public testing::Test {
  protected:
   // Requests each of `names` in turn, in batches that share one clock reading.
   void run_requests(const std::vector<std::string>& names, Duration period, Duration duration) {
-    StoredName name;
     for (const MonotonicTime end = now_ + duration; now_ < end; now_ += period) {
-      for (const std::string& text : names) {
-        name.assign(text);
+      for (const std::string& name : names) {
         monitor_.record_request(now_, name);
       }
     }
@@ -33,7 +31,7 @@ class NameSamplingTest : public testing::Test {
   std::map<std::string, double> sum_weights(Duration window) const {
     std::map<std::string, double> sums;
     for (const NameSample& sample : monitor_.get_samples()) {
-      sums[std::string(sample.name.get_view())] += now_ - sample.time <= window ? sample.weight : 0;
+      sums[sample.name] += now_ - sample.time <= window ? sample.weight : 0;
     }
     return sums;
   }

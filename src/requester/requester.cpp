@@ -214,7 +214,7 @@ void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& op
 
 void Requester::count_request(PoolIndex lock) {
   ++context_.statistics.request_count;
-  monitor_.record_request(context_.now, table_[lock].name);
+  monitor_.record_request(context_.now, table_[lock].name.get_view());
 }
 
 }  // namespace interlock

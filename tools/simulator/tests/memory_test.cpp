@@ -75,6 +75,10 @@ class MemoryTest : public testing::Test {
 
 TEST_F(MemoryTest, ReturnsAfterBurstOfLocks) { EXPECT_LT(measure_retained_fraction("row/"), 0.15); }
 
+TEST_F(MemoryTest, ReturnsAfterBurstOfLongNames) {
+  EXPECT_LT(measure_retained_fraction(std::string(90, 'x')), 0.1);
+}
+
 TEST_F(MemoryTest, ReturnsAfterMastershipMovesAway) {
   acquire_locks("row/");
   const double steady_growth = get_growth();

@@ -1,0 +1,92 @@
+// Resource names in pool records.
+#pragma once
+
+#include <array>
+#include <cstring>
+#include <string_view>
+#include <tuple>
+
+#include "base/pool.hpp"
+
+namespace interlock {
+
+// Holds a short name itself, and refers to a slot of a NameStore for a longer one. It needs no
+// alignment, so a record's one-byte members can follow it without padding.
+class StoredName {
+ public:
+  static constexpr std::size_t kMaxInlineSize = 22;
+
+  StoredName() = default;
+  StoredName(const StoredName&) = delete;
+  StoredName& operator=(const StoredName&) = delete;
+
+  std::string_view get_view() const {
+    return {is_inline() ? bytes_.data() : get_slot().bytes, size_};
+  }
+
+ private:
+  friend class NameStore;
+
+  struct Slot {
+    const char* bytes;
+    PoolIndex index;
+  };
+
+  bool is_inline() const { return size_ <= kMaxInlineSize; }
+  Slot get_slot() const {
+    Slot slot{};
+    std::memcpy(&slot, bytes_.data(), sizeof(slot));
+    return slot;
+  }
+
+  std::array<char, kMaxInlineSize> bytes_;  // The name, or else a Slot.
+  std::uint8_t size_ = 0;
+};
+
+// Owns the bytes of long names, in one pool per size class. Unlike heap blocks, their memory
+// returns to the kernel after a burst. Every operation is O(1). Not thread-safe.
+class NameStore {
+ public:
+  // `name` must be empty, and `bytes` must have at most 255 bytes.
+  void assign(StoredName& name, std::string_view bytes) {
+    assert(name.size_ == 0 && bytes.size() <= UINT8_MAX);
+    name.size_ = bytes.size();
+    if (name.is_inline()) {
+      bytes.copy(name.bytes_.data(), bytes.size());
+      return;
+    }
+    visit_pool(name, [&](auto& pool) {
+      const PoolIndex index = pool.allocate();
+      bytes.copy(pool[index].data(), bytes.size());
+      const StoredName::Slot slot{pool[index].data(), index};
+      std::memcpy(name.bytes_.data(), &slot, sizeof(slot));
+    });
+  }
+
+  void clear(StoredName& name) {
+    if (!name.is_inline()) {
+      visit_pool(name, [&](auto& pool) { pool.free(name.get_slot().index); });
+    }
+    name.size_ = 0;
+  }
+
+  void trim_memory(TrimBudget& budget) {
+    std::apply([&](auto&... pools) { (pools.trim_memory(budget), ...); }, pools_);
+  }
+
+ private:
+  template <std::size_t... Sizes>
+  using SlotPools = std::tuple<Pool<std::array<char, Sizes>>...>;
+
+  // Calls visit(pool) for the smallest size class that holds `name`.
+  void visit_pool(const StoredName& name, auto&& visit) {
+    const auto visit_if_large_enough = [&]<std::size_t Size>(Pool<std::array<char, Size>>& pool) {
+      return name.size_ <= Size && (visit(pool), true);
+    };
+    std::apply([&](auto&... pools) { return (visit_if_large_enough(pools) || ...); }, pools_);
+  }
+
+  SlotPools<32, 48, 64, 80, 96, 128, 160, 192, 256> pools_;
+};
+
+}  // namespace interlock
