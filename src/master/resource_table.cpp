@@ -88,6 +88,14 @@ void ResourceTable::expire_idle_resources() {
   }
 }
 
+// Such a resource came here in a rebuild, and its shard has since moved to a joiner. Kept for as
+// long as it is used, it would cost a third hop, a directory entry and a page of the pool's tail.
+bool ResourceTable::has_lost_shard(const Resource& resource) const {
+  return !resource.is_assigned &&
+         shard_map_.get_directory_node(HashedName(resource.name.get_view())) !=
+             context_.get_local_node();
+}
+
 void ResourceTable::check_oldest_entry() {
   const ExpiryEntry entry = expiry_queue_.front();
   expiry_queue_.pop_front();
@@ -100,7 +108,7 @@ void ResourceTable::check_oldest_entry() {
   if (!can_erase(entry.index)) {
     return;  // mark_idle() schedules it again.
   }
-  if (resource.was_used) {
+  if (resource.was_used && !has_lost_shard(resource)) {
     schedule_expiry(entry.index);
   } else {
     erase(entry.index);

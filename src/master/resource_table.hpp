@@ -77,6 +77,7 @@ class ResourceTable {
     return is_erasure_allowed_ && expiry_queue_.size() > policy_.max_idle_resource_count;
   }
   void schedule_expiry(PoolIndex index);
+  bool has_lost_shard(const Resource& resource) const;
   void check_oldest_entry();
 
   NodeContext& context_;

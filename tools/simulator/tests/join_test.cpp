@@ -54,6 +54,17 @@ TEST_F(JoinTest, MovesHeldLock) {
   EXPECT_EQ(cluster_.try_lock(kJoiner, kRow, Mode::CR), StatusCode::conflict);
 }
 
+TEST_F(JoinTest, MovesFrequentlyUsedResourceThatHadNoLock) {
+  client_.release_lock(*holder_);
+  cluster_.run_for(10ms);
+  injector_.start_node(kJoiner);
+  for (int count = 0; count < 20; ++count) {
+    cluster_.run_for(300ms);
+    ASSERT_EQ(cluster_.try_lock(0, kRow, Mode::EX), StatusCode::ok);
+  }
+  EXPECT_EQ(cluster_.get_master(acquire_row(0, Mode::EX)), kJoiner);
+}
+
 TEST_F(JoinTest, MovesValueThatOnlyNullLockKeeps) {
   write_and_convert_down();
   cluster_.run_for(10ms);
