@@ -6,6 +6,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "base/check.hpp"
 #include "base/pool.hpp"
 
 namespace interlock {
@@ -49,7 +50,7 @@ class NameStore {
  public:
   // `name` must be empty, and `bytes` must have at most 255 bytes.
   void assign(StoredName& name, std::string_view bytes) {
-    assert(name.size_ == 0 && bytes.size() <= UINT8_MAX);
+    INTERLOCK_CHECK(bytes.size() <= UINT8_MAX, "name_size={}", bytes.size());
     name.size_ = bytes.size();
     if (name.is_inline()) {
       bytes.copy(name.bytes_.data(), bytes.size());

@@ -1,6 +1,16 @@
 #include "engine/router.hpp"
 
 namespace interlock {
+namespace {
+
+HashedName parse_name(std::string_view name) {
+  if (name.empty() || name.size() > kMaxNameSize) {
+    throw ProtocolError(fmt::format("a message has a name of invalid size={}", name.size()));
+  }
+  return HashedName(name);
+}
+
+}  // namespace
 
 NodeId Router::find_route(const HashedName& name) const {
   const NodeId directory_node = directory_.get_shard_map().get_directory_node(name);
@@ -27,11 +37,10 @@ void Router::route_message(const Message& message) {
   if (route.epoch != context_.view.epoch) {
     return;
   }
-  if (!context_.view.contains(route.origin) || route.name.empty() ||
-      route.name.size() > kMaxNameSize) {
-    throw ProtocolError("a routed message has an unknown origin, or a name of invalid size");
+  if (!context_.view.contains(route.origin)) {
+    throw ProtocolError("a routed message has an unknown origin");
   }
-  const HashedName name(route.name);
+  const HashedName name = parse_name(route.name);
   if (const PoolIndex resource = master_.get_resources().find(name)) {
     handle_mastered(resource, name, message);
     return;
@@ -111,7 +120,7 @@ void Router::assign_master(const HashedName& name, const AcquireMessage& message
 
 // The resource is created even if the request's epoch is over, since the sender has recorded it.
 void Router::handle(MemberId /*sender*/, const AssignMessage& message) {
-  const HashedName name(message.acquire.route.name);
+  const HashedName name = parse_name(message.acquire.route.name);
   ResourceTable& resources = master_.get_resources();
   if (resources.find(name) != 0) {
     throw ProtocolError("an assignment names a resource that this node already masters");
@@ -129,7 +138,7 @@ void Router::handle(MemberId sender, const RemoveMessage& message) {
 }
 
 void Router::handle(MemberId sender, const RegisterMessage& message) {
-  const HashedName name(message.name);
+  const HashedName name = parse_name(message.name);
   if (message.epoch == context_.view.epoch && directory_.is_local(name) &&
       sender != context_.self) {
     directory_.record_master(name, sender);

@@ -53,6 +53,16 @@ TEST(ProtocolViolationTest, AnnouncementThatDiffersFromTheStoredRevisionStopsThe
   EXPECT_THAT(get_failure_reason(cluster, 0), HasSubstr("does not follow from revision"));
 }
 
+// A stored name has a one-byte size.
+TEST(ProtocolViolationTest, OversizedNameIsRefused) {
+  const std::string name(kMaxNameSize + 1, 'x');
+  for (const std::string& bytes : {frame_message(RegisterMessage{.name = name}),
+                                   frame_message(AssignMessage{{.route = {.name = name}}})}) {
+    SteppedCluster cluster;
+    EXPECT_THAT(cluster.inject_messages(1, 0, bytes).get_message(), HasSubstr("invalid size=256"));
+  }
+}
+
 // Multiples of such a timeout would overflow.
 TEST(ProtocolViolationTest, RecordWithExtremeTimingIsRefused) {
   for (const Duration timeout : {Duration::min(), Duration::max()}) {
