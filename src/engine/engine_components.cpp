@@ -136,6 +136,7 @@ void Engine::Components::advance() {
       stop_after_contradiction(error);
       return process_local_messages();
     }
+    master.continue_serving();
     master.get_resources().expire_idle_resources();
     stall_monitor.advance();
     if (detector.get_next_deadline() <= context.now) {
@@ -149,7 +150,8 @@ MonotonicTime Engine::Components::get_next_deadline() const {
   if (!is_active_) {
     return membership.get_next_deadline();
   }
-  if (rebuild.has_background_work() || can_release_parked_messages()) {
+  if (rebuild.has_background_work() || can_release_parked_messages() ||
+      master.has_serving_resource()) {
     return context.now;
   }
   return std::min({membership.get_next_deadline(), requester.get_next_deadline(),

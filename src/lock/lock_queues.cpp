@@ -176,21 +176,23 @@ void LockQueues::report_queued(const Contention& contention, PoolIndex pending) 
                                                                 : last_sequence_ + 1);
 }
 
-void LockQueues::grant_queued(QueueHeads& heads) {
-  while (has_requests(heads)) {
+std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_count) {
+  std::uint32_t count = 0;
+  for (; count < max_count && has_requests(heads); ++count) {
     const Contention& contention = contentions_[heads.contention];
     const PoolIndex front = contention.converting.is_empty() ? contention.waiting.get_front()
                                                              : contention.converting.get_front();
     if (front == 0) {
-      return;
+      break;
     }
     const PendingRequest pending = requests_[front];
     if (!is_compatible_with_others(heads, pending.lock, pending.request.mode)) {
-      return;
+      break;
     }
     withdraw_request(heads, pending.lock);
     grant(heads, pending.lock, pending.request);
   }
+  return count;
 }
 
 ModeMask LockQueues::take_owed_notices(const QueueHeads& heads, PoolIndex lock) {

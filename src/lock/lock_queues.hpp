@@ -81,8 +81,9 @@ class LockQueues {
   bool has_recallable_lock(const QueueHeads& heads) const;
   void grant(QueueHeads& heads, PoolIndex lock, ModeRequest request);
   void enqueue(QueueHeads& heads, PoolIndex lock, ModeRequest request);
-  // Grants from the front of the queues for as long as the grant rule allows.
-  void grant_queued(QueueHeads& heads);
+  // Grants from the front of the queues for as long as the grant rule allows, and at most
+  // `max_count` requests. Returns their number.
+  std::uint32_t grant_queued(QueueHeads& heads, std::uint32_t max_count = UINT32_MAX);
 
   // Sends the notices that `lock` is owed.
   void notify_holder(const QueueHeads& heads, PoolIndex lock);

@@ -2,6 +2,13 @@
 #include "master/master.hpp"
 
 namespace interlock {
+namespace {
+
+// Between two slices, each message for the resource serves this many requests. So the backlog
+// shrinks however fast requests arrive.
+constexpr std::uint32_t kServedCountPerMessage = 2;
+
+}  // namespace
 
 Master::Master(NodeContext& context, const MasterPolicy& policy, const ShardMap& shard_map)
     : context_(context),
@@ -34,6 +41,7 @@ void Master::handle(PoolIndex resource_index, const AcquireMessage& message) {
     resource.usage.record_request(get_node(origin), policy_);
     if (!admit_request(resource, lock, message.request)) {
       context_.send(origin, BoundMessage{lock, message.lock});
+      serve_requests(resource_index);
     }
   }
   finish_operation(resource_index);
@@ -62,7 +70,7 @@ void Master::handle(MemberId sender, const UpdateMessage& message) {
   if (is_acknowledgement) {
     admit_request(resource, lock, *message.request);
   }
-  serve_requests(resource);
+  serve_requests(resource_index);
   if (!resource.is_frozen) {
     queues_.notify_holder(resource.queues, lock);
   }
@@ -84,7 +92,7 @@ void Master::handle(MemberId sender, const ReleaseMessage& message) {
       resource.usage.record_write();
     }
     queues_.destroy_lock(resource.queues, lock);
-    serve_requests(resource);
+    serve_requests(resource_index);
     finish_operation(resource_index);
   }
   if (message.acknowledge) {
@@ -122,9 +130,11 @@ bool Master::must_defer(Resource& resource, PoolIndex lock, ModeRequest request)
     return true;
   }
   const std::optional<Mode> held_mode = queues_.get_lock(lock).held_mode;
-  if (is_at_least(held_mode.value_or(Mode::NL), request.mode) ||
-      !queues_.has_recallable_lock(resource.queues)) {
+  if (is_at_least(held_mode.value_or(Mode::NL), request.mode)) {
     return false;
+  }
+  if (resource.is_serving || !queues_.has_recallable_lock(resource.queues)) {
+    return resource.is_serving;
   }
   if (!held_mode && request.has_flag(kNoWait) && !request.has_flag(kNotifyBlockers) &&
       queues_.has_firm_conflict(resource.queues, request.mode)) {
@@ -236,22 +246,52 @@ void Master::start_recall(Resource& resource) {
   });
 }
 
-void Master::serve_requests(Resource& resource) {
+void Master::serve_requests(PoolIndex resource_index) {
+  const bool was_serving = resources_[resource_index].is_serving;
+  serve_slice(resources_[resource_index],
+              was_serving ? kServedCountPerMessage : context_.get_event_slice_size());
+  if (resources_[resource_index].is_serving && !was_serving) {
+    serving_resources_.push_back(resource_index);
+  }
+}
+
+void Master::serve_slice(Resource& resource, std::uint32_t max_count) {
   if (resource.is_frozen) {
     return;
   }
   if (resource.is_recalling && !queues_.has_recallable_lock(resource.queues)) {
     resource.is_recalling = false;
   }
-  queues_.grant_queued(resource.queues);
-  while (!resource.is_recalling) {
+  std::uint32_t count = queues_.grant_queued(resource.queues, max_count);
+  for (; count < max_count && !resource.is_recalling; ++count) {
     const std::optional<PendingRequest> pending = queues_.take_deferred(resource.queues);
     if (!pending) {
-      return;
+      break;
     }
     // Nothing is recallable here: no delegation or upgrade right is given while a request waits.
     decide_request(resource, pending->lock, pending->request);
   }
+  resource.is_serving = count == max_count && LockQueues::has_requests(resource.queues);
+}
+
+void Master::continue_serving() {
+  if (has_serving_resource()) {
+    serving_pacer_.run_slices(
+        context_.now, [this] { serve_next_resource(); }, [this] { return has_serving_resource(); });
+  }
+}
+
+void Master::serve_next_resource() {
+  const PoolIndex resource = serving_resources_.front();
+  serving_resources_.pop_front();
+  if (!resources_.get_records().contains(resource) || !resources_[resource].is_serving) {
+    return;
+  }
+  serve_slice(resources_[resource], context_.get_event_slice_size());
+  if (resources_[resource].is_serving) {
+    serving_resources_.push_back(resource);
+  }
+  finish_operation(resource);
 }
 
 void Master::finish_operation(PoolIndex resource_index) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/slice_pacer.hpp"
 #include "master/notice_batch.hpp"
 #include "master/resource_table.hpp"
 
@@ -11,6 +12,9 @@ namespace interlock {
 // A request is deferred, with no position, while its resource is frozen or recalling. Delegations
 // and upgrade rights are recallable locks, given only while no request is pending and recalled
 // before one is queued. So no local grant ever overtakes a queued request.
+//
+// A long queue is granted in slices, and requests that arrive meanwhile are deferred too. So they
+// get the same answers as if the whole queue had been granted at once.
 //
 // Handlers throw ProtocolError for a message that contradicts the queues.
 class Master final : private QueueListener {
@@ -27,6 +31,10 @@ class Master final : private QueueListener {
   void handle(MemberId sender, const UpdateMessage& message);
   void handle(MemberId sender, const ReleaseMessage& message);
   void handle(MemberId sender, const SplitMessage& message);
+
+  // Continues to serve the resources that have more grantable requests than fit in one slice.
+  void continue_serving();
+  bool has_serving_resource() const { return !serving_resources_.empty(); }
 
   // Returns whether a conversion deadlock has arrived since the last call.
   bool take_conversion_deadlock() { return std::exchange(has_conversion_deadlock_, false); }
@@ -73,7 +81,9 @@ class Master final : private QueueListener {
 
   void start_recall(Resource& resource);
   // Grants what a change has made grantable, and admits deferred requests if their wait is over.
-  void serve_requests(Resource& resource);
+  void serve_requests(PoolIndex resource);
+  void serve_slice(Resource& resource, std::uint32_t max_count);
+  void serve_next_resource();
   // Ends each operation on a resource, and may erase it.
   void finish_operation(PoolIndex resource);
 
@@ -92,6 +102,9 @@ class Master final : private QueueListener {
   ValueStore values_;
   NoticeBatch notices_;
   bool has_conversion_deadlock_ = false;
+  // Contains each resource that is_serving, and possibly resources that no longer are or exist.
+  std::deque<PoolIndex> serving_resources_;
+  SlicePacer serving_pacer_;
 
   std::deque<PoolIndex> frozen_resources_;
   bool is_granting_resumed_ = false;

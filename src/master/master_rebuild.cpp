@@ -169,7 +169,7 @@ void Master::withdraw_departed_request(PoolIndex pending_index) {
   const MasterLock record = queues_.get_lock(pending.lock);
   if (!context_.view.contains(record.owner)) {
     refuse_request(resources_[record.resource], pending.lock, pending.request);
-    serve_requests(resources_[record.resource]);
+    serve_requests(record.resource);
     finish_operation(record.resource);
   }
 }
@@ -185,7 +185,7 @@ void Master::purge_departed_lock(PoolIndex lock) {
     values_.assign(resource.value, std::nullopt);
   }
   queues_.destroy_lock(resource.queues, lock);
-  serve_requests(resource);
+  serve_requests(resource_index);
   finish_operation(resource_index);
 }
 
@@ -193,7 +193,7 @@ void Master::unfreeze_resource(PoolIndex resource_index) {
   Resource& resource = resources_[resource_index];
   resource.is_frozen = false;
   queues_.resume(resource.queues);
-  serve_requests(resource);
+  serve_requests(resource_index);
   finish_operation(resource_index);
 }
 

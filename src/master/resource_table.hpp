@@ -22,6 +22,8 @@ struct Resource {
   bool has_restored_lock : 1 = false;
   // Each recallable lock has been asked for its true mode. New requests wait for the answers.
   bool is_recalling : 1 = false;
+  // A slice has ended before all pending requests were served. New requests wait for the rest.
+  bool is_serving : 1 = false;
   bool is_idle : 1 = true;
   bool was_used : 1 = false;     // Since it was last put in the expiry queue.
   bool is_assigned : 1 = false;  // A directory node made this node its master.

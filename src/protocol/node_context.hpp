@@ -1,6 +1,7 @@
 // What every role of one engine shares.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/time.hpp"
@@ -9,6 +10,8 @@
 #include "protocol/view.hpp"
 
 namespace interlock {
+
+inline constexpr std::uint32_t kMaxEventSliceSize = 64;
 
 // The engine owns it, and keeps `self`, `now` and `lease_expiry` current.
 struct NodeContext {
@@ -23,6 +26,8 @@ struct NodeContext {
   Statistics statistics;
 
   NodeId get_local_node() const { return get_node(self); }
+  // Grants or notices in one slice. Each makes an application run, so it costs many record visits.
+  std::uint32_t get_event_slice_size() const { return std::min(slice_size, kMaxEventSliceSize); }
   bool is_lease_valid() const { return now < lease_expiry; }
 
   // Drops the message if `member` has departed: its node's buffer may belong to a successor.

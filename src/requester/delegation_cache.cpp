@@ -51,13 +51,46 @@ void DelegationCache::cover_lock(PoolIndex lock, PoolIndex delegation_lock) {
 }
 
 void DelegationCache::uncover_lock(PoolIndex lock) {
-  std::vector<PoolIndex>& covered_locks = get_delegation(lock).covered_locks;
-  LockRecord& record = table_[lock];
-  table_[covered_locks.back()].covered_index = record.covered_index;
-  covered_locks[record.covered_index] = covered_locks.back();
-  covered_locks.pop_back();
-  record.delegation = 0;
-  record.binding = Binding::unsent;
+  Delegation& delegation = get_delegation(lock);
+  if (is_owed_notice(lock)) {
+    swap_covered_lock(delegation, lock, --delegation.unnotified_count);
+  }
+  swap_covered_lock(delegation, lock, delegation.covered_locks.size() - 1);
+  delegation.covered_locks.pop_back();
+  table_[lock].delegation = 0;
+  table_[lock].binding = Binding::unsent;
+}
+
+void DelegationCache::swap_covered_lock(Delegation& delegation, PoolIndex lock,
+                                        std::uint32_t index) {
+  const PoolIndex other_lock = std::exchange(delegation.covered_locks[index], lock);
+  const std::uint32_t old_index = std::exchange(table_[lock].covered_index, index);
+  delegation.covered_locks[old_index] = other_lock;
+  table_[other_lock].covered_index = old_index;
+}
+
+void DelegationCache::begin_notices(PoolIndex delegation_lock, Mode blocked_mode) {
+  Delegation& delegation = get_delegation(delegation_lock);
+  delegation.notified_modes |= get_modes_up_to(blocked_mode);
+  delegation.blocked_mode = blocked_mode;
+  delegation.unnotified_count = delegation.covered_locks.size();
+  notifying_locks_.push_back(table_.get_lock_id(delegation_lock));
+}
+
+PoolIndex DelegationCache::take_unnotified_lock(PoolIndex delegation_lock) {
+  Delegation& delegation = get_delegation(delegation_lock);
+  return delegation.unnotified_count != 0 ? delegation.covered_locks[--delegation.unnotified_count]
+                                          : 0;
+}
+
+PoolIndex DelegationCache::find_notifying_delegation() {
+  for (; !notifying_locks_.empty(); notifying_locks_.pop_front()) {
+    const PoolIndex lock = table_.find_record(notifying_locks_.front());
+    if (lock != 0 && table_[lock].is_delegation() && get_delegation(lock).unnotified_count != 0) {
+      return lock;
+    }
+  }
+  return 0;
 }
 
 void DelegationCache::schedule_expiry(PoolIndex lock) {

@@ -20,6 +20,9 @@ struct Delegation {
   bool was_used = false;  // Since the last expiry check.
   ModeMask notified_modes = 0;
   std::vector<PoolIndex> covered_locks;
+  // The first `unnotified_count` covered locks are still owed a notice for `blocked_mode`.
+  std::uint32_t unnotified_count = 0;
+  Mode blocked_mode = Mode::NL;
 };
 
 // Bookkeeping only: the caller sends the messages. Methods take lock indexes.
@@ -41,6 +44,17 @@ class DelegationCache {
   void cover_lock(PoolIndex lock, PoolIndex delegation_lock);
   void uncover_lock(PoolIndex lock);
 
+  // Makes each lock that the delegation covers owed a notice. Needs one that owes no other.
+  void begin_notices(PoolIndex delegation_lock, Mode blocked_mode);
+  bool is_owed_notice(PoolIndex lock) {
+    return table_[lock].covered_index < get_delegation(lock).unnotified_count;
+  }
+  // Returns a covered lock that was owed a notice until this call, or 0.
+  PoolIndex take_unnotified_lock(PoolIndex delegation_lock);
+  // Returns the lock of the delegation that has owed notices for longest, or 0.
+  PoolIndex find_notifying_delegation();
+  bool may_owe_notices() const { return !notifying_locks_.empty(); }
+
   MonotonicTime get_next_deadline() const {
     return expiry_queue_.empty() ? kNever : expiry_queue_.front().first;
   }
@@ -55,6 +69,8 @@ class DelegationCache {
     return name.hash + get_mode_index(mode);
   }
   void schedule_expiry(PoolIndex lock);
+  // Exchanges `lock` with the covered lock at `index`.
+  void swap_covered_lock(Delegation& delegation, PoolIndex lock, std::uint32_t index);
 
   NodeContext& context_;
   LockTable& table_;
@@ -62,6 +78,7 @@ class DelegationCache {
   Pool<Delegation> delegations_;
   boost::unordered_flat_map<std::uint64_t, PoolIndex> open_locks_;
   std::deque<std::pair<MonotonicTime, LockId>> expiry_queue_;
+  std::deque<LockId> notifying_locks_;
 };
 
 }  // namespace interlock

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/slice_pacer.hpp"
 #include "requester/delegation_cache.hpp"
 #include "requester/master_link.hpp"
 #include "requester/request_monitor.hpp"
@@ -117,6 +118,8 @@ class Requester {
   void deliver_withheld_grants();
 
   void request_delegation(const HashedName& name, Mode mode);
+  void notify_covered_locks(PoolIndex delegation, std::uint32_t max_count);
+  void continue_notices();
   void split_covered_lock(PoolIndex lock);
   void close_delegation(PoolIndex delegation);
   void release_drained_delegation(PoolIndex delegation, PoolIndex acknowledgement);
@@ -135,6 +138,7 @@ class Requester {
   ReleaseDelay release_delay_;
   MasterLink link_;
   DelegationCache delegations_;
+  SlicePacer notice_pacer_;
   UpgradePredictor upgrade_predictor_;
   RequestMonitor monitor_;
   std::deque<EndingTransaction> ending_transactions_;

@@ -144,12 +144,31 @@ void Requester::handle(MemberId sender, const BlockingMessage& message) {
       deliver_notice(lock, message.blocked_mode);
       continue;
     }
-    Delegation& delegation = delegations_.get_delegation(lock);
-    delegation.notified_modes |= get_modes_up_to(message.blocked_mode);
-    for (const PoolIndex covered_lock : delegation.covered_locks) {
-      deliver_notice(covered_lock, message.blocked_mode);
-    }
+    notify_covered_locks(lock, UINT32_MAX);  // Those that are owed a notice for a weaker mode.
+    delegations_.begin_notices(lock, message.blocked_mode);
+    notify_covered_locks(lock, context_.get_event_slice_size());
   }
+}
+
+void Requester::notify_covered_locks(PoolIndex delegation, std::uint32_t max_count) {
+  const Mode blocked_mode = delegations_.get_delegation(delegation).blocked_mode;
+  for (std::uint32_t count = 0; count < max_count; ++count) {
+    const PoolIndex lock = delegations_.take_unnotified_lock(delegation);
+    if (lock == 0) {
+      return;
+    }
+    deliver_notice(lock, blocked_mode);
+  }
+}
+
+void Requester::continue_notices() {
+  const auto run_slice = [this] {
+    if (const PoolIndex delegation = delegations_.find_notifying_delegation()) {
+      notify_covered_locks(delegation, context_.get_event_slice_size());
+    }
+  };
+  notice_pacer_.run_slices(context_.now, run_slice,
+                           [this] { return delegations_.may_owe_notices(); });
 }
 
 void Requester::deliver_notice(PoolIndex lock, Mode blocked_mode) {
@@ -208,6 +227,9 @@ void Requester::release_drained_delegation(PoolIndex lock, PoolIndex acknowledge
 
 void Requester::split_covered_lock(PoolIndex lock) {
   const Delegation& delegation = delegations_.get_delegation(lock);
+  if (delegations_.is_owed_notice(lock)) {
+    deliver_notice(lock, delegation.blocked_mode);
+  }
   delegations_.uncover_lock(lock);
   link_.send_split(lock, delegation.lock, delegation.notified_modes);
   release_drained_delegation(delegation.lock, 0);

@@ -11,7 +11,7 @@ constexpr std::uint32_t kRestorationWindow = 2;
 
 MonotonicTime Requester::get_next_deadline() const {
   if (!ending_transactions_.empty() || can_restore_more() || admission_.can_admit() ||
-      (!withheld_grants_.empty() && context_.is_lease_valid())) {
+      delegations_.may_owe_notices() || (!withheld_grants_.empty() && context_.is_lease_valid())) {
     return context_.now;
   }
   return std::min({table_.get_next_timeout(), delegations_.get_next_deadline(),
@@ -21,6 +21,7 @@ MonotonicTime Requester::get_next_deadline() const {
 void Requester::advance() {
   release_delay_.advance();
   deliver_withheld_grants();
+  continue_notices();
   while (table_.get_next_timeout() <= context_.now) {
     fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
