@@ -19,8 +19,13 @@ constexpr Duration::rep kMaxSliceCount = 32;
 }  // namespace
 
 DeadlockDetector::DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source,
-                                   Duration wall_clock_offset)
-    : view_(view), outbox_(outbox), source_(source), wall_clock_offset_(wall_clock_offset) {}
+                                   Duration wall_clock_offset,
+                                   std::uint32_t max_unfiltered_wait_count)
+    : view_(view),
+      outbox_(outbox),
+      source_(source),
+      wall_clock_offset_(wall_clock_offset),
+      max_unfiltered_wait_count_(max_unfiltered_wait_count) {}
 
 DeadlockDetector::~DeadlockDetector() = default;
 
@@ -29,7 +34,8 @@ void DeadlockDetector::handle_epoch_change(MonotonicTime now, MemberId self) {
   epoch_ = view_.epoch;
   resolver_node_ = get_node(oldest_member);
   reporter_ = std::make_unique<WaitReporter>(
-      ReporterContext{outbox_, source_, wall_clock_offset_, epoch_, view_.nodes, resolver_node_},
+      ReporterContext{outbox_, source_, wall_clock_offset_, max_unfiltered_wait_count_, epoch_,
+                      view_.nodes, resolver_node_},
       now);
   resolver_.reset();
   if (oldest_member == self) {
@@ -79,6 +85,8 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
       return receive_query<WaitQuery>(now, sender, payload);
     case WaitReport::kType:
       return receive_report<WaitReport>(now, sender, payload);
+    case OmittedWaitQuery::kType:
+      return receive_query<OmittedWaitQuery>(now, sender, payload);
     case HoldQuery::kType:
       return receive_query<HoldQuery>(now, sender, payload);
     case HoldReport::kType:

@@ -20,8 +20,10 @@ class WaitReporter;
 class DeadlockDetector {
  public:
   // `view` is updated in place by its owner. Wall time is monotonic time plus wall_clock_offset.
-  DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source,
-                   Duration wall_clock_offset);
+  // With more than `max_unfiltered_wait_count` waits, the node reports only those that can be on a
+  // cycle, at the cost of a round trip.
+  DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source, Duration wall_clock_offset,
+                   std::uint32_t max_unfiltered_wait_count);
   ~DeadlockDetector();
 
   // The epoch changed: abandons the round in progress. Nothing else is called before the first.
@@ -50,6 +52,7 @@ class DeadlockDetector {
   Outbox& outbox_;
   WaitSource& source_;
   Duration wall_clock_offset_;
+  std::uint32_t max_unfiltered_wait_count_;
   // When advance_time() last ran, if it left work to do.
   MonotonicTime suspension_time_ = kNever;
   std::uint32_t epoch_ = 0;

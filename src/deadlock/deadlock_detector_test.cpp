@@ -76,6 +76,37 @@ TEST_F(DeadlockDetectorTest, SleepsDuringUnchangingWaits) {
   }
 }
 
+TEST_F(DeadlockDetectorTest, ReportsNoWaitThatIsBehindEveryCycle) {
+  constexpr std::size_t kWaiterCount = 5000;
+  Scenario scenario = make_ring(1, 2);
+  for (std::size_t index = 0; index < kWaiterCount; ++index) {
+    scenario.push_back(make_wait(3 + index, "row/1"));
+  }
+  cluster_.add_scenario(scenario);
+  expect_final_victims({kSecondWait});
+  EXPECT_LT(cluster_.get_delivered_byte_count(), kWaiterCount);
+}
+
+TEST_F(DeadlockDetectorTest, FindsCycleThroughPlainWaitAmongManyContendedResources) {
+  Scenario scenario{make_hold(1, "a", Mode::PR), make_hold(2, "b"), make_wait(1, "b"),
+                    make_wait(3, "a"), make_wait(2, "a", Mode::PR)};
+  for (std::uint64_t index = 0; index < 2 * kMaxChunkSize; ++index) {
+    scenario.push_back(make_wait(4, std::to_string(index)));
+  }
+  cluster_.add_scenario(scenario);
+  EXPECT_TRUE(cluster_.run_until_victim_count(1, 100ms));
+}
+
+TEST_F(DeadlockDetectorTest, FindsCycleClosedByLateNoticeWhileEveryWaitIsPlain) {
+  LockSpec joined_hold = make_hold(1, "row");
+  joined_hold.node = 3;
+  const std::size_t hold_index = cluster_.add_lock(joined_hold);
+  const std::size_t wait_index = cluster_.add_lock(make_wait(1, "row"));
+  expect_final_victims({});
+  cluster_.add_blocking_notice(hold_index);
+  expect_final_victims({wait_index});
+}
+
 TEST_F(DeadlockDetectorTest, FindsCycleClosedByLateNoticeOnNodeWithoutWaits) {
   Scenario scenario = make_ring(1, 2);
   LockSpec hold = scenario[kFirstHold];

@@ -56,6 +56,12 @@ Task DetectionRound::run_round(bool is_complete) {
 Task DetectionRound::collect_waits(bool is_complete) {
   send_query(participants_, WaitQuery{id_, is_complete});
   co_await wait_for_reports();
+  if (filter_.get_omitted_count() != 0) {
+    send_query(participants_, filter_.make_query(id_));
+    // The members' work for these waits, so that the pause accounts for it.
+    co_await runner_.count_steps(filter_.get_omitted_count() * kRecordStepCount);
+    co_await wait_for_reports();
+  }
   auto chunks = std::move(wait_chunks_);
   table_.reserve_waits(chunks.size() * kMaxChunkSize);
   for (auto& chunk : chunks) {
@@ -92,7 +98,11 @@ Task DetectionRound::collect_holds() {
 }
 
 void DetectionRound::receive_report(MonotonicTime now, NodeId sender, WaitReport report) {
-  if (accept_report(now, sender, report.is_last) && !report.entries.empty()) {
+  if (!accept_report(now, sender, report.is_last)) {
+    return;
+  }
+  filter_.add_report(report);
+  if (!report.entries.empty()) {
     wait_chunks_.emplace_back(sender, std::move(report.entries));
   }
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "deadlock/deadlock_report.hpp"
+#include "deadlock/omitted_wait_filter.hpp"
 #include "deadlock/victim_registry.hpp"
 #include "deadlock/wait_for_graph.hpp"
 #include "protocol/outbox.hpp"
@@ -82,6 +83,7 @@ class DetectionRound {
   std::array<std::uint32_t, kMaxNodeCount> awaited_report_counts_{};
   std::vector<std::pair<NodeId, std::vector<WaitEntry>>> wait_chunks_;
   std::vector<std::pair<NodeId, std::vector<LockEntry>>> hold_chunks_;
+  OmittedWaitFilter filter_;
   WaitTable table_;
   WaitForGraph graph_{table_, runner_};
   std::deque<Cycle> cycles_;

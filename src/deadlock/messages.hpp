@@ -40,6 +40,7 @@ struct WaitEntry {
   Mode requested_mode = Mode::NL;
   std::uint64_t sequence = 0;
   std::uint64_t first_waiter_sequence = 0;
+  bool is_plain = false;
 };
 
 // Master to every member. It follows the `queued` messages of a conversion deadlock on each
@@ -66,6 +67,23 @@ struct WaitReport {
   RoundId round;
   bool is_last = false;
   std::vector<WaitEntry> entries;
+  // Set in the last answer to a WaitQuery: the plain waits that were left out, and see WaitSource.
+  std::uint32_t omitted_count = 0;
+  bool has_contended_joined_part = false;
+};
+
+struct QueuePosition {
+  std::uint64_t name_hash = 0;
+  std::uint64_t sequence = 0;
+};
+
+// Asks for the omitted waits that are ahead of one of `positions`, or for all. Follows in each
+// round in which any member omitted a wait, and is answered by WaitReport.
+struct OmittedWaitQuery {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 10;
+  RoundId round;
+  bool includes_all = false;
+  std::vector<QueuePosition> positions;  // At most one per name_hash.
 };
 
 // Asks for the blocking locks of some blocked transactions. Each query has its own last report.

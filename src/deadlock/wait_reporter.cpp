@@ -3,9 +3,14 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 namespace interlock::deadlock {
 namespace {
+
+std::uint64_t hash_name(RoundId round, std::string_view name) {
+  return XXH3_64bits_withSeed(name.data(), name.size(), round.number);
+}
 
 template <typename Record>
 void append_if_unchanged(const std::optional<Record>& record, const LockCheck& check,
@@ -74,6 +79,12 @@ void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
   runner.start_task(report_waits(runner, query.round));
 }
 
+void WaitReporter::receive_message(MonotonicTime now, OmittedWaitQuery query) {
+  has_cluster_waits_ = true;
+  SliceRunner& runner = add_job(now, query.round);
+  runner.start_task(report_omitted_waits(runner, std::move(query)));
+}
+
 void WaitReporter::receive_message(MonotonicTime now, HoldQuery query) {
   has_cluster_waits_ = has_cluster_waits_ || !query.round.is_conversion_only;
   SliceRunner& runner = add_job(now, query.round);
@@ -116,7 +127,7 @@ LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
                                     context_.wall_clock_offset);
   return {record.lock,
           {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time},
-          XXH3_64bits_withSeed(record.name.data(), record.name.size(), round.number),
+          hash_name(round, record.name),
           record.held_mode};
 }
 
@@ -130,18 +141,56 @@ void WaitReporter::send_chunk(Report& report, bool is_last) {
   }
 }
 
+void WaitReporter::append_wait(WaitReport& report, const WaitRecord& wait) {
+  report.entries.push_back({make_entry(report.round, wait), wait.requested_mode, wait.sequence,
+                            wait.first_waiter_sequence, wait.is_plain});
+  send_chunk(report, false);
+}
+
 Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
   std::vector<LockId> locks;
   context_.source.list_waits(locks);
+  const bool omits_plain_waits = locks.size() > context_.max_unfiltered_wait_count;
+  std::vector<LockId> omitted_locks;
   WaitReport report{round};
   for (const LockId lock : locks) {
     const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
     if (wait && (wait->held_mode || !round.is_conversion_only)) {
-      report.entries.push_back({make_entry(round, *wait), wait->requested_mode, wait->sequence,
-                                wait->first_waiter_sequence});
-      send_chunk(report, false);
+      if (wait->is_plain && omits_plain_waits) {
+        omitted_locks.push_back(lock);
+      } else {
+        append_wait(report, *wait);
+      }
     }
     co_await runner.count_steps(kRecordStepCount);
+  }
+  report.omitted_count = omitted_locks.size();
+  report.has_contended_joined_part = context_.source.has_contended_joined_part();
+  if (!omitted_locks.empty()) {
+    omitted_waits_.emplace(round.number, std::move(omitted_locks));
+  }
+  send_chunk(report, true);
+}
+
+Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query) {
+  boost::unordered_flat_map<std::uint64_t, std::uint64_t> sequences;
+  for (const QueuePosition& position : query.positions) {
+    sequences.emplace(position.name_hash, position.sequence);
+  }
+  const auto is_requested = [&](const WaitRecord& wait) {
+    const auto entry = sequences.find(hash_name(query.round, wait.name));
+    return query.includes_all || (entry != sequences.end() && wait.sequence < entry->second);
+  };
+  WaitReport report{query.round};
+  const auto omitted = omitted_waits_.extract(query.round.number);
+  if (omitted && (query.includes_all || !sequences.empty())) {
+    for (const LockId lock : omitted.mapped()) {
+      if (const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
+          wait && is_requested(*wait)) {
+        append_wait(report, *wait);
+      }
+      co_await runner.count_steps(kRecordStepCount);
+    }
   }
   send_chunk(report, true);
 }

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 
 #include "deadlock/messages.hpp"
 #include "deadlock/sliced_task.hpp"
@@ -22,6 +23,7 @@ struct ReporterContext {
   Outbox& outbox;
   WaitSource& source;
   Duration wall_clock_offset{};
+  std::uint32_t max_unfiltered_wait_count = 0;
   std::uint32_t epoch = 0;
   NodeMask members = 0;
   NodeId resolver = 0;
@@ -37,6 +39,7 @@ class WaitReporter {
 
   void receive_message(MonotonicTime now, const ConversionAlert& alert);
   void receive_message(MonotonicTime now, const WaitQuery& query);
+  void receive_message(MonotonicTime now, OmittedWaitQuery query);
   void receive_message(MonotonicTime now, HoldQuery query);
   void receive_message(MonotonicTime now, const ConfirmationQuery& query);
   void receive_message(MonotonicTime now, const CancelCommand& command);
@@ -50,6 +53,8 @@ class WaitReporter {
   MonotonicTime get_request_time() const;
   SliceRunner& add_job(MonotonicTime now, RoundId round);
   Task report_waits(SliceRunner& runner, RoundId round);
+  Task report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query);
+  void append_wait(WaitReport& report, const WaitRecord& wait);
   Task report_holds(SliceRunner& runner, HoldQuery query);
   template <typename Record>
   LockEntry make_entry(RoundId round, const Record& record) const;
@@ -63,6 +68,8 @@ class WaitReporter {
   MonotonicTime earliest_request_time_;
   MonotonicTime work_time_;  // A time that has come, for get_next_deadline().
   bool is_alert_scheduled_ = false;
+  // By round number, from the last answer to its WaitQuery until its OmittedWaitQuery.
+  std::map<std::uint32_t, std::vector<LockId>> omitted_waits_;
   // Queries in progress: those of conversion-only rounds, then the others. The resolver's limit on
   // concurrent rounds bounds them.
   std::array<JobQueue, 2> job_queues_;

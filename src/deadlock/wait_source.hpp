@@ -41,6 +41,9 @@ struct WaitRecord {
   // One that is still reported has its grant in flight, and does not wait for this conversion.
   std::uint64_t first_waiter_sequence = 0;
   MonotonicTime queued_time;
+  // It is a new request, and on this node its transaction has no other request and no blocking
+  // lock. Unless another part has, only the requests behind it in its queue can wait for it.
+  bool is_plain = false;
 };
 
 // A held lock that has had a blocking notice. Every lock that blocks a queued request gets one.
@@ -60,6 +63,10 @@ class WaitSource {
   // Rises whenever this node may have gained an edge: a queued request, a blocking notice, an
   // attach or a detach. No cycle closes without a rise on some node.
   virtual std::uint64_t get_edge_change_count() const = 0;
+
+  // True if a part that joined its transaction by ID has a queued request or a blocking lock.
+  // May stay true until that part ends.
+  virtual bool has_contended_joined_part() const = 0;
 
   // Appends the ID of each queued request, oldest first.
   virtual void list_waits(std::vector<LockId>& locks) const = 0;

@@ -5,6 +5,9 @@
 namespace interlock {
 namespace {
 
+// 64 waits by default, and none with the small slices of most simulations.
+constexpr std::uint32_t kSliceSizePerUnfilteredWait = 16;
+
 constexpr std::size_t kMaxIdleEventCount = 8192;
 
 // Passes the payload to `role` if `type` is that of one of Messages. Returns whether it was.
@@ -30,7 +33,8 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
       requester(context, config.limits, config.policy, router, config.membership.random_seed),
       locator(context, directory.get_shard_map()),
       wait_source(context.view, requester),
-      detector(context.view, outbox, wait_source, config.membership.wall_clock_offset),
+      detector(context.view, outbox, wait_source, config.membership.wall_clock_offset,
+               config.slice_size / kSliceSizePerUnfilteredWait),
       rebuild(context, membership, {requester, locator, directory, master}),
       stall_monitor(context, membership, rebuild, {requester, locator, directory, master}) {
   outbox.set_local_node(config.membership.node);

@@ -45,7 +45,13 @@ PoolIndex LockTable::create_transaction(const TransactionRequest& request) {
   transaction.notice_target = request.notice_target;
   transaction.generation = take_generation();
   transaction.victim_cost = request.victim_cost;
+  transaction.is_joined = request.joined_id.has_value();
   return index;
+}
+
+void LockTable::destroy_transaction(PoolIndex transaction) {
+  contended_joined_part_count_ -= transactions_[transaction].is_contended ? 1 : 0;
+  transactions_.free(transaction);
 }
 
 PoolIndex LockTable::find_transaction(TransactionHandle handle) const {
@@ -165,7 +171,18 @@ void LockTable::set_transaction(PoolIndex lock, PoolIndex transaction_index, boo
   if (record.has_blocked) {
     blocking_locks_.emplace(get_transaction_id(lock), lock);
   }
-  edge_change_count_ += record.has_blocked || record.request != 0 ? 1 : 0;
+  if (record.has_blocked || record.request != 0) {
+    record_contention(lock);
+  }
+}
+
+void LockTable::record_contention(PoolIndex lock) {
+  ++edge_change_count_;
+  const PoolIndex transaction = locks_[lock].transaction;
+  if (transaction != 0 && transactions_[transaction].is_joined &&
+      !std::exchange(transactions_[transaction].is_contended, true)) {
+    ++contended_joined_part_count_;
+  }
 }
 
 void LockTable::mark_released(PoolIndex lock) {
@@ -182,7 +199,7 @@ void LockTable::set_held_mode(PoolIndex lock, Mode mode) {
 }
 
 void LockTable::mark_blocking(PoolIndex lock) {
-  ++edge_change_count_;
+  record_contention(lock);
   if (!locks_[lock].has_blocked) {
     locks_[lock].has_blocked = true;
     blocking_locks_.emplace(get_transaction_id(lock), lock);
@@ -240,8 +257,18 @@ void LockTable::set_waiting(PoolIndex lock, bool is_waiting) {
     request.queued_time = context_.now;
     waits_.push_back(requests_, locks_[lock].request);
     ++waiting_count_;
-    ++edge_change_count_;
+    record_contention(lock);
   }
+}
+
+bool LockTable::is_plain_wait(PoolIndex lock) const {
+  const LockRecord& record = locks_[lock];
+  if (record.held_mode || (record.transaction != 0 && record.links.next != lock)) {
+    return false;  // It converts, or is not the only one of its transaction's active_locks.
+  }
+  const TransactionId transaction = get_transaction_id(lock);
+  const auto entry = blocking_locks_.lower_bound({transaction, 0});
+  return entry == blocking_locks_.end() || entry->first != transaction;
 }
 
 void LockTable::list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const {

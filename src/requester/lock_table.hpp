@@ -17,7 +17,7 @@ class LockTable {
       : context_(context), last_generation_(mix_seed(random_seed)) {}
 
   PoolIndex create_transaction(const TransactionRequest& request);
-  void destroy_transaction(PoolIndex transaction) { transactions_.free(transaction); }
+  void destroy_transaction(PoolIndex transaction);
   // Returns 0 unless `handle` names a transaction that has not ended.
   PoolIndex find_transaction(TransactionHandle handle) const;
   TransactionHandle get_transaction_handle(PoolIndex transaction) const;
@@ -63,6 +63,9 @@ class LockTable {
   const IndexList<RequestRecord>& get_waits() const { return waits_; }
   std::uint32_t get_waiting_count() const { return waiting_count_; }
   std::uint64_t get_edge_change_count() const { return edge_change_count_; }
+  // See WaitSource and WaitRecord.
+  bool has_contended_joined_part() const { return contended_joined_part_count_ != 0; }
+  bool is_plain_wait(PoolIndex lock) const;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const;
   TransactionSummary summarize_transaction(PoolIndex lock) const;
   LockDescription describe_lock(PoolIndex lock) const;
@@ -81,6 +84,7 @@ class LockTable {
   TransactionId get_transaction_id(PoolIndex lock) const;
   IndexList<LockRecord>& get_transaction_list(const LockRecord& record);
   void set_request(PoolIndex lock, PoolIndex request);
+  void record_contention(PoolIndex lock);
   void leave_transaction(PoolIndex lock);
 
   NodeContext& context_;
@@ -94,6 +98,7 @@ class LockTable {
   std::uint32_t waiting_count_ = 0;
   std::set<std::pair<TransactionId, PoolIndex>> blocking_locks_;
   std::uint64_t edge_change_count_ = 0;
+  std::uint32_t contended_joined_part_count_ = 0;
   std::uint64_t last_transaction_sequence_ = 0;
   std::uint32_t last_generation_;
 };

@@ -32,7 +32,8 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .requested_mode = request.request.mode,
                     .sequence = request.sequence,
                     .first_waiter_sequence = request.first_waiter_sequence,
-                    .queued_time = request.queued_time};
+                    .queued_time = request.queued_time,
+                    .is_plain = table_.is_plain_wait(lock)};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,

@@ -13,6 +13,7 @@ class RequesterWaitSource final : public WaitSource {
 
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
+  bool has_contended_joined_part() const override { return table_.has_contended_joined_part(); }
   void list_waits(std::vector<LockId>& locks) const override;
   std::optional<WaitRecord> find_wait(LockId id) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;

@@ -8,7 +8,8 @@ FakeCluster::FakeCluster() {
   for (NodeId id = 0; id < kScenarioNodeCount; ++id) {
     Node& node = nodes_[id];
     node.outbox.set_local_node(id);
-    node.detector = std::make_unique<DeadlockDetector>(view_, node.outbox, node.source, Duration());
+    node.detector =
+        std::make_unique<DeadlockDetector>(view_, node.outbox, node.source, Duration(), 0);
     node.source.victim_handler = [this](LockId lock) {
       const std::size_t index = get_scenario_index(lock);
       if (victim_observer) {

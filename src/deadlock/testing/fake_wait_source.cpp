@@ -7,21 +7,28 @@ void FakeWaitSource::add_lock(MonotonicTime now, LockId lock, const LockSpec& sp
   ++transactions_[spec.transaction].lock_count;
   if (spec.requested_mode) {
     waits_.insert(lock);
-    ++edge_change_count_;
+    ++transactions_[spec.transaction].wait_count;
+    record_edge_change(spec);
   }
 }
 
 void FakeWaitSource::add_blocking_notice(LockId lock) {
   if (transactions_.at(get_lock(lock).spec.transaction).blocking_locks.insert(lock).second) {
-    ++edge_change_count_;
+    record_edge_change(get_lock(lock).spec);
   }
+}
+
+// A transaction begins on the node that make_hold() selects, and has joined on any other.
+void FakeWaitSource::record_edge_change(const LockSpec& spec) {
+  ++edge_change_count_;
+  has_contended_joined_part_ |= spec.node != spec.transaction % kScenarioNodeCount;
 }
 
 void FakeWaitSource::release_lock(LockId lock) {
   Transaction& transaction = transactions_.at(get_lock(lock).spec.transaction);
   --transaction.lock_count;
   transaction.blocking_locks.erase(lock);
-  waits_.erase(lock);
+  transaction.wait_count -= waits_.erase(lock);
   locks_.erase(lock);
 }
 
@@ -49,10 +56,13 @@ std::optional<WaitRecord> FakeWaitSource::find_wait(LockId lock) const {
     return std::nullopt;
   }
   const Lock& state = found->second;
+  const Transaction& transaction = transactions_.at(state.spec.transaction);
+  const bool is_plain =
+      !state.spec.held_mode && transaction.wait_count == 1 && transaction.blocking_locks.empty();
   return WaitRecord{
       {lock, state.version},       make_summary(state.spec),   state.spec.name,
       state.spec.held_mode,        *state.spec.requested_mode, get_scenario_index(lock),
-      state.first_waiter_sequence, state.queued_time};
+      state.first_waiter_sequence, state.queued_time,          is_plain};
 }
 
 void FakeWaitSource::list_blocking_locks(TransactionId transaction,
@@ -84,7 +94,7 @@ bool FakeWaitSource::cancel_victim(LockVersion lock) {
   Lock& state = get_lock(lock.lock);
   state.spec.requested_mode.reset();
   ++state.version;
-  waits_.erase(lock.lock);
+  transactions_.at(state.spec.transaction).wait_count -= waits_.erase(lock.lock);
   victim_handler(lock.lock);
   return true;
 }

@@ -30,6 +30,7 @@ class FakeWaitSource final : public WaitSource {
 
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override { return edge_change_count_; }
+  bool has_contended_joined_part() const override { return has_contended_joined_part_; }
   void list_waits(std::vector<LockId>& locks) const override;
   std::optional<WaitRecord> find_wait(LockId lock) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
@@ -43,15 +44,18 @@ class FakeWaitSource final : public WaitSource {
  private:
   struct Transaction {
     std::uint32_t lock_count = 0;
+    std::uint32_t wait_count = 0;
     std::set<LockId> blocking_locks;
   };
 
+  void record_edge_change(const LockSpec& spec);
   TransactionSummary make_summary(const LockSpec& spec) const;
 
   boost::unordered_flat_map<LockId, Lock> locks_;
   boost::unordered_flat_map<std::uint64_t, Transaction> transactions_;
   std::set<LockId> waits_;
   std::uint64_t edge_change_count_ = 0;
+  bool has_contended_joined_part_ = false;
 };
 
 }  // namespace interlock::deadlock

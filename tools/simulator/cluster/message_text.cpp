@@ -68,7 +68,7 @@ std::string format_message(std::string_view bytes) {
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport,
-      ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport>(
+      ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport, OmittedWaitQuery>(
       static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
 }
 
