@@ -7,6 +7,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/page_allocator.hpp"
+
 namespace interlock::server {
 
 // Counts from 1, and is never reused.
@@ -49,32 +51,44 @@ class LockRecordTable {
   LockRecord& insert_record(const LockRecord& record) {
     std::unique_ptr<Chunk>& chunk = get_chunk(record.lock);
     if (!chunk) [[unlikely]] {
-      chunk = std::make_unique<Chunk>();
+      chunk = spare_chunk_ ? std::move(spare_chunk_) : std::make_unique<Chunk>();
     }
     LockRecord& slot = get_slot(*chunk, record.lock);
-    return (slot.lock == LockId::none ? slot : collisions_[record.lock]) = record;
+    if (slot.lock != LockId::none) [[unlikely]] {
+      return collisions_[record.lock] = record;
+    }
+    ++chunk->record_count;
+    return slot = record;
   }
 
   void erase_record(LockRecord& record) {
     const LockId lock = std::exchange(record.lock, LockId::none);
-    if (!collisions_.empty()) {
-      collisions_.erase(lock);
+    if (!collisions_.empty() && collisions_.erase(lock) != 0) {
+      return;
+    }
+    if (std::unique_ptr<Chunk>& chunk = get_chunk(lock); --chunk->record_count == 0) {
+      spare_chunk_ = std::move(chunk);
     }
   }
 
  private:
   static constexpr std::size_t kChunkSize = 4096;
   static constexpr std::size_t kChunkCount = 4096;
-  using Chunk = std::array<LockRecord, kChunkSize>;
+
+  struct Chunk {
+    PageVector<LockRecord> slots = PageVector<LockRecord>(kChunkSize);
+    std::uint32_t record_count = 0;
+  };
 
   std::unique_ptr<Chunk>& get_chunk(LockId lock) {
     return chunks_[static_cast<std::uint64_t>(lock) / kChunkSize % kChunkCount];
   }
   static LockRecord& get_slot(Chunk& chunk, LockId lock) {
-    return chunk[static_cast<std::uint64_t>(lock) % kChunkSize];
+    return chunk.slots[static_cast<std::uint64_t>(lock) % kChunkSize];
   }
 
   std::array<std::unique_ptr<Chunk>, kChunkCount> chunks_;
+  std::unique_ptr<Chunk> spare_chunk_;  // The chunk that emptied last. Earlier ones are freed.
   boost::unordered_flat_map<LockId, LockRecord> collisions_;
 };
 
