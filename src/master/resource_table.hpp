@@ -12,11 +12,14 @@
 
 namespace interlock {
 
+// The members are ordered to fill one cache line without padding.
 struct Resource {
-  StoredName name;
   QueueHeads queues;
   StoredValue value = StoredValue::empty;
   ResourceUsage usage;
+  // Matches the resource's entry in the expiry queue, or is 0 if it has none.
+  std::uint16_t expiry_ticket = 0;
+  StoredName name;
   // Locks of a departed master may be unreported or still in force, so nothing is granted.
   bool is_frozen : 1 = false;
   bool has_restored_lock : 1 = false;
@@ -27,8 +30,6 @@ struct Resource {
   bool is_idle : 1 = true;
   bool was_used : 1 = false;     // Since it was last put in the expiry queue.
   bool is_assigned : 1 = false;  // A directory node made this node its master.
-  // Matches the resource's entry in the expiry queue, or is 0 if it has none.
-  std::uint16_t expiry_ticket = 0;
 };
 
 // An idle resource expires after one to two lifetimes, or earlier when there are too many.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 
 #include "base/member_id.hpp"
@@ -39,7 +40,7 @@ class ResourceUsage {
       shared_streak_ = 0;
     }
     last_share_tick_ = get_tick(now);
-    shared_streak_ += shared_streak_ < UINT16_MAX ? 1 : 0;
+    shared_streak_ += shared_streak_ < kMaxSharedStreak ? 1 : 0;
     return shared_streak_ >= policy.delegation_threshold << recall_level_;
   }
   void record_write() { shared_streak_ = 0; }
@@ -70,6 +71,7 @@ class ResourceUsage {
   static constexpr std::uint16_t kMaxGapTicks = 32;
   static constexpr std::uint16_t kShortDelegationTicks = 1;
   static constexpr std::uint8_t kMaxRecallLevel = 5;
+  static constexpr std::uint16_t kMaxSharedStreak = UINT8_MAX << kMaxRecallLevel;
   static constexpr std::uint8_t kDeclinedUpgradesPerRecall = 4;
 
   static std::uint16_t get_tick(MonotonicTime now) { return now.time_since_epoch() / kTick; }
@@ -78,11 +80,11 @@ class ResourceUsage {
   }
 
   std::uint16_t last_share_tick_ = 0;
-  std::uint16_t shared_streak_ = 0;
-  std::uint8_t recall_level_ = 0;
-  std::uint8_t declined_upgrade_count_ = 0;
-  std::uint8_t leader_ = 0;
-  std::uint8_t lead_ = 0;
+  std::uint16_t shared_streak_ : 13 = 0;
+  std::uint16_t recall_level_ : 3 = 0;
+  std::uint16_t declined_upgrade_count_ : 3 = 0;
+  std::uint16_t leader_ : std::bit_width(kMaxNodeCount - 1) = 0;
+  std::uint16_t lead_ : 7 = 0;
 };
 
 }  // namespace interlock

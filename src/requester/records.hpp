@@ -24,8 +24,8 @@ enum class Binding : std::uint8_t {
   covered,    // Granted under a delegation of `master`, which knows only the delegation.
 };
 
+// The members are ordered to need no padding.
 struct LockRecord {
-  StoredName name;
   void* notice_context = nullptr;
   std::uint32_t notice_queue = 0;
   std::uint32_t generation = 0;  // The upper bits of its LockId.
@@ -39,13 +39,16 @@ struct LockRecord {
   PoolIndex transaction = 0;
   ListLinks links;  // In one of its transaction's lists.
   PoolIndex request = 0;
-  PoolIndex delegation = 0;       // The one that covers it, or that it is.
-  PoolIndex acknowledgement = 0;  // After its release.
+  PoolIndex delegation = 0;  // The one that covers it, or that it is.
   StoredValue value = StoredValue::empty;
   StoredValue staged_value = StoredValue::empty;
-  std::uint32_t grant_time_ms = 0;
+  union {
+    std::uint32_t grant_time_ms = 0;  // Until its release.
+    PoolIndex acknowledgement;        // Once is_released.
+  };
+  StoredName name;
   std::optional<Mode> held_mode;
-  Binding binding = Binding::unsent;
+  Binding binding : 3 = Binding::unsent;
   // The application is done with it. The record remains until the master has been told.
   bool is_released : 1 = false;
   bool is_restoring : 1 = false;
