@@ -90,8 +90,6 @@ void add_backend_options(CLI::App& command, bench::Options& options) {
       .add_option("--valkey-program", options.valkey_program,
                   "The server (valkey-server or redis-server on PATH)")
       ->type_name("FILE");
-  add_number(command, "--shards", options.shard_count, 1, 4,
-             "Measure a prototype with N engine shards per node");
   add_number(command, "--valkey-expiry-ms", options.valkey_expiry_ms, 1, 1e9,
              "The PX argument of SET (one day)");
 }

@@ -5,7 +5,6 @@ interlock_add_component(bench_input
 
 interlock_add_component(bench
   SOURCES backends/connection_set.cpp backends/echo_backend.cpp backends/interlock_backend.cpp
-          backends/sharded_backend.cpp
           backends/sockets.cpp backends/valkey_backend.cpp backends/valkey_server.cpp
           benchmark.cpp config_settings.cpp exchange.cpp executor.cpp executor_steps.cpp
           history_check.cpp host_run.cpp interruption.cpp local_run.cpp plan.cpp plan_file.cpp

@@ -219,23 +219,21 @@ class Coordinator {
 }  // namespace
 
 Outcome run_local_cluster(const Plan& plan) {
-  std::vector<ClusterConfig> configs;
-  std::vector<ChildProcess> disks;
-  while (plan.options.backend == BackendKind::interlock && disks.size() < plan.get_shard_count()) {
-    const std::filesystem::path config_file = plan.get_shard_config_file(disks.size());
-    configs.push_back(
-        take_value(prepare_local_cluster(config_file.parent_path(), plan.node_count)));
-    apply_config_settings(config_file, plan.options.config_settings);
-    Result<ChildProcess> process = start_disk(config_file, plan.get_log_file("disk"));
+  std::optional<ClusterConfig> config;
+  std::optional<ChildProcess> disk;
+  if (plan.options.backend == BackendKind::interlock) {
+    config = take_value(prepare_local_cluster(plan.config_file.parent_path(), plan.node_count));
+    apply_config_settings(plan.config_file, plan.options.config_settings);
+    Result<ChildProcess> process = start_disk(plan.config_file, plan.get_log_file("disk"));
     if (!process.is_ok()) {
       throw Failure(fmt::format("{}:\n{}", process.get_status().get_message(),
                                 read_log_tail(plan.get_log_file("disk"))));
     }
-    disks.push_back(*std::move(process));
+    disk = *std::move(process);
   }
   Coordinator coordinator(plan);
   Outcome outcome = coordinator.run_workers();
-  disks.clear();
+  disk.reset();
   outcome.findings = check_run_history(plan, coordinator.get_origin());
   return outcome;
 }

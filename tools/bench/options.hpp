@@ -38,8 +38,6 @@ struct Options {
   std::filesystem::path trace_file;
   BackendKind backend = BackendKind::interlock;
   std::vector<BackendKind> compared_backends;
-  // Engine shards per node; 0 for the product's one engine. See backends/sharded_backend.cpp.
-  std::uint32_t shard_count = 0;
 
   std::optional<std::uint32_t> node_count;
   double request_rate = 300'000;

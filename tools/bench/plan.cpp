@@ -53,7 +53,7 @@ void plan_large_deadlock(Plan& plan) {
 
 void plan_workload(Plan& plan, std::uint32_t default_node_count) {
   const Options& options = plan.options;
-  plan.node_count = options.node_count.value_or(default_node_count) * plan.get_shard_count();
+  plan.node_count = options.node_count.value_or(default_node_count);
   if (options.workload == WorkloadKind::rows) {
     plan.session_count =
         options.session_count.value_or(kDefaultRowsSessionsPerNode * plan.node_count);
@@ -192,12 +192,6 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
     plan_workload(plan, config ? config->nodes.size() : kDefaultNodeCount);
   }
   plan_faults(plan);
-  require_usage(
-      options.shard_count == 0 ||
-          (plan.node_count <= kMaxNodeCount && plan.faults.empty() && !config && !plan.is_trace() &&
-           options.compared_backends.empty()),
-      "--shards needs a local workload with no fault or comparison, and at most {} engines",
-      kMaxNodeCount);
   if (config) {
     validate_hosts(plan, *config);
   }

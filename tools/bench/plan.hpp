@@ -31,11 +31,6 @@ struct Plan {
 
   bool is_trace() const { return options.workload == WorkloadKind::trace; }
   bool is_across_hosts() const { return !options.config_file.empty(); }
-  // Each engine shard is a cluster of its own, whose members are every get_shard_count()th worker.
-  std::uint32_t get_shard_count() const { return std::max(options.shard_count, 1U); }
-  std::filesystem::path get_shard_config_file(std::uint32_t shard) const {
-    return shard == 0 ? config_file : work_directory / std::to_string(shard) / "cluster.toml";
-  }
   std::filesystem::path get_spool_file(NodeId node) const;
   std::filesystem::path get_log_file(std::string_view process_name) const;
 };

@@ -6,7 +6,6 @@
 #include <interlock/interlock.hpp>
 
 #include "base/member_id.hpp"
-#include "bench/backends/shard_mailbox.hpp"
 #include "bench/results.hpp"
 #include "posix/file_descriptor.hpp"
 
@@ -53,7 +52,6 @@ struct RunState {
   std::atomic<bool> should_stop;
   std::array<NodeControl, kMaxNodeCount> controls;
   std::array<Results, kMaxNodeCount> results;
-  ShardMailboxes shard_mailboxes;
 
   NodeMask get_member_nodes(std::size_t node_count) const;
   // The members that are not suspended.

@@ -86,15 +86,12 @@ bool Worker::join_cluster() {
   }
   if (plan_.options.backend == BackendKind::interlock || plan_.is_across_hosts()) {
     const InterruptionWatcher watcher;
-    node_ =
-        take_value(Node::open(plan_.get_shard_config_file(node_id_ % plan_.get_shard_count()),
-                              node_id_, {.join_timeout = 2min, .stop_token = watcher.get_token()}));
+    node_ = take_value(Node::open(plan_.config_file, node_id_,
+                                  {.join_timeout = 2min, .stop_token = watcher.get_token()}));
   }
   exchange_ = plan_.is_across_hosts() ? make_cluster_exchange(plan_, node_.value())
                                       : make_memory_exchange(plan_, node_id_, state_);
-  backend_ = node_ && plan_.options.shard_count != 0
-                 ? make_sharded_backend(plan_, node_id_, *node_, state_.shard_mailboxes)
-                 : make_backend(plan_, node_id_, node_);
+  backend_ = make_backend(plan_, node_id_, node_);
   control_.is_drained = false;
   publish_incarnation(node_ ? node_->get_incarnation().number : 1);
   return true;
@@ -166,8 +163,7 @@ void Worker::prepare_load() {
 
 void Worker::wait_for_members() {
   const auto is_settled = [this](const Membership& membership) {
-    return !membership.is_rebuilding &&
-           membership.members.size() >= plan_.node_count / plan_.get_shard_count();
+    return !membership.is_rebuilding && membership.members.size() >= plan_.node_count;
   };
   const MonotonicTime deadline = read_clock() + 1min;
   while (node_ && !is_settled(node_->get_membership())) {

@@ -4,7 +4,6 @@
 #include <functional>
 #include <interlock/interlock.hpp>
 
-#include "bench/backends/shard_mailbox.hpp"
 #include "bench/plan.hpp"
 
 namespace interlock::bench {
@@ -51,9 +50,6 @@ class Backend {
 
 // `node` must outlive the backend.
 std::unique_ptr<Backend> make_interlock_backend(Node& node);
-// One engine shard of a node. The references must outlive the backend.
-std::unique_ptr<Backend> make_sharded_backend(const Plan& plan, NodeId worker, Node& node,
-                                              ShardMailboxes& mailboxes);
 // Starts this node's server on `host`.
 std::unique_ptr<Backend> make_valkey_backend(const Plan& plan, NodeId node,
                                              const std::string& host);
