@@ -160,8 +160,9 @@ inline constexpr std::size_t kMaxQueueBacklog = std::size_t{1} << 20;
 // Submits asynchronous operations and receives their events. A call that returns an error
 // produces no event. An accepted lock request ends in exactly one `granted` or `failed`, after at
 // most one `queued`. Events of one lock arrive in order. While kMaxQueueBacklog events wait for
-// poll(), new requests get `retryable`. Destroying a queue cancels no request and releases no lock:
-// it waits for its disk operations, and later events are dropped.
+// poll(), new requests get `retryable`. While each poll() leaves many events in the queue, new
+// transactions wait, and then get `retryable`. Destroying a queue cancels no request and releases
+// no lock: it waits for its disk operations, and later events are dropped.
 class INTERLOCK_API CompletionQueue {
  public:
   CompletionQueue(CompletionQueue&&) noexcept;

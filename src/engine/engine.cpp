@@ -124,6 +124,10 @@ void Engine::leave() {
   components.context.lease_expiry = components.membership.get_lease_expiry();
 }
 
+void Engine::set_queue_congested(std::uint32_t queue, bool is_congested) {
+  components_->requester.get_gate().set_congested(queue, is_congested);
+}
+
 std::size_t Engine::abort_transaction(TransactionId id) {
   if (!components_->is_active()) {
     return 0;

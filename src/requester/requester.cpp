@@ -48,8 +48,12 @@ Status Requester::make_unknown_lock_error(LockId lock) {
 }
 
 Status Requester::make_limit_error(std::string_view limit_name, std::uint32_t limit) {
+  return make_overload_error(fmt::format("this node has reached {}={}", limit_name, limit));
+}
+
+Status Requester::make_overload_error(std::string message) {
   ++context_.statistics.retryable_count;
-  return {StatusCode::retryable, fmt::format("this node has reached {}={}", limit_name, limit)};
+  return {StatusCode::retryable, std::move(message)};
 }
 
 Status Requester::validate_request(const LockRequest& request) const {
@@ -70,11 +74,12 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   if (table_.get_locks().get_size() - delegations_.get_size() >= limits_.max_lock_count) {
     return make_limit_error("max_lock_count", limits_.max_lock_count);
   }
+  if (gate_.must_wait(request.target.queue) && is_starting_transaction(request)) [[unlikely]] {
+    return defer_request(request);
+  }
   const HashedName name(request.name);
-  if (is_shared_mode(request.mode) && !request.is_adoption && context_.is_lease_valid()) {
-    if (const PoolIndex delegation = delegations_.find_usable(name, request.mode)) {
-      return table_.get_lock_id(grant_covered_lock(request, delegation));
-    }
+  if (const PoolIndex delegation = request.is_adoption ? 0 : find_delegation(name, request.mode)) {
+    return table_.get_lock_id(grant_covered_lock(request, delegation));
   }
   const NodeId node = routes_.find_route(name);
   if (admission_.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
@@ -82,9 +87,18 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   }
   const bool must_wait = admission_.must_wait(node) && is_new_work(request);
   if (must_wait && admission_.is_overloaded(node)) {
-    ++context_.statistics.retryable_count;
-    return Status(StatusCode::retryable, "the cluster is overloaded");
+    return make_overload_error("the cluster is overloaded");
   }
+  const PoolIndex lock = create_pending_lock(request);
+  if (must_wait) {
+    admission_.add_to_backlog(node, table_.get_lock_id(lock));
+  } else {
+    link_.send_acquire(lock, node);
+  }
+  return table_.get_lock_id(lock);
+}
+
+PoolIndex Requester::create_pending_lock(const LockRequest& request) {
   const RequestFlags flags = request.is_adoption
                                  ? kAdoption | kNoWait
                                  : get_flags(request.options) | predict_upgrade(request.mode);
@@ -93,12 +107,7 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   count_request(lock);
   table_.begin_request(lock, {.mode = request.mode, .flags = flags}, request.target,
                        request.options.timeout);
-  if (must_wait) {
-    admission_.add_to_backlog(node, table_.get_lock_id(lock));
-  } else {
-    link_.send_acquire(lock, node);
-  }
-  return table_.get_lock_id(lock);
+  return lock;
 }
 
 // The next step of a running transaction is not new work: delaying it would only prolong its locks.
@@ -111,12 +120,21 @@ bool Requester::is_new_work(const LockRequest& request) {
   return !transaction.is_admitted || !transaction.active_locks.is_empty();
 }
 
-PoolIndex Requester::grant_covered_lock(const LockRequest& request, PoolIndex delegation) {
-  const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
-  table_.set_transaction(lock, table_.find_transaction(request.transaction), false);
+PoolIndex Requester::find_delegation(const HashedName& name, Mode mode) const {
+  return is_shared_mode(mode) && context_.is_lease_valid() ? delegations_.find_usable(name, mode)
+                                                           : 0;
+}
+
+void Requester::cover_lock(PoolIndex lock, PoolIndex delegation) {
   delegations_.cover_lock(lock, delegation);
   ValueStore& values = table_.get_values();
   values.assign(table_[lock].value, values.get_field(table_[delegation].value));
+}
+
+PoolIndex Requester::grant_covered_lock(const LockRequest& request, PoolIndex delegation) {
+  const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
+  table_.set_transaction(lock, table_.find_transaction(request.transaction), false);
+  cover_lock(lock, delegation);
   table_.set_held_mode(lock, request.mode);
   count_request(lock);
   report_local_grant(lock, request.mode, request.target);

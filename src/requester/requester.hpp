@@ -8,6 +8,7 @@
 #include "requester/master_link.hpp"
 #include "requester/request_monitor.hpp"
 #include "requester/requester_limits.hpp"
+#include "requester/transaction_gate.hpp"
 #include "requester/upgrade_predictor.hpp"
 
 namespace interlock {
@@ -18,8 +19,8 @@ Status validate_name(std::string_view name);
 // Every request ends here, exactly once: a timeout, cancel or deadlock error needs no master, and
 // a grant that crosses one is undone. The held mode here is never above the master's record.
 //
-// The operations are those of Engine. They are in requester.cpp, requester_outcomes.cpp,
-// requester_transactions.cpp and requester_values.cpp.
+// The operations are those of Engine. They are in requester.cpp, requester_admission.cpp,
+// requester_outcomes.cpp, requester_transactions.cpp and requester_values.cpp.
 class Requester {
  public:
   Requester(NodeContext& context, const RequesterLimits& limits, const MasterPolicy& policy,
@@ -79,6 +80,7 @@ class Requester {
     delegations_.trim_memory(budget);
   }
 
+  TransactionGate& get_gate() { return gate_; }
   const LockTable& get_table() const { return table_; }
   const RequestMonitor& get_monitor() const { return monitor_; }
   std::uint32_t get_delegation_count() const { return delegations_.get_size(); }
@@ -95,6 +97,13 @@ class Requester {
   Status make_limit_error(std::string_view limit_name, std::uint32_t limit);
   Status validate_request(const LockRequest& request) const;
   PoolIndex grant_covered_lock(const LockRequest& request, PoolIndex delegation);
+  Status make_overload_error(std::string message);
+  PoolIndex create_pending_lock(const LockRequest& request);
+  bool is_starting_transaction(const LockRequest& request);
+  Result<LockId> defer_request(const LockRequest& request);
+  void admit_request(LockId lock);
+  PoolIndex find_delegation(const HashedName& name, Mode mode) const;
+  void cover_lock(PoolIndex lock, PoolIndex delegation);
   bool is_new_work(const LockRequest& request);
   RequestFlags predict_upgrade(Mode mode);
   void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
@@ -135,6 +144,7 @@ class Requester {
   LockTable table_;
   Acknowledgements acknowledgements_;
   AdmissionControl admission_;
+  TransactionGate gate_{context_};
   ReleaseDelay release_delay_;
   MasterLink link_;
   DelegationCache delegations_;

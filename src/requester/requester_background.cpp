@@ -11,7 +11,8 @@ constexpr std::uint32_t kRestorationWindow = 2;
 
 MonotonicTime Requester::get_next_deadline() const {
   if (!ending_transactions_.empty() || can_restore_more() || admission_.can_admit() ||
-      delegations_.may_owe_notices() || (!withheld_grants_.empty() && context_.is_lease_valid())) {
+      gate_.can_admit() || delegations_.may_owe_notices() ||
+      (!withheld_grants_.empty() && context_.is_lease_valid())) {
     return context_.now;
   }
   return std::min({table_.get_next_timeout(), delegations_.get_next_deadline(),
@@ -25,6 +26,7 @@ void Requester::advance() {
   while (table_.get_next_timeout() <= context_.now) {
     fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
+  gate_.admit_requests([this](LockId lock) { admit_request(lock); });
   admission_.admit_backlogs([this](LockId lock) { link_.send_held_back(lock); });
   if (!ending_transactions_.empty()) {
     const EndingTransaction ending = ending_transactions_.front();

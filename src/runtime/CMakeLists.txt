@@ -7,7 +7,7 @@ interlock_add_component(runtime
 interlock_add_test(event_queue SOURCES event_queue_test.cpp LIBRARIES interlock_runtime)
 interlock_add_test(runtime LIBRARIES interlock_runtime interlock_cluster
                    SOURCES blocking_call_test.cpp completion_queue_test.cpp concurrency_test.cpp
-                           node_test.cpp)
+                           node_test.cpp overload_test.cpp)
 if(INTERLOCK_BUILD_TESTS)
   add_executable(call_benchmark call_benchmark.cpp)
   target_link_libraries(call_benchmark PRIVATE interlock_c_api interlock_cluster

@@ -68,6 +68,10 @@ CompletionQueue& CompletionQueue::operator=(CompletionQueue&& other) noexcept {
 CompletionQueue::~CompletionQueue() {
   if (runtime_) {
     runtime_->get_disk().wait_for_queue(queue_->get_id());
+    static_cast<void>(runtime_->call_engine([this](Engine& engine) {
+      engine.set_queue_congested(queue_->get_id(), false);
+      return Status();
+    }));
     const EngineHost::Guard guard(runtime_->get_host());
     runtime_->get_host().get_router().remove_queue(*queue_);
   }

@@ -95,6 +95,10 @@ bool EventLoop::take_events(Poll& poll) {
   const EngineHost::Guard guard(host_);
   poll.now = read_clock();
   poll.event_count = poll.queue.take_events(poll.events, host_.get_lease_state(poll.now));
+  if (poll.queue.update_congestion(poll.event_count)) {
+    host_.set_time(poll.now);
+    host_.get_engine().set_queue_congested(poll.queue.get_id(), poll.queue.is_congested());
+  }
   poll.change_count = poll.queue.get_change_count();
   poll.watched_descriptor = poll.queue.get_watched_descriptor();
   poll.is_exported = poll.queue.is_exported();

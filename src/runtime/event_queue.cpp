@@ -44,6 +44,19 @@ std::size_t EventQueue::take_events(std::span<Event> output, LeaseState lease) {
   return count;
 }
 
+bool EventQueue::update_congestion(std::size_t taken_count) {
+  // A blocking call's signal is not pollable. Its queue serves one transaction, and starts no
+  // other.
+  const bool is_congested = get_events().size() >= kCongestedBacklog && signal_->is_pollable();
+  unreported_event_count_ += is_congested ? taken_count : 0;
+  if (is_congested == is_congested_ && unreported_event_count_ < kCongestedBacklog) {
+    return false;
+  }
+  is_congested_ = is_congested;
+  unreported_event_count_ = 0;
+  return true;
+}
+
 void EventQueue::restore_held_events(WakeList& wake_list) {
   if (!held_events_.empty()) {
     events_.insert(events_.begin() + head_index_, held_events_.begin(), held_events_.end());

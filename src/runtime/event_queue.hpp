@@ -43,6 +43,11 @@ class EventQueue {
   void push_event(const Event& event, WakeList& wake_list);
   // Stores up to output.size() events, and returns their number.
   std::size_t take_events(std::span<Event> output, LeaseState lease);
+  // Called after take_events() has returned `taken_count` events. Returns whether to report
+  // is_congested() to the engine: when it changes, and per kCongestedBacklog events while it holds.
+  bool update_congestion(std::size_t taken_count);
+  // Whether the latest poll of a completion queue left kCongestedBacklog events in it.
+  bool is_congested() const { return is_congested_; }
   // Called when the lease is renewed or lost.
   void restore_held_events(WakeList& wake_list);
 
@@ -65,6 +70,7 @@ class EventQueue {
  private:
   // A queue that nobody polls keeps receiving notices for its locks. Those beyond this are dropped.
   static constexpr std::size_t kMaxNoticeBacklog = 4 * kMaxQueueBacklog;
+  static constexpr std::size_t kCongestedBacklog = 128;
 
   void notify_consumer(WakeList& wake_list);
   // Returns whether `event`, which it may change, can be handed over without a valid lease.
@@ -83,6 +89,8 @@ class EventQueue {
   int watched_descriptor_ = -1;
   bool is_exported_ = false;
   bool is_interrupted_ = false;
+  bool is_congested_ = false;
+  std::size_t unreported_event_count_ = 0;
 };
 
 }  // namespace interlock::detail
