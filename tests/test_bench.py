@@ -136,6 +136,23 @@ def test_large_deadlock_loses_one_member_per_cycle(workload, cycle_count, reques
     assert 5 < deadlocks["lock_time_after_closing_us"]["count"] < 40
 
 
+@pytest.mark.release_only
+def test_overload_is_refused_as_retryable_until_the_rate_falls():
+    """The third phase leaves a slow machine the time to offer the arrivals of the second."""
+    report = run_report(
+        "--workload ticketing --nodes 2 --rate 1200 --resources 200000 --warmup 0.2 --duration 5.5"
+        " --rate-change 3000000@0.3 --rate-change 1200@1.1 --rate-change 1200@5"
+    )
+    before, overload, _, after = report["phases"]
+    assert overload["retryable_count"] > 0 and overload["committed_count"] > 0
+    assert overload["transaction_lock_time_us"]["count"] == pytest.approx(400_000, rel=0.02)
+    assert overload["committed_lock_time_us"]["count"] == overload["committed_count"]
+    for phase in (before, after):
+        assert phase["retryable_count"] == 0 < phase["committed_count"]
+    assert report["aborted_count"] == report["retryable_count"] + report["deadlock_count"]
+    assert report["violation_count"] == report["eviction_count"] == 0
+
+
 @pytest.mark.parametrize(
     "fault, undo, eviction_count",
     [
@@ -229,6 +246,9 @@ def test_violation_makes_the_exit_status_1(tmp_path):
         ("--workload rows --history .", "not an empty directory"),
         ("--workload large-transaction --duration 5", "--duration 5 is shorter"),
         ("--workload many-cycles --duration 3600", "7200000 cycles"),
+        ("--workload rows --rate-change 5@1", "needs an open-loop workload"),
+        ("--workload ticketing --rate-change 0@1", "expected RATE@SECONDS"),
+        ("--workload ticketing --rate-change 5@2 --rate-change 9@1", "above 2 and below 10"),
         ("--trace missing.trace", "missing.trace"),
         ("--trace input.trace", "line 3"),
     ],

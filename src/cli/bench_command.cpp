@@ -48,8 +48,12 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->type_name("FILE")
       ->excludes("--workload");
   add_number(command, "--nodes", options.node_count, 1, kMaxNodeCount, "Node processes (8)");
-  add_number(command, "--rate", options.request_rate, 1, 1e9,
+  add_number(command, "--rate", options.request_rate, 1, bench::kMaxRequestRate,
              "Requests per second of an open loop (300000)");
+  command
+      .add_option("--rate-change", options.rate_changes,
+                  "Start a phase with this rate, SECONDS after the start of the measured window")
+      ->type_name("RATE@SECONDS");
   add_number(command, "--sessions", options.session_count, 1, 4e6,
              "Sessions in the cluster (40000; rows: 128 per node; hot-row: 64)");
   add_number(command, "--resources", options.resource_count, 1, 1e9,

@@ -18,6 +18,7 @@ constexpr std::size_t kMaxUniquePrefixSize = kMaxNameSize - 21;
 Executor::Executor(const SourceContext& context, SourceList sources, Backend& backend,
                    Results& results, Window window, history::HistoryWriter* history)
     : plan_(context.plan),
+      origin_(context.origin),
       sources_(std::move(sources)),
       backend_(backend),
       node_(backend.get_node()),
@@ -62,14 +63,10 @@ std::span<const Event> Executor::poll_events(Duration max_timeout) {
 
 void Executor::run_sessions() {
   backend_.run_batch([this] {
-    // A thread that is behind ends transactions before it starts more, as a database server would.
-    // The delay of the later ones still counts as lock time.
-    const bool has_backlog = events_.size() == event_buffer_.size();
     handle_events();
     expire_timers();
-    if (!has_backlog) {
-      start_transactions();
-    }
+    // Also while events wait: an open loop offers its arrivals, and the backend may refuse them.
+    start_transactions();
   });
 }
 

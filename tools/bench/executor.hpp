@@ -91,9 +91,13 @@ class Executor {
   StatusCode release_locks(Session& session);
   void end_transaction(Session& session, StatusCode status);
   void measure_transaction(const Session& session, StatusCode status);
+  PhaseResults& get_phase_results(MonotonicTime time);
+  // Returns null unless the session's transaction counts in a phase.
+  PhaseResults* find_phase_results(const Session& session);
   void free_session(Session& session, bool is_committed);
 
   const Plan& plan_;
+  const MonotonicTime origin_;
   SourceList sources_;
   Backend& backend_;
   Node* const node_;

@@ -12,6 +12,9 @@ constexpr Duration kLeaseRetryInterval = 1ms;
 }  // namespace
 
 void Executor::begin_transaction(Session& session) {
+  if (PhaseResults* phase = find_phase_results(session)) {
+    phase->start_delay.record_duration(now_ - session.script.start_time);
+  }
   session.transaction_id = {};
   if (node_ != nullptr && session.script.ownership == Ownership::transaction) {
     Result<Transaction> transaction = node_->begin_transaction();
@@ -120,6 +123,7 @@ void Executor::measure_request(const Session& session, bool is_aborted) {
   if (is_load(category) && !is_aborted && window_.contains(now_) &&
       (session.is_measured || !plan_.is_trace())) {
     ++results_.achieved_request_count;
+    ++get_phase_results(now_).achieved_request_count;
     results_.last_completion_offset = now_ - window_.start;
   }
   if (!session.is_measured) {
@@ -217,6 +221,21 @@ void Executor::measure_transaction(const Session& session, StatusCode status) {
       LargeDeadlock(plan_).is_after_closing(script.start_time - window_.start)) {
     record_sample(results_.lock_time_after_closing);
   }
+  if (PhaseResults* phase = find_phase_results(session)) {
+    phase->committed_count += status == StatusCode::ok ? 1 : 0;
+    phase->retryable_count += status == StatusCode::retryable ? 1 : 0;
+    record_sample(phase->lock_time);
+  }
+}
+
+PhaseResults& Executor::get_phase_results(MonotonicTime time) {
+  return results_.phases[plan_.get_phase_index(time - origin_)];
+}
+
+PhaseResults* Executor::find_phase_results(const Session& session) {
+  return !plan_.phases.empty() && session.is_measured && session.script.category == Category::main
+             ? &get_phase_results(session.script.start_time)
+             : nullptr;
 }
 
 }  // namespace interlock::bench

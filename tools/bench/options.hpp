@@ -29,6 +29,7 @@ inline constexpr std::array<std::string_view, 11> kWorkloadNames{
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
 
+inline constexpr double kMaxRequestRate = 1e9;
 inline constexpr double kMaxDurationSeconds = 3600;
 inline constexpr double kMaxWarmupSeconds = 600;
 
@@ -41,6 +42,7 @@ struct Options {
 
   std::optional<std::uint32_t> node_count;
   double request_rate = 300'000;
+  std::vector<std::string> rate_changes;  // RATE@SECONDS.
   std::optional<std::uint32_t> session_count;
   std::uint32_t resource_count = 2'000'000;
   std::uint32_t holder_count = 5000;

@@ -128,6 +128,31 @@ void plan_trace(Plan& plan) {
   count_measured_transactions(plan);
 }
 
+void plan_phases(Plan& plan) {
+  const std::vector<std::string>& changes = plan.options.rate_changes;
+  if (plan.is_trace() || plan.offered_rate == 0) {
+    return require_usage(changes.empty(), "--rate-change needs an open-loop workload");
+  }
+  require_usage(changes.size() < kMaxPhaseCount, "--rate-change may be given at most {} times",
+                kMaxPhaseCount - 1);
+  plan.phases = {{plan.window_start, plan.window_end, plan.offered_rate}};
+  for (const std::string& change : changes) {
+    std::string_view text = change;
+    const std::optional<double> rate = parse_number(take_prefix(text, '@'), kMaxRequestRate);
+    const std::optional<double> seconds = parse_number(text, kMaxDurationSeconds);
+    require_usage(rate >= 1 && seconds,
+                  "--rate-change {}: expected RATE@SECONDS with a RATE from 1 to {}",
+                  quote_text(change), kMaxRequestRate);
+    const Duration start = plan.window_start + make_duration(*seconds);
+    require_usage(start > plan.phases.back().start && start < plan.window_end,
+                  "--rate-change {}: SECONDS must be above {} and below {}", quote_text(change),
+                  get_seconds(plan.phases.back().start - plan.window_start),
+                  plan.options.duration_seconds);
+    plan.phases.back().end = start;
+    plan.phases.push_back({start, plan.window_end, *rate});
+  }
+}
+
 void plan_faults(Plan& plan) {
   for (const std::string& text : plan.options.faults) {
     const std::string context = "--fault " + quote_text(text);
@@ -158,6 +183,14 @@ void validate_hosts(const Plan& plan, const ClusterConfig& config) {
 }
 
 }  // namespace
+
+double Plan::get_max_offered_rate() const {
+  double rate = offered_rate;
+  for (const Phase& phase : phases) {
+    rate = std::max(rate, phase.request_rate);
+  }
+  return rate;
+}
 
 std::filesystem::path Plan::get_spool_file(NodeId node) const {
   return work_directory / fmt::format("trace-{}.spool", node);
@@ -191,6 +224,7 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
   } else {
     plan_workload(plan, config ? config->nodes.size() : kDefaultNodeCount);
   }
+  plan_phases(plan);
   plan_faults(plan);
   if (config) {
     validate_hosts(plan, *config);

@@ -9,6 +9,15 @@ namespace interlock::bench {
 // Above this many requests per second, the history covers a sample of the names.
 inline constexpr double kMaxFullyCheckedRate = 1e6;
 
+inline constexpr std::size_t kMaxPhaseCount = 8;
+
+// A part of an open loop's measured window, with a constant rate.
+struct Phase {
+  Duration start{};
+  Duration end{};
+  double request_rate = 0;
+};
+
 // Times are offsets from the start of the load.
 struct Plan {
   Options options;
@@ -27,10 +36,23 @@ struct Plan {
   Duration load_end{};        // No transaction's intended start is later.
   Duration min_duration{};    // When the last think step ends if no request takes any time.
   std::vector<Fault> faults;  // Sorted by offset.
+  std::vector<Phase> phases;  // They divide the window. Empty for a closed loop or a trace.
   std::uint64_t measured_trace_transaction_count = 0;
 
   bool is_trace() const { return options.workload == WorkloadKind::trace; }
   bool is_across_hosts() const { return !options.config_file.empty(); }
+  // The first phase also covers the warm-up, and the last one the time after the window.
+  std::size_t get_phase_index(Duration offset) const {
+    std::size_t index = 0;
+    while (index + 1 < phases.size() && offset >= phases[index].end) {
+      ++index;
+    }
+    return index;
+  }
+  double get_offered_rate(Duration offset) const {
+    return phases.empty() ? offered_rate : phases[get_phase_index(offset)].request_rate;
+  }
+  double get_max_offered_rate() const;
   std::filesystem::path get_spool_file(NodeId node) const;
   std::filesystem::path get_log_file(std::string_view process_name) const;
 };

@@ -20,15 +20,25 @@ json express_duration(std::optional<Duration> duration, Duration unit) {
   return duration ? divide_or_null(duration->count(), unit.count()) : json();
 }
 
-json summarize_histogram(const Histogram& histogram, Duration unit) {
+// Summarizes the `count` lowest samples.
+json summarize_samples(const Histogram& histogram, std::uint64_t count, Duration unit) {
   const auto express = [&](double quantile) {
-    return express_duration(histogram.get_quantile(quantile), unit);
+    const double rank = quantile * static_cast<double>(count);
+    return count == 0
+               ? json()
+               : express_duration(histogram.get_quantile(
+                                      rank / static_cast<double>(histogram.get_sample_count())),
+                                  unit);
   };
-  return {{"count", histogram.get_sample_count()},
+  return {{"count", count},
           {"p50", express(0.5)},
           {"p99", express(0.99)},
           {"p999", express(0.999)},
           {"max", express(1)}};
+}
+
+json summarize_histogram(const Histogram& histogram, Duration unit) {
+  return summarize_samples(histogram, histogram.get_sample_count(), unit);
 }
 
 void add_parameters(json& report, const Plan& plan) {
@@ -115,6 +125,39 @@ void add_usage(json& report, const Plan& plan, const Results& results) {
                           {"generator_bytes", samples[index].generator_size},
                           {"live_resources", samples[index].live_resource_count}});
     }
+  }
+}
+
+// Returns the largest sample in `phase` of the nodes' memory, less the load generator's.
+json get_max_node_memory(const Plan& plan, const Phase& phase, const Results& results) {
+  std::uint64_t size = 0;
+  for (std::size_t index = 0; index < get_sample_count(plan); ++index) {
+    const Duration offset = plan.window_start + get_sample_offset(plan, index);
+    const UsageSample& sample = results.samples.at(index);
+    if (offset >= phase.start && offset < phase.end &&
+        sample.resident_size > sample.generator_size) {
+      size = std::max(size, sample.resident_size - sample.generator_size);
+    }
+  }
+  return size != 0 ? json(size) : json();
+}
+
+void add_phases(json& report, const Plan& plan, const Results& results) {
+  json& phases = report["phases"] = json::array();
+  for (const Phase& phase : plan.phases) {
+    const PhaseResults& each = results.phases.at(phases.size());
+    phases.push_back({
+        {"time_s", express_duration(phase.start - plan.window_start, 1s)},
+        {"offered_requests_per_s", phase.request_rate},
+        {"requests_per_s",
+         divide_or_null(each.achieved_request_count, get_seconds(phase.end - phase.start))},
+        {"committed_count", each.committed_count},
+        {"retryable_count", each.retryable_count},
+        {"transaction_lock_time_us", summarize_histogram(each.lock_time, 1us)},
+        {"committed_lock_time_us", summarize_samples(each.lock_time, each.committed_count, 1us)},
+        {"start_delay_us", summarize_histogram(each.start_delay, 1us)},
+        {"max_memory_bytes", get_max_node_memory(plan, phase, results)},
+    });
   }
 }
 
@@ -229,6 +272,7 @@ json make_report(const Plan& plan, const Outcome& outcome) {
   add_parameters(report, plan);
   add_load(report, plan, results);
   add_usage(report, plan, results);
+  add_phases(report, plan, results);
   add_check(report, plan, findings, outcome.findings != nullptr);
   add_faults(report, plan, outcome);
   if (plan.options.workload == WorkloadKind::hot_table) {

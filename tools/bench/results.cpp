@@ -29,7 +29,18 @@ void CategoryResults::merge_results(const CategoryResults& other) {
   request_latency.merge_samples(other.request_latency);
 }
 
+void PhaseResults::merge_results(const PhaseResults& other) {
+  achieved_request_count += other.achieved_request_count;
+  committed_count += other.committed_count;
+  retryable_count += other.retryable_count;
+  lock_time.merge_samples(other.lock_time);
+  start_delay.merge_samples(other.start_delay);
+}
+
 void Results::merge_results(const Results& other) {
+  for (std::size_t index = 0; index < kMaxPhaseCount; ++index) {
+    phases[index].merge_results(other.phases[index]);
+  }
   for (std::size_t index = 0; index < kCategoryCount; ++index) {
     categories[index].merge_results(other.categories[index]);
   }

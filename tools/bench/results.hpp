@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/histogram.hpp"
+#include "bench/plan.hpp"
 #include "bench/script.hpp"
 
 namespace interlock::bench {
@@ -25,6 +26,17 @@ struct CategoryResults {
   void merge_results(const CategoryResults& other);
 };
 
+// Covers the main transactions whose intended start is in one phase.
+struct PhaseResults {
+  std::uint64_t achieved_request_count = 0;  // Of every load category, completed in the phase.
+  std::uint64_t committed_count = 0;
+  std::uint64_t retryable_count = 0;
+  Histogram lock_time;
+  Histogram start_delay;  // From the intended start to the first step.
+
+  void merge_results(const PhaseResults& other);
+};
+
 struct UsageSample {
   std::uint64_t resident_size = 0;
   std::uint64_t generator_size = 0;  // The part of resident_size that is the load generator's.
@@ -38,6 +50,7 @@ inline constexpr std::size_t kMaxGroupCount = std::size_t{1} << 20;
 
 struct Results {
   std::array<CategoryResults, kCategoryCount> categories;
+  std::array<PhaseResults, kMaxPhaseCount> phases;
   Histogram think_overshoot;
   Histogram lock_time_after_recovery;
   Histogram lock_time_after_closing;         // See LargeDeadlock::is_after_closing().

@@ -49,6 +49,14 @@ constexpr std::array kFaultRows{
     Row{"/max_request_delay_ms", "worst request delay (ms)"},
 };
 
+constexpr std::array kPhaseRows{
+    Row{"/requests_per_s", "  achieved requests/s"},
+    Row{"/retryable_count", "  retryable errors"},
+    Row{"/committed_lock_time_us", "  lock time if committed (us)"},
+    Row{"/start_delay_us", "  start delay (us)"},
+    Row{"/max_memory_bytes", "  most memory (bytes)"},
+};
+
 std::string format_line(std::string_view label, std::string_view text) {
   return fmt::format("  {:<32}{}\n", label, text);
 }
@@ -112,6 +120,21 @@ std::string format_outcomes(const json& report) {
          format_line("evictions", report.at("eviction_count").dump());
 }
 
+// A single phase without refusals would repeat the totals.
+std::string format_phases(const json& report) {
+  const json& phases = report.at("phases");
+  std::string text;
+  for (const json& phase : phases) {
+    if (phases.size() > 1 || phase.at("retryable_count") != 0) {
+      text +=
+          format_line(fmt::format("phase from {} s", format_number(phase.at("time_s"))),
+                      format_number(phase.at("offered_requests_per_s")) + " requests/s offered") +
+          format_rows(phase, kPhaseRows);
+    }
+  }
+  return text;
+}
+
 std::string format_faults(const json& report) {
   std::string text;
   for (const json& fault : report.at("faults")) {
@@ -155,7 +178,8 @@ std::string format_report(const json& report) {
                   report.at("backend").get<std::string>(), report.at("nodes").dump(),
                   format_number(report.at("duration_s")));
   text += format_rows(report, kLoadRows) + format_memory(report.at("memory_timeline")) +
-          format_outcomes(report) + format_faults(report) + format_check(report);
+          format_outcomes(report) + format_phases(report) + format_faults(report) +
+          format_check(report);
   for (const json& comparison : report.value("comparisons", json::array())) {
     text += "\n" + format_report(comparison);
   }

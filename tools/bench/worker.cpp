@@ -25,11 +25,11 @@ constexpr Duration kStartDelay = 200ms;
 
 std::string describe_parameters(const Plan& plan) {
   const Options& options = plan.options;
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
-                     static_cast<int>(options.workload), static_cast<int>(options.backend),
-                     plan.node_count, plan.session_count, plan.offered_rate, options.resource_count,
-                     options.holder_count, plan.deadlock_size, options.seed,
-                     plan.window_start / 1ms, plan.window_end / 1ms);
+  return fmt::format(
+      "{} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results), static_cast<int>(options.workload),
+      static_cast<int>(options.backend), plan.node_count, plan.session_count, plan.offered_rate,
+      options.resource_count, options.holder_count, plan.deadlock_size, options.seed,
+      plan.window_start / 1ms, plan.window_end / 1ms, fmt::join(options.rate_changes, " "));
 }
 
 std::unique_ptr<Backend> make_backend(const Plan& plan, NodeId node_id, std::optional<Node>& node) {
@@ -145,7 +145,7 @@ void Worker::prepare_load() {
   exchange_values(ExchangeStep::probed);
 
   const double own_rate = calibrate_closed_loop();
-  double request_rate = plan_.offered_rate;
+  double request_rate = plan_.get_max_offered_rate();
   MonotonicTime origin;
   for (const std::string& value :
        exchange_values(ExchangeStep::calibrated,

@@ -19,6 +19,9 @@ CYCLES = " ".join(f"deadlocks.{key}" for key in """cycle_count cycles_with_no_vi
     cycles_with_several_victims chain_victim_count""".split())
 LARGE_DEADLOCK = " ".join(f"deadlocks.{key}" for key in """cycle_resolution_ms.max
     lock_time_after_closing_us.p50 lock_time_after_closing_us.p99""".split())
+OVERLOAD_RATE = 7_000_000  # Twice the rate at which `load/*` saturates.
+PHASE_FIGURES = """requests_per_s retryable_count committed_lock_time_us.p99 start_delay_us.p99
+    max_memory_bytes"""
 ROLLING_RESTART = " ".join(f"--fault leave:{node}@{1.5 * node} --fault restart:{node}@{1.5 * node}"
                            for node in range(8))
 OVERLAPPING_FAULTS = " ".join(f"--fault {fault}" for fault in """pause:5@0.30 isolate:3@0.32
@@ -111,9 +114,6 @@ def create_load_cases() -> list[Case]:
         "limits/stretch",
         f"{TICKETING} --duration 3 --rate 3000000 --sessions 400000 --resources 20000000",
         overload_figures)
-    cases += create_bench_cases(
-        "limits/overload", f"{TICKETING} --duration 2 --rate 6000000 --sessions 400000",
-        f"{overload_figures} committed_count")
     for node_count in (8, 16, 32, 64):
         options = f"{TICKETING} --nodes {node_count}"
         cases += create_bench_cases(f"nodes/{node_count}/peak", f"{options} --duration 2", OUTCOMES)
@@ -121,6 +121,21 @@ def create_load_cases() -> list[Case]:
                                     f"{options} --duration 2 --fault kill:3@0.5", RECOVERY)
         cases.append(Case(f"nodes/{node_count}/idle", clients.measure_idle_cluster, (node_count,)))
     return cases
+
+
+def create_overload_cases() -> list[Case]:
+    """Phases: peak; the first second of overload; the rest; 0.1 s of recovery; peak."""
+    figures = f"{OUTCOMES} {RESOLUTION} " + " ".join(
+        f"phases.{index}.{figure}" for index in range(5) for figure in PHASE_FIGURES.split())
+    phases = (f"--duration 7 --rate-change {OVERLOAD_RATE}@1.5 --rate-change {OVERLOAD_RATE}@2.5 "
+              "--rate-change 300000@5.5 --rate-change 300000@5.6")
+    return [
+        *create_bench_cases("overload/phases", f"{TICKETING} {phases}", figures),
+        *create_bench_cases("overload/sessions", f"{TICKETING} {phases} --sessions 400000",
+                            figures),
+        *create_bench_cases("overload/deadlocks", f"--workload deadlocks {phases}",
+                            f"{figures} {CYCLES}"),
+    ]
 
 
 def create_mechanism_cases() -> list[Case]:
@@ -161,6 +176,7 @@ def create_cases() -> list[Case]:
     operator_options = f"{TICKETING} --duration 5"
     return [
         *create_target_cases(), *create_fault_cases(), *create_load_cases(),
+        *create_overload_cases(),
         *create_mechanism_cases(), *create_interface_cases(),
         *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
                (workload, f"--backend {backend}"))

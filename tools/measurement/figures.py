@@ -14,8 +14,8 @@ HIGHER_IS_BETTER = ("requests_per_s", "live_resources", "rebuilt_resource_count"
 def get_figure(report: object, path: str) -> float:
     """Returns the number at the dotted `path` of a JSON report."""
     for key in path.split("."):
-        assert isinstance(report, dict), f"{path} is not in the report"
-        report = report[key]
+        assert isinstance(report, dict | list), f"{path} is not in the report"
+        report = report[int(key)] if isinstance(report, list) else report[key]
     if report is None:
         return math.inf
     assert isinstance(report, int | float), f"{path} is not a number: {report!r}"

@@ -34,10 +34,10 @@ class SessionShare {
 
 class OpenLoop final : public Source {
  public:
-  OpenLoop(const SourceContext& context, double transaction_rate, std::uint32_t session_count,
-           StepGenerator generate)
+  OpenLoop(const SourceContext& context, RateConverter get_transaction_rate,
+           std::uint32_t session_count, StepGenerator generate)
       : context_(context),
-        transaction_rate_(transaction_rate),
+        get_transaction_rate_(get_transaction_rate),
         sessions_(context.node, session_count, 1),
         generate_(std::move(generate)) {}
 
@@ -59,7 +59,7 @@ class OpenLoop final : public Source {
 
   void update_cluster_state(const ClusterState& state, MonotonicTime now) override {
     sessions_.divide_sessions(state.active_nodes);
-    mean_interval_seconds_ = std::popcount(state.active_nodes) / transaction_rate_;
+    active_node_count_ = std::popcount(state.active_nodes);
     if ((state.active_nodes & get_node_bit(context_.node)) == 0) {
       next_start_ = kNever;
     } else if (next_start_ == kNever) {
@@ -72,17 +72,25 @@ class OpenLoop final : public Source {
 
  private:
   void draw_next_start(MonotonicTime previous) {
-    next_start_ =
-        previous + make_duration(mean_interval_seconds_ * time_random_.draw_exponential());
+    const Plan& plan = context_.plan;
+    const Duration offset = previous - context_.origin;
+    const double mean_interval_seconds =
+        active_node_count_ / get_transaction_rate_(plan.get_offered_rate(offset));
+    next_start_ = previous + make_duration(mean_interval_seconds * time_random_.draw_exponential());
+    // The intervals are memoryless, so one that crosses a rate change is drawn again from there.
+    if (const std::size_t index = plan.get_phase_index(offset);
+        index != plan.get_phase_index(next_start_ - context_.origin)) {
+      draw_next_start(context_.origin + plan.phases[index].end);
+    }
   }
 
   SourceContext context_;
-  double transaction_rate_;
+  RateConverter get_transaction_rate_;
   SessionShare sessions_;
   StepGenerator generate_;
   Random step_random_ = context_.make_random(open_loop_steps);
   Random time_random_ = context_.make_random(arrival_times);
-  double mean_interval_seconds_ = 0;
+  int active_node_count_ = 0;
   MonotonicTime next_start_ = kNever;
   bool has_started_ = false;
 };
@@ -179,9 +187,11 @@ class GroupSource final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> make_open_loop(const SourceContext& context, double transaction_rate,
+std::unique_ptr<Source> make_open_loop(const SourceContext& context,
+                                       RateConverter get_transaction_rate,
                                        std::uint32_t session_count, StepGenerator generate) {
-  return std::make_unique<OpenLoop>(context, transaction_rate, session_count, std::move(generate));
+  return std::make_unique<OpenLoop>(context, get_transaction_rate, session_count,
+                                    std::move(generate));
 }
 
 std::unique_ptr<Source> make_closed_loop(const SourceContext& context, std::uint32_t session_count,

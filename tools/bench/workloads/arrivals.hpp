@@ -10,10 +10,13 @@ namespace interlock::bench {
 
 // Adds the steps to a script whose start_time is set.
 using StepGenerator = std::function<void(Script& script, Random& random)>;
+// Returns the transactions per second that make `request_rate` requests per second.
+using RateConverter = double (*)(double request_rate);
 
 // Poisson arrivals, each on a free session. While no session is free, arrivals keep their intended
 // start and cost no memory.
-std::unique_ptr<Source> make_open_loop(const SourceContext& context, double transaction_rate,
+std::unique_ptr<Source> make_open_loop(const SourceContext& context,
+                                       RateConverter get_transaction_rate,
                                        std::uint32_t session_count, StepGenerator generate);
 
 // Each session starts a transaction when its previous one ends.

@@ -11,17 +11,27 @@ constexpr double kFareUpdateRate = 10;
 // The mean of a booking's 4 + 2 * 2 requests and a query's 4.
 constexpr double kRequestsPerTransaction = 6;
 
+double get_fare_update_rate(double request_rate) {
+  return std::min(kFareUpdateRate, request_rate / 2);
+}
+
+double get_transaction_rate(double request_rate) {
+  const double fare_update_rate = get_fare_update_rate(request_rate);
+  return (request_rate - fare_update_rate) / kRequestsPerTransaction + fare_update_rate;
+}
+
 class TicketingGenerator {
  public:
-  TicketingGenerator(const SourceContext& context, double fare_update_fraction)
-      : layout_(context.plan.options.resource_count),
+  explicit TicketingGenerator(const SourceContext& context)
+      : context_(context),
+        layout_(context.plan.options.resource_count),
         trains_(layout_.train_count, kTrainZipfExponent),
-        fare_update_fraction_(fare_update_fraction),
         booking_id_(context.get_first_unique_number()) {}
 
   void operator()(Script& script, Random& random) {
     const std::uint64_t train = trains_.draw_index(random);
-    if (random.draw_fraction() < fare_update_fraction_) {
+    const double rate = context_.plan.get_offered_rate(script.start_time - context_.origin);
+    if (random.draw_fraction() < get_fare_update_rate(rate) / get_transaction_rate(rate)) {
       script.add_lock(Mode::EX, "fare/", train);
       script.add_think(1ms);
     } else if (random.draw_index(2) == 0) {
@@ -56,21 +66,17 @@ class TicketingGenerator {
     script.add_think(500us);
   }
 
+  SourceContext context_;
   SeatLayout layout_;
   ZipfDistribution trains_;
-  double fare_update_fraction_;
   std::uint64_t booking_id_;
 };
 
 }  // namespace
 
 std::unique_ptr<Source> make_ticketing_source(const SourceContext& context) {
-  const double request_rate = context.plan.offered_rate;
-  const double fare_update_rate = std::min(kFareUpdateRate, request_rate / 2);
-  const double rate =
-      (request_rate - fare_update_rate) / kRequestsPerTransaction + fare_update_rate;
-  return make_open_loop(context, rate, context.plan.session_count,
-                        TicketingGenerator(context, fare_update_rate / rate));
+  return make_open_loop(context, get_transaction_rate, context.plan.session_count,
+                        TicketingGenerator(context));
 }
 
 }  // namespace interlock::bench

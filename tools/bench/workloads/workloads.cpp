@@ -29,8 +29,9 @@ std::unique_ptr<Source> make_affinity_source(const SourceContext& context) {
     }
     script.add_think(1ms);
   };
-  return make_open_loop(context, plan.offered_rate / kAffinityRowCount, plan.session_count,
-                        generate);
+  return make_open_loop(
+      context, [](double request_rate) { return request_rate / kAffinityRowCount; },
+      plan.session_count, generate);
 }
 
 std::unique_ptr<Source> make_rows_source(const SourceContext& context) {

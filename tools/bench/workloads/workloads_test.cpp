@@ -95,7 +95,8 @@ TEST(TicketingTest, DerivesNamesFromTheSeedAlone) {
 
 TEST(OpenLoopTest, KeepsTheIntendedStartWhileNoSessionIsFree) {
   const Plan plan = make_test_plan(WorkloadKind::ticketing);
-  const auto source = make_open_loop(make_context(plan, 0), 1000, 1, [](Script&, Random&) {});
+  const auto source = make_open_loop(
+      make_context(plan, 0), [](double) { return 1000.0; }, 1, [](Script&, Random&) {});
   source->update_cluster_state({.active_nodes = 1}, kOrigin);
   Script script;
   ASSERT_TRUE(source->fill_script(script, kOrigin));
@@ -103,6 +104,20 @@ TEST(OpenLoopTest, KeepsTheIntendedStartWhileNoSessionIsFree) {
   source->end_script(script, true);
   ASSERT_TRUE(source->fill_script(script, kOrigin + 30s));
   EXPECT_LT(script.start_time, kOrigin + 1s);
+}
+
+TEST(OpenLoopTest, FollowsTheRateOfEachPhase) {
+  Plan plan = make_test_plan(WorkloadKind::ticketing);
+  plan.phases = {{0s, 500ms, plan.offered_rate}, {500ms, 1s, 1}, {1s, 2s, 600'000}};
+  std::array<std::vector<Script>, 3> scripts;
+  for (Script& script : collect_main_scripts(plan, 0, 1)) {
+    scripts.at(plan.get_phase_index(script.start_time - kOrigin)).push_back(std::move(script));
+  }
+  EXPECT_NEAR(count_requests(scripts[0]), 30'000, 1500);
+  EXPECT_LE(scripts[1].size(), 2U);
+  EXPECT_NEAR(count_requests(scripts[2]), 600'000, 6000);
+  const auto is_fare_update = [](const Script& script) { return script.steps.size() == 2; };
+  EXPECT_LT(std::count_if(scripts[2].begin(), scripts[2].end(), is_fare_update), 25);
 }
 
 TEST(ResidentLocksTest, CoversEverySeatOnceBeforeAndAfterAFailure) {
