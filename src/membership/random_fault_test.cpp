@@ -77,10 +77,17 @@ void run_seed(std::uint64_t seed) {
   EXPECT_THAT(cluster.violations, testing::IsEmpty());
 }
 
-TEST(RandomFaultTest, KeepsInvariantsAndConverges) {
+constexpr std::uint64_t kSeedStride = 6;
+
+// The parameter is the first seed.
+class RandomFaultTest : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(std::uint64_t{0}, kSeedStride));
+
+TEST_P(RandomFaultTest, KeepsInvariantsAndConverges) {
   const char* const seed_count_text = std::getenv("INTERLOCK_MEMBERSHIP_SEED_COUNT");
   const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 2000;
-  for (std::uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = GetParam(); seed < seed_count && !HasFailure(); seed += kSeedStride) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     run_seed(seed);
   }

@@ -200,15 +200,22 @@ class Model {
   std::string script_;
 };
 
-TEST(SoundnessTest, AcceptsEveryHistoryOfTheCorrectModel) {
+constexpr unsigned kSeedsPerTest = 5;
+
+// The parameter is the first seed.
+class CorrectModelTest : public testing::TestWithParam<unsigned> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CorrectModelTest, testing::Range(0U, 20U, kSeedsPerTest));
+
+TEST_P(CorrectModelTest, AcceptsEveryHistory) {
   std::uint64_t verified_victim_count = 0;
-  for (unsigned seed = 0; seed < 20; ++seed) {
+  for (unsigned seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
     const CheckReport report = check_script(Model(seed, Bug::none).generate_script());
     ASSERT_EQ(report.violation_count, 0)
         << "seed " << seed << ": " << report.violations[0].description;
     verified_victim_count += report.deadlock_resolution.sample_count;
   }
-  EXPECT_GT(verified_victim_count, 500);
+  EXPECT_GT(verified_victim_count, 125);
 }
 
 TEST(SoundnessTest, RejectsEachPlantedBug) {
