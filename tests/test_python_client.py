@@ -9,7 +9,7 @@ import pytest
 import interlock
 from interlock import Mode
 from support.cluster import TOLERANT_TIMING, run_interlock
-from support.waiting import TIMEOUT
+from support.waiting import TIMEOUT, wait_until
 
 
 @pytest.fixture
@@ -181,3 +181,23 @@ def test_operator_abort_cancels_the_request_and_sends_a_notice(cluster, clients,
         assert clients[1].wait_for_notice(TIMEOUT) == interlock.AbortNotice(transaction.id)
         with pytest.raises(interlock.CancelledError):
             pending.wait_for_grant()
+
+
+def test_mode_follows_a_grant_while_no_call_waits(clients, name):
+    with clients[0].acquire(name, Mode.EX):
+        waiter = clients[1].request_lock(name, Mode.PR)
+        assert waiter.wait_until_queued() and waiter.mode is None
+    wait_until(lambda: waiter.mode is Mode.PR, "the mode shows the grant")
+
+
+def test_calls_proceed_while_another_thread_waits_for_a_notice(clients, name):
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        notice = executor.submit(clients[0].wait_for_notice)
+        try:
+            data = bytes(range(256)) * 4096
+            clients[0].write_disk(1 << 20, data)
+            assert clients[0].read_disk(1 << 20, len(data)) == data
+        finally:
+            clients[0].close()
+        with pytest.raises(interlock.ConnectionClosedError):
+            notice.result(TIMEOUT)

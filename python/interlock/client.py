@@ -83,13 +83,8 @@ class Client:
 
         Raises ConnectionClosedError once the connection has ended and no notice is left.
         """
-        with self._table.condition:
-            self._table.condition.wait_for(lambda: self._notices or self._close_error, timeout)
-            if self._notices:
-                return self._notices.popitem(last=False)[1]
-            if self._close_error is not None:
-                raise self._close_error
-            return None
+        notice: Notice | None = self._connection.wait_until(self._take_notice, timeout)
+        return notice
 
     def read_disk(self, offset: int, length: int) -> bytes:
         data: bytes = self._connection.run_command("DISK.READ", offset, length)
@@ -120,21 +115,24 @@ class Client:
             case b"blocking":
                 if lock := self._table.find_lock(push.arguments[0]):
                     mode = Mode(push.arguments[1].decode())
-                    self._add_notice((lock.id, mode), BlockingNotice(lock, mode))
+                    self._notices[lock.id, mode] = BlockingNotice(lock, mode)
             case b"abort":
-                self._add_notice("abort", AbortNotice(push.arguments[0].decode()))
+                self._notices["abort"] = AbortNotice(push.arguments[0].decode())
             case b"fenced":
                 self._table.lose_locks(FencedError("the node lost its membership"))
-                self._add_notice("fenced", FencedNotice())
+                self._notices["fenced"] = FencedNotice()
 
-    def _add_notice(self, key: object, notice: Notice) -> None:
-        with self._table.condition:
-            self._notices[key] = notice
-            self._table.condition.notify_all()
+    def _take_notice(self) -> Notice | None:
+        if self._notices:
+            return self._notices.popitem(last=False)[1]
+        if self._close_error is not None:
+            raise self._close_error
+        return None
 
     def _remove_notices(self, lock: Lock) -> None:
-        for mode in Mode:
-            self._notices.pop((lock.id, mode), None)
+        if self._notices:
+            for mode in Mode:
+                self._notices.pop((lock.id, mode), None)
 
     def _handle_close(self, error: InterlockError) -> None:
         self._close_error = error

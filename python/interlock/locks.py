@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import enum
 import math
-import threading
 from collections.abc import Callable
 from typing import Self
 
@@ -56,20 +55,20 @@ def end_scope(end: Callable[[], object], error: BaseException | None) -> None:
 class Lock:
     """A lock that is held or requested. Leaving its `with` block releases it.
 
-    `mode` is the held mode, or None while the lock is not held. Thread-safe.
+    Thread-safe.
     """
 
     def __init__(self, table: LockTable, lock_id: int, name: str | bytes) -> None:
         self.id = lock_id
         self.name = name
-        self.mode: Mode | None = None
+        self._mode: Mode | None = None
         self._table = table
         self._is_pending = True
         self._is_queued = False
         self._error: InterlockError | None = None
 
     def __repr__(self) -> str:
-        return f"Lock(id={self.id}, name={self.name!r}, mode={self.mode})"
+        return f"Lock(id={self.id}, name={self.name!r}, mode={self._mode})"
 
     def __enter__(self) -> Self:
         return self
@@ -77,22 +76,26 @@ class Lock:
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         end_scope(self.release, error)
 
+    @property
+    def mode(self) -> Mode | None:
+        """The held mode, or None while the lock is not held."""
+        self._table.connection.dispatch_input()
+        return self._mode
+
     def wait_for_grant(self, timeout: float | None = None) -> bool:
         """Returns True once the latest request is granted, or raises its error.
 
         Returns False if it is still pending after `timeout` seconds, and does not cancel it.
         """
-        with self._table.condition:
-            self._table.condition.wait_for(lambda: not self._is_pending, timeout)
-            if self._error is not None:
-                raise self._error
-            return not self._is_pending
+        if not self._is_pending:
+            self._table.connection.dispatch_input()  # It may report the loss of the lock.
+        return bool(self._table.connection.wait_until(self._check_grant, timeout))
 
     def wait_until_queued(self) -> bool:
         """Returns True once the request has a queue position, and False if it has ended."""
-        with self._table.condition:
-            self._table.condition.wait_for(lambda: self._is_queued or not self._is_pending)
-            return self._is_pending
+        self._table.connection.dispatch_input()
+        self._table.connection.wait_until(lambda: self._is_queued or not self._is_pending)
+        return self._is_pending
 
     def request_conversion(self, mode: Mode | str, *, no_wait: bool = False,
                            timeout: float | None = None) -> None:
@@ -129,15 +132,19 @@ class Lock:
         """Needs PW or EX. The value is written when the lock is released or converted down."""
         self._table.connection.run_command("VALUE.SET", self.id, value)
 
+    def _check_grant(self) -> bool:
+        if self._error is not None:
+            raise self._error
+        return not self._is_pending
+
 
 class LockTable:
-    """One connection's locks. Only its reader thread changes them, under `condition`."""
+    """One connection's locks. Only the connection's handlers change them."""
 
     connection: Connection
 
     def __init__(self, handle_removal: Callable[[Lock], None]) -> None:
         self._handle_removal = handle_removal
-        self.condition = threading.Condition()
         self._locks: dict[int, Lock] = {}
         self._transaction_locks: set[Lock] = set()
 
@@ -153,9 +160,9 @@ class LockTable:
 
     def await_grant(self, lock: Lock) -> Lock:
         """Waits for the outcome. An interruption, such as KeyboardInterrupt, withdraws it."""
-        was_held = lock.mode is not None
+        was_held = lock._mode is not None
         try:
-            lock.wait_for_grant()
+            self.connection.wait_until(lock._check_grant)
         except InterlockError:
             raise
         except BaseException as error:
@@ -170,20 +177,17 @@ class LockTable:
         return lock
 
     def begin_request(self, lock: Lock) -> None:
-        with self.condition:
-            lock._is_pending, lock._is_queued, lock._error = True, False, None
+        lock._is_pending, lock._is_queued, lock._error = True, False, None
 
     def end_request(self, lock: Lock, mode: Mode | None, error: InterlockError | None) -> None:
-        with self.condition:
-            lock.mode, lock._is_pending, lock._error = mode, False, error
-            if mode is None:
-                self._locks.pop(lock.id, None)
-                self._transaction_locks.discard(lock)
-                self._handle_removal(lock)
-            self.condition.notify_all()
+        lock._mode, lock._is_pending, lock._error = mode, False, error
+        if mode is None:
+            self._locks.pop(lock.id, None)
+            self._transaction_locks.discard(lock)
+            self._handle_removal(lock)
 
     def remove_lock(self, lock: Lock) -> None:
-        self.end_request(lock, None, lock._error or CancelledError(f"{lock} was released"))
+        self.end_request(lock, None, lock._error or CancelledError(f"lock {lock.id} was released"))
 
     def remove_transaction_locks(self) -> None:
         for lock in list(self._transaction_locks):
@@ -191,19 +195,15 @@ class LockTable:
 
     def lose_locks(self, error: InterlockError) -> None:
         """Keeps the entries, so that a later release() reports the loss."""
-        with self.condition:
-            for lock in self._locks.values():
-                lock.mode, lock._is_pending, lock._error = None, False, error
-            self.condition.notify_all()
+        for lock in self._locks.values():
+            lock._mode, lock._is_pending, lock._error = None, False, error
 
     def handle_request_push(self, push: Push) -> None:
         lock, argument = self._locks[push.arguments[0]], push.arguments[1].decode()
         if push.name == b"queued":
-            with self.condition:
-                lock._is_queued = True
-                self.condition.notify_all()
+            lock._is_queued = True
         elif push.name == b"granted":
             self.end_request(lock, Mode(argument), None)
         else:
             error = create_error(argument, f"the request for {lock.name!r} ended with {argument}")
-            self.end_request(lock, lock.mode, error)
+            self.end_request(lock, lock._mode, error)

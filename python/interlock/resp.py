@@ -1,54 +1,61 @@
 """The RESP3 encoding of commands, and of the replies and pushes that a node sends."""
 
-from dataclasses import dataclass
-from typing import Any, BinaryIO
+from typing import Any, NamedTuple
 
 from interlock.errors import create_error
 
 Argument = str | bytes | int
 
 
-@dataclass(frozen=True)
-class Push:
+class Push(NamedTuple):
     name: bytes
     arguments: list[Any]
+
+
+class IncompleteMessageError(Exception):
+    """The buffer ends within a message."""
 
 
 def encode_command(*arguments: Argument) -> bytes:
     parts = [b"*%d\r\n" % len(arguments)]
     for argument in arguments:
-        if not isinstance(argument, (str, bytes, int)):
+        if isinstance(argument, (str, int)):
+            argument = str(argument).encode()
+        elif not isinstance(argument, bytes):
             raise TypeError(f"expected str, bytes or int, got {type(argument).__name__}")
-        data = argument if isinstance(argument, bytes) else str(argument).encode()
-        parts += [b"$%d\r\n" % len(data), data, b"\r\n"]
+        parts.append(b"$%d\r\n%b\r\n" % (len(argument), argument))
     return b"".join(parts)
 
 
-def read_message(stream: BinaryIO) -> Any:
-    """Returns the next value. An error reply is returned as an exception, and a map as a list.
+def parse_message(buffer: bytearray, start: int) -> tuple[Any, int]:
+    """Returns the value at index `start`, and the index after it.
 
-    Raises EOFError at the end of `stream`, and ValueError for bytes that are not RESP.
+    An error reply is returned as an exception, and a map as a list. Raises IncompleteMessageError,
+    or ValueError for bytes that are not RESP.
     """
-    line = stream.readline()
-    if not line.endswith(b"\r\n"):
-        raise EOFError("the node closed the connection")
-    kind, text = line[:1], line[1:-2]
+    line_end = buffer.find(b"\r\n", start)
+    if line_end < 0:
+        raise IncompleteMessageError
+    kind, text, end = chr(buffer[start]), buffer[start + 1:line_end], line_end + 2
     match kind:
-        case b"+":
-            return text
-        case b"-":
+        case ":":
+            return int(text), end
+        case "$":
+            data_end = end + int(text)
+            if len(buffer) < data_end + 2:
+                raise IncompleteMessageError
+            return bytes(buffer[end:data_end]), data_end + 2
+        case "+":
+            return bytes(text), end
+        case ">" | "*" | "%":
+            items = []
+            for _index in range(int(text) * (2 if kind == "%" else 1)):
+                item, end = parse_message(buffer, end)
+                items.append(item)
+            return Push(items[0], items[1:]) if kind == ">" else items, end
+        case "-":
             code, _, message = text.decode(errors="replace").partition(" ")
-            return create_error(code, message)
-        case b":":
-            return int(text)
-        case b"_":
-            return None
-        case b"$":
-            data = stream.read(int(text) + 2)
-            if len(data) < int(text) + 2:
-                raise EOFError("the node closed the connection within a reply")
-            return data[:-2]
-        case b"*" | b"%" | b">":
-            items = [read_message(stream) for _ in range(int(text) * (2 if kind == b"%" else 1))]
-            return Push(items[0], items[1:]) if kind == b">" else items
-    raise ValueError(f"unknown RESP type in {line!r}")
+            return create_error(code, message), end
+        case "_":
+            return None, end
+    raise ValueError(f"unknown RESP type {kind!r}")

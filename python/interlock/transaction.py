@@ -1,5 +1,6 @@
 """A client's transaction."""
 
+import threading
 from typing import Any, Self
 
 from interlock.errors import CommandError
@@ -14,6 +15,7 @@ class Transaction:
         self.id = transaction_id
         self.has_ended = False
         self._table = table
+        self._end_mutex = threading.Lock()
 
     def __enter__(self) -> Self:
         return self
@@ -67,7 +69,7 @@ class Transaction:
 
     def end(self) -> None:
         """Cancels the pending requests, and releases the locks. Does nothing a second time."""
-        with self._table.condition:
+        with self._end_mutex:
             had_ended, self.has_ended = self.has_ended, True
         if not had_ended:
             self._table.connection.run_command(

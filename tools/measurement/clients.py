@@ -56,12 +56,19 @@ def measure_node_socket(binary: Path, node_count: int, option: str, pipeline_dep
                                pipeline_depth)
 
 
-def measure_valkey_socket(_binary: Path, pipeline_depth: int) -> Figures:
+@contextlib.contextmanager
+def start_valkey() -> Iterator[Path]:
+    """Yields the socket of one Valkey instance."""
     with tempfile.TemporaryDirectory() as directory:
         socket_file = Path(directory) / "valkey.sock"
         with start_server(["valkey-server", "--port", "0", "--unixsocket", str(socket_file),
                            "--save", "", "--dir", directory], "Ready to accept"):
-            return run_socket_load(socket_file, "SET k:__rand_int__ v NX PX 30000", pipeline_depth)
+            yield socket_file
+
+
+def measure_valkey_socket(_binary: Path, pipeline_depth: int) -> Figures:
+    with start_valkey() as socket_file:
+        return run_socket_load(socket_file, "SET k:__rand_int__ v NX PX 30000", pipeline_depth)
 
 
 def time_calls(call: Callable[[int], object], call_count: int) -> Figures:
