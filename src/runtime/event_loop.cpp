@@ -71,7 +71,12 @@ void EventLoop::run_background() {
 std::size_t EventLoop::poll_queue(EventQueue& queue, std::span<Event> events, Duration timeout) {
   driver_.flush();
   const MonotonicTime start_time = read_clock();
-  if (ownership_.is_neglected(start_time) && ownership_.try_acquire(start_time)) {
+  // A busy event loop that always finds events would otherwise never take over from the background
+  // thread, and the two would contend for the engine.
+  const bool should_take_over =
+      queue.get_watched_descriptor() >= 0 && ownership_.is_background_enabled();
+  if ((should_take_over || ownership_.is_neglected(start_time)) &&
+      ownership_.try_acquire(start_time)) {
     driver_.run_iteration();
     ownership_.release(read_clock(), get_max_quick_absence(queue));
   }

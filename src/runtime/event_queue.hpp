@@ -86,7 +86,7 @@ class EventQueue {
   std::atomic<std::uint32_t> change_count_ = 0;
   std::shared_ptr<WakeSignal> signal_;
   const std::shared_ptr<WakeSignal>* sleep_signal_ = nullptr;
-  int watched_descriptor_ = -1;
+  std::atomic<int> watched_descriptor_ = -1;  // Also read without the mutex.
   bool is_exported_ = false;
   bool is_interrupted_ = false;
   bool is_congested_ = false;
