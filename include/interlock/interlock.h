@@ -300,6 +300,11 @@ interlock_status interlock_node_release(interlock_node* node, interlock_lock_id 
 /* A request that was pending ends with CANCELLED. */
 interlock_status interlock_node_cancel(interlock_node* node, interlock_lock_id lock,
                                        bool* was_pending);
+/* Hints that make the round trip of a new lock request, or of an acknowledged release, up to 100 ms
+ * in advance. They never wait, and change the outcome and the order of no request. */
+interlock_status interlock_node_prefetch_lock(interlock_node* node, const char* name,
+                                              size_t name_size, interlock_mode mode);
+interlock_status interlock_node_prefetch_release(interlock_node* node, interlock_lock_id lock);
 /* The value block as read with the lock's latest grant. */
 interlock_status interlock_node_get_value(interlock_node* node, interlock_lock_id lock,
                                           interlock_value_block* value);

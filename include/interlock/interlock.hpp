@@ -208,6 +208,9 @@ class INTERLOCK_API CompletionQueue {
   // Stores up to events.size() events and returns their number, waiting up to `timeout` for the
   // first. A grant is handed over only while the node's lease is valid.
   std::size_t poll(std::span<Event> events, std::chrono::nanoseconds timeout);
+  // As poll() with no timeout, but does no I/O, so a SubmissionBatch keeps its messages. It returns
+  // the events of operations that completed locally.
+  std::size_t take_events(std::span<Event> events);
   // Makes the current or the next poll() return at once.
   void wake();
   // Readable while poll() has events. The queue owns the descriptor.
@@ -286,6 +289,13 @@ class INTERLOCK_API Node {
   Status release(LockId lock, const ReleaseOptions& options = {});
   // Returns whether a request was pending. It then ends with `cancelled`.
   Result<bool> cancel(LockId lock);
+
+  // Hints for a caller that takes or releases locks one after another, and knows the next ones.
+  // Each makes the round trip in advance, so that a new lock request for `name` in `mode`, or an
+  // acknowledged release of `lock`, within 100 ms can complete locally. They never wait, produce no
+  // event, and change the outcome and the order of no request.
+  Status prefetch_lock(std::string_view name, Mode mode);
+  Status prefetch_release(LockId lock);
 
   Result<ValueBlock> get_value(LockId lock);
   // Needs PW or EX. The value is written when the lock is released or converted down.

@@ -190,6 +190,10 @@ static void test_events(void) {
   EXPECT_OK(interlock_node_convert(nodes[0], notice.lock, INTERLOCK_PR, NULL));
   EXPECT(expect_event(queues[1], INTERLOCK_EVENT_GRANTED).lock == lock);
 
+  EXPECT_OK(interlock_node_prefetch_lock(nodes[1], "next", 4, INTERLOCK_PR));
+  EXPECT_OK(interlock_node_prefetch_release(nodes[1], lock));
+  EXPECT_INVALID(interlock_node_prefetch_release(nodes[1], 0), "names no lock");
+
   bool was_pending = false;
   EXPECT_OK(interlock_queue_request_conversion(queues[1], lock, INTERLOCK_EX, NULL, NULL));
   expect_event(queues[1], INTERLOCK_EVENT_QUEUED);

@@ -149,6 +149,17 @@ interlock_status interlock_node_cancel(interlock_node* node, interlock_lock_id l
   });
 }
 
+interlock_status interlock_node_prefetch_lock(interlock_node* node, const char* name,
+                                              size_t name_size, interlock_mode mode) {
+  return run_call([&] {
+    return unwrap(node).prefetch_lock(make_text(name, name_size, "name"), convert_mode(mode));
+  });
+}
+
+interlock_status interlock_node_prefetch_release(interlock_node* node, interlock_lock_id lock) {
+  return run_call([&] { return unwrap(node).prefetch_release(LockId{lock}); });
+}
+
 interlock_status interlock_node_get_value(interlock_node* node, interlock_lock_id lock,
                                           interlock_value_block* value) {
   return run_call([&] {

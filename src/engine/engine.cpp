@@ -108,6 +108,14 @@ Status Engine::set_value(LockId lock, std::string_view bytes) {
   return components_->run_request(&Requester::set_value, lock, bytes);
 }
 
+Status Engine::prefetch_lock(std::string_view name, Mode mode) {
+  return components_->run_request(&Requester::prefetch_lock, name, mode);
+}
+
+Status Engine::prefetch_release(LockId lock) {
+  return components_->run_request(&Requester::prefetch_release, lock);
+}
+
 Status Engine::locate(std::string_view name, EventTarget target) {
   return components_->run_operation([&] { return components_->locator.locate(name, target); });
 }
@@ -188,7 +196,7 @@ Statistics Engine::get_statistics() const {
   Statistics statistics = components.context.statistics;
   statistics.sent_message_count = components.outbox.get_sent_message_count();
   statistics.delegation_count = components.requester.get_delegation_count();
-  statistics.lock_count = table.get_locks().get_size() - statistics.delegation_count;
+  statistics.lock_count = components.requester.get_lock_count();
   statistics.pending_request_count = table.get_requests().get_size();
   statistics.transaction_count = table.get_transactions().get_size();
   statistics.idle_resource_count = resources.get_idle_count();

@@ -68,6 +68,8 @@ class Engine {
   Status detach_lock(TransactionHandle transaction, LockId lock);
   Result<ValueBlock> get_value(LockId lock);
   Status set_value(LockId lock, std::string_view bytes);
+  Status prefetch_lock(std::string_view name, Mode mode);
+  Status prefetch_release(LockId lock);
   Status locate(std::string_view name, EventTarget target);
   Status complete_recovery(MemberId member);
   // The driver drains its disk writes first, and drives the engine until its state is final.

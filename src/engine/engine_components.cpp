@@ -66,10 +66,11 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
   const bool is_known =
       dispatch_to<AcquireMessage, AssignMessage, RemoveMessage, RestoreMessage, RegisterMessage,
                   LocateMessage>(router, sender, type, payload) ||
-      dispatch_to<ReleaseMessage, UpdateMessage, SplitMessage>(master, sender, type, payload) ||
+      dispatch_to<ReleaseMessage, UpdateMessage, SplitMessage, PrepareReleaseMessage>(
+          master, sender, type, payload) ||
       dispatch_to<GrantedMessage, RefusedMessage, QueuedMessage, BoundMessage, BlockingMessage,
-                  ReleasedMessage, RecallMessage, UnbindMessage>(requester, sender, type,
-                                                                 payload) ||
+                  ReleasedMessage, RecallMessage, UnbindMessage, ReleasePreparedMessage>(
+          requester, sender, type, payload) ||
       dispatch_to<LocatedMessage>(locator, sender, type, payload) ||
       dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage>(
           rebuild, sender, type, payload);

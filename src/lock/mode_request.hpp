@@ -14,6 +14,8 @@ inline constexpr RequestFlags kAdoption = 4;
 inline constexpr RequestFlags kDelegation = 8;
 // The requester expects a conversion, and asks for the right to make it without a message.
 inline constexpr RequestFlags kUpgradeExpected = 16;
+// The request is a prefetch: the master records a recallable lock at once, or refuses it.
+inline constexpr RequestFlags kReservation = 32;
 
 // One request of one lock. An answer to any attempt but the latest is ignored.
 struct ModeRequest {

@@ -36,6 +36,8 @@ void Master::handle(PoolIndex resource_index, const AcquireMessage& message) {
   resources_.mark_busy(resource_index);
   if (message.request.has_flag(kDelegation)) {
     decide_delegation(resource, lock, message.request);
+  } else if (message.request.has_flag(kReservation)) {
+    decide_reservation(resource, lock, message.request);
   } else if (!message.request.has_flag(kAdoption) ||
              !decide_adoption(resource, lock, message.request)) {
     resource.usage.record_request(get_node(origin), policy_);
@@ -164,8 +166,7 @@ void Master::decide_request(Resource& resource, PoolIndex lock, ModeRequest requ
 
 void Master::decide_delegation(Resource& resource, PoolIndex lock, ModeRequest request) {
   const ModeMask excluded_modes = get_conflict_mask(request.mode) | get_mode_bit(Mode::PW);
-  if (!is_shared_mode(request.mode) || resource.is_frozen || resource.is_recalling ||
-      LockQueues::has_requests(resource.queues) ||
+  if (!is_shared_mode(request.mode) || !can_add_recallable_lock(resource) ||
       (LockQueues::get_held_modes(resource.queues) & excluded_modes) != 0) {
     refuse_request(resource, lock, request);
     return;
@@ -197,8 +198,7 @@ GrantFlags Master::extend_grant(Resource& resource, PoolIndex lock, ModeRequest 
   if (can_write_value(request.mode)) {
     resource.usage.record_write();
   }
-  if (!is_shared_mode(request.mode) || resource.is_frozen || resource.is_recalling ||
-      LockQueues::has_requests(resource.queues)) {
+  if (!is_shared_mode(request.mode) || !can_add_recallable_lock(resource)) {
     return 0;
   }
   if (policy_.is_delegation_enabled && resource.usage.record_shared_grant(context_.now, policy_)) {

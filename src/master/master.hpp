@@ -31,6 +31,7 @@ class Master final : private QueueListener {
   void handle(MemberId sender, const UpdateMessage& message);
   void handle(MemberId sender, const ReleaseMessage& message);
   void handle(MemberId sender, const SplitMessage& message);
+  void handle(MemberId sender, const PrepareReleaseMessage& message);
 
   // Continues to serve the resources that have more grantable requests than fit in one slice.
   void continue_serving();
@@ -74,6 +75,8 @@ class Master final : private QueueListener {
   bool must_defer(Resource& resource, PoolIndex lock, ModeRequest request);
   void decide_request(Resource& resource, PoolIndex lock, ModeRequest request);
   void decide_delegation(Resource& resource, PoolIndex lock, ModeRequest request);
+  void decide_reservation(Resource& resource, PoolIndex lock, ModeRequest request);
+  static bool can_add_recallable_lock(const Resource& resource);
   // Returns false if the resource holds nothing that `lock` could adopt.
   bool decide_adoption(Resource& resource, PoolIndex lock, ModeRequest request);
   void refuse_request(Resource& resource, PoolIndex lock, ModeRequest request);

@@ -133,7 +133,7 @@ struct ReleasedMessage {
   LockId lock = LockId::none;
 };
 
-// Ends a delegation or an upgrade right. Answered by an update or a release.
+// Ends a delegation, an upgrade right or a prefetch. Answered by an update or a release.
 struct RecallMessage {
   static constexpr MessageType kType = 13;
   LockId lock = LockId::none;
@@ -189,6 +189,19 @@ struct UnbindMessage {
   LockId lock = LockId::none;
   std::uint8_t write_count = 0;
   ValueField value;
+};
+
+// Asks the master to make a held lock recallable, so that its release needs no acknowledgement.
+struct PrepareReleaseMessage {
+  static constexpr MessageType kType = 22;
+  MasterHandle handle = 0;
+  LockId lock = LockId::none;
+};
+
+// Until the lock's next update, the master refuses or queues nobody for it without a recall.
+struct ReleasePreparedMessage {
+  static constexpr MessageType kType = 23;
+  LockId lock = LockId::none;
 };
 
 }  // namespace interlock

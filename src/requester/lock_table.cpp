@@ -118,7 +118,7 @@ PoolIndex LockTable::find_lock(LockId id) const {
 
 bool LockTable::is_owned(PoolIndex lock) const {
   const LockRecord& record = locks_[lock];
-  return !record.is_released && !record.is_delegation() &&
+  return !record.is_released && !record.is_delegation() && record.prefetch != Prefetch::reserved &&
          (record.transaction == 0 || !transactions_[record.transaction].is_ended);
 }
 
@@ -225,13 +225,18 @@ RequestRecord& LockTable::begin_request(PoolIndex lock, ModeRequest request, Eve
   record.request = request;
   record.request.attempt = locks_[lock].version;
   record.lock = lock;
+  start_request(lock, target, timeout);
+  return record;
+}
+
+void LockTable::start_request(PoolIndex lock, EventTarget target, std::optional<Duration> timeout) {
+  RequestRecord& record = get_request(lock);
   record.target = target;
   record.start_time = context_.now;
   if (timeout && *timeout < kNever - context_.now) {
     record.deadline = context_.now + *timeout;
     timeouts_.insert(record);
   }
-  return record;
 }
 
 void LockTable::end_request(PoolIndex lock) {

@@ -42,6 +42,8 @@ class LockTable {
 
   RequestRecord& begin_request(PoolIndex lock, ModeRequest request, EventTarget target,
                                std::optional<Duration> timeout);
+  // Starts the clock of the lock's request, which must have no timeout yet.
+  void start_request(PoolIndex lock, EventTarget target, std::optional<Duration> timeout);
   void end_request(PoolIndex lock);
   void set_waiting(PoolIndex lock, bool is_waiting);
   MonotonicTime get_next_timeout() const {

@@ -1,6 +1,19 @@
 #include "requester/master_link.hpp"
 
 namespace interlock {
+namespace {
+
+// The master's next record of the lock is its true mode.
+void end_recallability(LockRecord& record) {
+  record.is_upgradable = false;
+  if (record.prefetch == Prefetch::preparing) {
+    record.prefetch = Prefetch::disabled;
+  } else if (record.prefetch == Prefetch::recallable) {
+    record.prefetch = Prefetch::none;
+  }
+}
+
+}  // namespace
 
 Route MasterLink::begin_route(LockRecord& record, NodeId node, bool is_restoring) {
   record.binding = Binding::routed;
@@ -79,7 +92,7 @@ std::optional<ValueField> MasterLink::take_written_value(LockRecord& record) {
 
 void MasterLink::send_update(PoolIndex lock) {
   LockRecord& record = table_[lock];
-  record.is_upgradable = false;
+  end_recallability(record);
   record.has_unsent_change = !has_live_master(record);
   if (record.has_unsent_change) {
     return;
@@ -101,12 +114,14 @@ void MasterLink::send_release(PoolIndex lock) {
     return;  // bind_lock() or the rebuild continues.
   }
   if (has_live_master(record)) {
-    const bool acknowledge = record.acknowledgement != 0;
+    // A try-lock waits for the release of a recallable lock, but a reader of the value may not.
+    const bool acknowledge = record.acknowledgement != 0 &&
+                             (record.prefetch != Prefetch::recallable || record.has_unsent_value);
     release_delay_.send_release(
         get_node(record.master),
         ReleaseMessage{record.handle, table_.get_lock_id(lock), record.held_mode.value_or(Mode::NL),
                        acknowledge, take_written_value(record)},
-        acknowledge || record.is_awaited);
+        record.acknowledgement != 0 || record.is_awaited);
     if (acknowledge) {
       return;
     }
@@ -184,7 +199,7 @@ void MasterLink::resend_lock(PoolIndex lock) {
     finish_release(lock);
     return;
   }
-  record.is_upgradable = false;
+  end_recallability(record);
   if (record.request != 0) {
     table_.set_waiting(lock, false);
     RequestRecord& request = table_.get_request(lock);

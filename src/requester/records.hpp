@@ -24,6 +24,15 @@ enum class Binding : std::uint8_t {
   covered,    // Granted under a delegation of `master`, which knows only the delegation.
 };
 
+// The state of a lock's prefetch. See requester_prefetch.cpp.
+enum class Prefetch : std::uint8_t {
+  none,
+  reserved,    // It awaits the application's request, and is not yet the application's lock.
+  preparing,   // A PrepareReleaseMessage is unanswered.
+  recallable,  // The master recalls it before it refuses or queues anybody.
+  disabled,    // An outdated ReleasePreparedMessage may still arrive, so no other is asked for.
+};
+
 // The members are ordered to need no padding.
 struct LockRecord {
   void* notice_context = nullptr;
@@ -61,6 +70,7 @@ struct LockRecord {
   bool is_attached : 1 = false;
   bool has_blocked : 1 = false;
   bool is_awaited : 1 = false;  // Its release may let another request proceed.
+  Prefetch prefetch : 3 = Prefetch::none;
 
   bool is_delegation() const { return delegation != 0 && binding != Binding::covered; }
 };

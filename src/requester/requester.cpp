@@ -71,13 +71,18 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   if (Status status = validate_request(request); !status.is_ok()) {
     return status;
   }
-  if (table_.get_locks().get_size() - delegations_.get_size() >= limits_.max_lock_count) {
+  if (get_lock_count() >= limits_.max_lock_count) {
     return make_limit_error("max_lock_count", limits_.max_lock_count);
   }
   if (gate_.must_wait(request.target.queue) && is_starting_transaction(request)) [[unlikely]] {
     return defer_request(request);
   }
   const HashedName name(request.name);
+  if (prefetches_.get_reservation_count() != 0 && !request.is_adoption) {
+    if (const PoolIndex lock = claim_reservation(name, request, get_flags(request.options))) {
+      return table_.get_lock_id(lock);
+    }
+  }
   if (const PoolIndex delegation = request.is_adoption ? 0 : find_delegation(name, request.mode)) {
     return table_.get_lock_id(grant_covered_lock(request, delegation));
   }

@@ -6,6 +6,7 @@
 #include "base/slice_pacer.hpp"
 #include "requester/delegation_cache.hpp"
 #include "requester/master_link.hpp"
+#include "requester/prefetch_table.hpp"
 #include "requester/request_monitor.hpp"
 #include "requester/requester_limits.hpp"
 #include "requester/transaction_gate.hpp"
@@ -20,7 +21,8 @@ Status validate_name(std::string_view name);
 // a grant that crosses one is undone. The held mode here is never above the master's record.
 //
 // The operations are those of Engine. They are in requester.cpp, requester_admission.cpp,
-// requester_outcomes.cpp, requester_transactions.cpp and requester_values.cpp.
+// requester_outcomes.cpp, requester_prefetch.cpp, requester_transactions.cpp and
+// requester_values.cpp.
 class Requester {
  public:
   Requester(NodeContext& context, const RequesterLimits& limits, const MasterPolicy& policy,
@@ -43,6 +45,8 @@ class Requester {
   Status release_lock(LockId lock, const ReleaseOptions& options, EventTarget target);
   Result<ValueBlock> get_value(LockId lock);
   Status set_value(LockId lock, std::string_view bytes);
+  Status prefetch_lock(std::string_view name, Mode mode);
+  Status prefetch_release(LockId lock);
 
   // Ends the lock's request with `status`, and withdraws it from the master.
   void fail_request(PoolIndex lock, StatusCode status);
@@ -56,6 +60,7 @@ class Requester {
   void handle(MemberId sender, const ReleasedMessage& message);
   void handle(MemberId sender, const RecallMessage& message);
   void handle(MemberId sender, const UnbindMessage& message);
+  void handle(MemberId sender, const ReleasePreparedMessage& message);
 
   // Timers, sliced work and rebuilds, in requester_background.cpp.
   MonotonicTime get_next_deadline() const;
@@ -84,6 +89,11 @@ class Requester {
   const LockTable& get_table() const { return table_; }
   const RequestMonitor& get_monitor() const { return monitor_; }
   std::uint32_t get_delegation_count() const { return delegations_.get_size(); }
+  // Does not count delegations and reservations.
+  std::uint32_t get_lock_count() const {
+    return table_.get_locks().get_size() - delegations_.get_size() -
+           prefetches_.get_reservation_count();
+  }
 
  private:
   struct EndingTransaction {
@@ -122,6 +132,8 @@ class Requester {
 
   // Returns the lock if `attempt` is its pending request, or else 0.
   PoolIndex accept_answer(MemberId sender, MasterHandle handle, LockId lock, std::uint32_t attempt);
+  void record_admission(PoolIndex lock, MemberId master);
+  void accept_grant(PoolIndex lock, const GrantedMessage& message);
   void deliver_grant(PoolIndex lock);
   void deliver_notice(PoolIndex lock, Mode blocked_mode);
   void deliver_withheld_grants();
@@ -132,6 +144,16 @@ class Requester {
   void split_covered_lock(PoolIndex lock);
   void close_delegation(PoolIndex delegation);
   void release_drained_delegation(PoolIndex delegation, PoolIndex acknowledgement);
+
+  // Makes a matching reservation the lock of `request`, and returns it. Otherwise returns 0.
+  PoolIndex claim_reservation(const HashedName& name, const LockRequest& request,
+                              RequestFlags flags);
+  void release_reservation(PoolIndex lock);
+  void delay_confirmation(PoolIndex lock);
+  void resend_refused_claim(PoolIndex lock);
+  // Releases a reservation, or tells the master that a recallable lock is held.
+  void end_prefetch(PoolIndex lock);
+  void expire_prefetches();
 
   bool can_restore_more() const;
   void run_restoration_slice();
@@ -149,6 +171,7 @@ class Requester {
   MasterLink link_;
   DelegationCache delegations_;
   SlicePacer notice_pacer_;
+  PrefetchTable prefetches_{context_, table_};
   UpgradePredictor upgrade_predictor_;
   RequestMonitor monitor_;
   std::deque<EndingTransaction> ending_transactions_;

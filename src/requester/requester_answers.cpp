@@ -12,10 +12,14 @@ PoolIndex Requester::accept_answer(MemberId sender, MasterHandle handle, LockId 
   if (!is_current) {
     return 0;
   }
-  if (table_[lock].transaction != 0 && sender != context_.self) {
+  record_admission(lock, sender);
+  return lock;
+}
+
+void Requester::record_admission(PoolIndex lock, MemberId master) {
+  if (table_[lock].transaction != 0 && master != context_.self) {
     table_.get_transaction(table_[lock].transaction).is_admitted = true;
   }
-  return lock;
 }
 
 void Requester::handle(MemberId sender, const GrantedMessage& message) {
@@ -24,30 +28,39 @@ void Requester::handle(MemberId sender, const GrantedMessage& message) {
     return;
   }
   LockRecord& record = table_[lock];
-  RequestRecord& request = table_.get_request(lock);
-  const Mode mode = request.request.mode;
+  const Mode mode = table_.get_request(lock).request.mode;
   table_.get_values().assign(record.value, message.value);
-  if (record.is_delegation()) {
+  if (record.is_delegation() || record.prefetch == Prefetch::reserved) {
     table_.end_request(lock);
     table_.set_held_mode(lock, mode);
-    return;
+  } else {
+    accept_grant(lock, message);
   }
+  if ((message.flags & kDelegationOffered) != 0 && context_.is_lease_valid()) {
+    request_delegation(HashedName(record.name.get_view()), mode);
+  }
+}
+
+void Requester::accept_grant(PoolIndex lock, const GrantedMessage& message) {
+  RequestRecord& request = table_.get_request(lock);
+  const bool is_claim = request.request.has_flag(kReservation);
   request.blocked_modes = message.blocked_modes;
   request.needs_fresh_value = false;
   if (!context_.is_lease_valid()) {
     table_.set_waiting(lock, false);
     request.is_withheld = true;
     // A recall could not be answered meanwhile, so an upgrade right is returned with the grant.
-    request.needs_update_after_grant = (message.flags & (kProvisional | kUpgradable)) != 0;
+    request.needs_update_after_grant =
+        is_claim || (message.flags & (kProvisional | kUpgradable)) != 0;
     withheld_grants_.push_back(message.lock);
     return;
   }
   request.needs_update_after_grant = (message.flags & kProvisional) != 0;
-  record.is_upgradable = (message.flags & kUpgradable) != 0;
-  deliver_grant(lock);
-  if ((message.flags & kDelegationOffered) != 0) {
-    request_delegation(HashedName(record.name.get_view()), mode);
+  table_[lock].is_upgradable = (message.flags & kUpgradable) != 0;
+  if (is_claim) {
+    delay_confirmation(lock);
   }
+  deliver_grant(lock);
 }
 
 void Requester::deliver_grant(PoolIndex lock) {
@@ -117,6 +130,9 @@ void Requester::handle(MemberId /*sender*/, const RefusedMessage& message) {
   }
   if (record.held_mode) {
     report_failure(lock, StatusCode::conflict);
+  } else if (table_.get_request(lock).request.has_flag(kReservation) &&
+             record.prefetch != Prefetch::reserved) {
+    resend_refused_claim(lock);
   } else {
     link_.forget_master(lock);
     fail_request(lock, StatusCode::conflict);
@@ -204,6 +220,8 @@ void Requester::handle(MemberId sender, const RecallMessage& message) {
     link_.send_update(lock);
   } else if (table_[lock].is_delegation() && !delegations_.get_delegation(lock).is_closed) {
     close_delegation(lock);
+  } else {
+    end_prefetch(lock);
   }
 }
 

@@ -16,7 +16,7 @@ MonotonicTime Requester::get_next_deadline() const {
     return context_.now;
   }
   return std::min({table_.get_next_timeout(), delegations_.get_next_deadline(),
-                   release_delay_.get_next_deadline()});
+                   prefetches_.get_next_deadline(), release_delay_.get_next_deadline()});
 }
 
 void Requester::advance() {
@@ -41,6 +41,7 @@ void Requester::advance() {
       close_delegation(delegation);
     }
   }
+  expire_prefetches();
   if (can_restore_more()) {
     run_restoration_slice();
   }
@@ -104,6 +105,11 @@ void Requester::resend_if_lost(PoolIndex lock) {
   if (table_[lock].is_delegation()) {
     link_.forget_master(lock);
     close_delegation(lock);
+    return;
+  }
+  if (table_[lock].prefetch == Prefetch::reserved) {
+    link_.forget_master(lock);
+    release_reservation(lock);
     return;
   }
   if (table_[lock].binding == Binding::covered) {

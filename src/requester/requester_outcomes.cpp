@@ -43,6 +43,10 @@ bool Requester::awaits_acknowledgement(PoolIndex lock) const {
 }
 
 void Requester::fail_request(PoolIndex lock, StatusCode status) {
+  if (table_[lock].prefetch == Prefetch::reserved) {
+    release_reservation(lock);
+    return;
+  }
   if (table_.get_request(lock).has_lowered_mode) {
     // A failure would promise the old mode, which is gone.
     if (table_.get_request(lock).needs_fresh_value && !table_[lock].has_latest_value) {

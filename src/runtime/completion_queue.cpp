@@ -165,6 +165,11 @@ std::size_t CompletionQueue::poll(std::span<Event> events, std::chrono::nanoseco
   return runtime_->get_loop().poll_queue(*queue_, events, timeout);
 }
 
+std::size_t CompletionQueue::take_events(std::span<Event> events) {
+  const EngineHost::Guard guard(runtime_->get_host());
+  return queue_->take_events(events, runtime_->get_host().get_lease_state(detail::read_clock()));
+}
+
 void CompletionQueue::wake() {
   const EngineHost::Guard guard(runtime_->get_host());
   queue_->interrupt(runtime_->get_host().get_router().get_wake_list());

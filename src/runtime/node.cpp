@@ -127,6 +127,14 @@ Status Node::release(LockId lock, const ReleaseOptions& options) {
   return detail::release_lock(*runtime_, lock, options);
 }
 
+Status Node::prefetch_lock(std::string_view name, Mode mode) {
+  return runtime_->call_engine([&](Engine& engine) { return engine.prefetch_lock(name, mode); });
+}
+
+Status Node::prefetch_release(LockId lock) {
+  return runtime_->call_engine([&](Engine& engine) { return engine.prefetch_release(lock); });
+}
+
 Result<bool> Node::cancel(LockId lock) {
   return runtime_->call_engine([&](Engine& engine) { return engine.cancel_request(lock); });
 }

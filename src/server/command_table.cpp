@@ -23,8 +23,11 @@ struct Command {
   std::size_t max_argument_count;
   Progress (*run)(Session& session, Arguments arguments);
   Requirement requirement = Requirement::member;
-  // The strictest overlap under which it may start.
-  Overlap overlap = Overlap::any;
+  void (*prefetch)(Session& session, Arguments arguments) = nullptr;
+
+  bool accepts_argument_count(std::size_t count) const {
+    return count >= min_argument_count && count <= max_argument_count;
+  }
 };
 
 constexpr std::size_t kAny = kMaxArgumentCount;
@@ -32,9 +35,9 @@ constexpr std::size_t kAny = kMaxArgumentCount;
 // The most frequent commands come first.
 constexpr auto kCommands = std::to_array<Command>({
     {"LOCK", " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [NOTXN] [ASYNC]", 2, kAny, run_lock,
-     Requirement::request, Overlap::locks},
-    {"UNLOCK", " lock_id", 1, 1, run_unlock, Requirement::member, Overlap::releases_and_locks},
-    {"UNLOCKALL", "", 0, 0, run_unlock_all, Requirement::member, Overlap::releases_and_locks},
+     Requirement::request, prefetch_lock},
+    {"UNLOCK", " lock_id", 1, 1, run_unlock, Requirement::member, prefetch_unlock},
+    {"UNLOCKALL", "", 0, 0, run_unlock_all},
     {"CONVERT", " lock_id mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [ASYNC]", 2, kAny, run_convert,
      Requirement::request},
     {"PING", " [message]", 0, 1, run_ping, Requirement::none},
@@ -47,7 +50,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"DISK.WRITE", " offset bytes", 2, 2, run_disk_write},
     {"DISK.SIZE", "", 0, 0, run_disk_size},
     {"LOCATE", " name", 1, 1, run_locate},
-    {"TXN.END", "", 0, 0, run_transaction_end, Requirement::member, Overlap::releases_and_locks},
+    {"TXN.END", "", 0, 0, run_transaction_end},
     {"TXN.ID", "", 0, 0, run_transaction_id},
     {"TXN.JOIN", " id", 1, 1, run_transaction_join},
     {"TXN.LABEL", " label", 1, 1, run_transaction_label},
@@ -64,6 +67,14 @@ constexpr auto kCommands = std::to_array<Command>({
     {"QUIT", "", 0, 0, run_quit, Requirement::none},
 });
 
+// Returns null for an unknown name.
+const Command* find_command(std::string_view name) {
+  const auto* command = std::find_if(kCommands.begin(), kCommands.end(), [&](const Command& entry) {
+    return matches_keyword(name, entry.name);
+  });
+  return command != kCommands.end() ? command : nullptr;
+}
+
 Progress refuse_command(Session& session, StatusCode code) {
   session.get_writer().write_error(code);
   return Progress::done;
@@ -71,19 +82,20 @@ Progress refuse_command(Session& session, StatusCode code) {
 
 }  // namespace
 
+void prefetch_command(Session& session, Arguments arguments) {
+  const Command* command = find_command(arguments.front());
+  if (command != nullptr && command->prefetch != nullptr &&
+      command->accepts_argument_count(arguments.size() - 1)) {
+    command->prefetch(session, arguments.subspan(1));
+  }
+}
+
 Progress run_command(Session& session, Arguments arguments) {
-  const auto* command = std::find_if(kCommands.begin(), kCommands.end(), [&](const Command& entry) {
-    return matches_keyword(arguments.front(), entry.name);
-  });
-  if (command == kCommands.end()) {
+  const Command* command = find_command(arguments.front());
+  if (command == nullptr) {
     return session.reply_with_error("unknown command " + quote_argument(arguments.front()));
   }
-  if (session.get_overlap() > command->overlap) {
-    return Progress::blocked;
-  }
-  const std::size_t argument_count = arguments.size() - 1;
-  if (argument_count < command->min_argument_count ||
-      argument_count > command->max_argument_count) {
+  if (!command->accepts_argument_count(arguments.size() - 1)) {
     return session.reply_with_error(
         fmt::format("wrong number of arguments: expected {}{}", command->name, command->usage));
   }

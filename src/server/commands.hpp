@@ -1,4 +1,4 @@
-// The commands of the node socket. command_table.cpp states when each may start.
+// The commands of the node socket. command_table.cpp states what each needs.
 #pragma once
 
 #include "server/session.hpp"
@@ -7,6 +7,9 @@ namespace interlock::server {
 
 // Runs the command that arguments[0] names. Bad input gets an error reply.
 Progress run_command(Session& session, Arguments arguments);
+// Makes the round trip of a later command in advance, if it has one that no client can observe.
+// Ignores bad input, which the command reports in its turn. Needs a session with a pending reply.
+void prefetch_command(Session& session, Arguments arguments);
 
 // The handlers get the arguments after the command's name, whose count is already checked.
 
@@ -19,6 +22,8 @@ Progress run_unlock(Session& session, Arguments arguments);
 Progress run_value_get(Session& session, Arguments arguments);
 Progress run_value_set(Session& session, Arguments arguments);
 Progress run_locate(Session& session, Arguments arguments);
+void prefetch_lock(Session& session, Arguments arguments);
+void prefetch_unlock(Session& session, Arguments arguments);
 
 // Parses the ID of one of the session's own locks.
 Result<LockId> parse_own_lock(Session& session, std::string_view text);

@@ -67,28 +67,34 @@ void Connection::read_input() {
   has_peer_closed_ |= size < 0 && errno != EAGAIN;
 }
 
-void Connection::run_turn() {
-  session_.write_completed_replies();
+std::size_t Connection::run_turn(const std::function<void()>& dispatch_events) {
+  session_.write_completed_reply();
   if (!socket_.is_open()) {
-    return;
+    return 0;
   }
   if (should_read()) {
     read_input();
   }
-  pause_ = run_commands();
+  const std::uint64_t initial_count = session_.get_server().command_count;
+  pause_ = run_commands(dispatch_events);
+  std::size_t command_count = session_.get_server().command_count - initial_count;
+  if (session_.has_pending_reply() && !session_.is_waiting_in_queue() && !has_peer_closed_) {
+    command_count += prefetch_commands();
+  }
   // What a client sent just before it closed gets this one turn.
   if (has_peer_closed_ && !(pause_ == Pause::input_needed && should_read())) {
     close_connection();
   }
+  return command_count;
 }
 
-Connection::Pause Connection::run_commands() {
+Connection::Pause Connection::run_commands(const std::function<void()>& dispatch_events) {
   ServerState& server = session_.get_server();
   for (std::size_t count = 0; count < kMaxCommandsPerTurn; ++count) {
     if (input_.is_empty() || session_.has_input_ended()) {
       return Pause::input_needed;
     }
-    if (session_.get_overlap() == Overlap::none) {
+    if (session_.has_pending_reply()) {
       return Pause::command_blocked;
     }
     if (session_.get_writer().get_buffer().get_size() >= kMaxUnsentOutputSize) {
@@ -99,10 +105,7 @@ Connection::Pause Connection::run_commands() {
       return Pause::input_needed;
     }
     if (result == ParseResult::malformed) {
-      if (session_.reply_with_error("Protocol error: " + server.parser.get_error()) ==
-          Progress::blocked) {
-        return Pause::command_blocked;
-      }
+      session_.reply_with_error("Protocol error: " + server.parser.get_error());
       session_.end_input();
       continue;
     }
@@ -111,17 +114,43 @@ Connection::Pause Connection::run_commands() {
       return Pause::command_blocked;
     }
     ++server.command_count;
-    input_.consume(server.parser.get_command_size());
-    session_.write_completed_replies();
+    consume_command(server.parser.get_command_size());
+    if (session_.has_pending_reply()) {
+      dispatch_events();
+      session_.write_completed_reply();
+    }
   }
   return Pause::turn_used;
+}
+
+void Connection::consume_command(std::size_t size) {
+  input_.consume(size);
+  if (prefetched_count_ != 0) {
+    --prefetched_count_;
+    prefetched_size_ -= size;
+  }
+}
+
+std::size_t Connection::prefetch_commands() {
+  const std::size_t initial_count = prefetched_count_;
+  RespParser& parser = session_.get_server().parser;
+  while (prefetched_count_ < kMaxPrefetchedCommandCount &&
+         parser.parse_command(input_.get_bytes().substr(prefetched_size_)) ==
+             ParseResult::complete) {
+    if (!parser.get_arguments().empty()) {
+      prefetch_command(session_, parser.get_arguments());
+    }
+    ++prefetched_count_;
+    prefetched_size_ += parser.get_command_size();
+  }
+  return prefetched_count_ - initial_count;
 }
 
 bool Connection::can_defer_output() {
   const std::size_t size = session_.get_writer().get_buffer().get_size();
   const bool has_push = session_.take_push_flag();
   return !has_push && size > 0 && size < kMaxDeferredOutputSize && !has_peer_shut_down_ &&
-         session_.has_pending_replies() && !session_.is_waiting_in_queue();
+         session_.has_pending_reply() && !session_.is_waiting_in_queue();
 }
 
 void Connection::write_output() {
@@ -158,7 +187,7 @@ bool Connection::has_ended() {
     return true;
   }
   const bool has_more_input = !session_.has_input_ended() && (!has_peer_shut_down_ || is_readable_);
-  return !has_more_input && pause_ == Pause::input_needed && !session_.has_pending_replies() &&
+  return !has_more_input && pause_ == Pause::input_needed && !session_.has_pending_reply() &&
          session_.get_writer().get_buffer().is_empty();
 }
 
@@ -169,7 +198,7 @@ bool Connection::has_work() const {
 void Connection::close_connection() {
   close_socket();
   session_.close();
-  session_.write_completed_replies();
+  session_.write_completed_reply();
 }
 
 }  // namespace interlock::server

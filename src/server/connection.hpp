@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "base/byte_queue.hpp"
 #include "posix/file_descriptor.hpp"
@@ -19,8 +20,10 @@ class Connection {
   Session& get_session() { return session_; }
 
   void record_readiness(std::uint32_t epoll_events);
-  // Reads input, and runs up to kMaxCommandsPerTurn commands.
-  void run_turn();
+  // Reads input, and runs up to kMaxCommandsPerTurn commands. dispatch_events() passes the events
+  // of operations that completed locally to their sessions. Returns the number of commands that it
+  // ran or prefetched.
+  std::size_t run_turn(const std::function<void()>& dispatch_events);
   // Whether the output can wait to share a system call with the replies that will follow soon.
   bool can_defer_output();
   // Writes as much as the socket accepts.
@@ -42,7 +45,9 @@ class Connection {
 
   bool should_read() const;
   void read_input();
-  Pause run_commands();
+  Pause run_commands(const std::function<void()>& dispatch_events);
+  void consume_command(std::size_t size);
+  std::size_t prefetch_commands();
   bool has_ended();
   void close_connection();
   void watch_socket(int operation);
@@ -51,6 +56,9 @@ class Connection {
   int epoll_;
   Session session_;
   ByteQueue input_;
+  // The commands at the start of input_ that prefetch_commands() has seen.
+  std::size_t prefetched_count_ = 0;
+  std::size_t prefetched_size_ = 0;
   Pause pause_ = Pause::input_needed;
   bool is_readable_ = true;
   bool is_writable_ = true;

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include "server/limits.hpp"
+
 namespace interlock::server {
 
 void ConnectionSet::add_connection(posix::FileDescriptor socket) {
@@ -38,11 +40,22 @@ void ConnectionSet::record_readiness(ConnectionId id, std::uint32_t epoll_events
   }
 }
 
-void ConnectionSet::dispatch_event(const Event& event) {
-  if (Connection* connection = find_connection(find_event_connection(*server_.service, event))) {
-    connection->get_session().handle_event(event);
-    schedule_connection(*connection);
+void ConnectionSet::dispatch_events(std::span<const Event> events) {
+  for (const Event& event : events) {
+    has_fence_event_ |= event.type == EventType::fenced;
+    if (has_fence_event_) {
+      return;
+    }
+    if (Connection* connection = find_connection(find_event_connection(*server_.service, event))) {
+      connection->get_session().handle_event(event);
+      schedule_connection(*connection);
+    }
   }
+}
+
+void ConnectionSet::dispatch_local_events() {
+  const std::size_t event_count = server_.service->queue.take_events(local_events_);
+  dispatch_events(std::span(local_events_).first(event_count));
 }
 
 void ConnectionSet::schedule_all() {
@@ -52,6 +65,7 @@ void ConnectionSet::schedule_all() {
 }
 
 void ConnectionSet::fence_all() {
+  has_fence_event_ = false;
   for (auto& [id, connection] : connections_) {
     connection->get_session().fence();
   }
@@ -67,7 +81,6 @@ void ConnectionSet::close_all() {
 
 void ConnectionSet::run_round(MonotonicTime now) {
   if (!runnable_.empty()) {
-    running_.swap(runnable_);
     run_turns();
     for (Connection* connection : running_) {
       finish_turn(*connection, now);
@@ -82,8 +95,14 @@ void ConnectionSet::run_round(MonotonicTime now) {
 // The messages of all turns travel together, and leave before any reply is written.
 void ConnectionSet::run_turns() {
   const auto run_each_turn = [this] {
-    for (Connection* connection : running_) {
-      connection->run_turn();
+    std::size_t command_count = 0;
+    for (std::size_t count = runnable_.size(); count > 0 && command_count < kMaxCommandsPerRound;
+         --count) {
+      Connection* connection = running_.emplace_back(runnable_.front());
+      runnable_.pop_front();
+      command_count += connection->run_turn([this] { dispatch_local_events(); });
+      // A later turn of this round may dispatch an event to it.
+      connection->is_runnable = false;
     }
   };
   if (server_.service) {
@@ -95,7 +114,6 @@ void ConnectionSet::run_turns() {
 }
 
 void ConnectionSet::finish_turn(Connection& connection, MonotonicTime now) {
-  connection.is_runnable = false;
   Session& session = connection.get_session();
   if (!connection.can_defer_output()) {
     connection.write_output();
@@ -104,7 +122,7 @@ void ConnectionSet::finish_turn(Connection& connection, MonotonicTime now) {
     deferred_.push_back(session.get_id());
     flush_deadline_ = std::min(flush_deadline_, now + kMaxOutputDelay);
   }
-  if (session.is_finished()) {
+  if (session.is_finished() && !connection.is_runnable) {
     connections_.erase(session.get_id());
     server_.connection_count = connections_.size();
   } else if (connection.has_work()) {

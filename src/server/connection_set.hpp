@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "server/connection.hpp"
@@ -20,13 +23,16 @@ class ConnectionSet {
   // Refuses the connection with TRYAGAIN if the server has max_connection_count of them.
   void add_connection(posix::FileDescriptor socket);
   void record_readiness(ConnectionId id, std::uint32_t epoll_events);
-  void dispatch_event(const Event& event);
+  // Passes `events` to their sessions, up to a `fenced` event. That one suspends the dispatch of
+  // all events until fence_all().
+  void dispatch_events(std::span<const Event> events);
+  bool has_fence_event() const { return has_fence_event_; }
   void schedule_all();
   void fence_all();
   // Writes what the sockets accept, and closes them. The locks stay held.
   void close_all();
 
-  // Gives each runnable connection one turn, and writes the output that is due.
+  // Gives turns until kMaxCommandsPerRound is reached, and writes the output that is due.
   void run_round(MonotonicTime now);
   bool has_runnable_connections() const { return !runnable_.empty(); }
   bool has_deferred_output() const { return !deferred_.empty(); }
@@ -35,15 +41,18 @@ class ConnectionSet {
   Connection* find_connection(ConnectionId id);
   void schedule_connection(Connection& connection);
   void run_turns();
+  void dispatch_local_events();
   void finish_turn(Connection& connection, MonotonicTime now);
   void flush_deferred_output();
 
   ServerState& server_;
   int epoll_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;
-  std::vector<Connection*> runnable_;
+  std::deque<Connection*> runnable_;
   std::vector<Connection*> running_;
   std::vector<ConnectionId> deferred_;
+  std::array<Event, 64> local_events_;
+  bool has_fence_event_ = false;
   MonotonicTime flush_deadline_ = kNever;  // Of the oldest deferred output.
 };
 

@@ -1,5 +1,4 @@
-// The commands on the shared disk. Each holds back all later commands of its connection, so a
-// pipelined release never overtakes a write.
+// The commands on the shared disk.
 #include <span>
 
 #include "server/command_arguments.hpp"

@@ -1,8 +1,6 @@
 // The commands that request, convert, inspect and release single locks.
 #include <fmt/core.h>
 
-#include <functional>
-
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
 #include "server/limits.hpp"
@@ -10,9 +8,7 @@
 namespace interlock::server {
 namespace {
 
-std::uint32_t hash_name(std::string_view name) {
-  return static_cast<std::uint32_t>(std::hash<std::string_view>{}(name));
-}
+constexpr RequestSyntax kLockSyntax{.allows_notxn = true, .allows_async = true};
 
 Status make_lock_error(LockId lock, std::string_view problem) {
   return {StatusCode::invalid_argument,
@@ -50,9 +46,6 @@ Result<RequestArguments> parse_request(Session& session, Arguments arguments,
 }
 
 bool must_defer_request(Session& session, const RequestArguments& request) {
-  if (request.is_async && session.has_pending_replies()) {
-    return true;
-  }
   const bool has_deadline = request.options.timeout && !request.options.no_wait;
   return session.get_server().is_membership_in_doubt && !has_deadline;
 }
@@ -77,13 +70,11 @@ Result<LockId> parse_own_lock(Session& session, std::string_view text) {
 }
 
 Progress run_lock(Session& session, Arguments arguments) {
-  const auto request =
-      parse_request(session, arguments, {.allows_notxn = true, .allows_async = true});
+  const auto request = parse_request(session, arguments, kLockSyntax);
   if (!request.is_ok()) {
     return session.reply_with_status(request.get_status());
   }
-  const std::uint32_t name_hash = hash_name(arguments[0]);
-  if (must_defer_request(session, *request) || !session.can_request_name(name_hash)) {
+  if (must_defer_request(session, *request)) {
     return Progress::blocked;
   }
   const Result<Transaction*> transaction = prepare_new_lock(session, *request);
@@ -96,15 +87,22 @@ Progress run_lock(Session& session, Arguments arguments) {
   if (!lock.is_ok()) {
     return session.reply_with_status(lock.get_status());
   }
-  LockRecord& record = session.add_lock(*lock, name_hash, request->is_transactional);
+  LockRecord& record = session.add_lock(*lock, request->is_transactional);
   if (reply == nullptr) {
     record.has_async_request = true;
     session.get_writer().write_lock_id(*lock);
   } else {
-    const bool can_queue = !request->options.no_wait && request->mode != Mode::NL;
-    session.await_request(record, *reply, can_queue ? Overlap::none : Overlap::locks);
+    session.await_request(record, *reply);
   }
   return Progress::done;
+}
+
+// An ASYNC request does not delay the next command, so it gains nothing from a prefetch.
+void prefetch_lock(Session& session, Arguments arguments) {
+  const auto request = parse_request_arguments(arguments.subspan(1), kLockSyntax);
+  if (request.is_ok() && !request->is_async) {
+    static_cast<void>(session.get_service().node.prefetch_lock(arguments[0], request->mode));
+  }
 }
 
 Progress run_lock_at_least(Session& session, Arguments arguments) {
@@ -128,9 +126,9 @@ Progress run_lock_at_least(Session& session, Arguments arguments) {
   reply.prior_mode = hold->prior_mode;
   LockRecord* record = session.find_lock(hold->lock);
   if (record == nullptr) {
-    record = &session.add_lock(hold->lock, hash_name(arguments[0]), true);
+    record = &session.add_lock(hold->lock, true);
   }
-  session.await_request(*record, reply, Overlap::none);
+  session.await_request(*record, reply);
   return Progress::done;
 }
 
@@ -154,7 +152,7 @@ Progress run_convert(Session& session, Arguments arguments) {
   const Status status =
       session.get_service().queue.request_conversion(*lock, request->mode, request->options, reply);
   if (status.is_ok() && reply != nullptr) {
-    session.await_request(record, *reply, Overlap::none);
+    session.await_request(record, *reply);
     return Progress::done;
   }
   record.has_async_request = status.is_ok();
@@ -183,7 +181,7 @@ Progress run_cancel(Session& session, Arguments arguments) {
   // The reply awaits the `failed` event, so that the next command finds no pending request.
   PendingReply& reply = session.prepare_reply(ReplyType::integer);
   reply.integer = 1;
-  session.await_request(*record, reply, Overlap::none);
+  session.await_request(*record, reply);
   return Progress::done;
 }
 
@@ -194,6 +192,12 @@ Progress run_unlock(Session& session, Arguments arguments) {
   }
   session.release_lock(*lock);
   return Progress::done;
+}
+
+void prefetch_unlock(Session& session, Arguments arguments) {
+  if (const Result<LockId> lock = parse_own_lock(session, arguments[0]); lock.is_ok()) {
+    static_cast<void>(session.get_service().node.prefetch_release(*lock));
+  }
 }
 
 Progress run_value_get(Session& session, Arguments arguments) {

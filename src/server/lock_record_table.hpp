@@ -22,7 +22,6 @@ struct LockRecord {
   ConnectionId connection = 0;
   PendingReply* reply = nullptr;  // The unsent reply that awaits this lock's request.
   std::uint32_t index = 0;        // In the connection's list of locks.
-  std::uint32_t name_hash = 0;
   bool is_transactional = true;
   bool is_held = false;
   bool has_async_request = false;

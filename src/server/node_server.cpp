@@ -61,6 +61,7 @@ class NodeServer {
       update_membership_flags();
       accept_connections();
       connections_.run_round(now_);
+      check_fence();
     }
     stop_serving();
     return result_;
@@ -97,13 +98,8 @@ class NodeServer {
       poll_sockets(Duration::zero());
       next_socket_poll_time_ = now_ + kBusySocketInterval;
     }
-    for (const Event& event : std::span(events_).first(event_count)) {
-      if (event.type == EventType::fenced) {
-        handle_fence();
-        return;
-      }
-      connections_.dispatch_event(event);
-    }
+    connections_.dispatch_events(std::span(events_).first(event_count));
+    check_fence();
   }
 
   void poll_sockets(Duration timeout) {
@@ -120,7 +116,10 @@ class NodeServer {
     }
   }
 
-  void handle_fence() {
+  void check_fence() {
+    if (!connections_.has_fence_event()) {
+      return;
+    }
     connections_.fence_all();
     const NodeStatus status = state_.service->node.get_status();
     if (status.state != NodeState::fenced) {

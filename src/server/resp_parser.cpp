@@ -18,6 +18,8 @@ constexpr std::string_view kLineEnd = "\r\n";
 // A type byte, the 20 digits of a 64-bit integer, and the line end.
 constexpr std::size_t kMaxHeaderSize = 23;
 
+bool is_digit(char byte) { return byte >= '0' && byte <= '9'; }
+
 }  // namespace
 
 ParseResult RespParser::parse_command(std::string_view input) {
@@ -61,6 +63,22 @@ ParseResult RespParser::parse_bulk_string() {
 }
 
 ParseResult RespParser::parse_length(char type, std::size_t limit, std::size_t& length) {
+  // Almost every length has one or two digits, which no limit excludes.
+  static_assert(kMaxArgumentCount > 99 && kMaxArgumentSize > 99);
+  const std::string_view header = input_.substr(position_);
+  if (header.size() < 5 || header[0] != type || !is_digit(header[1])) [[unlikely]] {
+    return parse_long_length(type, limit, length);
+  }
+  const std::size_t end = is_digit(header[2]) ? 3 : 2;
+  if (header[end] != '\r' || header[end + 1] != '\n') [[unlikely]] {
+    return parse_long_length(type, limit, length);
+  }
+  length = end == 2 ? header[1] - '0' : 10 * (header[1] - '0') + header[2] - '0';
+  position_ += end + kLineEnd.size();
+  return ParseResult::complete;
+}
+
+ParseResult RespParser::parse_long_length(char type, std::size_t limit, std::size_t& length) {
   const std::string_view header = input_.substr(position_, kMaxHeaderSize);
   if (header.empty()) {
     return ParseResult::incomplete;

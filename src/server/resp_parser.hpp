@@ -35,6 +35,7 @@ class RespParser {
   ParseResult parse_array();
   ParseResult parse_bulk_string();
   ParseResult parse_length(char type, std::size_t limit, std::size_t& length);
+  ParseResult parse_long_length(char type, std::size_t limit, std::size_t& length);
   ParseResult parse_inline_command();
   ParseResult report_error(std::string message);
 

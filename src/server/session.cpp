@@ -3,8 +3,6 @@
 
 #include <algorithm>
 
-#include "server/limits.hpp"
-
 namespace interlock::server {
 namespace {
 
@@ -22,20 +20,6 @@ void count_release(const Status& status, PendingReply& reply) {
 
 }  // namespace
 
-bool Session::can_request_name(std::uint32_t name_hash) const {
-  // Two messages about one name may take different routes, so they must not travel together.
-  return overlap_ != Overlap::none &&
-         std::count(overlapped_name_hashes_.begin(), overlapped_name_hashes_.end(), name_hash) == 0;
-}
-
-void Session::track_name(std::uint32_t name_hash) {
-  if (overlapped_name_hashes_.size() + 1 < kMaxOverlappedNameCount) {
-    overlapped_name_hashes_.push_back(name_hash);
-  } else {
-    overlap_ = Overlap::none;
-  }
-}
-
 PendingReply& Session::prepare_reply(ReplyType type) {
   std::list<PendingReply>& spare_replies = get_service().spare_replies;
   if (spare_replies.empty()) {
@@ -44,26 +28,21 @@ PendingReply& Session::prepare_reply(ReplyType type) {
   return spare_replies.front() = {.connection = id_, .type = type};
 }
 
-void Session::await_reply(PendingReply& reply, std::uint32_t event_count, Overlap overlap) {
+void Session::await_reply(PendingReply& reply, std::uint32_t event_count) {
   std::list<PendingReply>& spare_replies = get_service().spare_replies;
   reply.awaited_event_count += event_count;
   replies_.splice(replies_.end(), spare_replies, spare_replies.begin());
-  overlap_ =
-      replies_.size() < kMaxOverlappedNameCount ? std::max(overlap_, overlap) : Overlap::none;
 }
 
 Progress Session::await_single_event(const Status& status, PendingReply& reply) {
   if (!status.is_ok()) {
     return reply_with_status(status);
   }
-  await_reply(reply, 1, Overlap::none);
+  await_reply(reply, 1);
   return Progress::done;
 }
 
 Progress Session::reply_with_status(const Status& status) {
-  if (has_pending_replies()) {
-    return Progress::blocked;
-  }
   if (status.is_ok()) {
     writer_.write_ok();
   } else {
@@ -127,11 +106,9 @@ std::vector<LockId> Session::find_async_requests() {
   return locks;
 }
 
-LockRecord& Session::add_lock(LockId lock, std::uint32_t name_hash, bool is_transactional) {
-  LockRecord& record = get_service().locks.insert_record({.lock = lock,
-                                                          .connection = id_,
-                                                          .name_hash = name_hash,
-                                                          .is_transactional = is_transactional});
+LockRecord& Session::add_lock(LockId lock, bool is_transactional) {
+  LockRecord& record = get_service().locks.insert_record(
+      {.lock = lock, .connection = id_, .is_transactional = is_transactional});
   std::vector<LockId>& list = get_lock_list(record);
   record.index = static_cast<std::uint32_t>(list.size());
   list.push_back(lock);
@@ -147,11 +124,10 @@ void Session::remove_lock(LockId lock) {
   get_service().locks.erase_record(record);
 }
 
-void Session::await_request(LockRecord& record, PendingReply& reply, Overlap overlap) {
+void Session::await_request(LockRecord& record, PendingReply& reply) {
   reply.lock = record.lock;
   record.reply = &reply;
-  track_name(record.name_hash);
-  await_reply(reply, 1, overlap);
+  await_reply(reply, 1);
 }
 
 void Session::begin_release(LockId lock, bool is_ended_with_transaction, PendingReply& reply) {
@@ -161,7 +137,6 @@ void Session::begin_release(LockId lock, bool is_ended_with_transaction, Pending
     // The library's own event will find no record.
     push_lock_event("failed", lock, get_error_code(StatusCode::cancelled));
   }
-  track_name(record.name_hash);
   remove_lock(lock);
   if (!is_ended_with_transaction) {
     count_release(get_service().queue.release(lock, kAcknowledgedRelease, &reply), reply);
@@ -171,7 +146,7 @@ void Session::begin_release(LockId lock, bool is_ended_with_transaction, Pending
 void Session::release_lock(LockId lock) {
   PendingReply& reply = prepare_reply(ReplyType::ok);
   begin_release(lock, /*is_ended_with_transaction=*/false, reply);
-  await_reply(reply, 0, Overlap::releases_and_locks);
+  await_reply(reply, 0);
 }
 
 void Session::end_transaction(bool includes_notxn_locks) {
@@ -187,7 +162,7 @@ void Session::end_transaction(bool includes_notxn_locks) {
                   reply);
     transaction_.reset();
   }
-  await_reply(reply, 0, Overlap::releases_and_locks);
+  await_reply(reply, 0);
 }
 
 void Session::close() {
@@ -196,7 +171,7 @@ void Session::close() {
     static_cast<void>(get_service().node.cancel(lock));
     end_async_request(*find_lock(lock));
   }
-  const bool has_disk_operation = !replies_.empty() && !replies_.back().bytes.empty();
+  const bool has_disk_operation = has_pending_reply() && !replies_.front().bytes.empty();
   if (!has_disk_operation) {
     release_abandoned_locks();
   }

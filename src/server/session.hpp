@@ -14,14 +14,6 @@ namespace interlock::server {
 // What a command did. A `blocked` command changed nothing, and runs again later.
 enum class Progress : std::uint8_t { done, blocked };
 
-// Which commands may start while earlier ones still await their replies, from most to fewest.
-enum class Overlap : std::uint8_t {
-  any,                 // No reply is pending.
-  releases_and_locks,  // Only releases are in flight.
-  locks,               // Requests that cannot queue are in flight too.
-  none,                // A request that may queue, or any other command, is in flight.
-};
-
 // Returns the connection that `event` concerns, or 0 if it concerns none.
 ConnectionId find_event_connection(LockService& service, const Event& event);
 
@@ -29,11 +21,11 @@ ConnectionId find_event_connection(LockService& service, const Event& event);
 // socket I/O.
 //
 // Invariants:
-//   1. Replies are written in command order. A push never precedes the reply that reports its
-//      lock or its grant.
+//   1. At most one reply is pending, and no command starts meanwhile. A push never precedes the
+//      reply that reports its lock or its grant.
 //   2. The two lists of locks hold exactly the records of LockService::locks that name this
 //      connection.
-//   3. A fenced session has no locks and no pending replies.
+//   3. A fenced session has no locks and no pending reply.
 //
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
 class Session {
@@ -57,18 +49,15 @@ class Session {
 
   // Replies.
 
-  Overlap get_overlap() const { return overlap_; }
-  bool has_pending_replies() const { return !replies_.empty(); }
-  bool is_waiting_in_queue() const { return !replies_.empty() && replies_.back().is_queued; }
-  // Whether a request for the name may start now.
-  bool can_request_name(std::uint32_t name_hash) const;
+  bool has_pending_reply() const { return !replies_.empty(); }
+  bool is_waiting_in_queue() const { return has_pending_reply() && replies_.front().is_queued; }
   // Returns the context for a library call. It is valid until the next call, unless awaited.
   PendingReply& prepare_reply(ReplyType type);
   // Awaits the one event of a library call that returned `status`, or replies with its error.
   Progress await_single_event(const Status& status, PendingReply& reply);
-  // Writes the completed replies at the front.
-  void write_completed_replies();
-  // Write an immediate reply, unless earlier replies are pending.
+  // Writes the pending reply if it has had all its events.
+  void write_completed_reply();
+  // These write an immediate reply.
   Progress reply_with_status(const Status& status);
   Progress reply_with_error(std::string message);
 
@@ -83,9 +72,9 @@ class Session {
   std::size_t get_lock_count() const { return transaction_locks_.size() + notxn_locks_.size(); }
   // Returns null if the lock is unknown or another connection's.
   LockRecord* find_lock(LockId lock);
-  LockRecord& add_lock(LockId lock, std::uint32_t name_hash, bool is_transactional);
+  LockRecord& add_lock(LockId lock, bool is_transactional);
   // Makes `reply` the reply to the pending request of `record`.
-  void await_request(LockRecord& record, PendingReply& reply, Overlap overlap);
+  void await_request(LockRecord& record, PendingReply& reply);
   // These reply once the releases are acknowledged.
   void release_lock(LockId lock);
   void end_transaction(bool includes_notxn_locks);
@@ -103,8 +92,7 @@ class Session {
 
  private:
   TransactionOptions make_transaction_options();
-  void await_reply(PendingReply& reply, std::uint32_t event_count, Overlap overlap);
-  void track_name(std::uint32_t name_hash);
+  void await_reply(PendingReply& reply, std::uint32_t event_count);
   std::vector<LockId>& get_lock_list(const LockRecord& record);
   // Returns the locks whose ASYNC request is pending.
   std::vector<LockId> find_async_requests();
@@ -130,9 +118,7 @@ class Session {
   std::optional<Transaction> transaction_;
   std::vector<LockId> transaction_locks_;
   std::vector<LockId> notxn_locks_;
-  std::list<PendingReply> replies_;
-  Overlap overlap_ = Overlap::any;
-  std::vector<std::uint32_t> overlapped_name_hashes_;  // Since replies_ was last empty.
+  std::list<PendingReply> replies_;  // Empty, or one node of LockService::spare_replies.
   bool has_new_push_ = false;
   bool has_input_ended_ = false;
   bool is_fenced_ = false;

@@ -107,22 +107,14 @@ void Session::complete_reply(PendingReply& reply, const Event& event) {
   }
 }
 
-void Session::write_completed_replies() {
-  while (!replies_.empty() && replies_.front().awaited_event_count == 0) {
-    PendingReply& reply = replies_.front();
-    // A grant that waited behind an earlier reply is handed over only now.
-    if (reply.is_grant && !server_.is_lease_valid && !is_closed_) {
-      return;
-    }
-    write_reply(reply);
-    std::string().swap(reply.bytes);
-    std::list<PendingReply>& spare_replies = get_service().spare_replies;
-    spare_replies.splice(spare_replies.begin(), replies_, replies_.begin());
+void Session::write_completed_reply() {
+  if (!has_pending_reply() || replies_.front().awaited_event_count != 0) {
+    return;
   }
-  if (replies_.empty()) {
-    overlap_ = Overlap::any;
-    overlapped_name_hashes_.clear();
-  }
+  write_reply(replies_.front());
+  std::string().swap(replies_.front().bytes);
+  std::list<PendingReply>& spare_replies = get_service().spare_replies;
+  spare_replies.splice(spare_replies.begin(), replies_);
 }
 
 void Session::write_reply(PendingReply& reply) {
@@ -195,12 +187,11 @@ void Session::fence() {
   if (std::exchange(is_fenced_, true)) {
     return;
   }
-  for (std::size_t count = replies_.size(); count > 0; --count) {
+  if (has_pending_reply()) {
     writer_.write_error(StatusCode::fenced);
   }
   std::list<PendingReply>& spare_replies = get_service().spare_replies;
   spare_replies.splice(spare_replies.end(), replies_);
-  overlap_ = Overlap::any;
   for (const LockId lock : find_async_requests()) {
     push_lock_event("failed", lock, get_error_code(StatusCode::fenced));
   }

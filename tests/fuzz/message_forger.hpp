@@ -28,10 +28,10 @@ class MessageForger {
       GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
-      deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
-      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
-      deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
-      deadlock::OmittedWaitQuery>;
+      PrepareReleaseMessage, ReleasePreparedMessage, deadlock::ConversionAlert,
+      deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery,
+      deadlock::HoldReport, deadlock::ConfirmationQuery, deadlock::ConfirmationReport,
+      deadlock::CancelCommand, deadlock::CancelReport, deadlock::OmittedWaitQuery>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)

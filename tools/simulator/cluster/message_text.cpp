@@ -67,9 +67,10 @@ std::string format_message(std::string_view bytes) {
       GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
-      ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport,
-      ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport, OmittedWaitQuery>(
-      static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
+      PrepareReleaseMessage, ReleasePreparedMessage, ConversionAlert, RoundRequest, WaitQuery,
+      WaitReport, HoldQuery, HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand,
+      CancelReport, OmittedWaitQuery>(static_cast<MessageType>(bytes.front()),
+                                      bytes.substr(kMessageHeaderSize));
 }
 
 std::string format_view(const View& view) {

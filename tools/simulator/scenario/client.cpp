@@ -196,6 +196,19 @@ void Client::release_lock(ClientLock& lock, const ReleaseOptions& options) {
       });
 }
 
+// The history does not record prefetches, so the checkers reject any effect that they have.
+void Client::prefetch_lock(MemberId member, std::string_view name, Mode mode) {
+  call_engine(
+      member, "prefetch_lock", [&](Engine& engine) { return engine.prefetch_lock(name, mode); },
+      [](const Status&) {});
+}
+
+void Client::prefetch_release(const ClientLock& lock) {
+  call_engine(
+      lock.owner, "prefetch_release",
+      [&](Engine& engine) { return engine.prefetch_release(lock.id); }, [](const Status&) {});
+}
+
 void Client::attach_lock(ClientTransaction& transaction, ClientLock& lock) {
   call_engine(
       lock.owner, "attach_lock",

@@ -65,6 +65,8 @@ class Client : private ClusterObserver {
   void request_conversion(ClientLock& lock, Mode mode, const RequestOptions& options = {});
   void cancel_request(ClientLock& lock);
   void release_lock(ClientLock& lock, const ReleaseOptions& options = {});
+  void prefetch_lock(MemberId member, std::string_view name, Mode mode);
+  void prefetch_release(const ClientLock& lock);
   void attach_lock(ClientTransaction& transaction, ClientLock& lock);
   void detach_lock(ClientLock& lock);
   void set_value(ClientLock& lock, std::string_view bytes);

@@ -162,6 +162,10 @@ void Workload::run_operation(Operation operation, Session& session, ClientTransa
     case Operation::locate:
       client_.locate(get_node(part.owner), draw_name(get_node(part.owner)).name);
       return;
+    case Operation::prefetch_lock: {
+      const NameProfile& name = draw_name(get_node(part.owner));
+      return client_.prefetch_lock(part.owner, name.name, draw_mode(name));
+    }
     case Operation::abort_transaction:
       return client_.abort_transaction(part);
     case Operation::describe_transaction:
@@ -186,6 +190,8 @@ void Workload::run_lock_operation(Operation operation, ClientLock& lock) {
     stage_value(lock);
     client_.release_lock(lock, draw_release_options());
     stale_lock_ = &lock;
+  } else if (operation == Operation::prefetch_release) {
+    client_.prefetch_release(lock);
   } else if (operation == Operation::detach_lock && lock.own_number) {
     client_.detach_lock(lock);
   } else if (operation == Operation::cancel_request || lock.is_pending()) {

@@ -27,6 +27,8 @@ enum class Operation : std::uint8_t {
   locate,
   abort_transaction,
   describe_transaction,
+  prefetch_lock,
+  prefetch_release,
   use_stale_lock,
 };
 

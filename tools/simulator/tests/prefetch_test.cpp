@@ -1,0 +1,81 @@
+// Prefetches save round trips, and no other request can tell that they were made.
+#include <gtest/gtest.h>
+
+#include "simulator/scenario/scripted_cluster.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr std::string_view kRow = "@2/row";
+constexpr NodeId kMaster = 2;
+
+class PrefetchTest : public testing::Test {
+ protected:
+  void prefetch_row(Mode mode) { client_.prefetch_lock(cluster_.get_member(0), kRow, mode); }
+  ClientLock& request_row(NodeId node, Mode mode, const RequestOptions& options = {}) {
+    return cluster_.request_lock(cluster_.begin_transaction(node), kRow, mode, options);
+  }
+  Statistics get_statistics(NodeId node) { return cluster_.get_engine(node).get_statistics(); }
+
+  ScriptedCluster cluster_{
+      {.node_count = 3, .engine = {.policy = {.placement = Placement::directory_node}}}};
+  Client& client_ = cluster_.get_client();
+};
+
+TEST_F(PrefetchTest, GrantsPrefetchedLockLocally) {
+  prefetch_row(Mode::EX);
+  cluster_.run_for(20ms);
+  EXPECT_EQ(get_statistics(0).lock_count, 0);
+  EXPECT_EQ(cluster_.wait_for_outcome(request_row(0, Mode::EX)), StatusCode::ok);
+  EXPECT_EQ(get_statistics(0).local_grant_count, 1);
+  EXPECT_EQ(cluster_.try_lock(1, kRow, Mode::CR), StatusCode::conflict);
+}
+
+TEST_F(PrefetchTest, ReservationYieldsToTryLock) {
+  prefetch_row(Mode::EX);
+  cluster_.run_for(20ms);
+  EXPECT_EQ(cluster_.wait_for_outcome(request_row(1, Mode::EX, {.no_wait = true})), StatusCode::ok);
+  EXPECT_EQ(get_statistics(kMaster).recall_count, 1);
+  EXPECT_EQ(cluster_.try_lock(0, kRow, Mode::EX), StatusCode::conflict);
+}
+
+TEST_F(PrefetchTest, RequestQueuesAfterItsReservationIsRefused) {
+  cluster_.wait_for_outcome(request_row(1, Mode::PR));
+  prefetch_row(Mode::EX);
+  EXPECT_TRUE(cluster_.queue_lock(cluster_.begin_transaction(0), kRow, Mode::EX).is_pending());
+}
+
+TEST_F(PrefetchTest, RequestTimesOutWhileItsReservationIsUnanswered) {
+  prefetch_row(Mode::EX);
+  EXPECT_EQ(cluster_.wait_for_outcome(request_row(0, Mode::EX, {.timeout = 0ms})),
+            StatusCode::timeout);
+  EXPECT_EQ(cluster_.try_lock(1, kRow, Mode::EX), StatusCode::ok);
+}
+
+TEST_F(PrefetchTest, UnusedReservationExpires) {
+  prefetch_row(Mode::EX);
+  cluster_.run_for(20ms);
+  EXPECT_EQ(get_statistics(kMaster).mastered_lock_count, 1);
+  cluster_.run_for(200ms);
+  EXPECT_EQ(get_statistics(kMaster).mastered_lock_count, 0);
+}
+
+TEST_F(PrefetchTest, ClaimedLockNeedsNoRecallAfterItsConfirmation) {
+  prefetch_row(Mode::EX);
+  cluster_.wait_for_outcome(request_row(0, Mode::EX));
+  cluster_.run_for(20ms);
+  EXPECT_EQ(cluster_.try_lock(1, kRow, Mode::EX), StatusCode::conflict);
+  EXPECT_EQ(get_statistics(kMaster).recall_count, 0);
+}
+
+TEST_F(PrefetchTest, AcknowledgesPrefetchedReleaseLocally) {
+  ClientLock& lock = cluster_.acquire_lock(cluster_.begin_transaction(0), kRow, Mode::EX);
+  client_.prefetch_release(lock);
+  cluster_.run_for(20ms);
+  client_.release_lock(lock, {.acknowledge = true});
+  EXPECT_EQ(get_statistics(0).lock_count, 0);
+  EXPECT_EQ(cluster_.try_lock(kMaster, kRow, Mode::EX), StatusCode::ok);
+}
+
+}  // namespace
+}  // namespace interlock::simulator
