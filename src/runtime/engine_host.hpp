@@ -8,7 +8,7 @@
 #include <stop_token>
 
 #include "engine/engine.hpp"
-#include "runtime/adaptive_mutex.hpp"
+#include "posix/adaptive_mutex.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/event_router.hpp"
 #include "runtime/node_log.hpp"
@@ -85,7 +85,7 @@ class EngineHost {
   void route_events();
   void record_stop(NodeState state, std::string reason);
 
-  AdaptiveMutex mutex_;
+  posix::AdaptiveMutex mutex_;
   Engine engine_;
   const MembershipAgent& membership_ = engine_.get_membership();
   Outbox& outbox_ = engine_.get_outbox();

@@ -15,7 +15,7 @@ IoDriver::IoDriver(const ClusterConfig& config, std::vector<PresharedKey> keys,
           transport::TransportConfig{
               config.cluster_id, config.key_file, std::move(keys),
               transport::make_transport_timing(config.timing.suspicion_timeout)},
-          std::move(listening_socket), poller_, *this, logger)),
+          std::move(listening_socket), poller_, send_queue_, *this, logger)),
       control_client_(std::make_unique<DiskControlClient>(
           config, [this](const ControlReply& reply) { receive_control_reply(reply); })) {
   poller_.add(timer_.get_descriptor(), EPOLLIN, *this);
@@ -33,6 +33,9 @@ bool IoDriver::run_iteration() {
     }
   }
   flush();
+  if (!was_ready) {  // An idle loop shortens the send thread's queue.
+    send_queue_.send_next();
+  }
   return was_ready;
 }
 
@@ -51,6 +54,7 @@ void IoDriver::close() {
   // Destroyed after the mutex is unlocked, because its destructor waits for a running callback.
   std::unique_ptr<DiskControlClient> control_client;
   const std::lock_guard lock(mutex_);
+  send_thread_.stop();
   if (host_.get_self() != MemberId::none) {
     send_output(read_clock(), false);
   }
@@ -110,6 +114,17 @@ void IoDriver::send_pending_output() {
   }
 }
 
+void IoDriver::send_messages(MonotonicTime now) {
+  const MonotonicTime start_time = read_clock();
+  std::string_view bytes = output_.bytes.get_bytes();
+  for (const EngineOutput::Slice& slice : output_.slices) {
+    transport_->send_messages(now, slice.node, bytes.substr(0, slice.size));
+    bytes.remove_prefix(slice.size);
+  }
+  send_time_.store(now, std::memory_order_relaxed);
+  send_thread_.record_direct_sends(start_time, read_clock());
+}
+
 void IoDriver::send_output(MonotonicTime now, bool runs_timers) {
   if (!transport_) [[unlikely]] {
     return;
@@ -121,11 +136,8 @@ void IoDriver::send_output(MonotonicTime now, bool runs_timers) {
   if (output_.new_view) [[unlikely]] {
     transport_->set_view(now, host_.get_self(), *output_.new_view);
   }
-  std::string_view bytes = output_.bytes.get_bytes();
-  for (const EngineOutput::Slice& slice : output_.slices) {
-    transport_->send_messages(now, slice.node, bytes.substr(0, slice.size));
-    bytes.remove_prefix(slice.size);
-    send_time_.store(now, std::memory_order_relaxed);
+  if (!output_.slices.empty()) {
+    send_messages(now);
   }
   for (ControlRequest& request : output_.control_requests) {
     control_client_->submit(std::move(request));

@@ -5,12 +5,13 @@
 
 #include "disk/disk_client.hpp"
 #include "runtime/engine_host.hpp"
+#include "runtime/send_thread.hpp"
 #include "runtime/timer.hpp"
 #include "transport/transport.hpp"
 
 namespace interlock::detail {
 
-// It has no thread. Its mutex is taken before the engine's, and covers encryption and system calls,
+// Callers run it. Its mutex is taken before the engine's, and covers encryption and system calls,
 // so that those delay no call that only needs the engine. A thread that finds the mutex taken
 // leaves its output to the holder, which batches the sends of concurrent callers. Thread-safe.
 class IoDriver final : public transport::TransportListener, public transport::PollHandler {
@@ -57,11 +58,14 @@ class IoDriver final : public transport::TransportListener, public transport::Po
 
   void receive_control_reply(const ControlReply& reply);
   void send_pending_output();
+  void send_messages(MonotonicTime now);
   void send_output(MonotonicTime now, bool runs_timers);
 
   EngineHost& host_;
-  AdaptiveMutex mutex_;
+  posix::AdaptiveMutex mutex_;
   transport::Poller poller_;
+  transport::SendQueue send_queue_;
+  SendThread send_thread_{send_queue_};
   Timer timer_;
   MonotonicTime iteration_time_;
   std::atomic<MonotonicTime> send_time_{};

@@ -3,7 +3,8 @@
 
 #include <atomic>
 
-#include "runtime/adaptive_mutex.hpp"
+#include "posix/adaptive_mutex.hpp"
+#include "runtime/clock.hpp"
 #include "runtime/timer.hpp"
 
 namespace interlock::detail {
@@ -42,7 +43,7 @@ class LoopOwnership {
 
   const int loop_descriptor_;
   posix::FileDescriptor epoll_;
-  AdaptiveMutex mutex_;
+  posix::AdaptiveMutex mutex_;
   Timer watchdog_;
   bool is_owned_ = false;
   MonotonicTime acquire_time_;

@@ -79,6 +79,12 @@ void Connection::write_segment(const Segment& segment) {
 void Connection::send_output(bool has_more_output) {
   // After a failed handshake this still sends the TLS alert, from which the peer learns the cause.
   ByteQueue& output = tls_->get_output();
+  if (channel_) {
+    if (!is_output_watched_ && !has_more_output && channel_->submit_bytes(output)) {
+      return;
+    }
+    channel_->reclaim_bytes(output);
+  }
   if (!output.is_empty()) {
     const ssize_t sent_size =
         send(socket_.get(), output.get_bytes().data(), output.get_size(), MSG_NOSIGNAL);
@@ -126,7 +132,7 @@ void Connection::receive_input() {
       return;
     }
   }
-  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  const ssize_t size = receive_bytes(buffer);
   if (size > 0) {
     has_received_ = true;
     record_status(tls_->decrypt(std::string_view(buffer.data(), size), input_));
@@ -135,6 +141,19 @@ void Connection::receive_input() {
   } else if (errno != EAGAIN && errno != EINTR) {
     record_errno(errno);
   }
+}
+
+// During a send() of another thread this reads nothing, and the socket is reported again.
+ssize_t Connection::receive_bytes(std::span<char> buffer) {
+  std::unique_lock<posix::AdaptiveMutex> lock;
+  if (channel_) {
+    lock = std::unique_lock(channel_->get_socket_mutex(), std::try_to_lock);
+    if (!lock.owns_lock()) {
+      errno = EAGAIN;
+      return -1;
+    }
+  }
+  return recv(socket_.get(), buffer.data(), buffer.size(), 0);
 }
 
 void Connection::watch_output(bool is_watched) {

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 
 #include "posix/file_descriptor.hpp"
 #include "transport/poller.hpp"
 #include "transport/segment.hpp"
+#include "transport/send_queue.hpp"
 #include "transport/tls_stream.hpp"
 
 namespace interlock::transport {
@@ -54,6 +56,8 @@ class Connection final : public PollHandler {
 
   // Needs is_connected(), and precedes the first read.
   void start_tls(TlsContext& context);
+  // From now on, send_output() leaves its send() to `queue` while that is open.
+  void set_send_queue(SendQueue& queue) { channel_.emplace(queue, socket_.get()); }
   // Returns the next whole segment, which stays valid until the next read.
   std::optional<Segment> read_segment();
   // Encrypts `segment` into the output. Needs is_authenticated().
@@ -69,6 +73,7 @@ class Connection final : public PollHandler {
   void handle_events(MonotonicTime now, std::uint32_t events) override;
   void finish_connect();
   void receive_input();
+  ssize_t receive_bytes(std::span<char> buffer);
   void watch_output(bool is_watched);
   void record_status(const Status& status);
   void record_errno(int error_number);
@@ -79,6 +84,7 @@ class Connection final : public PollHandler {
   ConnectionOwner* owner_;
   MonotonicTime start_time_;
   std::optional<TlsStream> tls_;
+  std::optional<SendChannel> channel_;
   ByteQueue input_;
   std::size_t last_segment_size_ = 0;  // Consumed from input_ by the next read.
   ByteQueue segment_buffer_;

@@ -13,6 +13,7 @@ namespace interlock::transport {
 struct Environment {
   TransportConfig config;
   Poller& poller;
+  SendQueue& send_queue;
   TransportListener& listener;
   spdlog::logger& logger;
   TlsContext tls{config.key_file, config.keys, logger};

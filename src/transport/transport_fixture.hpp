@@ -37,7 +37,7 @@ struct TestEndpoint final : TransportListener {
 
   void start_transport() {
     config.keys = *load_keys(config.key_file);
-    transport.emplace(config, std::move(listening_socket), poller, *this, logger);
+    transport.emplace(config, std::move(listening_socket), poller, send_queue, *this, logger);
   }
   bool has_logged(std::string_view text) const { return log.str().find(text) != std::string::npos; }
 
@@ -49,6 +49,7 @@ struct TestEndpoint final : TransportListener {
   std::ostringstream log;
   spdlog::logger logger{"test", std::make_shared<spdlog::sinks::ostream_sink_st>(log)};
   Poller poller;
+  SendQueue send_queue;
   std::optional<Transport> transport;
 
   std::string sent_bytes;

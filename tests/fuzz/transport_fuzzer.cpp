@@ -61,7 +61,7 @@ class Scenario final : private TransportListener {
   Scenario(Input& input, Environment& environment)
       : input_(input),
         environment_(environment),
-        transport_(environment.config, environment.open_listener(), poller_, *this,
+        transport_(environment.config, environment.open_listener(), poller_, send_queue_, *this,
                    environment.logger) {
     View view{.epoch = 2, .members = {kServer, kClient}};
     view.addresses[1] = format_address(get_local_address(environment.client_listener));
@@ -139,6 +139,7 @@ class Scenario final : private TransportListener {
   Environment& environment_;
   MonotonicTime now_{std::chrono::hours(1)};
   Poller poller_;
+  SendQueue send_queue_;
   Transport transport_;
   posix::FileDescriptor socket_;
   std::optional<TlsStream> tls_;

@@ -6,9 +6,9 @@
 #include <atomic>
 #include <mutex>
 
-#include "runtime/clock.hpp"
+#include "base/time.hpp"
 
-namespace interlock::detail {
+namespace interlock::posix {
 
 // Retries for about as long as a sleep and its wake-up would take, and then sleeps. It yields
 // between tries, so that a preempted holder can run. Meets the Lockable requirements.
@@ -29,7 +29,8 @@ class AdaptiveMutex {
   static constexpr Duration kMaxSpinTime = std::chrono::microseconds(100);
 
   [[gnu::noinline]] void lock_contended() {
-    for (const MonotonicTime end_time = read_clock() + kMaxSpinTime; read_clock() < end_time;) {
+    const MonotonicTime end_time = std::chrono::steady_clock::now() + kMaxSpinTime;
+    while (std::chrono::steady_clock::now() < end_time) {
       sched_yield();
       if (mutex_.try_lock()) {
         return;
@@ -44,4 +45,4 @@ class AdaptiveMutex {
   std::atomic<int> sleeper_count_ = 0;
 };
 
-}  // namespace interlock::detail
+}  // namespace interlock::posix
