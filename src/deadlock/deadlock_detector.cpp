@@ -9,15 +9,6 @@ namespace interlock {
 
 using namespace deadlock;
 
-namespace {
-
-// A busy node calls advance_time() rarely. With one slice per call, a round would take longer the
-// larger the backlog that it has to resolve. See journal/fault-suite.md.
-constexpr Duration kDelayPerExtraSlice = std::chrono::microseconds(400);
-constexpr Duration::rep kMaxSliceCount = 32;
-
-}  // namespace
-
 DeadlockDetector::DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source,
                                    Duration wall_clock_offset,
                                    std::uint32_t max_unfiltered_wait_count)
@@ -105,17 +96,15 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
 }
 
 void DeadlockDetector::advance_time(MonotonicTime now) {
-  const Duration delay = now - std::min(now, suspension_time_);
-  auto slice_count = std::min(1 + delay / kDelayPerExtraSlice, kMaxSliceCount);
-  do {
+  const auto run_slice = [&] {
     if (reporter_) {
       reporter_->advance_time(now);
     }
     if (resolver_) {
       resolver_->advance_time(now);
     }
-  } while (--slice_count > 0 && get_next_deadline() <= now);
-  suspension_time_ = get_next_deadline() <= now ? now : kNever;
+  };
+  pacer_.run_slices(now, run_slice, [&] { return get_next_deadline() <= now; });
 }
 
 MonotonicTime DeadlockDetector::get_next_deadline() const {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/slice_pacer.hpp"
 #include "deadlock/deadlock_report.hpp"
 #include "deadlock/wait_source.hpp"
 #include "protocol/outbox.hpp"
@@ -53,8 +54,7 @@ class DeadlockDetector {
   WaitSource& source_;
   Duration wall_clock_offset_;
   std::uint32_t max_unfiltered_wait_count_;
-  // When advance_time() last ran, if it left work to do.
-  MonotonicTime suspension_time_ = kNever;
+  SlicePacer pacer_;
   std::uint32_t epoch_ = 0;
   NodeId resolver_node_ = 0;
   std::deque<DeadlockReport> recent_deadlocks_;

@@ -122,6 +122,17 @@ void Engine::Components::trim_memory() {
   }
 }
 
+bool Engine::Components::has_rebuild_work() const {
+  return rebuild.has_background_work() || can_release_parked_messages();
+}
+
+void Engine::Components::run_rebuild_slice() {
+  rebuild.run_slice();
+  if (can_release_parked_messages()) {
+    router.release_parked_messages();
+  }
+}
+
 void Engine::Components::advance() {
   if (next_trim_time_ <= context.now) {
     trim_memory();
@@ -132,11 +143,9 @@ void Engine::Components::advance() {
   }
   if (is_active_) {
     requester.advance();
-    rebuild.run_slice();
     try {
-      if (can_release_parked_messages()) {
-        router.release_parked_messages();
-      }
+      rebuild_pacer_.run_slices(
+          context.now, [this] { run_rebuild_slice(); }, [this] { return has_rebuild_work(); });
     } catch (const ProtocolError& error) {
       stop_after_contradiction(error);
       return process_local_messages();
@@ -155,8 +164,7 @@ MonotonicTime Engine::Components::get_next_deadline() const {
   if (!is_active_) {
     return membership.get_next_deadline();
   }
-  if (rebuild.has_background_work() || can_release_parked_messages() ||
-      master.has_serving_resource()) {
+  if (has_rebuild_work() || master.has_serving_resource()) {
     return context.now;
   }
   return std::min({membership.get_next_deadline(), requester.get_next_deadline(),

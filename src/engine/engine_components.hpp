@@ -1,6 +1,7 @@
 // The parts of an engine, and the dispatch of input to them.
 #pragma once
 
+#include "base/slice_pacer.hpp"
 #include "engine/engine.hpp"
 #include "engine/router.hpp"
 #include "recovery/stall_monitor.hpp"
@@ -66,11 +67,15 @@ class Engine::Components final : private MembershipListener {
   void stop_after_contradiction(const ProtocolError& error);
   bool can_release_parked_messages() const;
   void trim_memory();
+  bool has_rebuild_work() const;
+  // Throws ProtocolError.
+  void run_rebuild_slice();
   Status make_inactive_error() const;
 
   // From the join until the node stops or begins to leave.
   bool is_active_ = false;
   MonotonicTime next_trim_time_;
+  SlicePacer rebuild_pacer_;
 };
 
 }  // namespace interlock

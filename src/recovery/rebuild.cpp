@@ -128,11 +128,14 @@ void Rebuild::report_local_progress() {
 }
 
 bool Rebuild::has_background_work() const {
-  return registration_cursor_ || roles_.master.has_background_work() ||
-         roles_.directory.has_background_work();
+  return registration_cursor_ || roles_.requester.can_restore_more() ||
+         roles_.master.has_background_work() || roles_.directory.has_background_work();
 }
 
 void Rebuild::run_slice() {
+  if (roles_.requester.can_restore_more()) {
+    roles_.requester.run_restoration_slice();
+  }
   if (registration_cursor_) {
     registration_cursor_ = roles_.master.get_resources().get_records().scan(
         *registration_cursor_, context_.slice_size,

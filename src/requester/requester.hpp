@@ -68,7 +68,9 @@ class Requester {
   void install_view();
   // Needs every flush marker of the epoch.
   void begin_restoration();
-  // Begins it again if a master has unbound a lock meanwhile.
+  bool can_restore_more() const;
+  void run_restoration_slice();
+  // Begins the restoration again if a master has unbound a lock meanwhile.
   void restore_unbound_locks();
   // After begin_restoration(): whether every lost lock has a master again.
   bool is_restoration_done() const;
@@ -155,8 +157,6 @@ class Requester {
   void end_prefetch(PoolIndex lock);
   void expire_prefetches();
 
-  bool can_restore_more() const;
-  void run_restoration_slice();
   void resend_if_lost(PoolIndex lock);
 
   NodeContext& context_;

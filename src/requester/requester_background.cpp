@@ -5,14 +5,13 @@ namespace interlock {
 namespace {
 
 // Restores in flight, in slices. The bound keeps other requests from queueing behind them.
-constexpr std::uint32_t kRestorationWindow = 2;
+constexpr std::uint32_t kRestorationWindow = 8;
 
 }  // namespace
 
 MonotonicTime Requester::get_next_deadline() const {
-  if (!ending_transactions_.empty() || can_restore_more() || admission_.can_admit() ||
-      gate_.can_admit() || delegations_.may_owe_notices() ||
-      (!withheld_grants_.empty() && context_.is_lease_valid())) {
+  if (!ending_transactions_.empty() || admission_.can_admit() || gate_.can_admit() ||
+      delegations_.may_owe_notices() || (!withheld_grants_.empty() && context_.is_lease_valid())) {
     return context_.now;
   }
   return std::min({table_.get_next_timeout(), delegations_.get_next_deadline(),
@@ -42,9 +41,6 @@ void Requester::advance() {
     }
   }
   expire_prefetches();
-  if (can_restore_more()) {
-    run_restoration_slice();
-  }
 }
 
 void Requester::install_view() {

@@ -315,7 +315,7 @@ void SimulatedCluster::schedule_timer(NodeId node) {
   const MonotonicTime now = read_clock(node);
   const MonotonicTime deadline = std::min(state.engine->get_next_deadline(), now + kMaxTimerDelay);
   const Duration delay =
-      deadline <= now ? random_.draw_duration(1us, kMaxSliceDuration)
+      deadline <= now ? options_.loop_delay + random_.draw_duration(1us, kMaxSliceDuration)
                       : (deadline - now) * kMillion / (kMillion + state.clock_drift_ppm) + 2ns;
   if (scheduler_.get_time() + delay < state.timer_time) {
     state.timer_time = scheduler_.get_time() + delay;

@@ -30,6 +30,8 @@ struct ClusterOptions {
   DiskOptions disk;
   // Each clock runs fast or slow by a random constant of at most this many parts per million.
   std::int64_t max_clock_drift_ppm = 0;
+  // Added to the time before each slice of background work, as by a saturated event loop.
+  Duration loop_delay{};
 };
 
 // Called between calls of an engine. To act on the cluster, an observer schedules an action.
