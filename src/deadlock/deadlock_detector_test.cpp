@@ -243,6 +243,30 @@ TEST_F(DeadlockDetectorTest, ResolvesCycleThroughAConstantlySlowMemberAndThenSle
   EXPECT_EQ(cluster_.get_detector(0).get_next_deadline(), kNever);
 }
 
+// Runs `cluster` while a member that is on no cycle gains a wait every 5 ms.
+void run_with_unrelated_waits(FakeCluster& cluster, Duration duration) {
+  for (; duration > 0ms; duration -= 5ms) {
+    cluster.add_lock(make_wait(kScenarioNodeCount * (1 + cluster.get_scenario().size()), "other"));
+    cluster.run_for(5ms);
+  }
+}
+
+// Each round stalls on one of the slow members, and the next one could start without it.
+TEST(DeadlockSchedulingTest, ResolvesCycleThroughMembersThatAreLateInTurn) {
+  for (Duration first_delay = 16ms; first_delay <= 60ms; first_delay += 11ms) {
+    for (Duration second_delay = first_delay; second_delay <= 60ms; second_delay += 7ms) {
+      FakeCluster cluster;
+      cluster.set_node_delay(1, first_delay);
+      cluster.set_node_delay(2, second_delay);
+      run_with_unrelated_waits(cluster, 1s);
+      cluster.add_scenario(make_ring(1, 2));
+      run_with_unrelated_waits(cluster, 2s);
+      EXPECT_EQ(cluster.get_victims().size(), 1)
+          << "delays_ms=" << first_delay / 1ms << "," << second_delay / 1ms;
+    }
+  }
+}
+
 // Transaction 1 is on both cycles, and would be the victim of the second.
 TEST_F(DeadlockDetectorTest, TakesNoVictimFromACycleWhoseCancelIsInFlight) {
   cluster_.add_scenario(make_ring(1, 2));

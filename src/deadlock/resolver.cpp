@@ -55,13 +55,16 @@ NodeMask Resolver::select_participants(MonotonicTime now, const Schedule& schedu
   if (nodes_in_epoch_ != members_ || schedule.rounds.size() == kMaxConcurrentRoundCount) {
     return 0;
   }
-  NodeMask participants = members_;
+  NodeMask late_nodes = 0;
+  bool has_round_with_all_members = false;
   for (const ScheduledRound& scheduled : schedule.rounds) {
     if (now < get_stall_time(*scheduled.round)) {
       return 0;
     }
-    participants &= ~scheduled.round->get_awaited_nodes();
+    late_nodes |= scheduled.round->get_awaited_nodes();
+    has_round_with_all_members |= scheduled.round->get_participants() == members_;
   }
+  const NodeMask participants = has_round_with_all_members ? members_ & ~late_nodes : members_;
   const bool is_examined =
       std::any_of(schedule.examined_groups.begin(), schedule.examined_groups.end(),
                   [participants](NodeMask group) { return (participants & ~group) == 0; });

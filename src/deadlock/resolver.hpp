@@ -3,7 +3,8 @@
 // Conversion-only rounds and general rounds are scheduled independently, so a large general round
 // never delays a conversion deadlock. Each kind runs one round at a time, with a pause after it
 // that grows with its work. A round that is stalled by late members keeps waiting for them, and
-// further rounds run without them meanwhile.
+// further rounds run without them meanwhile. Those start only beside a round with all members:
+// otherwise members that are late in turn would never be in one round together.
 #pragma once
 
 #include <array>
