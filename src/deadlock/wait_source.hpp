@@ -28,7 +28,8 @@ struct TransactionSummary {
   std::string_view label;
 };
 
-// A request that a live master has queued. Views are valid until the requester next changes.
+// A queued request. It keeps its position, and so its edges, through the death of its master.
+// Views are valid until the requester next changes.
 struct WaitRecord {
   LockVersion lock;
   TransactionSummary transaction;

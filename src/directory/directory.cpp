@@ -10,7 +10,7 @@ DirectoryAnswer Directory::look_up(const HashedName& name) const {
   if (has_entry && context_.view.contains(entries_[index].master)) {
     return {Kind::mastered, get_node(entries_[index].master)};
   }
-  if (shard.state == ShardState::registering) {
+  if (shard.state == ShardState::registering || (has_entry && !is_registration_finished_)) {
     return {Kind::unknown};
   }
   if (shard.state == ShardState::registered || (has_entry && are_departures_pending_)) {
@@ -38,6 +38,7 @@ void Directory::remove_master(const HashedName& name, MemberId master) {
 std::vector<ShardId> Directory::install_view() {
   shard_map_.assign_shards(context_.view.nodes);
   are_departures_pending_ = true;
+  is_registration_finished_ = false;
   sweep_cursor_.reset();
   std::vector<ShardId> unregistered_shards;
   for (std::size_t id = 0; id < kShardCount; ++id) {
@@ -63,6 +64,7 @@ void Directory::advance_shards(ShardState from, ShardState to) {
 }
 
 void Directory::finish_registration() {
+  is_registration_finished_ = true;
   advance_shards(ShardState::registering, ShardState::registered);
 }
 

@@ -13,7 +13,8 @@ namespace interlock {
 struct DirectoryAnswer {
   enum class Kind : std::uint8_t {
     mastered,  // By `master`, a member.
-    unknown,   // The shard has moved here, and a master may not have registered yet.
+    unknown,   // Its shard has moved here or its master has departed, and registration is
+               // incomplete.
     orphaned,  // No member masters it, but a departed master's locks may be in force.
     free,
   };
@@ -71,6 +72,7 @@ class Directory {
   ShardMap shard_map_;
   std::array<Shard, kShardCount> shards_;
   NameTable<Entry> entries_;
+  bool is_registration_finished_ = false;
   bool are_departures_pending_ = true;
   ScanCursor sweep_cursor_;
 };

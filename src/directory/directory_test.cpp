@@ -70,6 +70,8 @@ TEST_F(DirectoryTest, OrphansOnlyNamesOfDepartedMaster) {
   EXPECT_EQ(directory_.look_up(name_).master, 1U);
 
   install_view({0, 2});
+  EXPECT_EQ(directory_.look_up(name_).kind, Kind::unknown);
+  directory_.finish_registration();
   EXPECT_EQ(directory_.look_up(name_).kind, Kind::orphaned);
   EXPECT_EQ(directory_.look_up(HashedName("@0/other")).kind, Kind::free);
   complete_rebuild();

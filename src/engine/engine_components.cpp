@@ -32,7 +32,7 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
       router(context, config.policy, directory, master),
       requester(context, config.limits, config.policy, router, config.membership.random_seed),
       locator(context, directory.get_shard_map()),
-      wait_source(context.view, requester),
+      wait_source(requester),
       detector(context.view, outbox, wait_source, config.membership.wall_clock_offset,
                config.slice_size / kSliceSizePerUnfilteredWait),
       rebuild(context, membership, {requester, locator, directory, master}),

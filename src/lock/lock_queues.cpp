@@ -146,17 +146,7 @@ void LockQueues::enqueue(QueueHeads& heads, PoolIndex lock, ModeRequest request)
   const PoolIndex pending = insert_request(heads, lock, request, ++last_sequence_);
   const Contention& contention = contentions_[heads.contention];
   report_queued(contention, pending);
-
-  const std::size_t mode_index = get_mode_index(request.mode);
-  const std::uint32_t same_mode_count =
-      contention.converting_counts[mode_index] + contention.waiting_counts[mode_index];
-  if (same_mode_count == 1) {
-    notify_blockers(heads, lock, request.mode);
-  } else if (same_mode_count == 2) {
-    // The first request for this mode notified every blocker except its own lock.
-    contention.converting.visit_all(
-        requests_, [&](PoolIndex converter) { notify_holder(heads, requests_[converter].lock); });
-  }
+  notify_blockers_of_new_request(heads, lock, request.mode);
 
   if (const std::optional<Mode> held_mode = locks_[lock].held_mode) {
     bool blocks_earlier_conversion = false;
@@ -167,6 +157,21 @@ void LockQueues::enqueue(QueueHeads& heads, PoolIndex lock, ModeRequest request)
     if (blocks_earlier_conversion) {
       listener_.handle_conversion_deadlock();
     }
+  }
+}
+
+void LockQueues::notify_blockers_of_new_request(const QueueHeads& heads, PoolIndex lock,
+                                                Mode mode) {
+  const Contention& contention = contentions_[heads.contention];
+  const std::size_t mode_index = get_mode_index(mode);
+  const std::uint32_t same_mode_count =
+      contention.converting_counts[mode_index] + contention.waiting_counts[mode_index];
+  if (same_mode_count == 1) {
+    notify_blockers(heads, lock, mode);
+  } else if (same_mode_count == 2) {
+    // The first request for this mode notified every blocker except its own lock.
+    contention.converting.visit_all(
+        requests_, [&](PoolIndex converter) { notify_holder(heads, requests_[converter].lock); });
   }
 }
 
@@ -201,7 +206,7 @@ ModeMask LockQueues::take_owed_notices(const QueueHeads& heads, PoolIndex lock) 
     return 0;
   }
   const Contention& contention = contentions_[heads.contention];
-  const bool is_converting = record.request != 0 && requests_[record.request].sequence != 0;
+  const bool is_converting = is_queued(lock);
   ModeMask owed_modes = 0;
   for (std::size_t index = kModeCount - 1; index != 0; --index) {
     const Mode mode = kAllModes[index];
@@ -235,6 +240,39 @@ void LockQueues::defer(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
   insert_request(heads, lock, request, 0);
 }
 
+bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
+  return !request.has_flag(kNoWait) &&
+         !is_at_least(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
+}
+
+void LockQueues::postpone(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+  if (!can_wait(lock, request)) {
+    defer(heads, lock, request);
+  } else if (can_grant(heads, lock, request.mode)) {
+    defer(heads, lock, request);
+    contentions_[heads.contention].postponed_modes |= get_mode_bit(request.mode);
+  } else {
+    enqueue_postponed(heads);
+    enqueue(heads, lock, request);
+  }
+}
+
+void LockQueues::enqueue_postponed(QueueHeads& heads) {
+  if (!has_requests(heads) ||
+      std::exchange(contentions_[heads.contention].postponed_modes, 0) == 0) {
+    return;
+  }
+  std::vector<PendingRequest> postponed;
+  contentions_[heads.contention].deferred.visit_all(
+      requests_, [&](PoolIndex pending) { postponed.push_back(requests_[pending]); });
+  for (const PendingRequest& pending : postponed) {
+    if (can_wait(pending.lock, pending.request)) {
+      withdraw_request(heads, pending.lock);
+      enqueue(heads, pending.lock, pending.request);
+    }
+  }
+}
+
 std::optional<PendingRequest> LockQueues::take_deferred(QueueHeads& heads) {
   if (!has_requests(heads) || contentions_[heads.contention].deferred.is_empty()) {
     return std::nullopt;
@@ -244,10 +282,21 @@ std::optional<PendingRequest> LockQueues::take_deferred(QueueHeads& heads) {
   return pending;
 }
 
+void LockQueues::restore_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode) {
+  set_held_mode(heads, lock, mode);
+  if (has_requests(heads) &&
+      (contentions_[heads.contention].postponed_modes & get_conflict_mask(mode)) != 0) {
+    enqueue_postponed(heads);
+  }
+  notify_holder(heads, lock);
+}
+
 void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                                  std::uint64_t sequence) {
-  last_sequence_ = std::max(last_sequence_, sequence);
+  reserve_sequences(sequence);
   insert_request(heads, lock, request, sequence);
+  notify_blockers_of_new_request(heads, lock, request.mode);
+  enqueue_postponed(heads);
 }
 
 void LockQueues::sort_queue(RequestList& queue) {
@@ -276,8 +325,6 @@ void LockQueues::resume(QueueHeads& heads) {
   const auto report = [&](PoolIndex pending) { report_queued(contention, pending); };
   contention.converting.visit_all(requests_, report);
   contention.waiting.visit_all(requests_, report);
-  visit_holders(heads, get_conflict_mask(Mode::EX),
-                [&](PoolIndex lock) { notify_holder(heads, lock); });
 }
 
 }  // namespace interlock

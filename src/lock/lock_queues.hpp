@@ -1,6 +1,7 @@
 // The grant rule: granted, converting and waiting queues of the resources of one master.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -91,11 +92,21 @@ class LockQueues {
   void notify_blockers(const QueueHeads& heads, PoolIndex requester, Mode mode);
 
   void defer(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  // For a resource that must not grant yet. Defers the request as long as none is blocked, and
+  // otherwise queues all that can wait, in arrival order, so that their deadlocks can be found.
+  void postpone(QueueHeads& heads, PoolIndex lock, ModeRequest request);
   // Removes and returns the oldest deferred request.
   std::optional<PendingRequest> take_deferred(QueueHeads& heads);
 
+  // Later requests get positions above `sequence`.
+  void reserve_sequences(std::uint64_t sequence) {
+    last_sequence_ = std::max(last_sequence_, sequence);
+  }
+  // Records a mode that an earlier master granted, and queues the postponed requests if it blocks
+  // one of them.
+  void restore_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode);
   // Queues a request at the position that an earlier master gave it. Positions take effect in
-  // resume(), which also grants, reports each queued request again, and sends the notices.
+  // resume(), which also grants, and reports each queued request again.
   void restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                        std::uint64_t sequence);
   void resume(QueueHeads& heads);
@@ -130,6 +141,9 @@ class LockQueues {
     contentions_.trim_memory(budget);
   }
 
+  bool is_queued(PoolIndex lock) const {
+    return locks_[lock].request != 0 && requests_[locks_[lock].request].sequence != 0;
+  }
   MasterLock& get_lock(PoolIndex lock) { return locks_[lock]; }
   const Pool<MasterLock>& get_locks() const { return locks_; }
   const Pool<PendingRequest>& get_requests() const { return requests_; }
@@ -141,6 +155,7 @@ class LockQueues {
     RequestList converting;
     RequestList waiting;
     RequestList deferred;
+    ModeMask postponed_modes = 0;  // Covers the postponed requests that can wait.
     std::array<std::uint32_t, kModeCount> converting_counts{};  // By requested mode.
     std::array<std::uint32_t, kModeCount> waiting_counts{};
   };
@@ -148,6 +163,9 @@ class LockQueues {
   bool is_compatible_with_others(const QueueHeads& heads, PoolIndex lock, Mode mode) const;
   PoolIndex insert_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                            std::uint64_t sequence);
+  bool can_wait(PoolIndex lock, ModeRequest request) const;
+  void enqueue_postponed(QueueHeads& heads);
+  void notify_blockers_of_new_request(const QueueHeads& heads, PoolIndex lock, Mode mode);
   void sort_queue(RequestList& queue);
   void report_queued(const Contention& contention, PoolIndex pending);
   ModeMask take_owed_notices(const QueueHeads& heads, PoolIndex lock);

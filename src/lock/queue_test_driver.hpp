@@ -45,7 +45,7 @@ class QueueTestDriver final : private QueueListener {
                     std::uint64_t sequence) {
     const PoolIndex lock = get_or_create_lock(number);
     if (held_mode) {
-      queues_.set_held_mode(heads_, lock, *held_mode);
+      queues_.restore_held_mode(heads_, lock, *held_mode);
     }
     if (requested_mode) {
       queues_.restore_request(heads_, lock, {.mode = *requested_mode}, sequence);

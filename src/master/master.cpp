@@ -73,9 +73,7 @@ void Master::handle(MemberId sender, const UpdateMessage& message) {
     admit_request(resource, lock, *message.request);
   }
   serve_requests(resource_index);
-  if (!resource.is_frozen) {
-    queues_.notify_holder(resource.queues, lock);
-  }
+  queues_.notify_holder(resource.queues, lock);
   if (message.request && !is_acknowledgement) {
     admit_request(resource, lock, *message.request);
   }
@@ -119,6 +117,10 @@ void Master::handle(MemberId sender, const SplitMessage& message) {
 }
 
 bool Master::admit_request(Resource& resource, PoolIndex lock, ModeRequest request) {
+  if (resource.is_frozen) [[unlikely]] {
+    queues_.postpone(resource.queues, lock, request);
+    return queues_.is_queued(lock);
+  }
   if (must_defer(resource, lock, request)) {
     queues_.defer(resource.queues, lock, request);
     return false;
@@ -128,9 +130,6 @@ bool Master::admit_request(Resource& resource, PoolIndex lock, ModeRequest reque
 }
 
 bool Master::must_defer(Resource& resource, PoolIndex lock, ModeRequest request) {
-  if (resource.is_frozen) {
-    return true;
-  }
   const std::optional<Mode> held_mode = queues_.get_lock(lock).held_mode;
   if (is_at_least(held_mode.value_or(Mode::NL), request.mode)) {
     return false;
@@ -223,8 +222,10 @@ void Master::handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_
 
 void Master::handle_queued(const PendingRequest& pending, std::uint64_t first_waiter_sequence) {
   const MasterLock& record = queues_.get_lock(pending.lock);
-  context_.send(record.owner, QueuedMessage{pending.lock, record.id, pending.request.attempt,
-                                            pending.sequence, first_waiter_sequence});
+  const bool is_frozen = resources_[record.resource].is_frozen;
+  context_.send(record.owner,
+                QueuedMessage{pending.lock, record.id, pending.request.attempt, pending.sequence,
+                              is_frozen ? 0 : first_waiter_sequence});
 }
 
 void Master::handle_blocking(PoolIndex lock, Mode blocked_mode) {

@@ -9,9 +9,10 @@
 
 namespace interlock {
 
-// A request is deferred, with no position, while its resource is frozen or recalling. Delegations
-// and upgrade rights are recallable locks, given only while no request is pending and recalled
-// before one is queued. So no local grant ever overtakes a queued request.
+// A frozen resource grants nothing, but queues blocked requests and sends notices. Any other
+// request is deferred, with no position, while its resource is frozen or recalling. Delegations and
+// upgrade rights are recallable locks, given only while no request is pending and recalled before
+// one is queued. So no local grant ever overtakes a queued request.
 //
 // A long queue is granted in slices, and requests that arrive meanwhile are deferred too. So they
 // get the same answers as if the whole queue had been granted at once.
@@ -44,6 +45,8 @@ class Master final : private QueueListener {
   // nodes' requests. resume_granting() starts to purge their locks and to unfreeze resources.
   void install_view(bool has_lost_member);
   void resume_granting();
+  // Needs every member's highest sequence before the epoch's first frozen resource is created.
+  void reserve_sequences(std::uint64_t sequence) { queues_.reserve_sequences(sequence); }
   // Has the holders of a quiet resource restore their locks at its new directory node, and erases
   // it. Returns false, and changes nothing, if the resource must stay.
   bool relinquish_resource(PoolIndex resource);
@@ -70,7 +73,7 @@ class Master final : private QueueListener {
   PoolIndex find_lock(MemberId owner, MasterHandle handle, LockId id) const;
   PoolIndex get_held_lock(MemberId owner, MasterHandle handle, LockId id) const;
 
-  // Grants, queues or refuses the request and returns true, or defers it and returns false.
+  // Returns whether the request was granted, queued or refused, and so has had an answer.
   bool admit_request(Resource& resource, PoolIndex lock, ModeRequest request);
   bool must_defer(Resource& resource, PoolIndex lock, ModeRequest request);
   void decide_request(Resource& resource, PoolIndex lock, ModeRequest request);

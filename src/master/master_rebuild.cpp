@@ -35,13 +35,14 @@ void Master::handle(PoolIndex resource_index, const RestoreMessage& message) {
   }
   const PoolIndex lock = queues_.create_lock(resource_index, message.route.origin, message.lock);
   resources_.mark_busy(resource_index);
+  context_.send(message.route.origin, BoundMessage{lock, message.lock});
   if (message.held_mode) {
-    queues_.set_held_mode(resource.queues, lock, *message.held_mode);
+    queues_.restore_held_mode(resource.queues, lock, *message.held_mode);
   }
   if (has_position) {
     queues_.restore_request(resource.queues, lock, *message.queued_request, message.sequence);
   }
-  context_.send(message.route.origin, BoundMessage{lock, message.lock});
+  finish_operation(resource_index);
 }
 
 bool Master::has_departed_holder(const Resource& resource, ModeMask modes,

@@ -103,7 +103,7 @@ struct QueuedMessage {
   LockId lock = LockId::none;
   std::uint32_t attempt = 0;
   std::uint64_t sequence = 0;
-  std::uint64_t first_waiter_sequence = 0;  // See WaitRecord.
+  std::uint64_t first_waiter_sequence = 0;  // See WaitRecord. 0 while the resource is frozen.
 };
 
 // After a conflict the master has forgotten the request, and the lock too unless it holds a mode.
@@ -169,6 +169,8 @@ struct FlushMarkerMessage {
   static constexpr MessageType kType = 18;
   std::uint32_t epoch = 0;
   std::vector<std::uint16_t> unregistered_shards;  // The sender needs their registrations.
+  // No request of the sender has a later queue position, so a new master can continue from it.
+  std::uint64_t highest_sequence = 0;
 };
 
 struct RegistrationDoneMessage {

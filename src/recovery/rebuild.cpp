@@ -17,9 +17,9 @@ void Rebuild::begin_epoch(bool has_lost_member) {
   roles_.requester.install_view();
   roles_.master.install_view(has_lost_member);
   roles_.master.get_resources().set_erasure_allowed(false);
-  context_.outbox.broadcast(
-      context_.view.nodes,
-      FlushMarkerMessage{context_.view.epoch, roles_.directory.install_view()});
+  context_.outbox.broadcast(context_.view.nodes,
+                            FlushMarkerMessage{context_.view.epoch, roles_.directory.install_view(),
+                                               roles_.requester.get_highest_sequence()});
 }
 
 void Rebuild::handle(MemberId sender, const FlushMarkerMessage& message) {
@@ -32,6 +32,7 @@ void Rebuild::handle(MemberId sender, const FlushMarkerMessage& message) {
     }
     unregistered_shards_.set(shard);
   }
+  roles_.master.reserve_sequences(message.highest_sequence);
   flushed_nodes_ |= get_node_bit(get_node(sender));
 }
 

@@ -201,8 +201,10 @@ void MasterLink::resend_lock(PoolIndex lock) {
   }
   end_recallability(record);
   if (record.request != 0) {
-    table_.set_waiting(lock, false);
     RequestRecord& request = table_.get_request(lock);
+    // The departed master's grants are void, so a request with a position waits again.
+    request.first_waiter_sequence = 0;
+    table_.set_waiting(lock, request.sequence != 0);
     request.is_withheld = false;
     request.needs_update_after_grant = false;
   }

@@ -89,7 +89,7 @@ struct RequestRecord : TimeoutHook {
   std::uint64_t first_waiter_sequence = 0;
   std::uint64_t admission_number = 0;
   ListLinks links;          // In the list of waits, while is_waiting.
-  bool is_waiting = false;  // The lock's current master has queued it.
+  bool is_waiting = false;  // A master has queued it, and no grant has arrived.
   // The master has granted it, but the lease has lapsed. `blocked_modes` follow the grant.
   bool is_withheld = false;
   bool needs_update_after_grant = false;

@@ -88,6 +88,8 @@ class Requester {
   }
 
   TransactionGate& get_gate() { return gate_; }
+  // The latest queue position that any master has reported to this node.
+  std::uint64_t get_highest_sequence() const { return highest_sequence_; }
   const LockTable& get_table() const { return table_; }
   const RequestMonitor& get_monitor() const { return monitor_; }
   std::uint32_t get_delegation_count() const { return delegations_.get_size(); }
@@ -157,6 +159,7 @@ class Requester {
   void end_prefetch(PoolIndex lock);
   void expire_prefetches();
 
+  void resend_request_and_holds(PoolIndex lock);
   void resend_if_lost(PoolIndex lock);
 
   NodeContext& context_;
@@ -180,6 +183,7 @@ class Requester {
   ScanCursor request_cursor_;
   ScanCursor lock_cursor_;
   bool has_unbound_lock_ = false;
+  std::uint64_t highest_sequence_ = 0;
 };
 
 }  // namespace interlock

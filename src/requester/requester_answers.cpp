@@ -105,6 +105,7 @@ void Requester::handle(MemberId sender, const QueuedMessage& message) {
         {.type = EventType::queued, .mode = request.request.mode, .lock = message.lock});
   }
   request.sequence = message.sequence;
+  highest_sequence_ = std::max(highest_sequence_, message.sequence);
   request.first_waiter_sequence = message.first_waiter_sequence;
   table_.set_waiting(lock, true);
 }

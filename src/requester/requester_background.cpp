@@ -5,7 +5,9 @@ namespace interlock {
 namespace {
 
 // Restores in flight, in slices. The bound keeps other requests from queueing behind them.
-constexpr std::uint32_t kRestorationWindow = 8;
+constexpr std::uint32_t kRestorationWindow = 2;
+// The locks of a larger transaction are not restored early, since that would lengthen the slice.
+constexpr std::uint32_t kMaxEarlyLockCount = 32;
 
 }  // namespace
 
@@ -83,14 +85,30 @@ bool Requester::can_restore_more() const {
 }
 
 void Requester::run_restoration_slice() {
-  if (request_cursor_) {
-    request_cursor_ = table_.get_requests().scan(
-        *request_cursor_, context_.slice_size,
-        [this](PoolIndex request) { resend_if_lost(table_.get_requests()[request].lock); });
-  } else if (lock_cursor_) {
+  if (!request_cursor_ && lock_cursor_) {
     lock_cursor_ = table_.get_locks().scan(*lock_cursor_, context_.slice_size,
                                            [this](PoolIndex lock) { resend_if_lost(lock); });
+    return;
   }
+  // One request can send several restores, so the window is checked after each.
+  for (std::uint32_t count = 0;
+       count < context_.slice_size && request_cursor_ && can_restore_more(); ++count) {
+    request_cursor_ = table_.get_requests().scan(*request_cursor_, 1, [this](PoolIndex request) {
+      resend_request_and_holds(table_.get_requests()[request].lock);
+    });
+  }
+}
+
+// A deadlock consists of pending requests and of the locks of their transactions. Once those are
+// restored, the new master can report its edges, long before the other locks have been scanned.
+void Requester::resend_request_and_holds(PoolIndex lock) {
+  const PoolIndex transaction = table_[lock].transaction;
+  if (transaction != 0 && table_.get_transaction(transaction).lock_count <= kMaxEarlyLockCount) {
+    table_.get_transaction(transaction)
+        .settled_locks.visit_all(table_.get_locks(),
+                                 [this](PoolIndex held_lock) { resend_if_lost(held_lock); });
+  }
+  resend_if_lost(lock);
 }
 
 // A delegation ends with its master, and each lock that it covered is restored by itself.
@@ -120,7 +138,8 @@ void Requester::fail_stalled_requests(MonotonicTime start_time, NodeMask silent_
     const MemberId master = table_[request.lock].master;
     const bool has_reachable_master =
         context_.view.contains(master) && (silent_nodes & get_node_bit(get_node(master))) == 0;
-    if (request.start_time <= start_time && !(request.is_waiting && has_reachable_master)) {
+    const bool is_served = request.is_waiting && request.first_waiter_sequence != 0;
+    if (request.start_time <= start_time && !(is_served && has_reachable_master)) {
       fail_request(request.lock, StatusCode::retryable);
     }
   });

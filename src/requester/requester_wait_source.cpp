@@ -19,8 +19,7 @@ void RequesterWaitSource::list_waits(std::vector<LockId>& locks) const {
 
 std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
   const PoolIndex lock = table_.find_lock(id);
-  if (lock == 0 || table_[lock].request == 0 || !table_.get_request(lock).is_waiting ||
-      !view_.contains(table_[lock].master)) {
+  if (lock == 0 || table_[lock].request == 0 || !table_.get_request(lock).is_waiting) {
     return std::nullopt;
   }
   const LockRecord& record = table_[lock];

@@ -8,8 +8,8 @@ namespace interlock {
 
 class RequesterWaitSource final : public WaitSource {
  public:
-  RequesterWaitSource(const View& view, Requester& requester)
-      : view_(view), requester_(requester), table_(requester.get_table()) {}
+  explicit RequesterWaitSource(Requester& requester)
+      : requester_(requester), table_(requester.get_table()) {}
 
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
@@ -21,7 +21,6 @@ class RequesterWaitSource final : public WaitSource {
   bool cancel_victim(LockVersion lock) override;
 
  private:
-  const View& view_;
   Requester& requester_;
   const LockTable& table_;
 };

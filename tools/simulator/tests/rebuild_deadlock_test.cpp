@@ -1,0 +1,135 @@
+// Deadlocks are broken within 2 s although the rebuild of their resources takes longer.
+#include <gtest/gtest.h>
+
+#include "simulator/scenario/scripted_cluster.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr NodeId kMaster = 2;
+constexpr std::string_view kFirstRow = "@2/first";
+constexpr std::string_view kSecondRow = "@2/second";
+
+ClusterOptions make_options() {
+  return {.node_count = 3, .engine = {.policy = {.placement = Placement::directory_node}}};
+}
+
+class RebuildDeadlockTest : public testing::Test {
+ protected:
+  explicit RebuildDeadlockTest(const ClusterOptions& options) : cluster_(options) {}
+
+  void acquire_rows() {
+    cluster_.acquire_lock(first_, kFirstRow, Mode::EX);
+    cluster_.acquire_lock(second_, kSecondRow, Mode::EX);
+  }
+
+  void request_rows() {
+    requests_ = {&cluster_.request_lock(first_, kSecondRow, Mode::EX),
+                 &cluster_.request_lock(second_, kFirstRow, Mode::EX)};
+  }
+
+  void expect_one_victim_after(Duration duration) {
+    cluster_.run_for(duration);
+    EXPECT_EQ(std::count_if(requests_.begin(), requests_.end(),
+                            [](const auto* lock) { return lock->outcome == StatusCode::deadlock; }),
+              1);
+  }
+
+  RebuildPhase get_phase() const { return cluster_.get_engine(0).get_rebuild_progress().phase; }
+
+  ScriptedCluster cluster_;
+  FaultInjector& injector_ = cluster_.get_injector();
+  ClientTransaction& first_ = cluster_.begin_transaction(0);
+  ClientTransaction& second_ = cluster_.begin_transaction(1);
+  std::vector<const ClientLock*> requests_;
+};
+
+// Nobody answers the request for recovery, so the resources of kMaster stay frozen.
+class HungRecoveryTest : public RebuildDeadlockTest {
+ protected:
+  HungRecoveryTest() : RebuildDeadlockTest(enable_recovery_handler(make_options())) {}
+
+  void TearDown() override { EXPECT_EQ(get_phase(), RebuildPhase::recovering); }
+
+ private:
+  static ClusterOptions enable_recovery_handler(ClusterOptions options) {
+    options.engine.membership.has_recovery_handler = true;
+    return options;
+  }
+};
+
+TEST_F(HungRecoveryTest, BreaksCycleThatWasQueuedBeforeItsMasterFailed) {
+  acquire_rows();
+  requests_ = {&cluster_.queue_lock(first_, kSecondRow, Mode::EX),
+               &cluster_.queue_lock(second_, kFirstRow, Mode::EX)};
+  injector_.crash_node(kMaster, true);
+  expect_one_victim_after(500ms);
+}
+
+TEST_F(HungRecoveryTest, BreaksCycleWhoseRequestsWentToAPausedMaster) {
+  acquire_rows();
+  injector_.pause_node(kMaster, 5s);
+  request_rows();
+  expect_one_victim_after(1500ms);
+}
+
+TEST_F(HungRecoveryTest, BreaksCycleThatClosesOnFrozenResources) {
+  acquire_rows();
+  injector_.crash_node(kMaster, true);
+  cluster_.run_for(1s);
+  request_rows();
+  expect_one_victim_after(50ms);
+}
+
+TEST_F(HungRecoveryTest, BreaksConversionDeadlockOnAFrozenResource) {
+  ClientLock& earlier = cluster_.acquire_lock(first_, kFirstRow, Mode::PR);
+  ClientLock& later = cluster_.acquire_lock(second_, kFirstRow, Mode::PR);
+  cluster_.queue_conversion(earlier, Mode::EX);
+  injector_.crash_node(kMaster, true);
+  cluster_.run_for(1s);
+  cluster_.get_client().request_conversion(later, Mode::EX);
+  requests_ = {&later};
+  expect_one_victim_after(50ms);
+}
+
+// Each slice visits one record, and runs 4 ms after the previous one.
+class SlowLoopTest : public RebuildDeadlockTest {
+ protected:
+  SlowLoopTest() : RebuildDeadlockTest(slow_down_loop(make_options())) {}
+
+  // Gives node 0 `count` locks of `master`, which precede its later locks in each scan.
+  void acquire_other_locks(NodeId master, int count) {
+    ClientTransaction& transaction = cluster_.begin_transaction(0);
+    for (int index = 0; index < count; ++index) {
+      cluster_.acquire_lock(transaction, fmt::format("@{}/other/{}", master, index), Mode::PR);
+    }
+  }
+
+ private:
+  static ClusterOptions slow_down_loop(ClusterOptions options) {
+    options.engine.slice_size = 1;
+    options.loop_delay = 4ms;
+    return options;
+  }
+};
+
+TEST_F(SlowLoopTest, BreaksCycleBeforeTheOtherLocksAreRestored) {
+  acquire_other_locks(kMaster, 1000);
+  acquire_rows();
+  injector_.crash_node(kMaster, true);
+  request_rows();
+  expect_one_victim_after(150ms);
+  EXPECT_EQ(get_phase(), RebuildPhase::restoring);
+}
+
+// One slice per iteration would take 4 s to scan the locks, and as long for the master's purge.
+TEST_F(SlowLoopTest, RunsSeveralSlicesOfARebuildPerIteration) {
+  acquire_other_locks(1, 1000);
+  injector_.crash_node(kMaster, true);
+  cluster_.wait_until([this] { return get_phase() != RebuildPhase::complete; });
+  cluster_.run_for(1500ms);
+  EXPECT_EQ(get_phase(), RebuildPhase::complete);
+}
+
+}  // namespace
+}  // namespace interlock::simulator
