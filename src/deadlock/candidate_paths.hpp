@@ -84,12 +84,12 @@ class CandidatePaths {
   SliceRunner& runner_;
   const CycleSearch& search_;
   std::uint32_t batch_number_ = 0;
-  std::vector<VertexState> states_;
-  std::vector<Shortcut> shortcuts_;
-  std::vector<Link> links_;
-  std::vector<BatchSet> sets_;
+  PageVector<VertexState> states_;
+  PageVector<Shortcut> shortcuts_;
+  PageVector<Link> links_;
+  PageVector<BatchSet> sets_;
   std::vector<LinkIndex> source_links_;  // By index in the batch.
-  std::vector<Frame> frames_;
+  PageVector<Frame> frames_;
 };
 
 }  // namespace interlock::deadlock

@@ -62,10 +62,10 @@ class CycleSearch {
 
   const WaitForGraph& graph_;
   SliceRunner& runner_;
-  std::vector<VertexState> states_;
+  PageVector<VertexState> states_;
   std::uint32_t scope_number_ = 0;
   std::uint32_t search_number_ = 0;
-  std::vector<Frame> frames_;
+  PageVector<Frame> frames_;
   VertexList stack_;
   VertexList next_layer_;
 };

@@ -69,12 +69,12 @@ Task DetectionRound::collect_waits(bool is_complete) {
       table_.add_wait(chunk.first, entry);
       co_await runner_.count_steps(kRecordStepCount);
     }
-    chunk.second = std::vector<WaitEntry>();
+    chunk.second = PageVector<WaitEntry>();
   }
 }
 
 Task DetectionRound::collect_holds() {
-  const std::vector<ReportedTransaction>& transactions = table_.get_transactions();
+  const PageVector<ReportedTransaction>& transactions = table_.get_transactions();
   HoldQuery query{id_};
   for (const ReportedTransaction& transaction : transactions) {
     query.transactions.push_back(transaction.summary.id);
@@ -93,7 +93,7 @@ Task DetectionRound::collect_holds() {
       table_.add_hold(chunk.first, entry);
       co_await runner_.count_steps(kRecordStepCount);
     }
-    chunk.second = std::vector<LockEntry>();
+    chunk.second = PageVector<LockEntry>();
   }
 }
 

@@ -81,8 +81,8 @@ class DetectionRound {
   bool is_waiting_ = false;
   NodeMask awaited_nodes_ = 0;
   std::array<std::uint32_t, kMaxNodeCount> awaited_report_counts_{};
-  std::vector<std::pair<NodeId, std::vector<WaitEntry>>> wait_chunks_;
-  std::vector<std::pair<NodeId, std::vector<LockEntry>>> hold_chunks_;
+  std::vector<std::pair<NodeId, PageVector<WaitEntry>>> wait_chunks_;
+  std::vector<std::pair<NodeId, PageVector<LockEntry>>> hold_chunks_;
   OmittedWaitFilter filter_;
   WaitTable table_;
   WaitForGraph graph_{table_, runner_};

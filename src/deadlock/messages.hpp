@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/page_allocator.hpp"
 #include "deadlock/wait_source.hpp"
 #include "protocol/frame.hpp"
 
@@ -66,7 +67,7 @@ struct WaitReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 3;
   RoundId round;
   bool is_last = false;
-  std::vector<WaitEntry> entries;
+  PageVector<WaitEntry> entries;
   // Set in the last answer to a WaitQuery: the plain waits that were left out, and see WaitSource.
   std::uint32_t omitted_count = 0;
   bool has_contended_joined_part = false;
@@ -90,14 +91,14 @@ struct OmittedWaitQuery {
 struct HoldQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 4;
   RoundId round;
-  std::vector<TransactionId> transactions;
+  PageVector<TransactionId> transactions;
 };
 
 struct HoldReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 5;
   RoundId round;
   bool is_last = false;
-  std::vector<LockEntry> entries;
+  PageVector<LockEntry> entries;
 };
 
 struct LockCheck {

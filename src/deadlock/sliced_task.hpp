@@ -107,10 +107,10 @@ class SliceRunner {
 };
 
 // Merge sort. Stable, and suspends between elements.
-template <typename Element, typename Less>
-Task sort_in_slices(SliceRunner& runner, std::vector<Element>& elements, Less less) {
+template <typename Element, typename Allocator, typename Less>
+Task sort_in_slices(SliceRunner& runner, std::vector<Element, Allocator>& elements, Less less) {
   const std::size_t size = elements.size();
-  std::vector<Element> merged;
+  std::vector<Element, Allocator> merged;
   for (std::size_t width = 1; width < size; width *= 2) {
     merged.clear();
     merged.reserve(size);

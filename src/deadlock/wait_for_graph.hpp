@@ -23,7 +23,7 @@
 namespace interlock::deadlock {
 
 using Vertex = std::uint32_t;
-using VertexList = std::vector<Vertex>;
+using VertexList = PageVector<Vertex>;
 
 enum class VertexKind : std::uint8_t {
   request,
@@ -88,7 +88,7 @@ class WaitForGraph {
   // One resource's locks, as indexes into the table.
   struct ResourceLocks {
     VertexList queue;
-    std::vector<std::uint32_t> holders;
+    PageVector<std::uint32_t> holders;
     ModeMask requested_modes = 0;
   };
 
@@ -109,8 +109,8 @@ class WaitForGraph {
 
   const WaitTable& table_;
   SliceRunner& runner_;
-  std::vector<VertexData> vertices_;
-  std::vector<Edge> edges_;
+  PageVector<VertexData> vertices_;
+  PageVector<Edge> edges_;
   // For each transaction, the vertex of its latest holder in add_edges_to_locks_ahead().
   VertexList latest_holds_;
 };

@@ -3,7 +3,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/page_containers.hpp"
 
 namespace interlock::deadlock {
 namespace {
@@ -173,7 +174,7 @@ Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
 }
 
 Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query) {
-  boost::unordered_flat_map<std::uint64_t, std::uint64_t> sequences;
+  PageHashMap<std::uint64_t, std::uint64_t> sequences;
   for (const QueuePosition& position : query.positions) {
     sequences.emplace(position.name_hash, position.sequence);
   }

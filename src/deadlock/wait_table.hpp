@@ -4,11 +4,8 @@
 // must be added before the first hold. Each addition costs O(1).
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
-#include <vector>
-
 #include "base/member_id.hpp"
+#include "base/page_containers.hpp"
 #include "deadlock/messages.hpp"
 
 namespace interlock::deadlock {
@@ -48,23 +45,22 @@ class WaitTable {
   void add_hold(NodeId node, const LockEntry& entry);
 
   // The first get_wait_count() locks are the waits.
-  const std::vector<ReportedLock>& get_locks() const { return locks_; }
+  const PageVector<ReportedLock>& get_locks() const { return locks_; }
   std::uint32_t get_wait_count() const { return wait_count_; }
-  const std::vector<ReportedTransaction>& get_transactions() const { return transactions_; }
-  const std::vector<ReportedResource>& get_resources() const { return resources_; }
+  const PageVector<ReportedTransaction>& get_transactions() const { return transactions_; }
+  const PageVector<ReportedResource>& get_resources() const { return resources_; }
 
  private:
   ReportedLock& append_lock(NodeId node, const LockEntry& entry, std::uint32_t transaction_index,
                             std::uint32_t resource_index);
 
-  std::vector<ReportedLock> locks_;
+  PageVector<ReportedLock> locks_;
   std::uint32_t wait_count_ = 0;
-  std::vector<ReportedTransaction> transactions_;
-  std::vector<ReportedResource> resources_;
-  boost::unordered_flat_set<std::pair<NodeId, LockId>> known_locks_;
-  boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t>
-      transaction_indexes_;
-  boost::unordered_flat_map<std::uint64_t, std::uint32_t> resource_indexes_;
+  PageVector<ReportedTransaction> transactions_;
+  PageVector<ReportedResource> resources_;
+  PageHashSet<std::pair<NodeId, LockId>> known_locks_;
+  PageHashMap<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> transaction_indexes_;
+  PageHashMap<std::uint64_t, std::uint32_t> resource_indexes_;
 };
 
 }  // namespace interlock::deadlock

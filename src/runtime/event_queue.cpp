@@ -61,7 +61,7 @@ void EventQueue::restore_held_events(WakeList& wake_list) {
   if (!held_events_.empty()) {
     events_.insert(events_.begin() + head_index_, held_events_.begin(), held_events_.end());
     held_events_ = PageVector<Event>();
-    held_locks_ = {};
+    held_locks_ = PageHashSet<LockId>();
     notify_consumer(wake_list);
   }
 }

@@ -2,12 +2,11 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <interlock/interlock.hpp>
 #include <memory>
 #include <span>
 
-#include "base/page_allocator.hpp"
+#include "base/page_containers.hpp"
 #include "runtime/wake_signal.hpp"
 
 namespace interlock::detail {
@@ -81,7 +80,7 @@ class EventQueue {
   PageVector<Event> events_;
   std::size_t head_index_ = 0;
   PageVector<Event> held_events_;
-  boost::unordered_flat_set<LockId> held_locks_;
+  PageHashSet<LockId> held_locks_;
 
   std::atomic<std::uint32_t> change_count_ = 0;
   std::shared_ptr<WakeSignal> signal_;

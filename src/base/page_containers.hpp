@@ -1,0 +1,19 @@
+// Hash tables whose memory returns to the kernel. See page_allocator.hpp.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/page_allocator.hpp"
+
+namespace interlock {
+
+template <typename Key>
+using PageHashSet =
+    boost::unordered_flat_set<Key, boost::hash<Key>, std::equal_to<Key>, PageAllocator<Key>>;
+
+template <typename Key, typename Value>
+using PageHashMap = boost::unordered_flat_map<Key, Value, boost::hash<Key>, std::equal_to<Key>,
+                                              PageAllocator<std::pair<const Key, Value>>>;
+
+}  // namespace interlock
