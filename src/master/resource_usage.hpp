@@ -41,7 +41,8 @@ class ResourceUsage {
     }
     last_share_tick_ = get_tick(now);
     shared_streak_ += shared_streak_ < kMaxSharedStreak ? 1 : 0;
-    return shared_streak_ >= policy.delegation_threshold << recall_level_;
+    return shared_streak_ >=
+           std::min(policy.delegation_threshold << recall_level_, kMaxSharedStreak);
   }
   void record_write() { shared_streak_ = 0; }
 
@@ -70,8 +71,9 @@ class ResourceUsage {
   static constexpr Duration kTick = std::chrono::milliseconds(64);
   static constexpr std::uint16_t kMaxGapTicks = 32;
   static constexpr std::uint16_t kShortDelegationTicks = 1;
-  static constexpr std::uint8_t kMaxRecallLevel = 5;
-  static constexpr std::uint16_t kMaxSharedStreak = UINT8_MAX << kMaxRecallLevel;
+  static constexpr std::uint8_t kMaxRecallLevel = 8;
+  // The longest streak that an offer needs. See journal/delegation.md.
+  static constexpr std::uint32_t kMaxSharedStreak = 2048;
   static constexpr std::uint8_t kDeclinedUpgradesPerRecall = 4;
 
   static std::uint16_t get_tick(MonotonicTime now) { return now.time_since_epoch() / kTick; }
@@ -80,8 +82,8 @@ class ResourceUsage {
   }
 
   std::uint16_t last_share_tick_ = 0;
-  std::uint16_t shared_streak_ : 13 = 0;
-  std::uint16_t recall_level_ : 3 = 0;
+  std::uint16_t shared_streak_ : 12 = 0;
+  std::uint16_t recall_level_ : 4 = 0;
   std::uint16_t declined_upgrade_count_ : 3 = 0;
   std::uint16_t leader_ : std::bit_width(kMaxNodeCount - 1) = 0;
   std::uint16_t lead_ : 7 = 0;
