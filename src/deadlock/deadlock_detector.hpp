@@ -21,8 +21,8 @@ class WaitReporter;
 class DeadlockDetector {
  public:
   // `view` is updated in place by its owner. Wall time is monotonic time plus wall_clock_offset.
-  // With more than `max_unfiltered_wait_count` waits, the node reports only those that can be on a
-  // cycle, at the cost of a round trip.
+  // With more than `max_unfiltered_wait_count` plain waits, the node reports only those that can be
+  // on a cycle, at the cost of a round trip.
   DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source, Duration wall_clock_offset,
                    std::uint32_t max_unfiltered_wait_count);
   ~DeadlockDetector();

@@ -57,9 +57,12 @@ Task DetectionRound::collect_waits(bool is_complete) {
   send_query(participants_, WaitQuery{id_, is_complete});
   co_await wait_for_reports();
   if (filter_.get_omitted_count() != 0) {
-    send_query(participants_, filter_.make_query(id_));
-    // The members' work for these waits, so that the pause accounts for it.
-    co_await runner_.count_steps(filter_.get_omitted_count() * kRecordStepCount);
+    // An empty query still tells the members that the cluster has waits.
+    const OmittedWaitQuery query = filter_.make_query(id_);
+    send_query(participants_, query);
+    // Includes the members' work for the query, so that the pause accounts for it.
+    co_await runner_.count_steps(query.is_empty() ? 0
+                                                  : filter_.get_omitted_count() * kRecordStepCount);
     co_await wait_for_reports();
   }
   auto chunks = std::move(wait_chunks_);

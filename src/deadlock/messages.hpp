@@ -85,6 +85,8 @@ struct OmittedWaitQuery {
   RoundId round;
   bool includes_all = false;
   std::vector<QueuePosition> positions;  // At most one per name_hash.
+
+  bool is_empty() const { return !includes_all && positions.empty(); }
 };
 
 // Asks for the blocking locks of some blocked transactions. Each query has its own last report.

@@ -150,29 +150,27 @@ void WaitReporter::append_wait(WaitReport& report, const WaitRecord& wait) {
 
 Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
   std::vector<LockId> locks;
-  context_.source.list_waits(locks);
-  const bool omits_plain_waits = locks.size() > context_.max_unfiltered_wait_count;
-  std::vector<LockId> omitted_locks;
+  context_.source.list_non_plain_waits(locks);
+  std::uint32_t omitted_count =
+      round.is_conversion_only ? 0 : context_.source.get_plain_wait_count();
+  if (omitted_count != 0 && omitted_count <= context_.max_unfiltered_wait_count) {
+    context_.source.list_plain_waits(locks);
+    omitted_count = 0;
+  }
   WaitReport report{round};
   for (const LockId lock : locks) {
     const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
     if (wait && (wait->held_mode || !round.is_conversion_only)) {
-      if (wait->is_plain && omits_plain_waits) {
-        omitted_locks.push_back(lock);
-      } else {
-        append_wait(report, *wait);
-      }
+      append_wait(report, *wait);
     }
     co_await runner.count_steps(kRecordStepCount);
   }
-  report.omitted_count = omitted_locks.size();
+  report.omitted_count = omitted_count;
   report.has_contended_joined_part = context_.source.has_contended_joined_part();
-  if (!omitted_locks.empty()) {
-    omitted_waits_.emplace(round.number, std::move(omitted_locks));
-  }
   send_chunk(report, true);
 }
 
+// A wait that has stopped being plain since the WaitQuery is left to the round that this causes.
 Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query) {
   PageHashMap<std::uint64_t, std::uint64_t> sequences;
   for (const QueuePosition& position : query.positions) {
@@ -182,16 +180,17 @@ Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery qu
     const auto entry = sequences.find(hash_name(query.round, wait.name));
     return query.includes_all || (entry != sequences.end() && wait.sequence < entry->second);
   };
+  std::vector<LockId> locks;
+  if (!query.is_empty()) {
+    context_.source.list_plain_waits(locks);
+  }
   WaitReport report{query.round};
-  const auto omitted = omitted_waits_.extract(query.round.number);
-  if (omitted && (query.includes_all || !sequences.empty())) {
-    for (const LockId lock : omitted.mapped()) {
-      if (const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
-          wait && is_requested(*wait)) {
-        append_wait(report, *wait);
-      }
-      co_await runner.count_steps(kRecordStepCount);
+  for (const LockId lock : locks) {
+    const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
+    if (wait && is_requested(*wait)) {
+      append_wait(report, *wait);
     }
+    co_await runner.count_steps(kRecordStepCount);
   }
   send_chunk(report, true);
 }

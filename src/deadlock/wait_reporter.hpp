@@ -8,7 +8,6 @@
 
 #include <array>
 #include <deque>
-#include <map>
 
 #include "deadlock/messages.hpp"
 #include "deadlock/sliced_task.hpp"
@@ -68,8 +67,6 @@ class WaitReporter {
   MonotonicTime earliest_request_time_;
   MonotonicTime work_time_;  // A time that has come, for get_next_deadline().
   bool is_alert_scheduled_ = false;
-  // By round number, from the last answer to its WaitQuery until its OmittedWaitQuery.
-  std::map<std::uint32_t, std::vector<LockId>> omitted_waits_;
   // Queries in progress: those of conversion-only rounds, then the others. The resolver's limit on
   // concurrent rounds bounds them.
   std::array<JobQueue, 2> job_queues_;

@@ -42,8 +42,9 @@ struct WaitRecord {
   // One that is still reported has its grant in flight, and does not wait for this conversion.
   std::uint64_t first_waiter_sequence = 0;
   MonotonicTime queued_time;
-  // It is a new request, and on this node its transaction has no other request and no blocking
-  // lock. Unless another part has, only the requests behind it in its queue can wait for it.
+  // It is a new request, and on this node its transaction has had no other queued request and no
+  // blocking lock during the wait. Unless another part has, only the requests behind it in its
+  // queue can wait for it. The flag is cleared only together with a rise of the edge change count.
   bool is_plain = false;
 };
 
@@ -69,8 +70,11 @@ class WaitSource {
   // May stay true until that part ends.
   virtual bool has_contended_joined_part() const = 0;
 
-  // Appends the ID of each queued request, oldest first.
-  virtual void list_waits(std::vector<LockId>& locks) const = 0;
+  // These append the IDs of queued requests. The cost of the first does not depend on the number
+  // of plain waits.
+  virtual void list_non_plain_waits(std::vector<LockId>& locks) const = 0;
+  virtual void list_plain_waits(std::vector<LockId>& locks) const = 0;
+  virtual std::uint32_t get_plain_wait_count() const = 0;
   // Empty if `lock` no longer has a queued request.
   virtual std::optional<WaitRecord> find_wait(LockId lock) const = 0;
   // Appends the ID of each lock of `transaction` that has had a blocking notice. The cost does not

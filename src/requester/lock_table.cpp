@@ -178,10 +178,25 @@ void LockTable::set_transaction(PoolIndex lock, PoolIndex transaction_index, boo
 
 void LockTable::record_contention(PoolIndex lock) {
   ++edge_change_count_;
-  const PoolIndex transaction = locks_[lock].transaction;
-  if (transaction != 0 && transactions_[transaction].is_joined &&
-      !std::exchange(transactions_[transaction].is_contended, true)) {
+  reclassify_wait(lock);
+  if (locks_[lock].transaction == 0) {
+    return;
+  }
+  TransactionRecord& transaction = transactions_[locks_[lock].transaction];
+  // A plain wait was the only active lock when it was queued, so it is still the first.
+  if (const PoolIndex first_lock = transaction.active_locks.get_front()) {
+    reclassify_wait(first_lock);
+  }
+  if (transaction.is_joined && !std::exchange(transaction.is_contended, true)) {
     ++contended_joined_part_count_;
+  }
+}
+
+void LockTable::reclassify_wait(PoolIndex lock) {
+  if (locks_[lock].request != 0 && get_request(lock).is_plain_wait &&
+      !qualifies_as_plain_wait(lock)) {
+    get_request(lock).is_plain_wait = false;
+    non_plain_waits_.insert(lock);
   }
 }
 
@@ -199,11 +214,11 @@ void LockTable::set_held_mode(PoolIndex lock, Mode mode) {
 }
 
 void LockTable::mark_blocking(PoolIndex lock) {
-  record_contention(lock);
   if (!locks_[lock].has_blocked) {
     locks_[lock].has_blocked = true;
     blocking_locks_.emplace(get_transaction_id(lock), lock);
   }
+  record_contention(lock);
 }
 
 void LockTable::set_request(PoolIndex lock, PoolIndex request) {
@@ -255,9 +270,11 @@ void LockTable::set_waiting(PoolIndex lock, bool is_waiting) {
   if (request.is_waiting) {
     waits_.erase(requests_, locks_[lock].request);
     --waiting_count_;
+    non_plain_waits_.erase(lock);
     ++locks_[lock].version;
   }
   request.is_waiting = is_waiting;
+  request.is_plain_wait = is_waiting;
   if (is_waiting) {
     request.queued_time = context_.now;
     waits_.push_back(requests_, locks_[lock].request);
@@ -266,7 +283,7 @@ void LockTable::set_waiting(PoolIndex lock, bool is_waiting) {
   }
 }
 
-bool LockTable::is_plain_wait(PoolIndex lock) const {
+bool LockTable::qualifies_as_plain_wait(PoolIndex lock) const {
   const LockRecord& record = locks_[lock];
   if (record.held_mode || (record.transaction != 0 && record.links.next != lock)) {
     return false;  // It converts, or is not the only one of its transaction's active_locks.

@@ -67,7 +67,7 @@ class LockTable {
   std::uint64_t get_edge_change_count() const { return edge_change_count_; }
   // See WaitSource and WaitRecord.
   bool has_contended_joined_part() const { return contended_joined_part_count_ != 0; }
-  bool is_plain_wait(PoolIndex lock) const;
+  const std::set<PoolIndex>& get_non_plain_waits() const { return non_plain_waits_; }
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const;
   TransactionSummary summarize_transaction(PoolIndex lock) const;
   LockDescription describe_lock(PoolIndex lock) const;
@@ -86,7 +86,10 @@ class LockTable {
   TransactionId get_transaction_id(PoolIndex lock) const;
   IndexList<LockRecord>& get_transaction_list(const LockRecord& record);
   void set_request(PoolIndex lock, PoolIndex request);
+  // Records that `lock` waits or blocks.
   void record_contention(PoolIndex lock);
+  void reclassify_wait(PoolIndex lock);
+  bool qualifies_as_plain_wait(PoolIndex lock) const;
   void leave_transaction(PoolIndex lock);
 
   NodeContext& context_;
@@ -98,6 +101,7 @@ class LockTable {
   boost::intrusive::multiset<RequestRecord> timeouts_;
   IndexList<RequestRecord> waits_;  // Oldest first.
   std::uint32_t waiting_count_ = 0;
+  std::set<PoolIndex> non_plain_waits_;  // Their locks.
   std::set<std::pair<TransactionId, PoolIndex>> blocking_locks_;
   std::uint64_t edge_change_count_ = 0;
   std::uint32_t contended_joined_part_count_ = 0;

@@ -11,10 +11,22 @@ std::uint64_t RequesterWaitSource::get_edge_change_count() const {
   return table_.get_edge_change_count();
 }
 
-void RequesterWaitSource::list_waits(std::vector<LockId>& locks) const {
-  table_.get_waits().visit_all(table_.get_requests(), [&](PoolIndex request) {
-    locks.push_back(table_.get_lock_id(table_.get_requests()[request].lock));
+void RequesterWaitSource::list_non_plain_waits(std::vector<LockId>& locks) const {
+  for (const PoolIndex lock : table_.get_non_plain_waits()) {
+    locks.push_back(table_.get_lock_id(lock));
+  }
+}
+
+void RequesterWaitSource::list_plain_waits(std::vector<LockId>& locks) const {
+  table_.get_waits().visit_all(table_.get_requests(), [&](PoolIndex index) {
+    if (const RequestRecord& request = table_.get_requests()[index]; request.is_plain_wait) {
+      locks.push_back(table_.get_lock_id(request.lock));
+    }
   });
+}
+
+std::uint32_t RequesterWaitSource::get_plain_wait_count() const {
+  return table_.get_waiting_count() - table_.get_non_plain_waits().size();
 }
 
 std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
@@ -32,7 +44,7 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .sequence = request.sequence,
                     .first_waiter_sequence = request.first_waiter_sequence,
                     .queued_time = request.queued_time,
-                    .is_plain = table_.is_plain_wait(lock)};
+                    .is_plain = request.is_plain_wait};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,

@@ -7,7 +7,6 @@ void FakeWaitSource::add_lock(MonotonicTime now, LockId lock, const LockSpec& sp
   ++transactions_[spec.transaction].lock_count;
   if (spec.requested_mode) {
     waits_.insert(lock);
-    ++transactions_[spec.transaction].wait_count;
     record_edge_change(spec);
   }
 }
@@ -21,6 +20,7 @@ void FakeWaitSource::add_blocking_notice(LockId lock) {
 // A transaction begins on the node that make_hold() selects, and has joined on any other.
 void FakeWaitSource::record_edge_change(const LockSpec& spec) {
   ++edge_change_count_;
+  ++transactions_[spec.transaction].edge_change_count;
   has_contended_joined_part_ |= spec.node != spec.transaction % kScenarioNodeCount;
 }
 
@@ -28,7 +28,7 @@ void FakeWaitSource::release_lock(LockId lock) {
   Transaction& transaction = transactions_.at(get_lock(lock).spec.transaction);
   --transaction.lock_count;
   transaction.blocking_locks.erase(lock);
-  transaction.wait_count -= waits_.erase(lock);
+  waits_.erase(lock);
   locks_.erase(lock);
 }
 
@@ -36,10 +36,26 @@ MonotonicTime FakeWaitSource::get_oldest_wait_time() const {
   return waits_.empty() ? kNever : locks_.at(*waits_.begin()).queued_time;
 }
 
-void FakeWaitSource::list_waits(std::vector<LockId>& locks) const {
+void FakeWaitSource::list_waits(bool is_plain, std::vector<LockId>& locks) const {
   for (int pass = 0; pass < (lists_waits_twice ? 2 : 1); ++pass) {
-    locks.insert(locks.end(), waits_.begin(), waits_.end());
+    std::copy_if(waits_.begin(), waits_.end(), std::back_inserter(locks),
+                 [&](LockId lock) { return is_plain_wait(locks_.at(lock).spec) == is_plain; });
   }
+}
+
+void FakeWaitSource::list_non_plain_waits(std::vector<LockId>& locks) const {
+  list_waits(false, locks);
+}
+
+void FakeWaitSource::list_plain_waits(std::vector<LockId>& locks) const { list_waits(true, locks); }
+
+std::uint32_t FakeWaitSource::get_plain_wait_count() const {
+  return std::count_if(waits_.begin(), waits_.end(),
+                       [this](LockId lock) { return is_plain_wait(locks_.at(lock).spec); });
+}
+
+bool FakeWaitSource::is_plain_wait(const LockSpec& spec) const {
+  return !spec.held_mode && transactions_.at(spec.transaction).edge_change_count == 1;
 }
 
 TransactionSummary FakeWaitSource::make_summary(const LockSpec& spec) const {
@@ -56,13 +72,10 @@ std::optional<WaitRecord> FakeWaitSource::find_wait(LockId lock) const {
     return std::nullopt;
   }
   const Lock& state = found->second;
-  const Transaction& transaction = transactions_.at(state.spec.transaction);
-  const bool is_plain =
-      !state.spec.held_mode && transaction.wait_count == 1 && transaction.blocking_locks.empty();
   return WaitRecord{
       {lock, state.version},       make_summary(state.spec),   state.spec.name,
       state.spec.held_mode,        *state.spec.requested_mode, get_scenario_index(lock),
-      state.first_waiter_sequence, state.queued_time,          is_plain};
+      state.first_waiter_sequence, state.queued_time,          is_plain_wait(state.spec)};
 }
 
 void FakeWaitSource::list_blocking_locks(TransactionId transaction,
@@ -94,7 +107,7 @@ bool FakeWaitSource::cancel_victim(LockVersion lock) {
   Lock& state = get_lock(lock.lock);
   state.spec.requested_mode.reset();
   ++state.version;
-  transactions_.at(state.spec.transaction).wait_count -= waits_.erase(lock.lock);
+  waits_.erase(lock.lock);
   victim_handler(lock.lock);
   return true;
 }
