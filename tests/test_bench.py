@@ -140,7 +140,7 @@ def test_large_deadlock_loses_one_member_per_cycle(workload, cycle_count, reques
 def test_overload_is_refused_as_retryable_until_the_rate_falls():
     """The third phase leaves a slow machine the time to offer the arrivals of the second."""
     report = run_report(
-        "--workload ticketing --nodes 2 --rate 1200 --resources 200000 --warmup 0.2 --duration 5.5"
+        "--workload ticketing --nodes 2 --rate 1200 --resources 50000 --warmup 0.2 --duration 5.5"
         " --rate-change 3000000@0.3 --rate-change 1200@1.1 --rate-change 1200@5"
     )
     before, overload, _, after = report["phases"]

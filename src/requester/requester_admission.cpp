@@ -14,7 +14,7 @@ bool Requester::is_starting_transaction(const LockRequest& request) {
 Result<LockId> Requester::defer_request(const LockRequest& request) {
   const bool is_first_request =
       table_.get_transaction(table_.find_transaction(request.transaction)).lock_count == 0;
-  if (is_first_request && gate_.try_refuse(request.target.queue)) {
+  if (is_first_request && gate_.try_refuse_transaction(request.target.queue)) {
     return make_overload_error("this node is overloaded: its completion queue does not drain");
   }
   const LockId lock = table_.get_lock_id(create_pending_lock(request));

@@ -95,9 +95,8 @@ void Requester::handle(MemberId sender, const QueuedMessage& message) {
   }
   RequestRecord& request = table_.get_request(lock);
   if (request.sequence == 0) {
-    if (!table_[lock].held_mode &&
-        gate_.must_refuse_wait(request.target.queue, table_.get_waiting_count())) [[unlikely]] {
-      return fail_request(lock, StatusCode::retryable);
+    if (gate_.must_wait(request.target.queue) && !table_.is_plain_wait(lock)) [[unlikely]] {
+      gate_.record_chained_wait(request.target.queue);
     }
     ++context_.statistics.queued_count;
     context_.emit_event(

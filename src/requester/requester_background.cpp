@@ -12,12 +12,13 @@ constexpr std::uint32_t kMaxEarlyLockCount = 32;
 }  // namespace
 
 MonotonicTime Requester::get_next_deadline() const {
-  if (!ending_transactions_.empty() || admission_.can_admit() || gate_.can_admit() ||
-      delegations_.may_owe_notices() || (!withheld_grants_.empty() && context_.is_lease_valid())) {
+  if (!ending_transactions_.empty() || admission_.can_admit() || delegations_.may_owe_notices() ||
+      (!withheld_grants_.empty() && context_.is_lease_valid())) {
     return context_.now;
   }
   return std::min({table_.get_next_timeout(), delegations_.get_next_deadline(),
-                   prefetches_.get_next_deadline(), release_delay_.get_next_deadline()});
+                   prefetches_.get_next_deadline(), release_delay_.get_next_deadline(),
+                   gate_.get_next_deadline()});
 }
 
 void Requester::advance() {

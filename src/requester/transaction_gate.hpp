@@ -13,7 +13,8 @@ namespace interlock {
 // with no lock, in one FIFO per queue. A burst waits, and sustained overload is refused. See
 // journal/overload.md.
 //
-// Only a queue that is congested or has waiting requests has an entry. Not thread-safe.
+// A queue has an entry from its congestion until it has no waiting request, suspension or overload.
+// Not thread-safe.
 class TransactionGate {
  public:
   // New transactions are refused while the oldest one has waited this long.
@@ -25,8 +26,10 @@ class TransactionGate {
   static constexpr Duration kOverloadExpiry = std::chrono::milliseconds(100);
   // Requests that one admit_requests() takes from each FIFO.
   static constexpr std::size_t kAdmissionBatchSize = 64;
-  // Under overload, a convoy on a hot resource would otherwise grow until it has every session.
-  static constexpr std::uint32_t kMaxOverloadWaiterCount = 16;
+  // What each chained wait adds to the suspension of admissions, and its limit, which counts from
+  // the latest admission.
+  static constexpr Duration kSuspensionPerChainedWait = std::chrono::microseconds(200);
+  static constexpr Duration kMaxSuspension = std::chrono::milliseconds(20);
 
   explicit TransactionGate(const NodeContext& context) : context_(context) {}
 
@@ -35,39 +38,45 @@ class TransactionGate {
   void set_congested(std::uint32_t queue, bool is_congested) {
     const auto entry = backlogs_.try_emplace(queue, Backlog{.start_time = context_.now}).first;
     entry->second.has_credit = std::exchange(entry->second.is_congested, is_congested);
-    if (entry->second.is_drained()) {
+    if (is_expired(entry->second)) {
       backlogs_.erase(entry);
     }
   }
 
   bool must_wait(std::uint32_t queue) const { return backlogs_.contains(queue); }
 
-  // Whether to refuse a new lock that its master has just queued, on a node with `waiter_count`
-  // queued requests.
-  bool must_refuse_wait(std::uint32_t queue, std::uint32_t waiter_count) const {
-    return context_.now < overload_end_time_ && waiter_count >= kMaxOverloadWaiterCount &&
-           must_wait(queue);
-  }
-
-  // These two require must_wait(queue).
-  bool try_refuse(std::uint32_t queue) {
-    const Backlog& backlog = backlogs_.at(queue);
-    const bool is_overloaded =
-        context_.now < overload_end_time_ || context_.now - backlog.start_time > kOverloadOnset;
+  // The next three require must_wait(queue).
+  bool try_refuse_transaction(std::uint32_t queue) {
+    Backlog& backlog = backlogs_.at(queue);
+    const bool is_sustained =
+        is_overloaded(backlog) || context_.now - backlog.start_time > kOverloadOnset;
     if (backlog.requests.empty() || context_.now - backlog.requests.front().time <=
-                                        (is_overloaded ? kMaxOverloadWait : kMaxBurstWait)) {
+                                        (is_sustained ? kMaxOverloadWait : kMaxBurstWait)) {
       return false;
     }
-    overload_end_time_ = context_.now + kOverloadExpiry;
+    backlog.overload_end_time = context_.now + kOverloadExpiry;
     return true;
   }
   void add_request(std::uint32_t queue, LockId lock) {
     backlogs_.at(queue).requests.push_back({context_.now, lock});
   }
+  // A chained wait is one whose transaction may block others. Blocked transactions produce no
+  // events, so without this the gate would open as soon as the load thrashes.
+  void record_chained_wait(std::uint32_t queue) {
+    Backlog& backlog = backlogs_.at(queue);
+    backlog.resume_time =
+        std::min(std::max(backlog.resume_time, context_.now) + kSuspensionPerChainedWait,
+                 backlog.admission_time + kMaxSuspension);
+  }
 
-  bool can_admit() const {
-    return std::any_of(backlogs_.begin(), backlogs_.end(),
-                       [](const auto& entry) { return entry.second.get_admissible_count() != 0; });
+  MonotonicTime get_next_deadline() const {
+    MonotonicTime deadline = kNever;
+    for (const auto& [queue, backlog] : backlogs_) {
+      if (backlog.get_admissible_count() != 0) {
+        deadline = std::min(deadline, std::max(backlog.resume_time, context_.now));
+      }
+    }
+    return deadline;
   }
 
   // Calls admit(lock) for the oldest requests of each queue, as far as its congestion permits.
@@ -75,12 +84,14 @@ class TransactionGate {
   void admit_requests(Admit&& admit) {
     for (auto entry = backlogs_.begin(); entry != backlogs_.end();) {
       Backlog& backlog = entry->second;
-      for (std::size_t count = backlog.get_admissible_count(); count != 0; --count) {
+      for (std::size_t count = backlog.get_admissible_count();
+           count != 0 && context_.now >= backlog.resume_time; --count) {
         admit(backlog.requests.front().lock);
         backlog.requests.pop_front();
         backlog.has_credit = false;
+        backlog.admission_time = context_.now;
       }
-      entry = backlog.is_drained() ? backlogs_.erase(entry) : std::next(entry);
+      entry = is_expired(backlog) ? backlogs_.erase(entry) : std::next(entry);
     }
   }
 
@@ -91,6 +102,9 @@ class TransactionGate {
   };
   struct Backlog {
     MonotonicTime start_time;
+    MonotonicTime admission_time = start_time;  // Of the latest request.
+    MonotonicTime overload_end_time;
+    MonotonicTime resume_time;
     bool is_congested = false;
     bool has_credit = false;
     std::deque<WaitingRequest> requests;
@@ -99,12 +113,18 @@ class TransactionGate {
       return std::min(requests.size(),
                       is_congested ? std::size_t{has_credit} : kAdmissionBatchSize);
     }
-    bool is_drained() const { return !is_congested && requests.empty(); }
   };
+
+  bool is_overloaded(const Backlog& backlog) const {
+    return context_.now < backlog.overload_end_time;
+  }
+  bool is_expired(const Backlog& backlog) const {
+    return !backlog.is_congested && backlog.requests.empty() && !is_overloaded(backlog) &&
+           context_.now >= backlog.resume_time;
+  }
 
   const NodeContext& context_;
   boost::container::flat_map<std::uint32_t, Backlog> backlogs_;  // By queue ID.
-  MonotonicTime overload_end_time_;
 };
 
 }  // namespace interlock

@@ -8,7 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kQueue = 5;
-constexpr std::uint32_t kWaiterLimit = TransactionGate::kMaxOverloadWaiterCount;
 
 class TransactionGateTest : public testing::Test {
  protected:
@@ -44,38 +43,52 @@ TEST_F(TransactionGateTest, AdmitsInOrderAndInBatchesOnceQueueDrains) {
     gate_.add_request(kQueue, LockId{id});
   }
   EXPECT_FALSE(gate_.must_wait(kQueue + 1));
-  EXPECT_FALSE(gate_.can_admit());
+  EXPECT_EQ(gate_.get_next_deadline(), kNever);
   EXPECT_TRUE(admit_requests().empty());
 
   gate_.set_congested(kQueue, false);
-  EXPECT_TRUE(gate_.can_admit());
+  EXPECT_EQ(gate_.get_next_deadline(), context_.now);
   EXPECT_EQ(admit_requests().front(), LockId{1});
   EXPECT_TRUE(gate_.must_wait(kQueue));
   EXPECT_EQ(admit_requests(), std::vector{last_lock});
-  EXPECT_FALSE(gate_.must_wait(kQueue) || gate_.can_admit());
+  EXPECT_FALSE(gate_.must_wait(kQueue));
 }
 
 TEST_F(TransactionGateTest, RefusesNothingDuringBurst) {
   context_.now += TransactionGate::kMaxBurstWait;
-  EXPECT_FALSE(gate_.try_refuse(kQueue));
-  EXPECT_FALSE(gate_.must_refuse_wait(kQueue, 1000 * kWaiterLimit));
+  EXPECT_FALSE(gate_.try_refuse_transaction(kQueue));
 }
 
 TEST_F(TransactionGateTest, AppliesOverloadLimitsUntilRefusalsEnd) {
   context_.now += TransactionGate::kMaxBurstWait + 1ms;
-  EXPECT_TRUE(gate_.try_refuse(kQueue));
-  EXPECT_TRUE(gate_.must_refuse_wait(kQueue, kWaiterLimit));
-  EXPECT_FALSE(gate_.must_refuse_wait(kQueue, kWaiterLimit - 1));
-  EXPECT_FALSE(gate_.must_refuse_wait(kQueue + 1, kWaiterLimit));
+  EXPECT_TRUE(gate_.try_refuse_transaction(kQueue));
 
   restart_backlog(TransactionGate::kMaxOverloadWait);
-  EXPECT_FALSE(gate_.try_refuse(kQueue));
+  EXPECT_FALSE(gate_.try_refuse_transaction(kQueue));
   context_.now += 1ms;
-  EXPECT_TRUE(gate_.try_refuse(kQueue));
+  EXPECT_TRUE(gate_.try_refuse_transaction(kQueue));
 
-  restart_backlog(TransactionGate::kOverloadExpiry);
-  EXPECT_FALSE(gate_.try_refuse(kQueue));
-  EXPECT_FALSE(gate_.must_refuse_wait(kQueue, kWaiterLimit));
+  gate_.set_congested(kQueue, false);
+  admit_requests();
+  EXPECT_TRUE(gate_.must_wait(kQueue));
+  context_.now += TransactionGate::kOverloadExpiry;
+  restart_backlog(TransactionGate::kMaxBurstWait);
+  EXPECT_FALSE(gate_.try_refuse_transaction(kQueue));
+}
+
+TEST_F(TransactionGateTest, ChainedWaitsSuspendAdmissionsForBoundedTime) {
+  gate_.set_congested(kQueue, false);
+  gate_.record_chained_wait(kQueue);
+  gate_.record_chained_wait(kQueue);
+  EXPECT_EQ(gate_.get_next_deadline(),
+            context_.now + 2 * TransactionGate::kSuspensionPerChainedWait);
+  for (const MonotonicTime end_time = context_.now + TransactionGate::kMaxSuspension;
+       context_.now < end_time; context_.now += TransactionGate::kSuspensionPerChainedWait / 2) {
+    gate_.record_chained_wait(kQueue);
+    EXPECT_TRUE(admit_requests().empty());
+  }
+  gate_.record_chained_wait(kQueue);
+  EXPECT_EQ(admit_requests(), std::vector{LockId{1}});
 }
 
 // The number of sessions may keep every wait below kMaxBurstWait.
@@ -84,9 +97,9 @@ TEST_F(TransactionGateTest, DetectsOverloadFromBacklogThatNeverDrains) {
   gate_.add_request(kQueue, LockId{2});
   gate_.set_congested(kQueue, true);
   EXPECT_EQ(admit_requests(), std::vector{LockId{1}});
-  EXPECT_FALSE(gate_.can_admit());
+  EXPECT_EQ(gate_.get_next_deadline(), kNever);
   context_.now += 2 * TransactionGate::kMaxOverloadWait;
-  EXPECT_TRUE(gate_.try_refuse(kQueue));
+  EXPECT_TRUE(gate_.try_refuse_transaction(kQueue));
 }
 
 }  // namespace
