@@ -61,7 +61,9 @@ void FaultLog::check_eviction(NodeId node) {
 bool FaultLog::has_at_most_one_node_failure_since(TrueTime time) const {
   int failure_count = 0;
   for (const Entry& entry : entries_) {
-    failure_count += entry.stable_time > time ? static_cast<int>(entry.fault.severity) : 0;
+    if (entry.stable_time > time && entry.fault.can_delay_detection) {
+      failure_count += static_cast<int>(entry.fault.severity);
+    }
   }
   return failure_count <= 1;
 }

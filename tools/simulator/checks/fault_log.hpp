@@ -18,6 +18,8 @@ struct Fault {
   // The running nodes that it can get evicted, and how many of them.
   NodeMask suspect_nodes = 0;
   std::uint32_t max_eviction_count = 0;
+  // False if the deadlock bound holds through it, whatever its severity.
+  bool can_delay_detection = true;
 };
 
 // The cluster is stable while no fault is active and it has converged. An episode is the series of

@@ -28,9 +28,10 @@ void RecoveryHandler::handle_event(NodeId node, const EngineEvent& event) {
     schedule_step(recovery, kMaxStepDelay);
     return;
   }
-  // The handler's own time counts against no bound.
+  // The handler's own time counts against no bound but that of deadlocks.
   const Duration duration = random_.draw_chance(10) ? 11s : random_.draw_duration({}, 800ms);
-  injector_.record_fault("slow_recovery", {}, duration, [this, &recovery] { run_step(recovery); });
+  injector_.record_fault("slow_recovery", {.can_delay_detection = false}, duration,
+                         [this, &recovery] { run_step(recovery); });
 }
 
 void RecoveryHandler::schedule_step(Recovery& recovery, Duration max_delay) {
