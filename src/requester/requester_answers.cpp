@@ -94,10 +94,8 @@ void Requester::handle(MemberId sender, const QueuedMessage& message) {
     return;
   }
   RequestRecord& request = table_.get_request(lock);
-  if (request.sequence == 0) {
-    if (gate_.must_wait(request.target.queue) && !table_.is_plain_wait(lock)) [[unlikely]] {
-      gate_.record_chained_wait(request.target.queue);
-    }
+  const bool is_new_wait = request.sequence == 0;
+  if (is_new_wait) {
     ++context_.statistics.queued_count;
     context_.emit_event(
         request.target,
@@ -107,6 +105,9 @@ void Requester::handle(MemberId sender, const QueuedMessage& message) {
   highest_sequence_ = std::max(highest_sequence_, message.sequence);
   request.first_waiter_sequence = message.first_waiter_sequence;
   table_.set_waiting(lock, true);
+  if (is_new_wait && !request.is_plain_wait && gate_.must_wait(request.target.queue)) [[unlikely]] {
+    gate_.record_chained_wait(request.target.queue);
+  }
 }
 
 void Requester::handle(MemberId /*sender*/, const RefusedMessage& message) {
