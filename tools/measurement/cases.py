@@ -160,6 +160,10 @@ def create_mechanism_cases() -> list[Case]:
 def create_interface_cases() -> list[Case]:
     cases = [Case("interfaces/calls", programs.measure_micro_benchmark, ("call_benchmark", ".")),
              Case("interfaces/python", clients.measure_python_client, ()),
+             Case("interfaces/python-valkey", clients.measure_python_valkey, ()),
+             Case("socket/one-connection/valkey", clients.measure_valkey_socket, (64, 1)),
+             Case("socket/one-connection/8-nodes-wait", clients.measure_node_socket,
+                  (8, "", 64, 1)),
              Case("interfaces/redis-cli", clients.measure_command_line,
                   ("redis-cli -s {directory}/node-0.sock LOCK name EX",)),
              Case("interfaces/status", clients.measure_command_line,

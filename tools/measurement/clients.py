@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import importlib
 import os
 import statistics
 import subprocess
@@ -38,22 +39,24 @@ def start_cluster(binary: Path, node_count: int) -> Iterator[Path]:
         yield Path(directory)
 
 
-def run_socket_load(socket_file: Path, command: str, pipeline_depth: int) -> Figures:
-    """Sends `command` over 50 connections. Its __rand_int__ takes 2 million values."""
+def run_socket_load(socket_file: Path, command: str, pipeline_depth: int,
+                    connection_count: int) -> Figures:
+    """Sends `command` with redis-benchmark. Its __rand_int__ takes 2 million values."""
     request_count = 1_000_000 if pipeline_depth > 1 else 200_000
     output = subprocess.check_output(
-        ["redis-benchmark", "-s", str(socket_file), "--csv", "-c", "50", "-P", str(pipeline_depth),
-         "-r", "2000000", "-n", str(request_count), *command.split()],
+        ["redis-benchmark", "-s", str(socket_file), "--csv", "-c", str(connection_count),
+         "-P", str(pipeline_depth), "-r", "2000000", "-n", str(request_count), *command.split()],
         text=True, stderr=subprocess.DEVNULL)
     row = next(csv.DictReader(output.splitlines()))
     return {"requests_per_s": float(row["rps"]), "p50_us": float(row["p50_latency_ms"]) * 1000,
             "p99_us": float(row["p99_latency_ms"]) * 1000}
 
 
-def measure_node_socket(binary: Path, node_count: int, option: str, pipeline_depth: int) -> Figures:
+def measure_node_socket(binary: Path, node_count: int, option: str, pipeline_depth: int,
+                        connection_count: int = 50) -> Figures:
     with start_cluster(binary, node_count) as directory:
         return run_socket_load(directory / "node-0.sock", f"LOCK k:__rand_int__ CR {option}",
-                               pipeline_depth)
+                               pipeline_depth, connection_count)
 
 
 @contextlib.contextmanager
@@ -66,9 +69,11 @@ def start_valkey() -> Iterator[Path]:
             yield socket_file
 
 
-def measure_valkey_socket(_binary: Path, pipeline_depth: int) -> Figures:
+def measure_valkey_socket(_binary: Path, pipeline_depth: int,
+                          connection_count: int = 50) -> Figures:
     with start_valkey() as socket_file:
-        return run_socket_load(socket_file, "SET k:__rand_int__ v NX PX 30000", pipeline_depth)
+        return run_socket_load(socket_file, "SET k:__rand_int__ v NX PX 30000", pipeline_depth,
+                               connection_count)
 
 
 def time_calls(call: Callable[[int], object], call_count: int) -> Figures:
@@ -88,6 +93,15 @@ def measure_python_client(binary: Path) -> Figures:
     with start_cluster(binary, 8) as directory:
         with interlock.Client(directory / "node-0.sock") as client:
             return time_calls(lambda index: client.acquire(f"k:{index}", "EX").release(), 5000)
+
+
+def measure_python_valkey(_binary: Path) -> Figures:
+    """The same with redis-py on one Valkey instance."""
+    redis = importlib.import_module("redis")  # No other case needs it.
+    with start_valkey() as socket_file:
+        client = redis.Redis(unix_socket_path=str(socket_file), single_connection_client=True)
+        return time_calls(lambda index: (client.set(f"k:{index}", "v", nx=True, px=30000),
+                                         client.delete(f"k:{index}")), 5000)
 
 
 def measure_command_line(binary: Path, command: str) -> Figures:
