@@ -40,7 +40,9 @@ class PrefetchTable {
   static constexpr Duration kPrefetchLifetime = std::chrono::milliseconds(100);
   // How long a lock stays recallable after it took over a reservation. A release within this time
   // needs no acknowledgement, and saves the update.
-  static constexpr Duration kConfirmationDelay = std::chrono::milliseconds(1);
+  static constexpr Duration kMinConfirmationDelay = std::chrono::milliseconds(1);
+  // The update waits this much longer for other messages that it can travel with.
+  static constexpr Duration kConfirmationSlack = std::chrono::milliseconds(2);
 
   PrefetchTable(const NodeContext& context, LockTable& table) : context_(context), table_(table) {}
 
@@ -91,11 +93,14 @@ class PrefetchTable {
   }
   // Removes the entry of get_next_deadline(). Returns its lock, or 0 if the record is gone.
   PoolIndex take_expired() {
-    LockDeadlineQueue& queue =
-        expiries_.get_next_deadline() == get_next_deadline() ? expiries_ : confirmations_;
-    const PoolIndex lock = table_.find_record(queue.get_front());
-    queue.pop_front();
-    return lock;
+    return take_front(expiries_.get_next_deadline() == get_next_deadline() ? expiries_
+                                                                           : confirmations_);
+  }
+  // The same for the oldest confirmation. Also returns 0 if none has had kMinConfirmationDelay.
+  PoolIndex take_early_confirmation() {
+    return confirmations_.get_next_deadline() <= context_.now + kConfirmationSlack
+               ? take_front(confirmations_)
+               : 0;
   }
 
   std::uint32_t get_reservation_count() const { return reservations_.size(); }
@@ -103,6 +108,11 @@ class PrefetchTable {
  private:
   static std::uint64_t make_key(const HashedName& name, Mode mode) {
     return name.hash + get_mode_index(mode);
+  }
+  PoolIndex take_front(LockDeadlineQueue& queue) {
+    const PoolIndex lock = table_.find_record(queue.get_front());
+    queue.pop_front();
+    return lock;
   }
   Mode get_reserved_mode(PoolIndex lock) const {
     return table_[lock].request != 0 ? table_.get_request(lock).request.mode
@@ -118,7 +128,7 @@ class PrefetchTable {
   LockTable& table_;
   boost::unordered_flat_map<std::uint64_t, PoolIndex> reservations_;
   LockDeadlineQueue expiries_{kPrefetchLifetime};
-  LockDeadlineQueue confirmations_{kConfirmationDelay};
+  LockDeadlineQueue confirmations_{kMinConfirmationDelay + kConfirmationSlack};
 };
 
 }  // namespace interlock

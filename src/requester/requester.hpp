@@ -154,6 +154,7 @@ class Requester {
                               RequestFlags flags);
   void release_reservation(PoolIndex lock);
   void delay_confirmation(PoolIndex lock);
+  void piggyback_confirmations();
   void resend_refused_claim(PoolIndex lock);
   // Releases a reservation, or tells the master that a recallable lock is held.
   void end_prefetch(PoolIndex lock);

@@ -17,8 +17,18 @@ Status Requester::prefetch_lock(std::string_view name_bytes, Mode mode) {
   if (const PoolIndex lock = prefetches_.create_reservation(name, mode)) {
     table_.begin_request(lock, {.mode = mode, .flags = kReservation}, {}, std::nullopt);
     link_.send_acquire(lock, node);
+    piggyback_confirmations();
   }
   return {};
+}
+
+// Two for each new reservation, so that a busy pipeline leaves none to the timer.
+void Requester::piggyback_confirmations() {
+  for (int count = 0; count < 2; ++count) {
+    if (const PoolIndex lock = prefetches_.take_early_confirmation()) {
+      end_prefetch(lock);
+    }
+  }
 }
 
 PoolIndex Requester::claim_reservation(const HashedName& name, const LockRequest& request,
