@@ -67,25 +67,22 @@ void Connection::read_input() {
   has_peer_closed_ |= size < 0 && errno != EAGAIN;
 }
 
-std::size_t Connection::run_turn(const std::function<void()>& dispatch_events) {
+void Connection::run_turn(const std::function<void()>& dispatch_events) {
   session_.write_completed_reply();
   if (!socket_.is_open()) {
-    return 0;
+    return;
   }
   if (should_read()) {
     read_input();
   }
-  const std::uint64_t initial_count = session_.get_server().command_count;
   pause_ = run_commands(dispatch_events);
-  std::size_t command_count = session_.get_server().command_count - initial_count;
   if (session_.has_pending_reply() && !session_.is_waiting_in_queue() && !has_peer_closed_) {
-    command_count += prefetch_commands();
+    prefetch_commands();
   }
   // What a client sent just before it closed gets this one turn.
   if (has_peer_closed_ && !(pause_ == Pause::input_needed && should_read())) {
     close_connection();
   }
-  return command_count;
 }
 
 Connection::Pause Connection::run_commands(const std::function<void()>& dispatch_events) {
@@ -131,8 +128,7 @@ void Connection::consume_command(std::size_t size) {
   }
 }
 
-std::size_t Connection::prefetch_commands() {
-  const std::size_t initial_count = prefetched_count_;
+void Connection::prefetch_commands() {
   RespParser& parser = session_.get_server().parser;
   while (prefetched_count_ < kMaxPrefetchedCommandCount &&
          parser.parse_command(input_.get_bytes().substr(prefetched_size_)) ==
@@ -143,7 +139,6 @@ std::size_t Connection::prefetch_commands() {
     ++prefetched_count_;
     prefetched_size_ += parser.get_command_size();
   }
-  return prefetched_count_ - initial_count;
 }
 
 bool Connection::can_defer_output() {

@@ -21,9 +21,8 @@ class Connection {
 
   void record_readiness(std::uint32_t epoll_events);
   // Reads input, and runs up to kMaxCommandsPerTurn commands. dispatch_events() passes the events
-  // of operations that completed locally to their sessions. Returns the number of commands that it
-  // ran or prefetched.
-  std::size_t run_turn(const std::function<void()>& dispatch_events);
+  // of operations that completed locally to their sessions.
+  void run_turn(const std::function<void()>& dispatch_events);
   // Whether the output can wait to share a system call with the replies that will follow soon.
   bool can_defer_output();
   // Writes as much as the socket accepts.
@@ -47,7 +46,7 @@ class Connection {
   void read_input();
   Pause run_commands(const std::function<void()>& dispatch_events);
   void consume_command(std::size_t size);
-  std::size_t prefetch_commands();
+  void prefetch_commands();
   bool has_ended();
   void close_connection();
   void watch_socket(int operation);

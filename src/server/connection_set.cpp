@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
-#include "server/limits.hpp"
-
 namespace interlock::server {
 
 void ConnectionSet::add_connection(posix::FileDescriptor socket) {
@@ -95,14 +93,16 @@ void ConnectionSet::run_round(MonotonicTime now) {
 // The messages of all turns travel together, and leave before any reply is written.
 void ConnectionSet::run_turns() {
   const auto run_each_turn = [this] {
-    std::size_t command_count = 0;
-    for (std::size_t count = runnable_.size(); count > 0 && command_count < kMaxCommandsPerRound;
-         --count) {
+    const MonotonicTime deadline = std::chrono::steady_clock::now() + kMaxRoundDuration;
+    for (std::size_t count = runnable_.size(); count > 0; --count) {
       Connection* connection = running_.emplace_back(runnable_.front());
       runnable_.pop_front();
-      command_count += connection->run_turn([this] { dispatch_local_events(); });
+      connection->run_turn([this] { dispatch_local_events(); });
       // A later turn of this round may dispatch an event to it.
       connection->is_runnable = false;
+      if (std::chrono::steady_clock::now() >= deadline) {
+        return;
+      }
     }
   };
   if (server_.service) {

@@ -17,6 +17,9 @@ class ConnectionSet {
  public:
   // The longest time for which a reply waits for later replies of its pipeline.
   static constexpr Duration kMaxOutputDelay = std::chrono::milliseconds(1);
+  // Short rounds let the masters and the clients work while this node does, and keep the library's
+  // background thread from taking the event loop over. See journal/node-socket.md.
+  static constexpr Duration kMaxRoundDuration = std::chrono::microseconds(600);
 
   ConnectionSet(ServerState& server, int epoll) : server_(server), epoll_(epoll) {}
 
@@ -32,7 +35,7 @@ class ConnectionSet {
   // Writes what the sockets accept, and closes them. The locks stay held.
   void close_all();
 
-  // Gives turns until kMaxCommandsPerRound is reached, and writes the output that is due.
+  // Gives turns for kMaxRoundDuration, and writes the output that is due.
   void run_round(MonotonicTime now);
   bool has_runnable_connections() const { return !runnable_.empty(); }
   bool has_deferred_output() const { return !deferred_.empty(); }

@@ -18,10 +18,6 @@ inline constexpr std::size_t kMaxUnsentOutputSize = std::size_t{16} << 20;
 
 // Commands that one connection runs before the others get their turn.
 inline constexpr std::size_t kMaxCommandsPerTurn = 256;
-// Commands run or prefetched after which a round ends. Short rounds let the masters and the clients
-// work while this node does, and keep the library's event loop on the server's thread. See
-// journal/node-socket.md.
-inline constexpr std::size_t kMaxCommandsPerRound = 768;
 // Commands behind a pending one whose round trips are made in advance.
 inline constexpr std::size_t kMaxPrefetchedCommandCount = 256;
 inline constexpr std::size_t kMaxLocksPerConnection = 4'000'000;
