@@ -73,8 +73,18 @@ TEST_F(PrefetchTest, AcknowledgesPrefetchedReleaseLocally) {
   client_.prefetch_release(lock);
   cluster_.run_for(20ms);
   client_.release_lock(lock, {.acknowledge = true});
-  EXPECT_EQ(get_statistics(0).lock_count, 0);
+  EXPECT_FALSE(client_.has_unanswered_query());
   EXPECT_EQ(cluster_.try_lock(kMaster, kRow, Mode::EX), StatusCode::ok);
+}
+
+// A request for NL or CR recalls nothing, so it could read the old value.
+TEST_F(PrefetchTest, PrefetchedReleaseThatWritesTheValueAwaitsTheMaster) {
+  ClientLock& lock = cluster_.acquire_lock(cluster_.begin_transaction(0), kRow, Mode::PW);
+  client_.prefetch_release(lock);
+  cluster_.run_for(20ms);
+  client_.set_value(lock, "written");
+  client_.release_lock(lock, {.acknowledge = true});
+  EXPECT_TRUE(client_.has_unanswered_query());
 }
 
 }  // namespace
