@@ -129,6 +129,32 @@ TEST_F(DeadlockDetectorTest, FindsCycleClosedByNewRequestOfAnOldWaiter) {
   EXPECT_TRUE(cluster_.run_until_victim_count(1, 10ms));
 }
 
+// Transaction 1 holds on node 3, and waits on node 1 behind the EX request of transaction 5. Both
+// of those waits are plain on their node.
+TEST_F(DeadlockDetectorTest, FindsCycleThroughAJoinedPartWithoutCollectingUnrelatedWaits) {
+  constexpr std::size_t kWaiterCount = 5000;
+  Scenario scenario{make_hold(2, "table", Mode::CW), make_wait(5, "table"),
+                    make_wait(1, "table", Mode::CW), make_hold(1, "row"), make_wait(2, "row")};
+  scenario[3].node = 3;
+  for (std::size_t index = 0; index < kWaiterCount; ++index) {
+    scenario.push_back(make_wait(10 + index, "table", Mode::CW));
+  }
+  const std::size_t byte_count = cluster_.get_delivered_byte_count();
+  cluster_.add_scenario(scenario);
+  expect_final_victims({1});
+  EXPECT_LT(cluster_.get_delivered_byte_count() - byte_count, 4 * kWaiterCount);
+}
+
+TEST_F(DeadlockDetectorTest, FindsCyclesThroughMoreJoinedPartsThanAQueryCanList) {
+  constexpr std::size_t kCycleCount = 4 * kMaxChunkSize;
+  Scenario scenario = make_disjoint_cycles(kCycleCount);
+  for (LockSpec& lock : scenario) {
+    lock.node = (lock.node + (lock.held_mode ? 1 : 0)) % kScenarioNodeCount;
+  }
+  cluster_.add_scenario(scenario);
+  EXPECT_TRUE(cluster_.run_until_victim_count(kCycleCount, 1s));
+}
+
 TEST_F(DeadlockDetectorTest, BoundsItsDutyCycleUnderConstantHandoffs) {
   constexpr std::size_t kWaiterCount = 5000;
   constexpr std::size_t kHandoffCount = 4000;

@@ -57,13 +57,7 @@ Task DetectionRound::collect_waits(bool is_complete) {
   send_query(participants_, WaitQuery{id_, is_complete});
   co_await wait_for_reports();
   if (filter_.get_omitted_count() != 0) {
-    // An empty query still tells the members that the cluster has waits.
-    const OmittedWaitQuery query = filter_.make_query(id_);
-    send_query(participants_, query);
-    // Includes the members' work for the query, so that the pause accounts for it.
-    co_await runner_.count_steps(query.is_empty() ? 0
-                                                  : filter_.get_omitted_count() * kRecordStepCount);
-    co_await wait_for_reports();
+    co_await collect_omitted_waits();
   }
   auto chunks = std::move(wait_chunks_);
   table_.reserve_waits(chunks.size() * kMaxChunkSize);
@@ -74,6 +68,29 @@ Task DetectionRound::collect_waits(bool is_complete) {
     }
     chunk.second = PageVector<WaitEntry>();
   }
+}
+
+Task DetectionRound::collect_omitted_waits() {
+  if (OmittedWaitQuery query = filter_.make_transaction_query(id_); !query.is_empty()) {
+    co_await query_omitted_waits(std::move(query));
+  }
+  // No report is awaited, so wait_chunks_ does not change between slices.
+  for (const auto& chunk : wait_chunks_) {
+    for (const WaitEntry& entry : chunk.second) {
+      filter_.add_wait(entry);
+    }
+    co_await runner_.count_steps(chunk.second.size());
+  }
+  // An empty query still tells the members that the cluster has waits.
+  co_await query_omitted_waits(filter_.make_position_query(id_));
+}
+
+Task DetectionRound::query_omitted_waits(OmittedWaitQuery query) {
+  send_query(participants_, query);
+  // Includes the local member's work for the query, so that the pause accounts for it.
+  const std::uint64_t wait_count = filter_.get_omitted_count() / std::popcount(participants_);
+  co_await runner_.count_steps(query.is_empty() ? 0 : wait_count * kRecordStepCount);
+  co_await wait_for_reports();
 }
 
 Task DetectionRound::collect_holds() {

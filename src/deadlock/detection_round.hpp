@@ -63,6 +63,8 @@ class DetectionRound {
 
   Task run_round(bool is_complete);
   Task collect_waits(bool is_complete);
+  Task collect_omitted_waits();
+  Task query_omitted_waits(OmittedWaitQuery query);
   Task collect_holds();
   Task send_confirmations(VertexList members);
   Task wait_for_reports();

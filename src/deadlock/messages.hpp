@@ -70,7 +70,7 @@ struct WaitReport {
   PageVector<WaitEntry> entries;
   // Set in the last answer to a WaitQuery: the plain waits that were left out, and see WaitSource.
   std::uint32_t omitted_count = 0;
-  bool has_contended_joined_part = false;
+  std::vector<TransactionId> joined_transactions;  // If full, there may be more.
 };
 
 struct QueuePosition {
@@ -78,15 +78,17 @@ struct QueuePosition {
   std::uint64_t sequence = 0;
 };
 
-// Asks for the omitted waits that are ahead of one of `positions`, or for all. Follows in each
-// round in which any member omitted a wait, and is answered by WaitReport.
+// Asks for the omitted waits that are ahead of one of `positions` or belong to one of
+// `transactions`, or for all. Follows in each round in which any member omitted a wait, and is
+// answered by WaitReport.
 struct OmittedWaitQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 10;
   RoundId round;
   bool includes_all = false;
-  std::vector<QueuePosition> positions;  // At most one per name_hash.
+  std::vector<QueuePosition> positions;     // At most one per name_hash.
+  std::vector<TransactionId> transactions;  // Ascending.
 
-  bool is_empty() const { return !includes_all && positions.empty(); }
+  bool is_empty() const { return !includes_all && positions.empty() && transactions.empty(); }
 };
 
 // Asks for the blocking locks of some blocked transactions. Each query has its own last report.

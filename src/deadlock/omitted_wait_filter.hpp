@@ -2,11 +2,13 @@
 //
 // A cycle enters a plain wait only from a request behind it in the same queue. Following such edges
 // backwards ends at a new request that is not plain. So a plain wait matters only if it is ahead of
-// one, and the thousands that queue behind DDL usually do not. Not thread-safe.
+// one, and the thousands that queue behind DDL usually do not. A wait that is plain on its own node
+// does not count as plain if a joined part of its transaction is contended. Not thread-safe.
 #pragma once
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "deadlock/messages.hpp"
 
@@ -16,20 +18,35 @@ class OmittedWaitFilter {
  public:
   void add_report(const WaitReport& report) {
     omitted_count_ += report.omitted_count;
-    // A wait that is plain on its own node may then belong to a transaction that blocks others.
-    includes_all_ = includes_all_ || report.has_contended_joined_part;
-    for (const WaitEntry& entry : report.entries) {
-      if (!includes_all_ && !entry.is_plain && !entry.lock.held_mode) {
-        std::uint64_t& sequence = last_sequences_[entry.lock.name_hash];
-        sequence = std::max(sequence, entry.sequence);
-        includes_all_ = last_sequences_.size() > kMaxChunkSize;
+    for (const TransactionId transaction : report.joined_transactions) {
+      if (!includes_all_) {
+        joined_transactions_.insert(transaction);
+        includes_all_ = joined_transactions_.size() >= kMaxChunkSize;
       }
     }
   }
 
   std::uint64_t get_omitted_count() const { return omitted_count_; }
 
-  OmittedWaitQuery make_query(RoundId round) const {
+  // Needs every member's report. Its answers must precede add_wait().
+  OmittedWaitQuery make_transaction_query(RoundId round) const {
+    OmittedWaitQuery query{round};
+    if (!includes_all_) {
+      query.transactions.assign(joined_transactions_.begin(), joined_transactions_.end());
+    }
+    return query;
+  }
+
+  void add_wait(const WaitEntry& entry) {
+    if (!includes_all_ && !entry.lock.held_mode &&
+        (!entry.is_plain || joined_transactions_.contains(entry.lock.transaction.id))) {
+      std::uint64_t& sequence = last_sequences_[entry.lock.name_hash];
+      sequence = std::max(sequence, entry.sequence);
+      includes_all_ = last_sequences_.size() > kMaxChunkSize;
+    }
+  }
+
+  OmittedWaitQuery make_position_query(RoundId round) const {
     OmittedWaitQuery query{round, includes_all_};
     if (!includes_all_) {
       for (const auto& [name_hash, sequence] : last_sequences_) {
@@ -42,6 +59,7 @@ class OmittedWaitFilter {
  private:
   std::uint64_t omitted_count_ = 0;
   bool includes_all_ = false;
+  std::set<TransactionId> joined_transactions_;
   // By name hash: the last new request that is not plain.
   std::map<std::uint64_t, std::uint64_t> last_sequences_;
 };

@@ -166,7 +166,9 @@ Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
     co_await runner.count_steps(kRecordStepCount);
   }
   report.omitted_count = omitted_count;
-  report.has_contended_joined_part = context_.source.has_contended_joined_part();
+  if (!round.is_conversion_only) {
+    report.joined_transactions = context_.source.list_joined_transactions(kMaxChunkSize);
+  }
   send_chunk(report, true);
 }
 
@@ -178,7 +180,9 @@ Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery qu
   }
   const auto is_requested = [&](const WaitRecord& wait) {
     const auto entry = sequences.find(hash_name(query.round, wait.name));
-    return query.includes_all || (entry != sequences.end() && wait.sequence < entry->second);
+    return query.includes_all || (entry != sequences.end() && wait.sequence < entry->second) ||
+           std::binary_search(query.transactions.begin(), query.transactions.end(),
+                              wait.transaction.id);
   };
   std::vector<LockId> locks;
   if (!query.is_empty()) {

@@ -66,9 +66,9 @@ class WaitSource {
   // attach or a detach. No cycle closes without a rise on some node.
   virtual std::uint64_t get_edge_change_count() const = 0;
 
-  // True if a part that joined its transaction by ID has a queued request or a blocking lock.
-  // May stay true until that part ends.
-  virtual bool has_contended_joined_part() const = 0;
+  // Up to `max_count` distinct transactions of which a part that joined by ID has a queued request
+  // or a blocking lock. One may be listed until that part ends.
+  virtual std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const = 0;
 
   // These append the IDs of queued requests. The cost of the first does not depend on the number
   // of plain waits.

@@ -50,7 +50,9 @@ PoolIndex LockTable::create_transaction(const TransactionRequest& request) {
 }
 
 void LockTable::destroy_transaction(PoolIndex transaction) {
-  contended_joined_part_count_ -= transactions_[transaction].is_contended ? 1 : 0;
+  if (transactions_[transaction].is_contended) {
+    contended_joined_parts_.erase(contended_joined_parts_.find(transactions_[transaction].id));
+  }
   transactions_.free(transaction);
 }
 
@@ -188,7 +190,7 @@ void LockTable::record_contention(PoolIndex lock) {
     reclassify_wait(first_lock);
   }
   if (transaction.is_joined && !std::exchange(transaction.is_contended, true)) {
-    ++contended_joined_part_count_;
+    contended_joined_parts_.insert(transaction.id);
   }
 }
 

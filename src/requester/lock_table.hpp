@@ -66,7 +66,9 @@ class LockTable {
   std::uint32_t get_waiting_count() const { return waiting_count_; }
   std::uint64_t get_edge_change_count() const { return edge_change_count_; }
   // See WaitSource and WaitRecord.
-  bool has_contended_joined_part() const { return contended_joined_part_count_ != 0; }
+  const std::multiset<TransactionId>& get_contended_joined_parts() const {
+    return contended_joined_parts_;
+  }
   const std::set<PoolIndex>& get_non_plain_waits() const { return non_plain_waits_; }
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const;
   TransactionSummary summarize_transaction(PoolIndex lock) const;
@@ -104,7 +106,7 @@ class LockTable {
   std::set<PoolIndex> non_plain_waits_;  // Their locks.
   std::set<std::pair<TransactionId, PoolIndex>> blocking_locks_;
   std::uint64_t edge_change_count_ = 0;
-  std::uint32_t contended_joined_part_count_ = 0;
+  std::multiset<TransactionId> contended_joined_parts_;
   std::uint64_t last_transaction_sequence_ = 0;
   std::uint32_t last_generation_;
 };

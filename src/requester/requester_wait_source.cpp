@@ -11,6 +11,17 @@ std::uint64_t RequesterWaitSource::get_edge_change_count() const {
   return table_.get_edge_change_count();
 }
 
+std::vector<TransactionId> RequesterWaitSource::list_joined_transactions(
+    std::size_t max_count) const {
+  std::vector<TransactionId> transactions;
+  const std::multiset<TransactionId>& parts = table_.get_contended_joined_parts();
+  for (auto part = parts.begin(); part != parts.end() && transactions.size() < max_count;
+       part = parts.upper_bound(*part)) {
+    transactions.push_back(*part);
+  }
+  return transactions;
+}
+
 void RequesterWaitSource::list_non_plain_waits(std::vector<LockId>& locks) const {
   for (const PoolIndex lock : table_.get_non_plain_waits()) {
     locks.push_back(table_.get_lock_id(lock));

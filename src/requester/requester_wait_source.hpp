@@ -13,7 +13,7 @@ class RequesterWaitSource final : public WaitSource {
 
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
-  bool has_contended_joined_part() const override { return table_.has_contended_joined_part(); }
+  std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
   void list_non_plain_waits(std::vector<LockId>& locks) const override;
   void list_plain_waits(std::vector<LockId>& locks) const override;
   std::uint32_t get_plain_wait_count() const override;

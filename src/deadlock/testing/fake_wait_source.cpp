@@ -21,7 +21,15 @@ void FakeWaitSource::add_blocking_notice(LockId lock) {
 void FakeWaitSource::record_edge_change(const LockSpec& spec) {
   ++edge_change_count_;
   ++transactions_[spec.transaction].edge_change_count;
-  has_contended_joined_part_ |= spec.node != spec.transaction % kScenarioNodeCount;
+  if (spec.node != spec.transaction % kScenarioNodeCount) {
+    joined_transactions_.insert(make_summary(spec).id);
+  }
+}
+
+std::vector<TransactionId> FakeWaitSource::list_joined_transactions(std::size_t max_count) const {
+  std::vector<TransactionId> transactions(joined_transactions_.begin(), joined_transactions_.end());
+  transactions.resize(std::min(transactions.size(), max_count));
+  return transactions;
 }
 
 void FakeWaitSource::release_lock(LockId lock) {

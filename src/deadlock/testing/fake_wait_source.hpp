@@ -30,7 +30,7 @@ class FakeWaitSource final : public WaitSource {
 
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override { return edge_change_count_; }
-  bool has_contended_joined_part() const override { return has_contended_joined_part_; }
+  std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
   void list_non_plain_waits(std::vector<LockId>& locks) const override;
   void list_plain_waits(std::vector<LockId>& locks) const override;
   std::uint32_t get_plain_wait_count() const override;
@@ -59,7 +59,7 @@ class FakeWaitSource final : public WaitSource {
   boost::unordered_flat_map<std::uint64_t, Transaction> transactions_;
   std::set<LockId> waits_;
   std::uint64_t edge_change_count_ = 0;
-  bool has_contended_joined_part_ = false;
+  std::set<TransactionId> joined_transactions_;
 };
 
 }  // namespace interlock::deadlock
