@@ -14,7 +14,8 @@ RECOVERY = f"""recovery_ms rebuilt_resource_count unaffected_request_latency_us.
     max_request_delay_ms {OUTCOMES}"""
 RESOLUTION = "deadlock_resolution_ms.p50 deadlock_resolution_ms.p99 deadlock_resolution_ms.max"
 HOT_TABLE = " ".join(f"hot_table.{key}" for key in """ddl_grant_delay_ms.max min_victims_per_group
-    max_victims_per_group other_victim_count upgrade_resolution_ms.max""".split())
+    max_victims_per_group other_victim_count upgrade_resolution_ms.max
+    holder_lock_time_ms.p50""".split()) + " request_latency_us.p50"
 CYCLES = " ".join(f"deadlocks.{key}" for key in """cycle_count cycles_with_no_victim
     cycles_with_several_victims chain_victim_count""".split())
 LARGE_DEADLOCK = " ".join(f"deadlocks.{key}" for key in """cycle_resolution_ms.max
@@ -75,6 +76,9 @@ def create_target_cases() -> list[Case]:
         cases += create_bench_cases(
             f"targets/hot-table-{holder_count}",
             f"--workload hot-table --duration 5 --holders {holder_count}", HOT_TABLE, variants)
+    # The request rate of 50,000 holders, without the hot table.
+    cases += create_bench_cases("targets/hot-table-control",
+                                f"{TICKETING} --duration 5 --rate 400000", "request_latency_us.p50")
     cases += create_bench_cases("targets/deadlocks", "--workload deadlocks --duration 4",
                                 f"{RESOLUTION} {CYCLES}", both_versions)
     for workload in ("long-cycle", "many-cycles", "long-queue", "large-transaction"):
