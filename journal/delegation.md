@@ -27,14 +27,29 @@ the host in this sitting, so the default's p99 is about 13% above that of the do
 It is the largest single gain of the protocol: p99 falls to 0.31x. Counting the longest booking's round trips predicts much less. The likely
 remainder is queueing on each node's thread, which handles half as many messages.
 
-## Where it loses
+## Where it lost
 
 `recalled-table` is one resource with 50,000 readers and 100 writers a second. Delegation still halves the messages, and cuts CPU per request
 from 161 to 106 µs, but **p99 is 1.8 times higher**: requests that arrive during a recall wait for its round trip as well as for the writer. The
-median gains nothing, because an uncongested round trip on loopback is only about 25 µs. The back-off does not stop the offers here; a
-writer comes only once in 500 requests.
+median gains nothing, because an uncongested round trip on loopback is only about 25 µs. The back-off did not stop the offers here: it
+ended at a run of 256 grants, and a writer comes only once in 500 requests.
+
+## A longer back-off
+
+The run that an offer needs now doubles up to 2,048. `recalled-table` again, in a later sitting with the same method:
+
+| Longest run needed | p50 | p99 | Messages per request | CPU per request, µs |
+|---|---|---|---|---|
+| 256 | 35 (37) | 297 (354) | 1.23 | 105 |
+| 2,048 | 34 (37) | 195 (221) | 2.62 | 159 |
+| no delegation | 35 (36) | 207 (214) | 2.66 | 161 |
+
+This is a trade: the resource gives up the messages and CPU that delegation saved, and gets the p99 of no delegation. A resource passes 256 only after six more quick recalls
+than late ones, so `ticketing` is unaffected (1.14 messages per request).
+
+A rule by time, such as no offer within 30 ms of a write, was considered and not built. It would also stop delegating a resource with 300,000 readers
+and 100 writers a second, whose master needs the relief. The gain of a delegation is the number of grants that it replaces, so the rule counts grants.
 
 ## Decision
 
-On by default. The loss is 0.14 ms on a resource built to provoke it, and the gain is 1 ms on the main workload. Both variants stay
-in the code, since a node must work without a delegation anyway.
+On by default, with the longer back-off. Both variants stay in the code, since a node must work without a delegation anyway.
