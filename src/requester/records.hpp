@@ -12,6 +12,7 @@
 #include "base/time.hpp"
 #include "protocol/engine_event.hpp"
 #include "protocol/value_store.hpp"
+#include "requester/scan_detector.hpp"
 
 namespace interlock {
 
@@ -117,6 +118,7 @@ struct TransactionRecord {
   std::uint32_t generation = 0;
   std::uint32_t lock_count = 0;
   std::uint32_t victim_cost = 0;
+  ScanDetector scan_detector;
   bool is_admitted = false;  // Another node has granted or queued one of its requests.
   bool is_ended = false;
   bool is_joined = false;

@@ -78,6 +78,10 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
     return defer_request(request);
   }
   const HashedName name(request.name);
+  if (is_shared_mode(request.mode) && request.transaction != TransactionHandle::none &&
+      policy_.is_read_ahead_enabled) {
+    read_ahead(name, request);
+  }
   if (prefetches_.get_reservation_count() != 0 && !request.is_adoption) {
     if (const PoolIndex lock = claim_reservation(name, request, get_flags(request.options))) {
       return table_.get_lock_id(lock);

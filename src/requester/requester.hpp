@@ -149,6 +149,7 @@ class Requester {
   void close_delegation(PoolIndex delegation);
   void release_drained_delegation(PoolIndex delegation, PoolIndex acknowledgement);
 
+  void read_ahead(const HashedName& name, const LockRequest& request);
   // Makes a matching reservation the lock of `request`, and returns it. Otherwise returns 0.
   PoolIndex claim_reservation(const HashedName& name, const LockRequest& request,
                               RequestFlags flags);

@@ -31,6 +31,15 @@ void Requester::piggyback_confirmations() {
   }
 }
 
+void Requester::read_ahead(const HashedName& name, const LockRequest& request) {
+  ScanDetector& detector =
+      table_.get_transaction(table_.find_transaction(request.transaction)).scan_detector;
+  // The only error is a predicted name that is too long.
+  detector.record_request(name, [&](std::string_view next_name) {
+    static_cast<void>(prefetch_lock(next_name, request.mode));
+  });
+}
+
 PoolIndex Requester::claim_reservation(const HashedName& name, const LockRequest& request,
                                        RequestFlags flags) {
   const PoolIndex lock = prefetches_.find_reservation(name, request.mode);
