@@ -38,6 +38,8 @@ struct MasterPolicy {
 
   // How long a release that nobody is known to wait for may wait for other traffic on a busy link.
   Duration max_release_delay = std::chrono::milliseconds(1);
+  // Lets a busy node use a second core for its send() calls, while one is free.
+  bool is_send_thread_enabled = true;
 };
 
 }  // namespace interlock

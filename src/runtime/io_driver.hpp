@@ -62,6 +62,7 @@ class IoDriver final : public transport::TransportListener, public transport::Po
   void send_output(MonotonicTime now, bool runs_timers);
 
   EngineHost& host_;
+  const bool is_send_thread_enabled_;
   posix::AdaptiveMutex mutex_;
   transport::Poller poller_;
   transport::SendQueue send_queue_;

@@ -147,16 +147,21 @@ def create_mechanism_cases() -> list[Case]:
                 "no-delegation": "--set policy.is_delegation_enabled=false",
                 "no-upgrade": "--set policy.is_local_upgrade_enabled=false",
                 "no-release-delay": "--set policy.max_release_delay_ms=0",
+                "no-send-thread": "--set policy.is_send_thread_enabled=false",
                 "first-requester": "--set policy.placement=first_requester",
                 "directory-node": "--set policy.placement=directory_node"}
+    ticketing_names = tuple(settings)
+    settings["no-read-ahead"] = "--set policy.is_read_ahead_enabled=false"
     placements = ("default", "first-requester", "directory-node")
     cases = [Case(f"mechanisms/{workload}/{name}", programs.measure_bench,
                   (f"--workload {workload} --duration 3 {settings[name]}", "bytes_per_lock"))
-             for workload, names in (("ticketing", settings), ("affinity", placements))
+             for workload, names in (("ticketing", ticketing_names), ("affinity", placements))
              for name in names]
     return cases + [
         Case(f"mechanisms/{workload}/{name}", programs.measure_trace, (workload, settings[name]))
         for workload, names in (("recalled-table", ("default", "no-delegation")),
+                                ("page-cache", ("default", "no-read-ahead", "no-send-thread")),
+                                ("order-entry", ("default", "no-send-thread")),
                                 ("shifting-affinity", placements))
         for name in names]
 

@@ -31,6 +31,25 @@ TEST_F(PrefetchTest, GrantsPrefetchedLockLocally) {
   EXPECT_EQ(cluster_.try_lock(1, kRow, Mode::CR), StatusCode::conflict);
 }
 
+TEST_F(PrefetchTest, ScanReadsAheadAndYieldsToWriter) {
+  ClientTransaction& scan = cluster_.begin_transaction(0);
+  const auto read_page = [&](int number) -> ClientLock& {
+    cluster_.run_for(5ms);
+    return cluster_.request_lock(scan, fmt::format("@2/page/{}", number), Mode::PR);
+  };
+  for (int number = 0; number < 20; ++number) {
+    ASSERT_EQ(cluster_.wait_for_outcome(read_page(number)), StatusCode::ok);
+  }
+  EXPECT_EQ(get_statistics(0).local_grant_count, 15);
+
+  ClientLock& writer = cluster_.request_lock(cluster_.begin_transaction(1), "@2/page/20", Mode::EX,
+                                             {.no_wait = true});
+  ASSERT_EQ(cluster_.wait_for_outcome(writer), StatusCode::ok);
+  const ClientLock& reader = read_page(20);
+  cluster_.run_for(50ms);
+  EXPECT_TRUE(reader.is_pending());
+}
+
 TEST_F(PrefetchTest, ReservationYieldsToTryLock) {
   prefetch_row(Mode::EX);
   cluster_.run_for(20ms);
