@@ -273,7 +273,8 @@ void LockTable::set_waiting(PoolIndex lock, bool is_waiting) {
     waits_.erase(requests_, locks_[lock].request);
     --waiting_count_;
     non_plain_waits_.erase(lock);
-    ++locks_[lock].version;
+    // A rebuild repeats the position, which must not fail the confirmation of a cycle.
+    locks_[lock].version += is_waiting ? 0 : 1;
   }
   request.is_waiting = is_waiting;
   request.is_plain_wait = is_waiting;
