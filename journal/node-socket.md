@@ -23,13 +23,13 @@ the serving process.
 | 8 | may wait | as built | 55 k | 14.4 | 322 k, 2.5 µs |
 | 8 | may wait | no deferred output | 58 k | 15.3 | |
 
-So the target is met for try-locks on one node, missed by a tenth for try-locks on eight, and missed widely for locks that
-may wait on eight.
+That first design met the target for try-locks on one node, missed it by a tenth for try-locks on eight, and missed it widely
+for locks that may wait on eight. [Prefetches](#prefetches) replaced its overlap.
 
 ## Which commands share a round trip
 
 - **None.** The "no overlap" row: 4.8 times slower.
-- **Releases, and locks that cannot queue, on different names** (chosen). The connection's own replies are those of
+- **Releases, and locks that cannot queue, on different names** (the first design; last in 98cef3a). The connection's own replies are those of
   sequential execution, which a test checks with 5,000 random commands. The price: another client's racing try-lock can see
   two overlapped commands take effect in either order. A release never starts before an earlier lock or write completes,
   since that would break lock coupling. Two messages about one name never travel together, since a forwarded request can be
@@ -37,9 +37,85 @@ may wait on eight.
 - **Speculate on locks that may wait** (not built): send them as try-locks, and undo the later ones if an earlier one
   queues. The connection would briefly hold a lock that, in order, it has not asked for yet, and others would get a false
   `CONFLICT`.
-- **Prefetch** (not built): look ahead in the input, and take a revocable right on the next names, as a delegation is. The
+- **Prefetch** (chosen later): look ahead in the input, and take a revocable right on the next names, as a delegation is. The
   `LOCK` is then granted locally in its turn, and another node's request recalls the right first, so nothing is observable.
-  It needs a new engine operation. It is the way to close the "may wait" gap.
+  It needs a new engine operation.
+
+## Prefetches
+
+The overlap was a fault, not a price. With the master of the first name paused, a second client saw the pipeline's second
+try-lock held, or its second release done, before the first. A user who reads "commands run in order" does not expect that.
+Two tests in `tests/test_socket_pipelines.py` fail on the first design.
+
+The server now runs one command at a time, with no exception. Its speed comes from two hints to the engine, which leave a
+recallable lock at the master:
+
+| Hint | The master records | In the command's turn |
+|---|---|---|
+| `prefetch_lock` | a reservation, only if nothing conflicts or waits | a local grant, and an update 1 to 4 ms later |
+| `prefetch_release` | that the held lock is recallable | a release that needs no acknowledgement |
+
+A recall drops an unused reservation. So it never causes a conflict, a wait or a deadlock: it belongs to no transaction and
+has no position. The alternative was an explicit reserve and claim by ID, which would save the second parse and a hash
+lookup. Hints won because they have no semantics: the simulator calls them at random and records nothing, and every
+existing checker then proves that they have no effect. Of 7 planted bugs, 1,200 seeds caught 5. One of the other two, a
+value written without an acknowledgement, now has a script. The other removed the engine's lease check, which the hand-over
+repeats.
+
+The costs: a third message per lock that is held longer than 1 ms, and a paused node delays requests for its prefetched names
+until it resumes or is evicted, as with an upgrade right. If it dies with a reservation in PW or EX, an empty value block
+that NL locks keep becomes invalid. A value block with bytes rules such a reservation out.
+
+Prefetches alone did not win. These are thousands of commands per second for `LOCK` that may wait, on 8 nodes with 50
+connections at depth 64. The host's speed drifted by 2x, so only the columns of one row compare.
+
+| Change | Before | After | Valkey | Runs |
+|---|---|---|---|---|
+| Prefetches, against the overlap of `NOWAIT` locks | 716 | 508 | 641 | 1 |
+| Confirmations travel with later reservations, not by timer | 494 | 535 | 447 | 3 |
+| Rounds of 100, 250 or 600 µs | | 406, 388, 460 | 362 | 6 |
+| The background thread waits 4 ms, not 1 | 411 | 452 | 365 | 5 |
+| The same, and rounds of 1.2 ms (chosen) | 411 | 593 | 365 | 5 |
+| `MAP_POPULATE` for pools (dropped) | 539 | 393 | 413 | 3 |
+| Huge pages for pools (dropped) | 539 | 321 | 413 | 3 |
+
+The profile showed the largest cause. A busy server always found events in its queue, so it never acquired the event loop.
+The background thread ran it, with a third of the samples, and the two threads contended for the engine's mutex and its
+cache lines. Now a poll that watches a descriptor takes the loop over, and a round ends before the background thread would
+take it back. The guess that short rounds would help, by keeping the masters spinning, was wrong: each round costs seven
+sends. A fast path for RESP lengths of one or two digits was not measured by itself.
+
+What bounds it now is one thread. A quarter of its time is `send()`, most of that waking masters and the client, and no
+other function exceeds 5%. `redis-benchmark` is not the limit: `ECHO` reaches 3 million a second.
+
+One connection on 8 nodes, median µs per pipeline:
+
+| Pipeline | Overlap | Prefetches |
+|---|---|---|
+| 32 times `LOCK` and `UNLOCKALL` | 1,928 | 269 |
+| The same with `NOWAIT` | 1,246 | 275 |
+| 64 `UNLOCK`, just after their locks | 409 | 181 |
+| 64 `UNLOCK`, 4 ms after their locks | 441 | 666 |
+
+The last row is the price of order: the first release and the prefetches take one round trip to sleeping masters.
+
+## The Python client
+
+A lock and its acknowledged release took 458 µs. A reader thread passed each of the three messages to the caller, which
+cost two more wake-ups each, and a `Future`. Now the waiting thread reads the socket itself.
+
+| Median µs, 3,000 pairs | Reader thread | No thread |
+|---|---|---|
+| Master on the same node | 265 | 114 |
+| One remote master, which spins | 265 | 192 |
+| Masters on all 8 nodes | 458 | 314 |
+
+In the same run redis-py took 338 µs on the node socket, and 181 µs for `SET NX PX` and `DEL` on Valkey. The rest of the last
+row is two round trips to masters that sleep, since each gets a request only every 2 ms. Only spinning on an idle node would
+remove that.
+
+`interlock status` was left as it is. `interlock --version` takes 14 of its 26 ms, nearly all in the dynamic loader and the
+kernel, for 26 shared libraries, half of which libnbd brings in. The rest includes nine TLS handshakes.
 
 ## Deferred output
 

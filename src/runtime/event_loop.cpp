@@ -14,6 +14,10 @@ constexpr int kStepsPerYield = 8;
 // Between two polls an event loop submits a batch, and would only contend with the background
 // thread. After a blocking call, a thread that is not back at once has turned to other work.
 Duration get_max_quick_absence(const EventQueue& queue) {
+  // It also serves its own descriptors between two polls. See journal/node-socket.md.
+  if (queue.get_watched_descriptor() >= 0) {
+    return std::chrono::milliseconds(4);
+  }
   const bool is_blocking_call = !queue.get_signal()->is_pollable();
   return is_blocking_call ? std::chrono::microseconds(100) : LoopOwnership::kMaxTakeoverDelay;
 }

@@ -57,8 +57,9 @@ void LoopOwnership::release(MonotonicTime now, Duration max_quick_absence) {
   }
   neglect_time_.store(now + kMaxIterationInterval, std::memory_order_relaxed);
   const MonotonicTime watchdog_time = watchdog_.get_deadline();
-  if (watchdog_time == kNever || watchdog_time < now + kMaxTakeoverDelay / 2) {
-    watchdog_.set_deadline(now + kMaxTakeoverDelay);
+  const Duration takeover_delay = std::max(kMaxTakeoverDelay, max_quick_absence);
+  if (watchdog_time == kNever || watchdog_time < now + takeover_delay / 2) {
+    watchdog_.set_deadline(now + takeover_delay);
   }
 }
 

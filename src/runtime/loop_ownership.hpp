@@ -25,7 +25,8 @@ class LoopOwnership {
 
   // Fails if another caller owns the loop.
   bool try_acquire(MonotonicTime now);
-  // A caller that acquires the loop within `max_quick_absence` counts as a quick return.
+  // A caller that acquires the loop within `max_quick_absence` counts as a quick return. A value
+  // above kMaxTakeoverDelay replaces that bound.
   void release(MonotonicTime now, Duration max_quick_absence);
   // Whether the background thread is disabled, and no caller has owned the loop for a while.
   bool is_neglected(MonotonicTime now) const { return now >= neglect_time_.load(); }

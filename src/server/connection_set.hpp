@@ -17,9 +17,9 @@ class ConnectionSet {
  public:
   // The longest time for which a reply waits for later replies of its pipeline.
   static constexpr Duration kMaxOutputDelay = std::chrono::milliseconds(1);
-  // Short rounds let the masters and the clients work while this node does, and keep the library's
-  // background thread from taking the event loop over. See journal/node-socket.md.
-  static constexpr Duration kMaxRoundDuration = std::chrono::microseconds(600);
+  // A shorter round sends more packets per command. A longer one leaves the masters and the clients
+  // idle, and lets the background thread take the event loop over. See journal/node-socket.md.
+  static constexpr Duration kMaxRoundDuration = std::chrono::microseconds(1200);
 
   ConnectionSet(ServerState& server, int epoll) : server_(server), epoll_(epoll) {}
 
