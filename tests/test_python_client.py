@@ -113,6 +113,19 @@ def test_interrupted_acquire_withdraws_its_request(cluster, clients, name):
     assert clients[2].acquire(name, Mode.PR, timeout=TIMEOUT).mode is Mode.PR
 
 
+@pytest.mark.parametrize("closes", [False, True])
+def test_signal_handler_can_end_the_interrupted_wait(clients, name, closes):
+    clients[0].acquire(name, Mode.EX)
+    lock = clients[1].request_lock(name, Mode.EX)
+    assert lock.wait_until_queued()
+    end_wait = clients[1].close if closes else lock.cancel
+    previous_handler = signal.signal(signal.SIGALRM, lambda *_: end_wait())
+    signal.setitimer(signal.ITIMER_REAL, 0.25)
+    with pytest.raises(interlock.ConnectionClosedError if closes else interlock.CancelledError):
+        lock.wait_for_grant(TIMEOUT)
+    signal.signal(signal.SIGALRM, previous_handler)
+
+
 def test_threads_share_clients(clients, name):
     def increment_counter(client):
         with client.acquire(name, Mode.EX):

@@ -19,8 +19,8 @@ ReplyHandler = Callable[[Any], Any]
 PendingReply = tuple[list[Any], ReplyHandler]
 
 RECEIVE_SIZE = 64 << 10
-# poll() takes a 32-bit count of milliseconds.
-MAX_POLL_TIMEOUT = 3600.0
+# A signal handler's call may dispatch the input that an interrupted poll() resumes waiting for.
+MAX_POLL_TIMEOUT = 0.1
 
 
 class Connection:
@@ -35,14 +35,12 @@ class Connection:
             self._socket = stack.enter_context(socket.socket(socket.AF_UNIX))
             self._socket.connect(os.fspath(socket_file))
             stack.pop_all()
-        self._poller = select.poll()
-        self._poller.register(self._socket, select.POLLIN)
         self._handle_push = handle_push
         self._handle_close = handle_close
         self._send_mutex = threading.Lock()
         self._mutex = threading.RLock()
         self._input_dispatched = threading.Condition(self._mutex)
-        self._has_reader = False
+        self._reader_thread_id: int | None = None
         self._input = bytearray()
         self._pending_replies: deque[PendingReply] = deque()
         self._close_reason: str | None = None
@@ -104,24 +102,28 @@ class Connection:
 
     def _wait_for_input(self, timeout: float) -> bool:
         """Needs the mutex, and unlocks it while it waits. Returns False after the timeout."""
-        if self._has_reader:
+        thread_id, previous_id = threading.get_ident(), self._reader_thread_id
+        # This thread is already the reader if the call comes from a signal handler.
+        if previous_id not in (None, thread_id):
             return self._input_dispatched.wait(timeout)
-        self._has_reader = True
+        poller = select.poll()
+        poller.register(self._socket, select.POLLIN)
+        self._reader_thread_id = thread_id
         try:
             self._mutex.release()
-            is_readable = bool(self._poller.poll(timeout * 1000))
+            is_readable = bool(poller.poll(timeout * 1000))
         finally:
             self._mutex.acquire()
-            self._has_reader = False
+            self._reader_thread_id = previous_id
             self._input_dispatched.notify_all()
-        if is_readable:
+        if is_readable and self._close_reason is None:
             self._receive_input()
         return is_readable
 
     def _receive_input(self) -> None:
         """An interruption here may lose a message, so it too ends the connection."""
         try:
-            data = self._socket.recv(RECEIVE_SIZE)
+            data = self._socket.recv(RECEIVE_SIZE, socket.MSG_DONTWAIT)
             if not data:
                 raise EOFError("the node closed the connection")
             self._input += data
@@ -129,7 +131,7 @@ class Connection:
                 message, size = parse_message(self._input, 0)
                 del self._input[:size]
                 self._dispatch_message(message)
-        except IncompleteMessageError:
+        except (IncompleteMessageError, BlockingIOError):
             pass
         except BaseException as error:
             self._end_connection(f"the connection has ended: {str(error) or repr(error)}")
