@@ -85,7 +85,12 @@ cache lines. Now a poll that watches a descriptor takes the loop over, and a rou
 take it back. The guess that short rounds would help, by keeping the masters spinning, was wrong: each round costs seven
 sends. A fast path for RESP lengths of one or two digits was not measured by itself.
 
-What bounds it now is one thread. A quarter of its time is `send()`, most of that waking masters and the client, and no
+The lead of that last run did not repeat. `scripts/benchmark --repeats 4 'socket/depth-64/*'` then gave 573 on 8 nodes (531 with
+`NOWAIT`), 523 on one node (544), and 574 for Valkey. So every row is about level with Valkey, and none wins clearly. On one node,
+strict order costs about a tenth for `NOWAIT` (398 against 451, Valkey 379).
+
+What bounds it now is one thread. On one node, 30% of its time is cache misses in the master's tables, one after another. Looking
+the next names up together would overlap them; that was not built. On 8 nodes, a quarter of its time is `send()`, most of that waking masters and the client, and no
 other function exceeds 5%. `redis-benchmark` is not the limit: `ECHO` reaches 3 million a second.
 
 One connection on 8 nodes, median µs per pipeline:
