@@ -79,6 +79,7 @@ class Master final : private QueueListener {
   void decide_request(Resource& resource, PoolIndex lock, ModeRequest request);
   void decide_delegation(Resource& resource, PoolIndex lock, ModeRequest request);
   void decide_reservation(Resource& resource, PoolIndex lock, ModeRequest request);
+  bool take_writer_reservation(Resource& resource);
   static bool can_add_recallable_lock(const Resource& resource);
   // Returns false if the resource holds nothing that `lock` could adopt.
   bool decide_adoption(Resource& resource, PoolIndex lock, ModeRequest request);

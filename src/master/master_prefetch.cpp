@@ -8,16 +8,21 @@ bool Master::can_add_recallable_lock(const Resource& resource) {
          !LockQueues::has_requests(resource.queues);
 }
 
+// A writer would have to recall the copies of the value block that recallable locks hold, and the
+// death of its node would invalidate the block.
+bool Master::take_writer_reservation(Resource& resource) {
+  return !queues_.has_recallable_lock(resource.queues) && !has_bytes(resource.value) &&
+         resource.usage.take_upgrade_right();
+}
+
 // The grant carries a copy of the value block. So no writer may hold the resource, and NL is
 // recorded as CR, which a later writer recalls.
 void Master::decide_reservation(Resource& resource, PoolIndex lock, ModeRequest request) {
   const Mode mode = combine_modes(request.mode, Mode::CR);
   const ModeMask excluded_modes = get_conflict_mask(mode) | get_mode_bit(Mode::PW);
-  // The death of a node that reserved PW or EX invalidates the value block.
   if (!can_add_recallable_lock(resource) ||
       (LockQueues::get_held_modes(resource.queues) & excluded_modes) != 0 ||
-      (can_write_value(mode) &&
-       (has_bytes(resource.value) || !resource.usage.take_upgrade_right()))) {
+      (can_write_value(mode) && !take_writer_reservation(resource))) {
     refuse_request(resource, lock, request);
     return;
   }

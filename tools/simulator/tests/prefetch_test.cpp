@@ -106,5 +106,33 @@ TEST_F(PrefetchTest, PrefetchedReleaseThatWritesTheValueAwaitsTheMaster) {
   EXPECT_TRUE(client_.has_unanswered_query());
 }
 
+// PW is compatible with CR, but a recallable CR holds a copy of the value block.
+class PrefetchedWriterTest : public PrefetchTest {
+ protected:
+  void expect_reader_sees_prefetched_write() {
+    cluster_.run_for(20ms);
+    prefetch_row(Mode::PW);
+    cluster_.run_for(20ms);
+    ClientLock& writer = cluster_.acquire_lock(cluster_.begin_transaction(0), kRow, Mode::PW);
+    client_.set_value(writer, "written");
+    client_.request_conversion(writer, Mode::NL, {.acknowledge = true});
+    cluster_.wait_for_outcome(writer);
+    const ClientLock& reader = cluster_.acquire_lock(cluster_.begin_transaction(1), kRow, Mode::CR);
+    EXPECT_EQ(cluster_.read_value(1, reader.id)->get_bytes(), "written");
+  }
+};
+
+TEST_F(PrefetchedWriterTest, RecallsReservationOfReader) {
+  client_.prefetch_lock(cluster_.get_member(1), kRow, Mode::CR);
+  expect_reader_sees_prefetched_write();
+}
+
+TEST_F(PrefetchedWriterTest, RecallsDelegationOfReader) {
+  while (get_statistics(1).delegation_count == 0) {
+    ASSERT_EQ(cluster_.try_lock(1, kRow, Mode::CR), StatusCode::ok);
+  }
+  expect_reader_sees_prefetched_write();
+}
+
 }  // namespace
 }  // namespace interlock::simulator
