@@ -166,8 +166,7 @@ std::size_t CompletionQueue::poll(std::span<Event> events, std::chrono::nanoseco
 }
 
 std::size_t CompletionQueue::take_events(std::span<Event> events) {
-  const EngineHost::Guard guard(runtime_->get_host());
-  return queue_->take_events(events, runtime_->get_host().get_lease_state(detail::read_clock()));
+  return runtime_->get_loop().take_local_events(*queue_, events);
 }
 
 void CompletionQueue::wake() {

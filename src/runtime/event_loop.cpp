@@ -100,14 +100,28 @@ std::size_t EventLoop::poll_queue(EventQueue& queue, std::span<Event> events, Du
   return poll.event_count;
 }
 
+std::size_t EventLoop::take_local_events(EventQueue& queue, std::span<Event> events) {
+  const EngineHost::Guard guard(host_);
+  const MonotonicTime now = read_clock();
+  const std::size_t event_count = queue.take_events(events, host_.get_lease_state(now));
+  if (queue.is_congested()) {  // Only a poll starts congestion, but any call may drain the queue.
+    update_congestion(queue, event_count, now);
+  }
+  return event_count;
+}
+
+void EventLoop::update_congestion(EventQueue& queue, std::size_t taken_count, MonotonicTime now) {
+  if (queue.update_congestion(taken_count)) {
+    host_.set_time(now);
+    host_.get_engine().set_queue_congested(queue.get_id(), queue.is_congested());
+  }
+}
+
 bool EventLoop::take_events(Poll& poll) {
   const EngineHost::Guard guard(host_);
   poll.now = read_clock();
   poll.event_count = poll.queue.take_events(poll.events, host_.get_lease_state(poll.now));
-  if (poll.queue.update_congestion(poll.event_count)) {
-    host_.set_time(poll.now);
-    host_.get_engine().set_queue_congested(poll.queue.get_id(), poll.queue.is_congested());
-  }
+  update_congestion(poll.queue, poll.event_count, poll.now);
   poll.change_count = poll.queue.get_change_count();
   poll.watched_descriptor = poll.queue.get_watched_descriptor();
   poll.is_exported = poll.queue.is_exported();

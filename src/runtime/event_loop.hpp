@@ -23,6 +23,8 @@ class EventLoop {
 
   // Implements CompletionQueue::poll().
   std::size_t poll_queue(EventQueue& queue, std::span<Event> events, Duration timeout);
+  // Implements CompletionQueue::take_events().
+  std::size_t take_local_events(EventQueue& queue, std::span<Event> events);
 
  private:
   // The state of one poll_queue() call.
@@ -41,6 +43,8 @@ class EventLoop {
     bool is_loop_readable = false;
   };
 
+  // Tells the engine whether `queue` is congested. Needs the engine's mutex.
+  void update_congestion(EventQueue& queue, std::size_t taken_count, MonotonicTime now);
   // Returns whether there were events or an interrupt.
   bool take_events(Poll& poll);
   // These return whether the call is complete.

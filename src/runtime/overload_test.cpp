@@ -88,6 +88,14 @@ TEST_F(OverloadTest, QueueThatNeverDrainsStarvesNoTransaction) {
   EXPECT_TRUE(wait_until([this] { return get_pending_count() == 0; }));
 }
 
+// An application that then waits on the descriptor has no reason to call poll().
+TEST_F(OverloadTest, TakingEventsWithoutPollEndsCongestion) {
+  EXPECT_OK(start_transaction("@0/new"));
+  std::array<Event, kEventCount> events;
+  EXPECT_EQ(queue_->take_events(events), kEventCount - 1);
+  EXPECT_TRUE(wait_until([this] { return get_pending_count() == 0; }));
+}
+
 TEST_F(OverloadTest, WaitingRequestIsCancelledOrOutlivesItsQueue) {
   const LockId cancelled_lock = get_value(start_transaction("@0/cancelled"));
   EXPECT_OK(start_transaction("@0/kept"));
