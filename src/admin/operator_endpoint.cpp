@@ -1,11 +1,9 @@
 #include "admin/operator_endpoint.hpp"
 
-#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include "admin/chunks.hpp"
 #include "posix/signals.hpp"
-#include "posix/system_call.hpp"
 #include "protocol/codec.hpp"
 
 namespace interlock::admin {
@@ -25,7 +23,6 @@ OperatorEndpoint::OperatorEndpoint(const NodeInspector& inspector, std::vector<P
                                    spdlog::logger& logger)
     : inspector_(inspector),
       logger_(logger),
-      wake_descriptor_(posix::check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       tls_(inspector.config.key_file, std::move(keys), logger) {
   poller_.add(wake_descriptor_.get(), EPOLLIN, *this);
   thread_ = posix::start_thread_without_signals([this] { run_loop(); });
@@ -35,7 +32,7 @@ void OperatorEndpoint::adopt_connection(posix::FileDescriptor socket) {
   const std::lock_guard lock(mutex_);
   if (!is_stopping_ && adopted_sockets_.size() < kMaxSessionCount) {
     adopted_sockets_.push_back(std::move(socket));
-    eventfd_write(wake_descriptor_.get(), 1);
+    wake_descriptor_.set_readable();
   }
 }
 
@@ -45,7 +42,7 @@ void OperatorEndpoint::stop() {
     is_stopping_ = true;
     adopted_sockets_.clear();
   }
-  eventfd_write(wake_descriptor_.get(), 1);
+  wake_descriptor_.set_readable();
   if (thread_.joinable()) {
     thread_.join();
   }
@@ -74,8 +71,7 @@ MonotonicTime OperatorEndpoint::get_next_deadline() const {
 }
 
 void OperatorEndpoint::handle_events(MonotonicTime now, std::uint32_t /*events*/) {
-  eventfd_t wake_count = 0;
-  eventfd_read(wake_descriptor_.get(), &wake_count);
+  wake_descriptor_.clear_readable();
   std::vector<posix::FileDescriptor> sockets;
   {
     const std::lock_guard lock(mutex_);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "admin/query_task.hpp"
+#include "posix/event_descriptor.hpp"
 #include "transport/connection.hpp"
 
 namespace interlock::admin {
@@ -52,7 +53,7 @@ class OperatorEndpoint final : private transport::PollHandler, private transport
 
   const NodeInspector& inspector_;
   spdlog::logger& logger_;
-  posix::FileDescriptor wake_descriptor_;
+  posix::EventDescriptor wake_descriptor_;
   std::mutex mutex_;
   std::vector<posix::FileDescriptor> adopted_sockets_;  // Under mutex_.
   std::atomic<bool> is_stopping_ = false;

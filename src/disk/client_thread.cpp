@@ -1,9 +1,6 @@
 #include "disk/client_thread.hpp"
 
-#include <sys/eventfd.h>
-
 #include <algorithm>
-#include <system_error>
 #include <utility>
 
 #include "posix/signals.hpp"
@@ -22,12 +19,7 @@ int get_poll_timeout_ms(MonotonicTime deadline) {
 
 }  // namespace
 
-ClientThread::ClientThread(ChannelSource get_channels)
-    : get_channels_(std::move(get_channels)),
-      wake_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  if (!wake_event_.is_open()) {
-    throw std::system_error(errno, std::generic_category(), "cannot create an eventfd");
-  }
+ClientThread::ClientThread(ChannelSource get_channels) : get_channels_(std::move(get_channels)) {
   thread_ = posix::start_thread_without_signals([this] {
     pthread_setname_np(pthread_self(), "interlock-disk");
     while (run_tasks()) {
@@ -42,7 +34,7 @@ void ClientThread::post(Task task) {
   tasks_.push_back(std::move(task));
   lock.unlock();
   if (was_empty) {
-    wake_thread();
+    wake_event_.set_readable();
   }
 }
 
@@ -55,11 +47,9 @@ void ClientThread::stop(Task last_task) {
     tasks_.push_back(std::move(last_task));
     is_stopping_ = true;
   }
-  wake_thread();
+  wake_event_.set_readable();
   thread_.join();
 }
-
-void ClientThread::wake_thread() { ::eventfd_write(wake_event_.get(), 1); }
 
 bool ClientThread::run_tasks() {
   std::unique_lock lock(mutex_);
@@ -85,8 +75,7 @@ void ClientThread::poll_channels() {
   ::poll(requests.data(), requests.size(), get_poll_timeout_ms(deadline));
   const MonotonicTime now = std::chrono::steady_clock::now();
   if (requests.back().revents != 0) {
-    eventfd_t wake_count = 0;
-    ::eventfd_read(wake_event_.get(), &wake_count);
+    wake_event_.clear_readable();
   }
   for (std::size_t index = 0; index < channels.size(); ++index) {
     channels[index]->advance(now, requests[index].revents);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "disk/nbd_channel.hpp"
-#include "posix/file_descriptor.hpp"
+#include "posix/event_descriptor.hpp"
 
 namespace interlock::disk {
 
@@ -33,10 +33,9 @@ class ClientThread {
   // Returns false once the thread must stop.
   bool run_tasks();
   void poll_channels();
-  void wake_thread();
 
   ChannelSource get_channels_;
-  posix::FileDescriptor wake_event_;
+  posix::EventDescriptor wake_event_;
   std::mutex mutex_;
   std::vector<Task> tasks_;
   bool is_stopping_ = false;

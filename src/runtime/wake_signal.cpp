@@ -2,12 +2,10 @@
 
 #include <linux/futex.h>
 #include <poll.h>
-#include <sys/eventfd.h>
 #include <sys/syscall.h>
 
 #include <array>
 
-#include "posix/system_call.hpp"
 #include "runtime/clock.hpp"
 
 namespace interlock::detail {
@@ -16,8 +14,7 @@ std::shared_ptr<WakeSignal> WakeSignal::create_futex() { return std::make_shared
 
 std::shared_ptr<WakeSignal> WakeSignal::create_pollable() {
   auto signal = std::make_shared<WakeSignal>();
-  signal->event_descriptor_ =
-      posix::FileDescriptor(posix::check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"));
+  signal->event_descriptor_.emplace();
   return signal;
 }
 
@@ -28,8 +25,8 @@ bool WakeSignal::set() {
 }
 
 void WakeSignal::deliver() {
-  if (is_pollable()) {
-    eventfd_write(get_descriptor(), 1);
+  if (event_descriptor_) {
+    event_descriptor_->set_readable();
   } else {
     syscall(SYS_futex, &is_set_, FUTEX_WAKE_PRIVATE, 1);
   }
@@ -38,9 +35,8 @@ void WakeSignal::deliver() {
 void WakeSignal::reset() {
   // A failed read means that deliver() has yet to run. The signal then stays set, so that a later
   // reset() consumes that write.
-  eventfd_t count = 0;
   if (is_set_.load(std::memory_order_relaxed) != 0 &&
-      (!is_pollable() || eventfd_read(get_descriptor(), &count) == 0)) {
+      (!event_descriptor_ || event_descriptor_->clear_readable())) {
     is_set_.store(0, std::memory_order_relaxed);
   }
 }

@@ -4,9 +4,10 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/time.hpp"
-#include "posix/file_descriptor.hpp"
+#include "posix/event_descriptor.hpp"
 
 namespace interlock::detail {
 
@@ -19,8 +20,8 @@ class WakeSignal {
   // Throws std::system_error.
   static std::shared_ptr<WakeSignal> create_pollable();
 
-  bool is_pollable() const { return event_descriptor_.is_open(); }
-  int get_descriptor() const { return event_descriptor_.get(); }
+  bool is_pollable() const { return event_descriptor_.has_value(); }
+  int get_descriptor() const { return event_descriptor_ ? event_descriptor_->get() : -1; }
 
   // Returns whether the caller must call deliver().
   bool set();
@@ -34,7 +35,7 @@ class WakeSignal {
 
  private:
   std::atomic<std::uint32_t> is_set_ = 0;
-  posix::FileDescriptor event_descriptor_;
+  std::optional<posix::EventDescriptor> event_descriptor_;
 };
 
 }  // namespace interlock::detail
