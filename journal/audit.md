@@ -83,6 +83,8 @@ Both ran on commit ca713b5; docs/audit.md has the figures. Two findings are open
    On one host the worst without a fault was 0.17 s. The unconfirmed guess is that a general round collects
    every wait, thousands of them behind DDL, in slices on a thread that is nearly saturated. To try: report
    only the waits of transactions that block somebody, and keep restored waits visible during a rebuild.
+
+   Both were done, and three more causes removed; see [deadlock-bound.md](deadlock-bound.md).
 7. **Memory still rises under faults. Open.** Mastership is now even: one process held 245,000 to 255,000
    resources between faults throughout, yet went from 85 to 128 MiB, in steps. On one host the ratchet
    across rejoins is gone (90 to 117 MiB over 28 minutes), but one process of seven grew by 12%. Pools, name

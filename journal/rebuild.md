@@ -42,6 +42,8 @@ These were compared on paper, by listing the races of each. Only the last was bu
   put other requests behind 250,000 messages.
 - **Adoption needs no check at the master.** The adopter sends it only when every lock is restored and
   every departed lease has expired in its epoch, and a later epoch drops the message.
+- **Frozen resources queue blocked requests,** so that deadlock detection need not wait for the rebuild; see
+  [deadlock-bound.md](deadlock-bound.md).
 
 ## What it gives up
 

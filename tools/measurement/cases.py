@@ -97,6 +97,9 @@ def create_fault_cases() -> list[Case]:
         cases += create_bench_cases(
             f"faults/{action}", f"{TICKETING} --duration 2.5 --fault {action}:3@0.5", RECOVERY,
             "interlock baseline")
+        cases += create_bench_cases(
+            f"faults/deadlocks-{action}",
+            f"--workload deadlocks --duration 3 --fault {action}:0@0.5", f"{RECOVERY} {RESOLUTION}")
     cases += create_bench_cases(
         "faults/rolling-restart", f"{TICKETING} --duration 13 {ROLLING_RESTART}",
         f"{RECOVERY} failed_node_transaction_count")
