@@ -12,9 +12,41 @@ stalls the engine. On the test machine a load that misses the 1 MiB L2 cache tak
   a list of holders.
 - Queues, requests and value blocks are separate records that exist only while they are needed.
 - A lock ID and a master's handle are pool indexes, so only a new request searches a hash table.
-- Names of up to 22 bytes are stored in the record. Longer ones cost an allocation.
-- The name index is 256 hash sets, so that one insertion rehashes at most 1/256 of it.
+- Names of up to 22 bytes are stored in the record. Longer ones take a slot in a pool of their size class.
+- The name index is 128 hash sets, so that one insertion rehashes at most 1/128 of it.
 - Expiry, rebuild scans and commits of more than 1,024 locks run in slices.
+
+[memory-return.md](memory-return.md) explains how memory goes back to the kernel.
+
+## The aim of 256 bytes: missed
+
+One node of `ticketing`, from `/proc/PID/smaps` and the record sizes, in bytes per held lock (one run each):
+
+| Part | Before | After |
+|---|---|---|
+| Requester's lock | 96 | 88 |
+| Master's lock | 32 | 32 |
+| Resource | 72 | 64 |
+| Name index | 19 | 19 |
+| Program and library pages, which every process counts although the host has them once | 68 | 68 |
+| The rest, by subtraction: idle resources, delegations, buffers, stacks, TLS | 22 | 24 |
+| `bytes_per_lock` | 309 | 295 |
+
+The gain came from a name type without alignment, bit-fields, and a union of two members that are never
+valid together. A resource now fills exactly one cache line. Without the shared pages the figure is 227,
+but the benchmark defines it by resident size, and they count.
+
+Not built, because even together they reach only about 270: three holder lists instead of six (12 bytes; an
+adoption holds incompatible modes at once, so the grant rule would need a second path), and rarely used
+members of a lock in a side record (about 16). Shorter inline names would suit only this workload. Dropping
+the library pages from the process would lower the figure and free nothing.
+
+## Long names
+
+The `order-entry` trace has names of 60 to 200 bytes, which cost two heap blocks per lock. **Wrong guess:
+that this slows requests.** The p99 lock time of three interleaved runs was 7.8, 6.3 and 5.1 ms with the
+heap and 6.4, 5.4 and 5.9 ms with pools: no difference. The pools stayed because they return the memory of
+a burst. They exposed that `Assign` and `Register` messages never had their name's size checked.
 
 ## Tried: prefetching
 
