@@ -1,9 +1,10 @@
 // Pool records indexed by resource name.
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <vector>
 
+#include "base/block_cache.hpp"
 #include "base/name.hpp"
 #include "base/name_store.hpp"
 
@@ -41,7 +42,10 @@ class NameTable {
     records_.trim_memory(budget);
     names_.trim_memory(budget);
     for (std::size_t count = 0; count < kTrimmedSegmentCount && !budget.is_spent(); ++count) {
-      Segment& segment = segments_[trim_cursor_++ % kSegmentCount];
+      if (++trim_cursor_ % kSegmentCount == 0) {
+        segment_blocks_.clear();
+      }
+      Segment& segment = segments_[trim_cursor_ % kSegmentCount];
       const std::size_t size = segment.bucket_count() * sizeof(Slot);
       if (size >= kMinMappedSize / 2 && segment.size() < segment.bucket_count() * 3 / 8) {
         segment.rehash(segment.size() * 4 / 3);
@@ -80,7 +84,7 @@ class NameTable {
       return query.tag == slot.tag && query.records[slot.index].name.get_view() == query.name;
     }
   };
-  using Segment = boost::unordered_flat_set<Slot, SlotHash, SlotEquality, PageAllocator<Slot>>;
+  using Segment = boost::unordered_flat_set<Slot, SlotHash, SlotEquality, CachingAllocator<Slot>>;
 
   // The low 16 bits select the directory shard, so they are not uniform within one node.
   static std::size_t get_segment_index(const HashedName& name) {
@@ -90,7 +94,8 @@ class NameTable {
 
   Pool<Record> records_;
   NameStore names_;
-  std::array<Segment, kSegmentCount> segments_;
+  BlockCache segment_blocks_;
+  std::vector<Segment> segments_{kSegmentCount, Segment(CachingAllocator<Slot>(segment_blocks_))};
   std::size_t trim_cursor_ = 0;
 };
 

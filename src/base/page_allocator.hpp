@@ -27,7 +27,7 @@ struct PageAllocator {
 
   PageAllocator() = default;
   template <typename Other>
-  PageAllocator(const PageAllocator<Other>& /*other*/) {}  // NOLINT(google-explicit-constructor)
+  PageAllocator(const PageAllocator<Other>& /*other*/) {}
 
   Value* allocate(std::size_t count) {
     const std::size_t size = count * sizeof(Value);
