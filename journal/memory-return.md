@@ -38,13 +38,36 @@ stalled detection rounds at once, each with its own tables. The peaks of their c
 A process with two engines that took and released 400,000 locks keeps 7% of the peak, and all of it with the
 timed pass disabled (`engine_memory_test`).
 
-SOAK
+## Result
+
+Two audits of 620 s ran side by side on one 32-core host, with `--seed 3 --gap 14` and 32 faults that end no
+process: partitions, pauses, packet loss and delay, and disk stalls. Each had 40 evictions.
+
+| Eight processes, MiB | ecfac2d | 14c9a3f |
+|---|---|---|
+| Before the first fault | 76 to 86 | 73 to 75 |
+| Median of the last third | 88 to 119 | 82 to 86 |
+| Largest growth from the second third to the last | 11% | 3.2% |
+| Largest sample | 141 | 102 |
+| `flat_memory`, which applied to three processes | failed | passed |
+
+The first fault still costs about 5 MiB for good, mostly the heap of the client's sessions. The process that
+rejoined once stayed at 81 to 83 MiB, while those that rejoined 3 to 8 times crept up by about 4 MiB more. In
+short runs the heap arenas of each incarnation's new threads grew like that; the long run did not confirm it.
+
+Through the node socket, a million locks with names of up to 39 bytes took a node from 18 to 265 MiB, and
+24 s after `UNLOCKALL` it had 38. Before, it went to 328 MiB and stayed there.
+
 ## Costs
 
 - One pass stops after 1 MiB. On tables of 0.5 and 5 million names, emptied wholly, by half or all but a random
   1%, its median took 0.1 to 0.3 ms and the longest 0.6 ms. With nothing to do it takes at most 4 µs.
 - The bitmap search is 0.3% of the samples in a profile of `rows`, and the library's samples per request
-  were the same within 2%. ROWS
+  were the same within 2%. Its rate was lower in five of seven interleaved pairs on a shared host, by 5% at
+  the median, with up to 15% between runs of one build. A small cost is therefore not excluded.
+- **A regression that I had missed.** With names that are never reused, Boost's hash set rehashes at the same
+  size again and again, and each rehash had become a mapping, page faults and a TLB shootdown. Local requests in
+  `call_benchmark` fell from 1.02 to 0.84 million a second. The index now keeps one freed block of each size.
 - The detector's large cases were slower in one pair of runs and faster in another. Their longest call
   rose from 1.6–2.0 to 3.4–4.1 ms at 20,000 random waits.
 
