@@ -154,3 +154,12 @@ def test_only_a_disk_outage_may_delay_a_grant(tmp_path, kind, outcome, is_violat
     fault = {"kind": kind, "start": 1, "end": 15, "killed": [], "evictable": []}
     probe = format_request(15_100_000, 1, "PR", 1_000_000, role="probe", outcome=outcome)
     assert ("rebuild_delay" in check_histories(tmp_path, [[probe]], faults=[fault])) == is_violation
+
+
+@pytest.mark.parametrize("outage_end, is_violation", [(15, True), (20, False)])
+def test_disk_outage_before_a_timeout_does_not_excuse_a_grant_after_it(tmp_path, outage_end,
+                                                                       is_violation):
+    fault = {"kind": "disk_pause", "start": 1, "end": outage_end, "killed": [], "evictable": []}
+    request = format_request(20_000_000, 1, "EX", 1_000_000, timeout=15_000_000)
+    violations = check_histories(tmp_path, [[request]], faults=[fault])
+    assert ("timely_withdrawal" in violations) == is_violation

@@ -103,11 +103,16 @@ class Run:
         return (fault for fault in self.faults
                 if fault.start - 1 <= end and start <= fault.end + margin)
 
-    def is_within_limit(self, request: Request, delay: int, limit: int) -> bool:
-        """A disk outage lapses every lease and so withholds grants: it extends a grant's limit."""
+    def is_within_limit(self, request: Request, start_time: int, limit: int) -> bool:
+        """Whether `request` ended within `limit` of its owner's running time after `start_time`.
+
+        A disk outage lapses every lease and so withholds grants. Its part after `start_time`
+        extends a grant's limit.
+        """
+        delay = request.owner.get_running_time(start_time, request.end)
         if delay <= limit or request.outcome != "ok":
             return delay <= limit
-        start, end = map(request.owner.get_unix_time, (request.submit, request.end))
+        start, end = map(request.owner.get_unix_time, (start_time, request.end))
         outage = sum(max(0, min(end, fault.end) - max(start, fault.start))
                      for fault in self.faults if fault.kind in DISK_OUTAGES)
         return delay <= limit + outage * SECOND

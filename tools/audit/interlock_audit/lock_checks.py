@@ -107,7 +107,5 @@ def check_outcomes(report: Report) -> None:
             report.verify("no_false_deadlock", request.outcome != "deadlock", request)
         if request.timeout > 0 or request.cancel:
             due = request.cancel or request.submit + request.timeout
-            lateness = request.owner.get_running_time(due, request.end)
             report.verify("timely_withdrawal",
-                          report.run.is_within_limit(request, lateness, report.get_limit(1)),
-                          request)
+                          report.run.is_within_limit(request, due, report.get_limit(1)), request)

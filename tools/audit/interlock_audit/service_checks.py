@@ -14,9 +14,9 @@ MAX_MEMORY_GROWTH = 1.1
 def check_delays(report: Report) -> None:
     for request in report.run.requests:
         if request.role in ("probe", "cached"):
+            is_timely = report.run.is_within_limit(request, request.submit, report.get_limit(10))
+            report.verify("rebuild_delay", is_timely, request)
             delay = request.owner.get_running_time(request.submit, request.end)
-            report.verify("rebuild_delay",
-                          report.run.is_within_limit(request, delay, report.get_limit(10)), request)
             report.record_duration(f"{request.role} delay", request.owner, request.end, delay)
     for record in report.run.records["statistics"]:
         wait = record.owner.get_running_time(record.time - int(record.fields[1]), record.time)
