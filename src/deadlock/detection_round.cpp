@@ -60,7 +60,12 @@ Task DetectionRound::collect_waits(bool is_complete) {
     co_await collect_omitted_waits();
   }
   auto chunks = std::move(wait_chunks_);
-  table_.reserve_waits(chunks.size() * kMaxChunkSize);
+  // The exact count keeps the tables of a small round on the heap, where they cost no system call.
+  std::size_t wait_count = 0;
+  for (const auto& chunk : chunks) {
+    wait_count += chunk.second.size();
+  }
+  table_.reserve_waits(wait_count);
   for (auto& chunk : chunks) {
     for (const WaitEntry& entry : chunk.second) {
       table_.add_wait(chunk.first, entry);
