@@ -50,6 +50,21 @@ The runtime's threading also changed between the two runs, so the gain is not th
 The first row remains a finding about the product: a client that keeps 400,000 requests in flight
 delayed deadlock resolution past its bound.
 
+The rule was later removed, because it hid the overload from the backend: the product now does the same for
+every application ([overload.md](overload.md)).
+
+## The generator's share of the thread
+
+`perf record` on 8 nodes, in percent of all samples:
+
+| Load | Clock readings | Drawing and formatting names | Executor | History | Total |
+|---|---|---|---|---|---|
+| `rows`, 1,536 sessions | 2.7 | 2.5 | 2.2 | 1.2 | about 9 |
+| `ticketing` at 3x rate | 1.3 | 0.6 | 1.4 | 0.5 | about 4 |
+
+The kernel had 47% and 63%. Nothing was cut: a table for the Zipf draw and one clock reading less would gain about 2% on
+`rows` together, by estimate, and the table would change the names that a seed gives.
+
 ## Faults
 
 Results live in memory shared with the coordinator, so a killed node's transactions still count. Workers
