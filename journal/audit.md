@@ -85,8 +85,9 @@ Both ran on commit ca713b5; docs/audit.md has the figures. Two findings are open
    only the waits of transactions that block somebody, and keep restored waits visible during a rebuild.
 
    Both were done, and three more causes removed; see [deadlock-bound.md](deadlock-bound.md).
-7. **Memory still rises under faults. Open.** Mastership is now even: one process held 245,000 to 255,000
+7. **Memory still rose under faults.** Mastership is now even: one process held 245,000 to 255,000
    resources between faults throughout, yet went from 85 to 128 MiB, in steps. On one host the ratchet
    across rejoins is gone (90 to 117 MiB over 28 minutes), but one process of seven grew by 12%. Pools, name
    tables and the outbox never shrink, so a node keeps the peak of its worst partition. That this is the
-   whole cause is not shown. To try: allocate from the lowest chunk, and unmap chunks that empty.
+   whole cause is not shown. It was not: stalled detection rounds were a second cause.
+   [memory-return.md](memory-return.md) has the accounting, the fixes and a 10-minute run that passes.

@@ -66,8 +66,13 @@ Through the node socket, a million locks with names of up to 39 bytes took a nod
   were the same within 2%. Its rate was lower in five of seven interleaved pairs on a shared host, by 5% at
   the median, with up to 15% between runs of one build. A small cost is therefore not excluded.
 - **A regression that I had missed.** With names that are never reused, Boost's hash set rehashes at the same
-  size again and again, and each rehash had become a mapping, page faults and a TLB shootdown. Local requests in
-  `call_benchmark` fell from 1.02 to 0.84 million a second. The index now keeps one freed block of each size.
+  size again and again, and each rehash had become a mapping, page faults and a TLB shootdown. The index now keeps one freed
+  block of each size. With 200,000 live names, 4 million replacements took 586 page faults instead of 14,471.
+  The report that led to this was a fall from 1.02 to 0.84 million local requests a second in `call_benchmark`,
+  but that case made no more system calls in a long run than in a short one, so it stays unexplained. Afterwards
+  it ran at the rate of a build from before these changes, side by side on a busy host (0.59 million each).
+- **A second one:** every detection round reserved at least 16 KiB, so even the smallest mapped its tables.
+  That slowed the simulator on many threads. A round now reserves the exact count.
 - The detector's large cases were slower in one pair of runs and faster in another. Their longest call
   rose from 1.6–2.0 to 3.4–4.1 ms at 20,000 random waits.
 
