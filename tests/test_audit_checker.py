@@ -100,6 +100,14 @@ PLANTED_VIOLATIONS = {
     "booking_lost": ("booking_durable", [], ["booking 9 0 5"], ["booking 9 0 6"]),
     "value_increment_repeats": ("value_increment_once", [["value_increment 5 row 3 4"]],
                                 ["value_increment 9 row 3 5"], ["value_increment 9 row 3 4"]),
+    "torn_pair": ("value_pair", [], ["value_pair 5 0 7 7", "value_pair 6 0 0 7"],
+                  ["value_pair 5 0 7 8"]),
+    "conflict_after_acknowledged_release": (
+        "outcome", [], [format_request(9, 1, "EX", 5, timeout=-1, outcome="conflict")],
+        [format_request(9, 1, "EX", 5, role="probe", timeout=-1, outcome="conflict")]),
+    "running_transaction_refused": (
+        "admission", [], [format_request(9, 1, "EX", 5, role="refusable", outcome="retryable")],
+        [format_request(9, 1, "EX", 5, role="admitted", outcome="retryable")]),
     "stale_value": ("value_current", [], ["counter 5 0 4 4 -1"], ["counter 5 0 4 4 3"]),
     "value_emptied_under_a_lock": ("value_current", [], ["counter 5 0 4 4 0", "counter 6 0 5 5 5"],
                                    ["counter 5 0 4 4 4", "counter 6 0 4 4 0"]),

@@ -7,7 +7,9 @@ namespace {
 
 using interlock::Mode;
 
-constexpr int kSessionCount = 6;
+constexpr int kSessionCount = 7;
+// The other counters have no value block, because only then is an EX lock prefetched.
+constexpr std::uint64_t kValueCounterCount = 32;
 
 std::string get_counter_name(std::uint64_t index) { return fmt::format("counter/{}", index); }
 
@@ -38,7 +40,9 @@ Task increment_counter(Driver& driver, TrackedLock& lock, std::uint64_t index,
     co_await complete_operation(driver, driver.write_word(base_index + index, word));
   }
   driver.recorder.write_record("booking", read_clock(), index, count);
-  lock.write_value(1, count);
+  if (index < kValueCounterCount) {
+    lock.write_value(1, count);
+  }
   --driver.open_update_count;
 }
 
@@ -47,7 +51,9 @@ Task run_booking(Driver& driver) {
   const bool is_update = driver.draw_below(4) != 0;
   TrackedTransaction transaction(driver);
   TrackedLock& lock = transaction.add_lock(get_counter_name(index), Role::ordered);
-  co_await lock.request_mode({is_update ? Mode::EX : Mode::PR, 5 * kSecond});
+  const Mode mode = is_update ? Mode::EX : Mode::PR;
+  co_await lock.prefetch_lock_at_random(mode);
+  co_await lock.request_mode({mode, 5 * kSecond});
   if (!lock.is_granted()) {
     co_return;
   }
@@ -69,14 +75,9 @@ Task run_session(Driver& driver) {
   }
 }
 
-// An NL lock on each counter keeps its value block for as long as this incarnation lasts.
 Task hold_counter_values(Driver& driver) {
-  for (std::uint64_t index = 0; index < kCounterCount;) {
-    TrackedLock lock(driver, nullptr, get_counter_name(index), Role::probe);
-    co_await lock.request_mode({Mode::NL});
-    index += lock.is_granted() ? 1 : 0;
-    lock.detach_lock();
-    co_await driver.sleep_for(0);
+  for (std::uint64_t index = 0; index < kCounterCount; ++index) {
+    co_await retain_value(driver, get_counter_name(index));
   }
   for (int index = 0; index < kSessionCount; ++index) {
     driver.start_task(run_session(driver));

@@ -62,6 +62,8 @@ class Driver {
   void start_task(Task task);
   // Returns true after a graceful leave, and false when the node was fenced.
   bool run_until_stopped(const std::atomic<bool>& is_stop_requested);
+  // Passes an event of any queue to its lock or task.
+  void dispatch_event(const interlock::Event& event);
 
   Timer sleep_for(Time duration) { return {this, read_clock() + duration, {}}; }
   Timer sleep_at_most(Time limit) { return sleep_for(draw_below(limit)); }
@@ -105,7 +107,6 @@ class Driver {
   Time longest_wait = 0;
 
  private:
-  void dispatch_event(const interlock::Event& event);
   void expire_timers();
   Task record_lease();
   Task record_statistics();

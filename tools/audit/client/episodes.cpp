@@ -18,7 +18,9 @@ enum class Kind : std::uint8_t {
   conversion,  // Two PR holders convert to EX: one victim.
   order,       // The responder requests a lock for which the initiator is already queued.
   joined,      // The responder closes a cycle as a part of the initiator's transaction: one victim.
+  handover,    // The responder try-locks what the initiator has released: no conflict.
 };
+// The kinds that initiate_episode() draws and records.
 constexpr std::array kKindNames = {"ring", "chain", "phantom", "conversion", "order", "joined"};
 
 constexpr int kLevelCount = 3;
@@ -121,6 +123,11 @@ Task close_joined_episode(Driver& driver, TrackedLock& signal, Episode episode) 
   co_await finish_request(driver, lock, episode, 1);
 }
 
+Task close_handover(Driver& driver, Episode episode) {
+  TrackedLock lock(driver, nullptr, episode.get_name(), Role::probe);
+  co_await lock.request_mode({Mode::EX, 0, true});
+}
+
 Task run_responder(Driver& driver, const Workload& workload, int level, int slot) {
   const std::string responder = get_responder_name(driver.incarnation.node, level, slot);
   std::uint64_t previous_id = 0;
@@ -142,6 +149,8 @@ Task run_responder(Driver& driver, const Workload& workload, int level, int slot
     previous_id = episode.id;
     if (episode.kind == Kind::joined) {
       co_await close_joined_episode(driver, signal, episode);
+    } else if (episode.kind == Kind::handover) {
+      co_await close_handover(driver, episode);
     } else if (level == 0) {
       co_await close_episode(driver, transaction, signal, episode);
     } else {
@@ -199,10 +208,13 @@ Task initiate_episode(Driver& driver, const Workload& workload) {
   TrackedTransaction transaction(driver, kind == Kind::joined ? 1 : 0);
   TrackedLock& lock = transaction.add_lock(episode.get_name(),
                                            kind == Kind::conversion ? Role::cyclic : Role::ordered);
-  co_await lock.request_mode({kind == Kind::conversion ? Mode::PR : Mode::EX});
+  const Mode mode = kind == Kind::conversion ? Mode::PR : Mode::EX;
+  co_await lock.prefetch_lock_at_random(mode);
+  co_await lock.request_mode({mode});
   if (!lock.is_granted()) {
     co_return;
   }
+  co_await lock.prefetch_release_at_random();
   if (kind == Kind::order) {
     co_await initiate_order_episode(driver, workload, lock, episode);
   } else if (kind == Kind::joined) {
@@ -213,6 +225,23 @@ Task initiate_episode(Driver& driver, const Workload& workload) {
   if (kind == Kind::conversion) {
     lock.request_mode({Mode::EX, kTimeout});
     co_await finish_request(driver, lock, episode, 0);
+  }
+}
+
+// Neither an acknowledged release nor an unused prefetch may make another node's try-lock conflict.
+Task initiate_handover(Driver& driver, const Workload& workload) {
+  const Episode episode{driver.random(), Kind::handover, 2};
+  TrackedLock lock(driver, nullptr, episode.get_name(), Role::probe);
+  co_await lock.prefetch_lock_at_random(Mode::EX);
+  co_await lock.request_mode({Mode::EX});
+  co_await lock.prefetch_release_at_random();
+  Completion release;
+  lock.release_lock(&release);
+  const bool is_released = co_await release;
+  if (is_released) {
+    co_await lock.prefetch_lock_at_random(Mode::EX);
+    TrackedTransaction caller(driver);
+    co_await call_responder(driver, workload, caller, episode, 0);
   }
 }
 
@@ -227,7 +256,9 @@ Task run_queue_scenario(Driver& driver, const Workload&) {
     if (driver.draw_below(3) == 0) {
       co_await waiter.request_mode({Mode::NL});
     }
-    waiter.request_mode({static_cast<Mode>(1 + driver.draw_below(5))});
+    const auto mode = static_cast<Mode>(1 + driver.draw_below(5));
+    co_await waiter.prefetch_lock_at_random(mode);
+    waiter.request_mode({mode});
     co_await driver.wait_until([&] { return waiter.has_position(); });
   }
   co_await driver.sleep_at_most(2 * kSecond);
@@ -275,14 +306,6 @@ Task run_ddl(Driver& driver, const Workload& workload) {
   co_await driver.sleep_for(20 * kMillisecond);
 }
 
-Task repeat_scenario(Driver& driver, const Workload& workload,
-                     Task (*run_scenario)(Driver&, const Workload&)) {
-  while (true) {
-    co_await driver.sleep_at_most(200 * kMillisecond);
-    co_await run_scenario(driver, workload);
-  }
-}
-
 }  // namespace
 
 void start_episodes(Driver& driver, const Workload& workload) {
@@ -294,6 +317,7 @@ void start_episodes(Driver& driver, const Workload& workload) {
   }
   driver.start_task(repeat_scenario(driver, workload, initiate_episode));
   driver.start_task(repeat_scenario(driver, workload, initiate_episode));
+  driver.start_task(repeat_scenario(driver, workload, initiate_handover));
   driver.start_task(repeat_scenario(driver, workload, run_ddl));
 }
 

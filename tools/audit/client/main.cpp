@@ -16,6 +16,8 @@ bool run_incarnation(interlock::Node node, audit::Recorder& recorder,
   audit::start_bookings(driver);
   audit::start_probes(driver, workload);
   audit::start_episodes(driver, workload);
+  audit::start_scans(driver, workload);
+  audit::start_overloads(driver);
   audit::start_transactions(driver, workload);
   return driver.run_until_stopped(is_stop_requested);
 }

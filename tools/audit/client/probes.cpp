@@ -85,6 +85,7 @@ Task cache_lock(Driver& driver, int index) {
     if (mode == Mode::EX) {
       lock.increment_value();
     }
+    co_await lock.prefetch_release_at_random();
     co_await driver.wait_until([&] { return lock.has_blocking_notice(); },
                                mode == Mode::EX ? Driver::kNoTimeout : kSecond);
     co_await lock.convert_down(Mode::NL);
@@ -99,6 +100,7 @@ Task probe_delay(Driver& driver) {
     co_await lock.request_mode({Mode::PR, driver.draw_below(4) == 0 ? 200 * kMillisecond : 0});
     co_await driver.sleep_at_most(kSecond);
     co_await lock.request_mode({Mode::EX});
+    co_await lock.prefetch_release_at_random();
     Completion release;
     lock.release_lock(&release);
     const bool is_released = co_await release;

@@ -8,7 +8,14 @@ using namespace interlock;
 
 namespace {
 
-constexpr std::array kRoleNames = {"ordered", "cached", "probe", "cyclic"};
+constexpr std::array kRoleNames = {"ordered", "cached", "probe", "cyclic", "admitted", "refusable"};
+
+// A prefetch expires after 100 ms.
+Time draw_prefetch_delay(Driver& driver) {
+  constexpr std::array kLimits = {kMillisecond / 10, 5 * kMillisecond, 20 * kMillisecond,
+                                  20 * kMillisecond, 150 * kMillisecond};
+  return driver.draw_below(kLimits[driver.draw_below(kLimits.size())]);
+}
 
 }  // namespace
 
@@ -40,7 +47,8 @@ TrackedLock::Outcome TrackedLock::request_mode(Request request) {
     check_submission(driver_.queue->request_conversion(id_, request.mode, options, nullptr));
   } else {
     kind_ = "new";
-    register_lock(driver_.queue->request_lock(transaction_, name_, request.mode, options, nullptr));
+    CompletionQueue& queue = request.queue != nullptr ? *request.queue : *driver_.queue;
+    register_lock(queue.request_lock(transaction_, name_, request.mode, options, nullptr));
   }
   return {this};
 }
@@ -58,6 +66,20 @@ TrackedLock::Outcome TrackedLock::adopt_exclusive() {
   kind_ = "adoption";
   register_lock(driver_.queue->adopt_lock(transaction_, name_, Mode::EX, nullptr));
   return {this};
+}
+
+Task TrackedLock::prefetch_lock_at_random(Mode mode) {
+  if (driver_.draw_below(2) == 0) {
+    driver_.check_status(driver_.node.prefetch_lock(name_, mode), "prefetch_lock");
+    co_await driver_.sleep_for(draw_prefetch_delay(driver_));
+  }
+}
+
+Task TrackedLock::prefetch_release_at_random() {
+  if (is_held() && driver_.draw_below(2) == 0) {
+    driver_.check_status(driver_.node.prefetch_release(id_), "prefetch_release");
+    co_await driver_.sleep_for(draw_prefetch_delay(driver_));
+  }
 }
 
 void TrackedLock::begin_request(Request request) {
@@ -107,7 +129,8 @@ void TrackedLock::finish_request(StatusCode status) {
   status_ = status;
   if (status != StatusCode::fenced) {
     driver_.longest_wait = std::max(driver_.longest_wait, end_time_ - submit_time_);
-    const bool is_expected = status == StatusCode::ok || status == StatusCode::retryable ||
+    const bool is_expected = status == StatusCode::ok ||
+                             (status == StatusCode::retryable && role_ != Role::admitted) ||
                              (status == StatusCode::timeout && request_.timeout != 0) ||
                              (status == StatusCode::cancelled && cancel_time_ != 0) ||
                              (status == StatusCode::conflict && request_.no_wait);
@@ -160,12 +183,12 @@ void TrackedLock::detach_lock() {
   held_mode_.reset();
 }
 
-std::optional<std::array<std::uint64_t, 2>> TrackedLock::read_value() {
+std::optional<ValueWords> TrackedLock::read_value() {
   const Result<ValueBlock> value = driver_.node.get_value(id_);
   if (!driver_.check_status(value.get_status(), "get_value") || !value->is_valid) {
     return std::nullopt;
   }
-  std::array<std::uint64_t, 2> words{};
+  ValueWords words{};
   std::memcpy(words.data(), value->bytes.data(), std::min<std::size_t>(value->size, sizeof(words)));
   return words;
 }
@@ -176,14 +199,15 @@ void TrackedLock::write_value(std::uint64_t first, std::uint64_t second) {
   driver_.check_status(driver_.node.set_value(id_, bytes), "set_value");
 }
 
-void TrackedLock::increment_value() {
-  auto [generation, count] = read_value().value_or(std::array<std::uint64_t, 2>{});
+ValueWords TrackedLock::increment_value() {
+  auto [generation, count] = read_value().value_or(ValueWords{});
   if (generation == 0) {
     generation = driver_.random();
   } else {
     driver_.recorder.write_record("value_increment", read_clock(), name_, generation, count);
   }
   write_value(generation, count + 1);
+  return {generation, count + 1};
 }
 
 void TrackedLock::record_episode(std::uint64_t episode, std::string_view kind, int size,

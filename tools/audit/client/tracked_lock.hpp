@@ -13,17 +13,22 @@ namespace audit {
 
 // Tells the checker what the workload's construction guarantees about a request.
 enum class Role : std::uint8_t {
-  ordered,  // Never on a cycle.
-  cached,   // Never on a cycle, and waits only for holders that release on a blocking notice.
-  probe,    // Conflicts with nothing.
-  cyclic,   // Belongs to an episode that may form a cycle.
+  ordered,    // Never on a cycle.
+  cached,     // Never on a cycle, and waits only for holders that release on a blocking notice.
+  probe,      // Conflicts with nothing.
+  cyclic,     // Belongs to an episode that may form a cycle.
+  admitted,   // A probe on a congested queue that overload may not refuse.
+  refusable,  // The first request of a transaction on a congested queue.
 };
 
 struct Request {
   interlock::Mode mode = interlock::Mode::NL;
   Time timeout = 0;  // 0 for none.
   bool no_wait = false;
+  interlock::CompletionQueue* queue = nullptr;  // For a new lock. Null for the Driver's queue.
 };
+
+using ValueWords = std::array<std::uint64_t, 2>;
 
 class TrackedLock {
  public:
@@ -48,16 +53,22 @@ class TrackedLock {
   Outcome adopt_exclusive();
   Outcome await_outcome() { return {this}; }
 
+  // Hints, which must change no outcome. Half of the calls prefetch, and then sleep so that
+  // the next operation finds the prefetch unanswered, answered or expiring.
+  Task prefetch_lock_at_random(interlock::Mode mode);
+  Task prefetch_release_at_random();
+
   void cancel_request();
   // With a `completion`, the release is acknowledged and the caller awaits it.
   void release_lock(Completion* completion = nullptr);
   // Stops tracking. The lock stays held until the incarnation ends.
   void detach_lock();
   // The value block as two words. Empty if the value is invalid, and {0, 0} if it is empty.
-  std::optional<std::array<std::uint64_t, 2>> read_value();
+  std::optional<ValueWords> read_value();
   void write_value(std::uint64_t first, std::uint64_t second);
   // Increments and records the counter in the value block. A lost value starts a new generation.
-  void increment_value();
+  // Returns the generation and the new count.
+  ValueWords increment_value();
   // Records the latest request as the one of `position` in an episode.
   void record_episode(std::uint64_t episode, std::string_view kind, int size, int position);
 

@@ -22,18 +22,7 @@ std::int64_t draw_row(Driver& driver) {
   return static_cast<std::int64_t>(std::exp(exponent(driver.random)));
 }
 
-// Of 100 requests, 2 are try-locks, 4 have a short timeout and 1 is cancelled.
-Task request_row(Driver& driver, TrackedLock& lock, Mode mode) {
-  const std::int64_t percentile = driver.draw_below(100);
-  const bool has_timeout = percentile >= 2 && percentile < 6;
-  const Time timeout = has_timeout ? 1 + driver.draw_below(20 * kMillisecond) : 0;
-  lock.request_mode({mode, timeout, percentile < 2});
-  if (percentile == 6) {
-    co_await driver.sleep_at_most(2 * kMillisecond);
-    lock.cancel_request();
-  }
-  co_await lock.await_outcome();
-}
+Mode draw_mode(Driver& driver) { return kRowModes[driver.draw_below(kRowModes.size())]; }
 
 Task run_transaction(Driver& driver, const Workload& workload) {
   TrackedTransaction transaction(driver);
@@ -56,10 +45,14 @@ Task run_transaction(Driver& driver, const Workload& workload) {
     const bool is_recorded = row % workload.sampling_interval == 0;
     TrackedLock& lock =
         transaction.add_lock(fmt::format("row/{}", row), Role::ordered, is_recorded);
-    const Mode mode = kRowModes[driver.draw_below(kRowModes.size())];
-    co_await request_row(driver, lock, mode);
+    const Mode mode = draw_mode(driver);
+    if (is_recorded) {
+      // One prefetch in 4 is for a random mode.
+      co_await lock.prefetch_lock_at_random(driver.draw_below(4) == 0 ? draw_mode(driver) : mode);
+    }
+    co_await request_with_random_options(driver, lock, mode);
     if (lock.is_granted() && mode == Mode::PW) {
-      co_await request_row(driver, lock, Mode::EX);
+      co_await request_with_random_options(driver, lock, Mode::EX);
     }
     if (lock.is_held() && is_recorded && mode >= Mode::PW) {
       lock.increment_value();

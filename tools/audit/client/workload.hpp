@@ -16,7 +16,7 @@ struct Workload {
 };
 
 // Word indexes of the disk. The checker reads the same layout from the image.
-inline constexpr std::uint64_t kCounterCount = 32;
+inline constexpr std::uint64_t kCounterCount = 40;
 inline constexpr std::uint64_t kPrimaryIndex = 0;
 inline constexpr std::uint64_t kMirrorIndex = 512;
 inline constexpr std::uint64_t kBeaconIndex = 1024;  // Plus the incarnation number.
@@ -31,6 +31,18 @@ void start_episodes(Driver& driver, const Workload& workload);
 void start_bookings(Driver& driver);
 // Long-held locks, cached locks, the fence's beacon, and uncontended requests.
 void start_probes(Driver& driver, const Workload& workload);
+// Scans that make the node read ahead, and writers of the same names.
+void start_scans(Driver& driver, const Workload& workload);
+// Short overloads of a second completion queue.
+void start_overloads(Driver& driver);
+
+// Runs `run_scenario` forever, with pauses of up to 200 ms.
+Task repeat_scenario(Driver& driver, const Workload& workload,
+                     Task (*run_scenario)(Driver&, const Workload&));
+// Takes an NL lock, which keeps the value block of `name` for as long as this incarnation lasts.
+Task retain_value(Driver& driver, std::string name);
+// Of 100 requests, 2 are try-locks, 4 have a short timeout and 1 is cancelled.
+Task request_with_random_options(Driver& driver, TrackedLock& lock, interlock::Mode mode);
 
 // Reads and records the beacon of an incarnation that the cluster treats as departed. That
 // incarnation must never write a later one.

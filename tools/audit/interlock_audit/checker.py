@@ -9,7 +9,8 @@ from .report import Report
 
 # A run that gives one of these checks no case proves nothing about it, and fails.
 REQUIRED_CHECKS = ("exclusion", "order", "order_by_value", "one_victim", "deadlock_time",
-                   "booking_once", "value_increment_once", "retention", "rebuild_delay", "rejoin")
+                   "booking_once", "value_increment_once", "retention", "rebuild_delay", "rejoin",
+                   "value_pair", "admission")
 
 
 def check_run(directory: Path, has_shared_clock: bool, time_scale: float = 1) -> Report:
@@ -20,8 +21,10 @@ def check_run(directory: Path, has_shared_clock: bool, time_scale: float = 1) ->
     lock_checks.check_outcomes(report)
     episode_checks.check_episodes(report)
     data_checks.check_counters(report)
+    data_checks.check_value_pairs(report)
     data_checks.check_beacons(report)
     service_checks.check_delays(report)
+    service_checks.check_admission(report)
     service_checks.check_membership(report)
     service_checks.check_memory(report)
     for check in REQUIRED_CHECKS:

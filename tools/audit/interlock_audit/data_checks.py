@@ -36,6 +36,14 @@ def check_counters(report: Report) -> None:
             seen_values.add((record.owner, index))
 
 
+def check_value_pairs(report: Report) -> None:
+    """Both blocks of a pair are written together, so their holder reads equal values."""
+    for record in report.run.records["value_pair"]:
+        _, first, second = map(int, record.fields)
+        if EMPTY_VALUE not in (first, second):
+            report.verify("value_pair", first == second, record)
+
+
 def check_beacons(report: Report) -> None:
     """No incarnation writes after its recovery began, or after one of its locks was regranted."""
     confirmed: defaultdict[int, int] = defaultdict(int)

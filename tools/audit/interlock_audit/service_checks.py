@@ -13,15 +13,25 @@ MAX_MEMORY_GROWTH = 1.1
 
 def check_delays(report: Report) -> None:
     for request in report.run.requests:
-        if request.role in ("probe", "cached"):
+        if request.role in ("probe", "cached", "admitted", "refusable"):
             is_timely = report.run.is_within_limit(request, request.submit, report.get_limit(10))
             report.verify("rebuild_delay", is_timely, request)
+        if request.role in ("probe", "cached"):  # The client itself delays the other two.
             delay = request.owner.get_running_time(request.submit, request.end)
             report.record_duration(f"{request.role} delay", request.owner, request.end, delay)
     for record in report.run.records["statistics"]:
         wait = record.owner.get_running_time(record.time - int(record.fields[1]), record.time)
         report.verify("progress", wait <= report.get_limit(30), record)
         report.record_duration("any wait", record.owner, record.time, wait)
+
+
+def check_admission(report: Report) -> None:
+    """Overload refuses only new transactions, and only while it lasts. A rebuild may refuse any."""
+    for request in report.run.requests:
+        if request.role == "admitted":
+            start, end = map(request.owner.get_unix_time, (request.submit, request.end))
+            report.verify("admission", request.outcome != "retryable" or any(
+                report.run.find_faults(start, end, margin=3 * report.time_scale)), request)
 
 
 def is_ending_explained(report: Report, incarnation: Incarnation) -> bool:
@@ -82,6 +92,9 @@ def summarize_load(report: Report) -> None:
         "median live resources between faults": statistics.median_low(
             [resources[second] for second in quiet_seconds] or [0]),
         "recorded outcomes": dict(Counter(request.outcome for request in run.requests)),
+        "transactions refused in deliberate overloads": sum(
+            request.outcome == "retryable" and request.role == "refusable"
+            for request in run.requests),
         "incarnations": dict(Counter(incarnation.ending for incarnation in run.incarnations)),
         "repaired bookings": len(run.records["repair"]),
         "longest client stall without a fault, s": max(
