@@ -238,6 +238,9 @@ void LockQueues::notify_blockers(const QueueHeads& heads, PoolIndex requester, M
 
 void LockQueues::defer(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
   insert_request(heads, lock, request, 0);
+  if (can_wait(lock, request)) {
+    contentions_[heads.contention].deferred_modes |= get_mode_bit(request.mode);
+  }
 }
 
 bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
@@ -246,26 +249,23 @@ bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
 }
 
 void LockQueues::postpone(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
-  if (!can_wait(lock, request)) {
+  if (!can_wait(lock, request) || can_grant(heads, lock, request.mode)) {
     defer(heads, lock, request);
-  } else if (can_grant(heads, lock, request.mode)) {
-    defer(heads, lock, request);
-    contentions_[heads.contention].postponed_modes |= get_mode_bit(request.mode);
   } else {
-    enqueue_postponed(heads);
+    enqueue_deferred(heads);
     enqueue(heads, lock, request);
   }
 }
 
-void LockQueues::enqueue_postponed(QueueHeads& heads) {
+void LockQueues::enqueue_deferred(QueueHeads& heads) {
   if (!has_requests(heads) ||
-      std::exchange(contentions_[heads.contention].postponed_modes, 0) == 0) {
+      std::exchange(contentions_[heads.contention].deferred_modes, 0) == 0) {
     return;
   }
-  std::vector<PendingRequest> postponed;
+  std::vector<PendingRequest> deferred;
   contentions_[heads.contention].deferred.visit_all(
-      requests_, [&](PoolIndex pending) { postponed.push_back(requests_[pending]); });
-  for (const PendingRequest& pending : postponed) {
+      requests_, [&](PoolIndex pending) { deferred.push_back(requests_[pending]); });
+  for (const PendingRequest& pending : deferred) {
     if (can_wait(pending.lock, pending.request)) {
       withdraw_request(heads, pending.lock);
       enqueue(heads, pending.lock, pending.request);
@@ -285,8 +285,8 @@ std::optional<PendingRequest> LockQueues::take_deferred(QueueHeads& heads) {
 void LockQueues::restore_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode) {
   set_held_mode(heads, lock, mode);
   if (has_requests(heads) &&
-      (contentions_[heads.contention].postponed_modes & get_conflict_mask(mode)) != 0) {
-    enqueue_postponed(heads);
+      (contentions_[heads.contention].deferred_modes & get_conflict_mask(mode)) != 0) {
+    enqueue_deferred(heads);
   }
   notify_holder(heads, lock);
 }
@@ -296,7 +296,7 @@ void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest 
   reserve_sequences(sequence);
   insert_request(heads, lock, request, sequence);
   notify_blockers_of_new_request(heads, lock, request.mode);
-  enqueue_postponed(heads);
+  enqueue_deferred(heads);
 }
 
 void LockQueues::sort_queue(RequestList& queue) {

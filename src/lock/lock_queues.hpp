@@ -95,6 +95,8 @@ class LockQueues {
   // For a resource that must not grant yet. Defers the request as long as none is blocked, and
   // otherwise queues all that can wait, in arrival order, so that their deadlocks can be found.
   void postpone(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  // Queues each deferred request that can wait, in arrival order. Try-locks stay deferred.
+  void enqueue_deferred(QueueHeads& heads);
   // Removes and returns the oldest deferred request.
   std::optional<PendingRequest> take_deferred(QueueHeads& heads);
 
@@ -155,7 +157,7 @@ class LockQueues {
     RequestList converting;
     RequestList waiting;
     RequestList deferred;
-    ModeMask postponed_modes = 0;  // Covers the postponed requests that can wait.
+    ModeMask deferred_modes = 0;  // Covers the deferred requests that can wait.
     std::array<std::uint32_t, kModeCount> converting_counts{};  // By requested mode.
     std::array<std::uint32_t, kModeCount> waiting_counts{};
   };
@@ -164,7 +166,6 @@ class LockQueues {
   PoolIndex insert_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                            std::uint64_t sequence);
   bool can_wait(PoolIndex lock, ModeRequest request) const;
-  void enqueue_postponed(QueueHeads& heads);
   void notify_blockers_of_new_request(const QueueHeads& heads, PoolIndex lock, Mode mode);
   void sort_queue(RequestList& queue);
   void report_queued(const Contention& contention, PoolIndex pending);

@@ -74,8 +74,8 @@ void Master::handle(MemberId sender, const UpdateMessage& message) {
   }
   serve_requests(resource_index);
   queues_.notify_holder(resource.queues, lock);
-  if (message.request && !is_acknowledgement) {
-    admit_request(resource, lock, *message.request);
+  if (message.request && !is_acknowledgement && !admit_request(resource, lock, *message.request)) {
+    serve_requests(resource_index);
   }
   finish_operation(resource_index);
 }
@@ -262,6 +262,9 @@ void Master::serve_slice(Resource& resource, std::uint32_t max_count) {
   }
   if (resource.is_recalling && !queues_.has_recallable_lock(resource.queues)) {
     resource.is_recalling = false;
+  }
+  if (awaits_only_departed_nodes(resource)) [[unlikely]] {
+    queues_.enqueue_deferred(resource.queues);
   }
   std::uint32_t count = queues_.grant_queued(resource.queues, max_count);
   for (; count < max_count && !resource.is_recalling; ++count) {

@@ -12,7 +12,8 @@ namespace interlock {
 // A frozen resource grants nothing, but queues blocked requests and sends notices. Any other
 // request is deferred, with no position, while its resource is frozen or recalling. Delegations and
 // upgrade rights are recallable locks, given only while no request is pending and recalled before
-// one is queued. So no local grant ever overtakes a queued request.
+// one is queued, unless their owner's lease has ended. So no local grant ever overtakes a queued
+// request.
 //
 // A long queue is granted in slices, and requests that arrive meanwhile are deferred too. So they
 // get the same answers as if the whole queue had been granted at once.
@@ -44,6 +45,8 @@ class Master final : private QueueListener {
   // The steps of a rebuild, in master_rebuild.cpp. install_view() starts to withdraw departed
   // nodes' requests. resume_granting() starts to purge their locks and to unfreeze resources.
   void install_view(bool has_lost_member);
+  // Called between the two, once every departed node's lease has expired.
+  void begin_recovery();
   void resume_granting();
   // Needs every member's highest sequence before the epoch's first frozen resource is created.
   void reserve_sequences(std::uint64_t sequence) { queues_.reserve_sequences(sequence); }
@@ -98,7 +101,8 @@ class Master final : private QueueListener {
   bool has_departed_holder(const Resource& resource, ModeMask modes,
                            NodeMask silent_nodes = 0) const;
   std::vector<PoolIndex> list_movable_locks(const Resource& resource) const;
-  void withdraw_departed_request(PoolIndex pending);
+  bool awaits_only_departed_nodes(const Resource& resource) const;
+  void revisit_request(PoolIndex pending);
   void purge_departed_lock(PoolIndex lock);
   void unfreeze_resource(PoolIndex resource);
 
@@ -114,8 +118,9 @@ class Master final : private QueueListener {
   SlicePacer serving_pacer_;
 
   std::deque<PoolIndex> frozen_resources_;
+  bool is_recovering_ = false;  // From begin_recovery() until resume_granting() or a new view.
   bool is_granting_resumed_ = false;
-  ScanCursor withdrawal_cursor_;
+  ScanCursor request_cursor_;
   ScanCursor purge_cursor_;
 };
 

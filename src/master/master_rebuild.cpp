@@ -131,24 +131,47 @@ bool Master::relinquish_resource(PoolIndex resource_index) {
 
 void Master::install_view(bool has_lost_member) {
   is_granting_resumed_ = false;
+  is_recovering_ = false;
   if (has_lost_member) {
-    withdrawal_cursor_ = 0;
+    request_cursor_ = 0;
     purge_cursor_ = 0;
   }
 }
 
-void Master::resume_granting() { is_granting_resumed_ = true; }
+void Master::begin_recovery() {
+  is_recovering_ = true;
+  if (purge_cursor_) {
+    request_cursor_ = 0;
+  }
+}
+
+void Master::resume_granting() {
+  is_recovering_ = false;
+  is_granting_resumed_ = true;
+}
+
+// A departed node never answers its recall, and its locks last until the recovery handler ends. It
+// no longer grants locally, so requests can have their positions, and their deadlocks be found.
+bool Master::awaits_only_departed_nodes(const Resource& resource) const {
+  if (!is_recovering_ || !resource.is_recalling) {
+    return false;
+  }
+  bool awaits_member = false;
+  queues_.visit_recallable(resource.queues, [&](PoolIndex lock) {
+    awaits_member = awaits_member || context_.view.contains(queues_.get_locks()[lock].owner);
+  });
+  return !awaits_member;
+}
 
 bool Master::has_background_work() const {
-  return withdrawal_cursor_ ||
-         (is_granting_resumed_ && (purge_cursor_ || !frozen_resources_.empty()));
+  return request_cursor_ || (is_granting_resumed_ && (purge_cursor_ || !frozen_resources_.empty()));
 }
 
 void Master::run_slice() {
-  if (withdrawal_cursor_) {
-    withdrawal_cursor_ = queues_.get_requests().scan(
-        *withdrawal_cursor_, context_.slice_size,
-        [this](PoolIndex pending) { withdraw_departed_request(pending); });
+  if (request_cursor_) {
+    request_cursor_ =
+        queues_.get_requests().scan(*request_cursor_, context_.slice_size,
+                                    [this](PoolIndex pending) { revisit_request(pending); });
     return;
   }
   if (!is_granting_resumed_) {
@@ -165,14 +188,17 @@ void Master::run_slice() {
   }
 }
 
-void Master::withdraw_departed_request(PoolIndex pending_index) {
+// Withdraws the request of a departed node, and serves one whose recall may await such a node.
+void Master::revisit_request(PoolIndex pending_index) {
   const PendingRequest pending = queues_.get_requests()[pending_index];
   const MasterLock record = queues_.get_lock(pending.lock);
   if (!context_.view.contains(record.owner)) {
     refuse_request(resources_[record.resource], pending.lock, pending.request);
-    serve_requests(record.resource);
-    finish_operation(record.resource);
+  } else if (!resources_[record.resource].is_recalling) {
+    return;
   }
+  serve_requests(record.resource);
+  finish_operation(record.resource);
 }
 
 void Master::purge_departed_lock(PoolIndex lock) {

@@ -99,6 +99,7 @@ void Rebuild::enter_phase(RebuildPhase phase) {
       roles_.master.get_resources().set_erasure_allowed(true);
       break;
     case RebuildPhase::recovering:
+      roles_.master.begin_recovery();
       roles_.requester.allow_adoptions();
       start_recoveries();
       break;

@@ -92,6 +92,36 @@ TEST_F(HungRecoveryTest, BreaksConversionDeadlockOnAFrozenResource) {
   expect_one_victim_after(50ms);
 }
 
+// Node 0 masters the table. The failed node has a reservation on it, and so never answers a recall.
+class UnansweredRecallTest : public HungRecoveryTest {
+ protected:
+  static constexpr std::string_view kTable = "@0/table";
+
+  UnansweredRecallTest() {
+    cluster_.acquire_lock(first_, "@0/row", Mode::EX);
+    cluster_.acquire_lock(second_, kTable, Mode::PR);
+    cluster_.get_client().prefetch_lock(cluster_.get_member(kMaster), kTable, Mode::PR);
+    cluster_.run_for(20ms);
+    injector_.crash_node(kMaster, true);
+  }
+
+  void close_cycle() {
+    requests_ = {&cluster_.request_lock(first_, kTable, Mode::EX),
+                 &cluster_.request_lock(second_, "@0/row", Mode::EX)};
+  }
+};
+
+TEST_F(UnansweredRecallTest, BreaksCycleThatClosedBeforeTheLeaseExpired) {
+  close_cycle();
+  expect_one_victim_after(500ms);
+}
+
+TEST_F(UnansweredRecallTest, BreaksCycleThatClosesDuringTheRecovery) {
+  cluster_.run_for(1s);
+  close_cycle();
+  expect_one_victim_after(50ms);
+}
+
 // Each slice visits one record, and runs 4 ms after the previous one.
 class SlowLoopTest : public RebuildDeadlockTest {
  protected:
