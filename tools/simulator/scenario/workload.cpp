@@ -10,6 +10,8 @@ constexpr std::size_t kMaxCachedLockCount = 8;
 constexpr std::size_t kMaxLocksPerPart = 8;
 constexpr std::size_t kMaxPartCount = 3;
 constexpr Duration kMaxDrainTime = 30s;
+// Shorter than the time within which the checkers expect an answer.
+constexpr Duration kMaxCongestionTime = 1ms;
 
 bool has_pending_request(const ClientTransaction* part) {
   return std::any_of(part->locks.begin(), part->locks.end(),
@@ -166,6 +168,8 @@ void Workload::run_operation(Operation operation, Session& session, ClientTransa
       const NameProfile& name = draw_name(get_node(part.owner));
       return client_.prefetch_lock(part.owner, name.name, draw_mode(name));
     }
+    case Operation::congest_queue:
+      return client_.congest_queue(part.owner, random_.draw_duration({}, kMaxCongestionTime));
     case Operation::abort_transaction:
       return client_.abort_transaction(part);
     case Operation::describe_transaction:
@@ -223,6 +227,9 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
   const bool has_lock = std::any_of(part.locks.begin(), part.locks.end(), [&](const auto* lock) {
     return lock->model->resource->name == name.name;
   });
+  if (random_.draw_chance(profile_.prefetch_percent)) {
+    client_.prefetch_lock(part.owner, name.name, mode);
+  }
   if (operation == Operation::request_cached_lock && cached_locks_.size() < kMaxCachedLockCount) {
     if (ClientLock* lock = client_.request_lock(node, nullptr, name.name, mode, options)) {
       add_cached_lock(*lock);

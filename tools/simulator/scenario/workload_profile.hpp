@@ -29,6 +29,7 @@ enum class Operation : std::uint8_t {
   describe_transaction,
   prefetch_lock,
   prefetch_release,
+  congest_queue,
   use_stale_lock,
 };
 
@@ -53,6 +54,8 @@ struct WorkloadProfile {
   std::uint32_t timeout_percent = 0;
   std::uint32_t acknowledge_percent = 0;
   std::uint32_t invalidate_percent = 0;
+  // The chance that a request directly follows its prefetch.
+  std::uint32_t prefetch_percent = 0;
   // The longest intervals between two operations.
   Duration burst_interval{};
   Duration idle_interval{};

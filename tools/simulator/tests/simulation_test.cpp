@@ -24,7 +24,7 @@ const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverag
     {"operation",
      {"abort_transaction", "adopt_lock", "attach_lock", "cancel_request", "complete_recovery",
       "detach_lock", "locate", "release_lock", "request_at_least", "convert_down", "convert_up",
-      "set_value", "prefetch_lock", "prefetch_release"}},
+      "set_value", "prefetch_lock", "prefetch_release", "set_queue_congested"}},
     {"outcome",
      {"cancelled", "conflict", "deadlock", "fenced", "granted", "refused_at_limit", "retryable",
       "timeout"}},
