@@ -31,8 +31,14 @@ TEST_F(SendQueueTest, SendsAcceptedBytesWhenClosed) {
   expect_delivery();
 }
 
+// However slowly the buffer fills, only a corrupt stream causes a second connection.
+class FullSocketTest : public SendQueueTest {
+ protected:
+  FullSocketTest() { client_.config.timing.stall_timeout = 1h; }
+};
+
 // The proxy reads nothing until the end, so the socket's buffer fills.
-TEST_F(SendQueueTest, ReturnsBytesOfShortSendToConnection) {
+TEST_F(FullSocketTest, ReturnsBytesOfShortSendToConnection) {
   int send_count = 0;
   for (int index = 0; index < 2000; ++index) {
     send_payload(client_, std::to_string(index) + std::string(10'000, '.'));
