@@ -1,5 +1,6 @@
 """Partitions and resets under load, with each process in a network namespace of its own."""
 
+import contextlib
 import subprocess
 import time
 
@@ -51,31 +52,33 @@ def test_partition_evicts_exactly_the_losers_which_rejoin_after_it_heals(partiti
         check.load.wait_for_commits(NODE_IDS)
 
 
-@pytest.mark.parametrize("partition", ["four_four", "one_link"])
-def test_losers_do_not_rejoin_until_the_partition_heals(partition):
+@contextlib.contextmanager
+def run_lasting_partition(partition):
+    """Runs the `with` block once the losers know of their fence. Then they must rejoin."""
     links, victim_ids = PARTITIONS[partition]
     with (start_fault_cluster(8, has_network=True) as cluster,
           check_survival(cluster, victim_ids) as check):
-        cluster.network.block(links, VERDICTS["drop"])
+        cluster.network.block(links, DROP)
         check.wait_for_takeover()
         check.wait_for_fence_notices()
-        epoch = cluster.get_info(check.survivor_ids[0])["epoch"]
-        time.sleep(4)  # Twice the first rejoin delay.
-        assert cluster.get_info(check.survivor_ids[0])["epoch"] == epoch
+        yield cluster, check, victim_ids
         cluster.network.heal()
         cluster.wait_for_members(NODE_IDS)
         check.load.wait_for_commits(NODE_IDS)
 
 
 @pytest.mark.parametrize("partition", ["four_four", "one_link"])
+def test_losers_do_not_rejoin_until_the_partition_heals(partition):
+    with run_lasting_partition(partition) as (cluster, check, _):
+        epoch = cluster.get_info(check.survivor_ids[0])["epoch"]
+        time.sleep(4)  # Twice the first rejoin delay.
+        assert cluster.get_info(check.survivor_ids[0])["epoch"] == epoch
+
+
+@pytest.mark.parametrize("partition", ["four_four", "one_link"])
 def test_losers_that_are_admitted_while_the_partition_persists_displace_nobody(partition):
     """`interlock admit` skips the probes, so each loser rejoins into the partition."""
-    links, victim_ids = PARTITIONS[partition]
-    with (start_fault_cluster(8, has_network=True) as cluster,
-          check_survival(cluster, victim_ids) as check):
-        cluster.network.block(links, VERDICTS["drop"])
-        check.wait_for_takeover()
-        check.wait_for_fence_notices()
+    with run_lasting_partition(partition) as (cluster, check, victim_ids):
         for victim_id in victim_ids:
             subprocess.run([*cluster.network.hosts[DISK].prefix, cluster.binary, "admit",
                             str(victim_id), "--config", cluster.config_file],
@@ -84,9 +87,6 @@ def test_losers_that_are_admitted_while_the_partition_persists_displace_nobody(p
                                for victim_id in victim_ids),
                    f"nodes {victim_ids} have rejoined and have been evicted again")
         check.load.wait_for_commits(check.survivor_ids, count=50)
-        cluster.network.heal()
-        cluster.wait_for_members(NODE_IDS)
-        check.load.wait_for_commits(NODE_IDS)
 
 
 def test_losers_that_rejoin_while_the_partition_persists_displace_nobody():
