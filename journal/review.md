@@ -71,3 +71,62 @@ lasting partition. A new test forces that rejoin with `interlock admit`.
 Merged: two histograms, two listeners, two copies of raising the descriptor limit, three decimal
 parsers and two keyword comparisons. `requester.cpp` had three jobs, and is now three files. A scan
 for names that are declared and never used found one accessor in the transport.
+
+## Second review: prefetches, slices, the gate and the send thread
+
+It covers the changes since commit ecfac2d. Each test below fails without its fix.
+
+| Fault | Cause | Fix and test |
+|---|---|---|
+| A stale value block was returned as valid. | PW is compatible with CR, so a PW reservation recalled no delegation or reservation in CR. Those kept handing out the empty value after the first write. | A writer's reservation is refused beside any recallable lock. `PrefetchedWriterTest`. |
+| A deadlock lasted as long as the recovery handler. | A request that awaits a recall has no position, and a failed node never answers. Delegations had this fault before; read-ahead widens it. | Such requests are queued once the failed node's lease has expired. Try-locks stay deferred, so an unused delegation still causes no conflict. `UnansweredRecallTest`. |
+| New transactions waited forever. | `take_events()` drained a congested queue without reopening the gate, and the queue's descriptor then gave no reason to poll. | It ends the congestion. `TakingEventsWithoutPollEndsCongestion`. |
+| The simulator got 2.4 cores from 20 threads: 8,000 seeds did not end in 55 s. | Each detection round reserved room for whole chunks, so even the smallest mapped and unmapped its tables. | It reserves the exact count. 3,000 seeds take 2.0 s. No test asserts this speed. |
+
+The first and third were found by reading. The random schedules had missed the first, because a
+request rarely matched an earlier prefetch, and they never reached the gate. Now a request may follow
+its own prefetch, and queues are congested for up to 1 ms. Without the first fix, 3 of CTest's 5,000
+seeds then fail. The second fault was 1 seed of the next 30,000. The schedules still never trigger
+read-ahead or the gate's refusals, which only scripted tests and the audit cover.
+
+Left as it is:
+
+- After a short `send()` of the send thread, the rest waits for the connection's next output, at
+  worst a heartbeat.
+- When the gate reopens for an application that waits on the queue's descriptor, its requests can
+  wait for the next input or timer, at worst a lease renewal.
+- `admin::LockEntry` repeats the fields of `LockDescription`. One is a wire format that owns its
+  strings, and the other a view that a scan filters without allocating.
+
+The three hand-written eventfd wake-ups are now `posix::EventDescriptor`.
+
+### Checks that were changed
+
+No test or check was removed.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `NameTableTest.MatchesOrderedMap` | Names of up to 255 bytes instead of 44. | Stricter. |
+| `PoolTest.ScansLiveRecordsInSlices` | Expects the lowest free index, not the last one freed. | As strict, for the new contract. |
+| `DirectoryTest.OrphansOnlyNamesOfDepartedMaster` | A departed master's name is `unknown` until registration ends. | Stricter: it asserts both states. |
+| `RandomFaultTest` | Six parts. | The same 2,000 seeds. |
+| `SoundnessTest` | Four parts, each with more than 125 verified victims instead of 500 in all. | The same 20 seeds, and at least as strict. |
+| `SHARDS` in CTest | Several processes share one program's tests. | Each test still runs once. |
+| Fake wait source | Classifies plain waits, and the detector always filters them. | As strict. Small reports without the filter are left to the simulator and the multi-process tests. |
+| Queue driver, request monitor, open loop, transport fixture and fuzzer | Follow changed signatures. | The same assertions. |
+| Simulator: `deadlock` | A slow recovery handler no longer excuses a cycle. | Stricter. It exposed the second fault. |
+| Simulator: coverage; message fuzzer | More required operations and message types. | Stricter. |
+| Audit | Adds `value_pair` and `admission`, and bounds the delay of two more roles. | Stricter. |
+| `ReturnsBytesOfShortSendToConnection` | It failed under ThreadSanitizer: filling the buffer outlasted the 200 ms stall timeout, and a reconnection is then right. That timeout is now off in this test. | As strict: a corrupt stream still causes a second connection. |
+| Two tests of a lasting partition | Share their set-up. | The same steps. |
+
+### A disk outage in the audit's time limits
+
+The audit extends a grant's limit by the length of a disk outage. That is no looser than the contract.
+The requirement bounds the delay of a rebuild, and the design says that a lapsed lease delays grants,
+that it is checked at the hand-over, and that a disk outage evicts nobody. No other outcome gets the
+extension, so a timeout, a cancel and `retryable` must still be on time.
+
+One use was looser than it must be. `timely_withdrawal` measures from the timeout or the cancel, but
+it counted the outage from the request's start. So an outage that had ended before the timeout excused
+a grant long after it. Only the part after the timeout counts now.
