@@ -22,6 +22,16 @@ std::int64_t read_resident_bytes() {
   return resident_pages * sysconf(_SC_PAGESIZE);
 }
 
+// Resumes a bounded number of tasks, so that events are never far behind.
+void expire_timers(std::priority_queue<Driver::Timer>& timers) {
+  const Time now = read_clock();
+  for (int count = 0; count < 128 && !timers.empty() && timers.top().deadline <= now; ++count) {
+    const std::coroutine_handle<> waiter = timers.top().waiter;
+    timers.pop();
+    waiter.resume();
+  }
+}
+
 }  // namespace
 
 bool DiskOperation::await_ready() {
@@ -88,7 +98,8 @@ bool Driver::run_until_stopped(const std::atomic<bool>& is_stop_requested) {
     for (const Event& event : std::span(events).first(count)) {
       dispatch_event(event);
     }
-    expire_timers();
+    expire_timers(priority_timers_);
+    expire_timers(timers_);
   }
   const NodeStatus status = node.get_status();
   if (status.state == NodeState::failed) {
@@ -109,16 +120,6 @@ void Driver::dispatch_event(const Event& event) {
     entry->second->handle_event(event);
   } else if (event.type == EventType::granted || event.type == EventType::failed) {
     recorder.write_record("error", read_clock(), "outcome_for_unknown_lock");
-  }
-}
-
-// Resumes a bounded number of tasks, so that events are never far behind.
-void Driver::expire_timers() {
-  const Time now = read_clock();
-  for (int count = 0; count < 128 && timers_.top().deadline <= now; ++count) {
-    const std::coroutine_handle<> waiter = timers_.top().waiter;
-    timers_.pop();
-    waiter.resume();
   }
 }
 

@@ -46,11 +46,12 @@ class Driver {
     Driver* driver;
     Time deadline;
     std::coroutine_handle<> waiter;
+    bool has_priority = false;
 
     bool await_ready() const { return false; }
     void await_suspend(std::coroutine_handle<> handle) {
       waiter = handle;
-      driver->timers_.push(*this);
+      (has_priority ? driver->priority_timers_ : driver->timers_).push(*this);
     }
     void await_resume() const {}
     bool operator<(const Timer& other) const { return deadline > other.deadline; }
@@ -67,6 +68,8 @@ class Driver {
 
   Timer sleep_for(Time duration) { return {this, read_clock() + duration, {}}; }
   Timer sleep_at_most(Time limit) { return sleep_for(draw_below(limit)); }
+  // Resumes before every ordinary timer, which can be late on a saturated host.
+  Timer sleep_with_priority(Time duration) { return {this, read_clock() + duration, {}, true}; }
   // Evaluates `predicate` every 5 ms, until it is true or `timeout` has passed.
   template <typename Predicate>
   Task wait_until(Predicate predicate, Time timeout = kNoTimeout) {
@@ -107,11 +110,11 @@ class Driver {
   Time longest_wait = 0;
 
  private:
-  void expire_timers();
   Task record_lease();
   Task record_statistics();
 
   std::priority_queue<Timer> timers_;
+  std::priority_queue<Timer> priority_timers_;
   std::vector<Task> tasks_;
 };
 

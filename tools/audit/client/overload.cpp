@@ -31,7 +31,7 @@ class Overload {
   }
 
   void poll_events(std::size_t max_count) {
-    std::array<interlock::Event, kBacklogSize> events;
+    std::array<interlock::Event, 2 * kBacklogSize> events;
     const std::size_t count = queue_.poll(std::span(events).first(max_count), {});
     for (const interlock::Event& event : std::span(events).first(count)) {
       driver_.dispatch_event(event);
@@ -39,10 +39,10 @@ class Overload {
   }
 
   Task await_outcomes() {
-    return driver_.wait_until([this] {
-      poll_events(kBacklogSize);
-      return std::ranges::none_of(locks_, &TrackedLock::is_pending);
-    });
+    while (std::ranges::any_of(locks_, &TrackedLock::is_pending)) {
+      poll_events(2 * kBacklogSize);
+      co_await driver_.sleep_with_priority(kMillisecond);
+    }
   }
 
  private:
@@ -65,7 +65,7 @@ Task run_overload(Driver& driver, CompletionQueue& queue) {
     overload.request_lock(running, Role::admitted);
     overload.request_lock(overload.begin_transaction(), Role::refusable,
                           driver.draw_below(4) == 0 ? 50 * kMillisecond : 0);
-    co_await driver.sleep_for(kPollInterval);
+    co_await driver.sleep_with_priority(kPollInterval);
   }
   co_await overload.await_outcomes();
   co_await driver.sleep_for(kOverloadEndDelay);
