@@ -83,6 +83,8 @@ def summarize_load(report: Report) -> None:
     run = report.run
     rates, resources = (sum_by_second(run.records["statistics"], index) for index in (0, 3))
     quiet_seconds = [second for second in rates if not any(run.find_faults(second, second, 3))]
+    table_outcomes = Counter(request.outcome for request in run.requests
+                             if request.name.startswith("table/") and request.role == "ordered")
     report.figures |= {
         "seconds": max(rates, default=0) - min(rates, default=0),
         "requests": rates.total(),
@@ -92,6 +94,8 @@ def summarize_load(report: Report) -> None:
         "median live resources between faults": statistics.median_low(
             [resources[second] for second in quiet_seconds] or [0]),
         "recorded outcomes": dict(Counter(request.outcome for request in run.requests)),
+        "sampled transactions refused":
+            f"{table_outcomes['retryable']} of {table_outcomes.total()}",
         "transactions refused in deliberate overloads": sum(
             request.outcome == "retryable" and request.role == "refusable"
             for request in run.requests),
