@@ -26,8 +26,7 @@ void increment_text_number(std::string& name, std::string_view digits) {
 
 bool ScanDetector::continue_scan(const HashedName& name) {
   const std::uint8_t previous_byte = std::exchange(last_byte_, name.bytes.back());
-  const bool is_match =
-      std::exchange(expected_hash_, 0) == static_cast<std::uint32_t>(name.hash);
+  const bool is_match = std::exchange(expected_hash_, 0) == static_cast<std::uint32_t>(name.hash);
   match_count_ = is_match ? std::min<std::uint8_t>(match_count_ + 1, kMaxWindowSize) : 0;
   ahead_count_ = is_match && ahead_count_ != 0 ? ahead_count_ - 1 : 0;
   if (!is_match && last_byte_ != previous_byte + 1 && (previous_byte != '9' || last_byte_ != 'a')) {

@@ -29,8 +29,8 @@ class SendPolicyTest : public testing::Test {
   // Repeats a step for `duration`, or until the policy stops. Returns the last phase.
   Phase run_steps(Duration duration, Duration step, bool has_sent) {
     Phase phase{};
-    for (const MonotonicTime end_time = now_ + duration;
-         now_ < end_time && phase != Phase::stopped; now_ += step) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time && phase != Phase::stopped;
+         now_ += step) {
       phase = policy_.record_step(now_, now_ + step, has_sent);
     }
     return phase;

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <deque>
 
-#include "posix/adaptive_mutex.hpp"
 #include "base/byte_queue.hpp"
+#include "posix/adaptive_mutex.hpp"
 
 namespace interlock::transport {
 

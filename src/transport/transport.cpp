@@ -2,8 +2,8 @@
 
 namespace interlock::transport {
 
-Transport::Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller, SendQueue& send_queue,
-                     TransportListener& listener, spdlog::logger& logger)
+Transport::Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller,
+                     SendQueue& send_queue, TransportListener& listener, spdlog::logger& logger)
     : environment_{std::move(config), poller, send_queue, listener, logger},
       acceptor_(environment_, std::move(listening_socket),
                 std::bind_front(&Transport::receive_hello, this)) {}

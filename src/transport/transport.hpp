@@ -18,8 +18,8 @@ namespace interlock::transport {
 class Transport {
  public:
   // `listening_socket` comes from open_listener(). Throws std::system_error.
-  Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller, SendQueue& send_queue,
-            TransportListener& listener, spdlog::logger& logger);
+  Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller,
+            SendQueue& send_queue, TransportListener& listener, spdlog::logger& logger);
 
   // Starts a session with each new member, and ends those of departed incarnations. Until the
   // first call, every Hello is refused. `self` never changes.
