@@ -12,6 +12,11 @@ constexpr Duration kSliceGap = std::chrono::microseconds(100);
 EngineHost::EngineHost(const EngineConfig& config, NodeLog& log, std::function<void()> stop_handler)
     : engine_(config, read_clock()), log_(log), stop_handler_(std::move(stop_handler)) {}
 
+void EngineHost::end_sleep(EventQueue& queue) {
+  queue.end_sleep();
+  wake_relay_.take_deferred(router_.get_wake_list());
+}
+
 void EngineHost::set_time(MonotonicTime now) {
   // `now` may have been read before another thread's turn at the mutex.
   if (now > now_) {
@@ -126,7 +131,8 @@ void EngineHost::publish_and_unlock() {
     mutex_.unlock();
     return;
   }
-  const WakeList wake_list = std::exchange(router_.get_wake_list(), {});
+  WakeList wake_list = std::exchange(router_.get_wake_list(), {});
+  wake_relay_.defer_excess(wake_list);
   mutex_.unlock();
   for (const std::shared_ptr<WakeSignal>& signal : wake_list) {
     signal->deliver();

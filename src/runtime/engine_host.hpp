@@ -12,6 +12,7 @@
 #include "runtime/clock.hpp"
 #include "runtime/event_router.hpp"
 #include "runtime/node_log.hpp"
+#include "runtime/wake_relay.hpp"
 
 namespace interlock::detail {
 
@@ -56,6 +57,8 @@ class EngineHost {
     return engine_;
   }
   EventRouter& get_router() { return router_; }
+  // Ends the sleep of the consumer of `queue`, which then helps to wake other blocking calls.
+  void end_sleep(EventQueue& queue);
   void set_time(MonotonicTime now);
   LeaseState get_lease_state(MonotonicTime now) const;
   // Follows every input that can change the lease, the view or the member state.
@@ -92,6 +95,7 @@ class EngineHost {
   std::vector<EngineEvent>& events_ = engine_.get_events();
   std::vector<ControlRequest>& control_requests_ = engine_.get_control_requests();
   EventRouter router_;
+  WakeRelay wake_relay_;
   bool is_engine_touched_ = false;
   MonotonicTime now_ = read_clock();
   MonotonicTime taken_deadline_ = kNever;  // The engine's deadline at the last take_output().

@@ -53,7 +53,7 @@ void EventLoop::sleep_on_queue(Poll& poll, const std::shared_ptr<WakeSignal>& si
   }
   sleep();
   const EngineHost::Guard guard(host_);
-  poll.queue.end_sleep();
+  host_.end_sleep(poll.queue);
 }
 
 void EventLoop::run_background() {

@@ -19,7 +19,7 @@ std::shared_ptr<WakeSignal> WakeSignal::create_pollable() {
 }
 
 bool WakeSignal::set() {
-  const bool was_set = is_set_.load(std::memory_order_relaxed) != 0;
+  const bool was_set = is_set();
   is_set_.store(1, std::memory_order_relaxed);
   return !was_set;
 }
@@ -35,7 +35,7 @@ void WakeSignal::deliver() {
 void WakeSignal::reset() {
   // A failed read means that deliver() has yet to run. The signal then stays set, so that a later
   // reset() consumes that write.
-  if (is_set_.load(std::memory_order_relaxed) != 0 &&
+  if (is_set() &&
       (!event_descriptor_ || event_descriptor_->clear_readable())) {
     is_set_.store(0, std::memory_order_relaxed);
   }

@@ -23,6 +23,7 @@ class WakeSignal {
   bool is_pollable() const { return event_descriptor_.has_value(); }
   int get_descriptor() const { return event_descriptor_ ? event_descriptor_->get() : -1; }
 
+  bool is_set() const { return is_set_.load(std::memory_order_relaxed) != 0; }
   // Returns whether the caller must call deliver().
   bool set();
   void deliver();
