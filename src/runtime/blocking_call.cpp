@@ -22,20 +22,38 @@ std::string describe_failure(StatusCode code) {
 
 }  // namespace
 
-BlockingCall::BlockingCall(Runtime& runtime) : runtime_(runtime) {
-  const EngineHost::Guard guard(runtime_.get_host());
-  queue_ = &runtime_.get_host().get_router().add_call_queue();
+BlockingCall::~BlockingCall() {
+  if (queue_ != nullptr) {
+    const EngineHost::Guard guard(runtime_.get_host());
+    close_queue();
+  }
 }
 
-BlockingCall::~BlockingCall() {
-  const EngineHost::Guard guard(runtime_.get_host());
-  runtime_.get_host().get_router().remove_queue(*queue_);
+EventTarget BlockingCall::open_queue() {
+  queue_ = &runtime_.get_host().get_router().add_call_queue();
+  return {.queue = queue_->get_id()};
+}
+
+void BlockingCall::close_queue() {
+  runtime_.get_host().get_router().remove_queue(*std::exchange(queue_, nullptr));
+}
+
+bool BlockingCall::take_outcome() {
+  EngineHost& host = runtime_.get_host();
+  host.route_events();
+  return queue_->has_events() &&
+         queue_->take_events({&event_, 1}, host.get_lease_state(read_clock())) != 0 &&
+         event_.type != EventType::queued;
 }
 
 Status BlockingCall::wait_for_outcome() {
   do {
     wait_for_event();
   } while (event_.type == EventType::queued);
+  return get_outcome();
+}
+
+Status BlockingCall::get_outcome() const {
   const StatusCode code = event_.type == EventType::fenced ? StatusCode::fenced : event_.status;
   if (code == StatusCode::ok) {
     return {};
@@ -46,8 +64,12 @@ Status BlockingCall::wait_for_outcome() {
 }
 
 Status BlockingCall::run_on_disk(const DiskOperations::Operation& operation) {
+  const EventTarget target = [this] {
+    const EngineHost::Guard guard(runtime_.get_host());
+    return open_queue();
+  }();
   Status result;
-  if (Status status = runtime_.get_disk().submit(operation, get_target(), &result);
+  if (Status status = runtime_.get_disk().submit(operation, target, &result);
       !status.is_ok()) {
     return status;
   }

@@ -57,6 +57,8 @@ class EngineHost {
     return engine_;
   }
   EventRouter& get_router() { return router_; }
+  // Moves the engine's new events to their queues, as the end of the Guard would.
+  void route_events();
   // Ends the sleep of the consumer of `queue`, which then helps to wake other blocking calls.
   void end_sleep(EventQueue& queue);
   void set_time(MonotonicTime now);
@@ -85,7 +87,6 @@ class EngineHost {
 
  private:
   void publish_and_unlock();
-  void route_events();
   void record_stop(NodeState state, std::string reason);
 
   posix::AdaptiveMutex mutex_;

@@ -82,12 +82,12 @@ Status Transaction::acquire_all(std::span<const LockSpecification> specification
     return make_empty_transaction_error();
   }
   BlockingCall call(*runtime_);
-  const LockRequest request{.transaction = TransactionHandle{handle_},
-                            .options = options,
-                            .target = call.get_target(),
-                            .notice_target = {notice_context_, notice_queue_}};
   Status status = runtime_->call_engine(
       [&](Engine& engine) {
+  const LockRequest request{.transaction = TransactionHandle{handle_},
+                            .options = options,
+                            .target = call.open_queue(),
+                            .notice_target = {notice_context_, notice_queue_}};
         return detail::request_all_locks(engine, request, specifications, locks);
       },
       options);
