@@ -69,8 +69,7 @@ Status BlockingCall::run_on_disk(const DiskOperations::Operation& operation) {
     return open_queue();
   }();
   Status result;
-  if (Status status = runtime_.get_disk().submit(operation, target, &result);
-      !status.is_ok()) {
+  if (Status status = runtime_.get_disk().submit(operation, target, &result); !status.is_ok()) {
     return status;
   }
   // Not ended by `fenced`: the client uses the caller's buffer until the completion.

@@ -36,7 +36,8 @@ class BlockingCall {
         options);
     runtime_.get_driver().flush();  // A blocking call also sends its thread's batch.
     if (result.is_ok()) {
-      if (Status outcome = queue_ != nullptr ? wait_for_outcome() : get_outcome(); !outcome.is_ok()) {
+      if (Status outcome = queue_ != nullptr ? wait_for_outcome() : get_outcome();
+          !outcome.is_ok()) {
         return decltype(result)(std::move(outcome));
       }
     }

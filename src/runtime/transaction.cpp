@@ -84,10 +84,10 @@ Status Transaction::acquire_all(std::span<const LockSpecification> specification
   BlockingCall call(*runtime_);
   Status status = runtime_->call_engine(
       [&](Engine& engine) {
-  const LockRequest request{.transaction = TransactionHandle{handle_},
-                            .options = options,
-                            .target = call.open_queue(),
-                            .notice_target = {notice_context_, notice_queue_}};
+        const LockRequest request{.transaction = TransactionHandle{handle_},
+                                  .options = options,
+                                  .target = call.open_queue(),
+                                  .notice_target = {notice_context_, notice_queue_}};
         return detail::request_all_locks(engine, request, specifications, locks);
       },
       options);

@@ -35,8 +35,7 @@ void WakeSignal::deliver() {
 void WakeSignal::reset() {
   // A failed read means that deliver() has yet to run. The signal then stays set, so that a later
   // reset() consumes that write.
-  if (is_set() &&
-      (!event_descriptor_ || event_descriptor_->clear_readable())) {
+  if (is_set() && (!event_descriptor_ || event_descriptor_->clear_readable())) {
     is_set_.store(0, std::memory_order_relaxed);
   }
 }
