@@ -71,6 +71,13 @@ test fails with only its change undone.
    waited for an eviction. The version now stays. This was reasoned, not measured, and has no test
    of its own.
 
+## Result
+
+Two longer trials ran the audit's own faults, and passed its checks; no process lived long enough for the
+memory check. At half a core (commit 00c4c61, 440 s), the worst of 7,684 deadlocks took 1.22 s, in a
+pause, and 0.31 s with no fault. At full speed (commit 23b5234, 511 s, 24 faults), the worst of 12,282
+took 0.58 s, in a short pause, and 0.17 s with no fault.
+
 ## What remains
 
 A cycle that closes as the resolver is paused or cut off waits for the eviction, 1.05 to 1.4 s, and then
