@@ -66,7 +66,20 @@ slice. That case was not measured.
 
 The longer mutex spin made no measurable difference to `ticketing` or `rows`. With 64 blocking
 threads the rate stays near 70,000/s in every variant. The likely bound is the one thread that issues
-every wake-up; it was not profiled. High rates need a completion queue.
+every wake-up.
+
+A later profile put a quarter of all CPU in `futex_wake`. Two changes followed, measured in three interleaved
+runs on a noisy host, as thousands of pairs per second:
+
+| Variant | Local, 1 thread | Local, 4 | Remote, 8 | Remote, 64 |
+|---|---|---|---|---|
+| Before | 727 (669) | 160 (155) | 76 (71) | 45 (40) |
+| A thread wakes at most two blocking calls, which wake the rest | 674 (663) | 195 (177) | 92 (81) | 71 (62) |
+| Also: a local grant takes the engine's mutex once, not four times | 683 (656) | 259 (224) | 90 (80) | 67 (62) |
+
+The first change cannot affect local calls, so those columns show the noise. It doubles the CPU per call at 64 threads, since
+more of them now spin on the engine's mutex, which is the next bound. **Wrong guess: that three fewer uncontended acquisitions
+would show on one thread.** High rates still need a completion queue.
 
 ## What bounded p99 next
 
@@ -85,8 +98,8 @@ The tail is queueing on the node's one thread:
 
 At peak that thread is about 75% busy: 30% in `send` (which on loopback includes the receiver's TCP
 processing), 10% in `recv`, 10% in libssl and libcrypto, and 11% in the engine and the load generator.
-Halving its cost per request should give about the second row. Several engine shards were not built,
-because the engine is under a sixth of the thread's work.
+Halving its cost per request should give about the second row. The engine is under a sixth of the thread's
+work; [engine-shards.md](engine-shards.md) has the later test of several engines.
 
 ## The cost of one packet
 
@@ -121,8 +134,7 @@ the bytes on the wire are unchanged, and the tests exchange records with OpenSSL
 | da9a9e9: also spin on the loop, a window of 500 µs, suspension after 16 ms lost | 88, 88, 87 | 344, 358, 342 | 18 to 19 |
 | `valkey` backend, in the runs of the first row | 532, 503, 466 | 1,417, 1,302, 1,245 | 74 to 83 |
 
-The price of spinning is one busy core per node at peak. Moving `send` to a second thread was not tried,
-since the target was met without a second busy core.
+The price of spinning is one busy core per node at peak. Above that load a [second thread](send-thread.md) sends.
 
 ## Idle cost
 

@@ -67,7 +67,7 @@ void visit_keys(MasterPolicy& policy, auto& visit) {
   visit("max_delegation_count", policy.max_delegation_count, 1, 100'000'000);
   visit("is_local_upgrade_enabled", policy.is_local_upgrade_enabled);
   visit("is_read_ahead_enabled", policy.is_read_ahead_enabled);
-  visit("is_send_thread_enabled", policy.is_send_thread_enabled);
+  visit("send_thread_threshold_percent", policy.send_thread_threshold_percent, 1, 100);
 }
 
 // Calls visit(name, section) for each table that appears at most once.

@@ -38,8 +38,10 @@ struct MasterPolicy {
 
   // How long a release that nobody is known to wait for may wait for other traffic on a busy link.
   Duration max_release_delay = std::chrono::milliseconds(1);
-  // Lets a busy node use a second core for its send() calls, while one is free.
-  bool is_send_thread_enabled = true;
+  // The share of the event loop's time in send() from which a free core takes those calls over. 100
+  // means never. At 15, p99 at the benchmark's peak falls by a fifth, but the node uses twice the
+  // CPU, so choose that only with cores to spare. See journal/send-thread.md.
+  std::uint32_t send_thread_threshold_percent = 33;
 };
 
 }  // namespace interlock

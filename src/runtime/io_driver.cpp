@@ -11,7 +11,7 @@ constexpr int kMaxSendRoundCount = 4;
 IoDriver::IoDriver(const ClusterConfig& config, std::vector<PresharedKey> keys,
                    posix::FileDescriptor listening_socket, EngineHost& host, spdlog::logger& logger)
     : host_(host),
-      is_send_thread_enabled_(config.policy.is_send_thread_enabled),
+      send_thread_(send_queue_, config.policy.send_thread_threshold_percent),
       transport_(std::make_unique<transport::Transport>(
           transport::TransportConfig{
               config.cluster_id, config.key_file, std::move(keys),
@@ -123,9 +123,7 @@ void IoDriver::send_messages(MonotonicTime now) {
     bytes.remove_prefix(slice.size);
   }
   send_time_.store(now, std::memory_order_relaxed);
-  if (is_send_thread_enabled_) {
-    send_thread_.record_direct_sends(start_time, read_clock());
-  }
+  send_thread_.record_direct_sends(start_time, read_clock());
 }
 
 void IoDriver::send_output(MonotonicTime now, bool runs_timers) {

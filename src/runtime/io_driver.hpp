@@ -62,11 +62,10 @@ class IoDriver final : public transport::TransportListener, public transport::Po
   void send_output(MonotonicTime now, bool runs_timers);
 
   EngineHost& host_;
-  const bool is_send_thread_enabled_;
   posix::AdaptiveMutex mutex_;
   transport::Poller poller_;
   transport::SendQueue send_queue_;
-  SendThread send_thread_{send_queue_};
+  SendThread send_thread_;
   Timer timer_;
   MonotonicTime iteration_time_;
   std::atomic<MonotonicTime> send_time_{};

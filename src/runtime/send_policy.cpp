@@ -8,10 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Shares of the elapsed time, in percent.
-constexpr int kMinStartShare = 33;
-constexpr int kMinSendShare = 33;
-constexpr int kMaxLostShare = 25;
+// Of a window's duration. With more lost time the core counts as shared.
+constexpr int kMaxLostPercent = 25;
 
 // A longer step means that the thread was preempted.
 constexpr Duration kMaxIdleStep = 20us;
@@ -32,7 +30,7 @@ bool SendLoad::record_sends(MonotonicTime start_time, MonotonicTime end_time) {
     return false;
   }
   const Duration elapsed = end_time - std::exchange(window_start_, end_time);
-  return std::exchange(send_time_, {}) >= elapsed / 100 * kMinStartShare;
+  return std::exchange(send_time_, {}) / threshold_percent_ > elapsed / 100;
 }
 
 void SendPolicy::start_run(MonotonicTime now) {
@@ -57,7 +55,7 @@ SendPolicy::Phase SendPolicy::record_step(MonotonicTime start_time, MonotonicTim
 SendPolicy::Phase SendPolicy::end_window(MonotonicTime now) {
   const Duration elapsed = now - std::exchange(window_start_, now);
   const Duration send_time = std::exchange(send_time_, {});
-  if (100 * std::exchange(lost_time_, {}) > kMaxLostShare * elapsed) {
+  if (100 * std::exchange(lost_time_, {}) > kMaxLostPercent * elapsed) {
     if (phase_ == Phase::probing && now - run_start_ < kMaxProbeTime) {
       return Phase::probing;
     }
@@ -67,7 +65,8 @@ SendPolicy::Phase SendPolicy::end_window(MonotonicTime now) {
     next_start_time_ = now + suspension_period_;
     return Phase::stopped;
   }
-  const bool is_needed = phase_ == Phase::probing || 100 * send_time >= kMinSendShare * elapsed;
+  const bool is_needed =
+      phase_ == Phase::probing || 100 * send_time >= threshold_percent_ * elapsed;
   return is_needed ? Phase::sending : Phase::stopped;
 }
 

@@ -1,6 +1,8 @@
 // Decides when the send thread is worth a second core. See journal/send-thread.md.
 #pragma once
 
+#include <cstdint>
+
 #include "base/time.hpp"
 
 namespace interlock::detail {
@@ -10,10 +12,13 @@ class SendLoad {
  public:
   static constexpr Duration kWindow = std::chrono::milliseconds(16);
 
-  // Returns whether a window has just ended in which sending saturated the loop.
+  explicit SendLoad(std::uint32_t threshold_percent) : threshold_percent_(threshold_percent) {}
+
+  // Returns whether a window has just ended in which sending took over threshold_percent.
   bool record_sends(MonotonicTime start_time, MonotonicTime end_time);
 
  private:
+  std::uint32_t threshold_percent_;
   MonotonicTime window_start_;
   Duration send_time_{};
 };
@@ -26,6 +31,9 @@ class SendPolicy {
 
   static constexpr Duration kProbeWindow = std::chrono::milliseconds(2);
 
+  // A run ends when sending takes less than `threshold_percent` of the thread's time.
+  explicit SendPolicy(std::uint32_t threshold_percent) : threshold_percent_(threshold_percent) {}
+
   void start_run(MonotonicTime now);
   // One step ran between the two times: a send() if `has_sent`, and otherwise an idle one.
   Phase record_step(MonotonicTime start_time, MonotonicTime end_time, bool has_sent);
@@ -35,6 +43,7 @@ class SendPolicy {
  private:
   Phase end_window(MonotonicTime now);
 
+  std::uint32_t threshold_percent_;
   Phase phase_ = Phase::stopped;
   MonotonicTime run_start_;
   MonotonicTime window_start_;

@@ -10,7 +10,7 @@ using Phase = SendPolicy::Phase;
 
 // Returns how many windows report saturation in 1 s with a send of 7 µs per `interval`.
 int count_saturated_windows(Duration interval) {
-  SendLoad load;
+  SendLoad load(33);
   int window_count = 0;
   for (MonotonicTime now(1s); now < MonotonicTime(2s); now += interval) {
     window_count += load.record_sends(now, now + 7us) ? 1 : 0;
@@ -36,7 +36,7 @@ class SendPolicyTest : public testing::Test {
     return phase;
   }
 
-  SendPolicy policy_;
+  SendPolicy policy_{33};
   MonotonicTime now_{1s};
 };
 

@@ -13,8 +13,11 @@ constexpr unsigned kIdleStepsPerYield = 256;
 
 }  // namespace
 
-SendThread::SendThread(transport::SendQueue& queue)
-    : queue_(queue), thread_(posix::start_thread_without_signals([this] { run_thread(); })) {}
+SendThread::SendThread(transport::SendQueue& queue, std::uint32_t threshold_percent)
+    : queue_(queue),
+      direct_load_(threshold_percent),
+      policy_(threshold_percent),
+      thread_(posix::start_thread_without_signals([this] { run_thread(); })) {}
 
 void SendThread::record_direct_sends(MonotonicTime start_time, MonotonicTime end_time) {
   if (!direct_load_.record_sends(start_time, end_time)) {
@@ -40,28 +43,27 @@ void SendThread::stop() {
 
 void SendThread::run_thread() {
   pthread_setname_np(pthread_self(), "interlock-send");
-  SendPolicy policy;
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
     state_changed_.wait(lock, [this] { return next_start_time_ == kNever || is_stopping_; });
     lock.unlock();
-    serve_queue(policy);
+    serve_queue();
     queue_.close();
     lock.lock();
-    next_start_time_ = policy.get_next_start_time();
+    next_start_time_ = policy_.get_next_start_time();
   }
 }
 
-void SendThread::serve_queue(SendPolicy& policy) {
+void SendThread::serve_queue() {
   MonotonicTime now = read_clock();
-  policy.start_run(now);
+  policy_.start_run(now);
   for (unsigned idle_step_count = 0; !is_stopping_.load(std::memory_order_relaxed);) {
     const bool has_sent = queue_.send_next();
     if (!has_sent && ++idle_step_count % kIdleStepsPerYield == 0) {
       sched_yield();
     }
     const MonotonicTime start_time = std::exchange(now, read_clock());
-    const SendPolicy::Phase phase = policy.record_step(start_time, now, has_sent);
+    const SendPolicy::Phase phase = policy_.record_step(start_time, now, has_sent);
     if (phase == SendPolicy::Phase::stopped) {
       return;
     }

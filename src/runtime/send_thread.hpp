@@ -14,7 +14,7 @@ namespace interlock::detail {
 class SendThread {
  public:
   // Throws std::system_error.
-  explicit SendThread(transport::SendQueue& queue);
+  SendThread(transport::SendQueue& queue, std::uint32_t threshold_percent);
   SendThread(const SendThread&) = delete;
   SendThread& operator=(const SendThread&) = delete;
   ~SendThread() { stop(); }
@@ -26,11 +26,12 @@ class SendThread {
 
  private:
   void run_thread();
-  void serve_queue(SendPolicy& policy);
+  void serve_queue();
 
   transport::SendQueue& queue_;
   SendLoad direct_load_;
-  std::mutex mutex_;  // Guards next_start_time_, and writes to is_stopping_.
+  SendPolicy policy_;  // Used by the thread.
+  std::mutex mutex_;   // Guards next_start_time_, and writes to is_stopping_.
   std::condition_variable state_changed_;
   MonotonicTime next_start_time_;  // kNever from a start request until the end of its run.
   std::atomic<bool> is_stopping_ = false;

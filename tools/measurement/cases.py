@@ -150,7 +150,8 @@ def create_mechanism_cases() -> list[Case]:
                 "no-delegation": "--set policy.is_delegation_enabled=false",
                 "no-upgrade": "--set policy.is_local_upgrade_enabled=false",
                 "no-release-delay": "--set policy.max_release_delay_ms=0",
-                "no-send-thread": "--set policy.is_send_thread_enabled=false",
+                "no-send-thread": "--set policy.send_thread_threshold_percent=100",
+                "early-send-thread": "--set policy.send_thread_threshold_percent=15",
                 "first-requester": "--set policy.placement=first_requester",
                 "directory-node": "--set policy.placement=directory_node"}
     ticketing_names = tuple(settings)
