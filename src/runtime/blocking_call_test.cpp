@@ -1,4 +1,6 @@
 // The blocking calls and the RAII handles, on a cluster of three nodes.
+#include <thread>
+
 #include "runtime/cluster_fixture.hpp"
 
 namespace interlock {
@@ -18,6 +20,21 @@ TEST_F(BlockingCallTest, WaitsForHolderOnOtherNode) {
   EXPECT_EQ(waiter.wait_for(50ms), std::future_status::timeout);
   EXPECT_OK(holder.release());
   EXPECT_NE(waiter.get().get_id(), LockId::none);
+}
+
+// One release ends more calls than its thread wakes. No other event follows, so a call that the
+// WakeRelay loses sleeps forever.
+TEST_F(BlockingCallTest, OneReleaseEndsManyCalls) {
+  constexpr std::uint64_t kCallCount = 32;
+  Transaction holder = begin_transaction(0);
+  EXPECT_OK(holder.acquire("@0/row", Mode::EX));
+  std::vector<std::jthread> threads;
+  threads.reserve(kCallCount);
+  for (std::uint64_t count = 0; count < kCallCount; ++count) {
+    threads.emplace_back([this] { EXPECT_OK(begin_transaction(0).acquire("@0/row", Mode::PR)); });
+  }
+  EXPECT_TRUE(wait_until([this] { return nodes_[0].get_statistics().queued_count == kCallCount; }));
+  EXPECT_OK(holder.end());
 }
 
 TEST_F(BlockingCallTest, PassesValueBlockOnDownConversion) {
