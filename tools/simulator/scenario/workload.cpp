@@ -168,6 +168,8 @@ void Workload::run_operation(Operation operation, Session& session, ClientTransa
       const NameProfile& name = draw_name(get_node(part.owner));
       return client_.prefetch_lock(part.owner, name.name, draw_mode(name));
     }
+    case Operation::scan_names:
+      return scan_names(part);
     case Operation::congest_queue:
       return client_.congest_queue(part.owner, random_.draw_duration({}, kMaxCongestionTime));
     case Operation::abort_transaction:
@@ -242,6 +244,17 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
     client_.request_at_least(part, name.name, mode, options);
   } else if (!has_lock || random_.draw_chance(10)) {
     client_.request_lock(node, &part, name.name, mode, options);
+  }
+}
+
+// Requests consecutive names in one shared mode, which starts read-ahead.
+void Workload::scan_names(ClientTransaction& part) {
+  const Mode mode = random_.draw_choice({Mode::CR, Mode::CW, Mode::PR});
+  for (std::size_t index = random_.draw_index(profile_.names.size());
+       index < profile_.names.size() && can_add_request() && part.locks.size() < kMaxLocksPerPart;
+       ++index) {
+    client_.request_lock(get_node(part.owner), &part, profile_.names[index].name, mode,
+                         draw_request_options());
   }
 }
 

@@ -36,6 +36,7 @@ class Workload : private ClusterObserver {
   void run_operation(Operation operation, Session& session, ClientTransaction& part);
   void run_lock_operation(Operation operation, ClientLock& lock);
   void request_lock(Operation operation, ClientTransaction& part);
+  void scan_names(ClientTransaction& part);
   void attach_cached_lock(ClientTransaction& part);
   void end_session(Session& session);
   void stage_value(ClientLock& lock);

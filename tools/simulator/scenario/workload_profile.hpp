@@ -30,6 +30,7 @@ enum class Operation : std::uint8_t {
   prefetch_lock,
   prefetch_release,
   congest_queue,
+  scan_names,
   use_stale_lock,
 };
 
