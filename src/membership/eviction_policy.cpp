@@ -88,11 +88,14 @@ class EvictionDecider {
     return 2 * std::popcount(refused_nodes_[node] & established_nodes_) > std::popcount(voters);
   }
 
-  // The links of a paused member look broken until some time after it resumes.
+  // The links of a paused member look broken until some time after it resumes. While a partition
+  // heals, only some slots show it, and the graph can then exclude a node of the winning side.
   bool is_link_graph_reliable() const {
     const Duration timeout = input_.timing.suspicion_timeout;
     const NodeMask unsettled_nodes = select_peers([&](NodeId node) {
-      return input_.heartbeats.get_running_duration(node).value_or(Duration::zero()) < timeout / 2;
+      const HeartbeatMonitor& heartbeats = input_.heartbeats;
+      return heartbeats.get_running_duration(node).value_or(Duration::zero()) < timeout / 2 ||
+             (heartbeats.get_recovering_links(node) & nodes_) != 0;
     });
     Duration failure_duration{};
     visit_nodes(nodes_, [&](NodeId node) {

@@ -81,6 +81,21 @@ TEST_P(FailureDetectionTest, ToleratesShortNetworkOutage) {
   expect_stable_members(kAllNodes, 0);
 }
 
+// The members write their slots at different times, so one read can mix reports from before and
+// after the end of the partition. The paused node delays the decision until about that time.
+TEST_P(FailureDetectionTest, PartitionThatHealsAtItsDecisionEvictsNoWinner) {
+  constexpr NodeMask kMinority = 0x28;
+  constexpr NodeMask kWinners = 0xd6;
+  form_cluster();
+  cluster_.partition_nodes(kMinority, kAllNodes & ~kMinority);
+  cluster_.run_for(330ms);
+  cluster_.set_paused(0x01, true);
+  cluster_.run_for(980ms + cluster_.draw_duration(60ms));
+  cluster_.partition_nodes(kMinority, kAllNodes & ~kMinority, LinkState::open);
+  cluster_.run_for(2s);
+  EXPECT_EQ(cluster_.get_record().get_member_nodes() & kWinners, kWinners);
+}
+
 TEST_P(FailureDetectionTest, DiskOutageOnlySuspendsLeases) {
   form_cluster();
   cluster_.nodes_without_disk = kAllNodes;

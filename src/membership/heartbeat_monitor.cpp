@@ -55,6 +55,10 @@ void HeartbeatMonitor::record_slot(Entry& entry, std::string_view bytes) const {
   if (entry.slot.timed_out_nodes == 0) {
     entry.link_failure_clock = clock_;
   }
+  if (const NodeMask nodes = entry.slot.silent_nodes & ~slot->silent_nodes; nodes != 0) {
+    entry.recovered_nodes = nodes;
+    entry.recovery_clock = clock_;
+  }
   entry.slot = *slot;
   entry.change_clock = clock_;
 }
@@ -79,6 +83,11 @@ std::optional<Duration> HeartbeatMonitor::get_running_duration(NodeId node) cons
 Duration HeartbeatMonitor::get_link_failure_duration(NodeId node) const {
   const Entry& entry = entries_[node];
   return entry.slot.timed_out_nodes != 0 ? clock_ - entry.link_failure_clock : Duration::zero();
+}
+
+NodeMask HeartbeatMonitor::get_recovering_links(NodeId node) const {
+  const Entry& entry = entries_[node];
+  return clock_ - entry.recovery_clock < timing_.get_pause_threshold() ? entry.recovered_nodes : 0;
 }
 
 }  // namespace interlock

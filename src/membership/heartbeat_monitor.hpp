@@ -32,6 +32,8 @@ class HeartbeatMonitor {
   std::optional<Duration> get_running_duration(NodeId node) const;
   // For how long the member has been seen reporting some timed-out link.
   Duration get_link_failure_duration(NodeId node) const;
+  // The nodes that the member last stopped reporting as silent, for a pause threshold after that.
+  NodeMask get_recovering_links(NodeId node) const;
   // The member's newest slot. Its sequence is 0 if none has been read.
   const HeartbeatSlot& get_slot(NodeId node) const { return entries_[node].slot; }
 
@@ -41,6 +43,8 @@ class HeartbeatMonitor {
     Duration change_clock{};
     std::optional<Duration> running_since_clock;
     Duration link_failure_clock{};
+    NodeMask recovered_nodes = 0;
+    Duration recovery_clock{};
   };
 
   void record_slot(Entry& entry, std::string_view bytes) const;
