@@ -74,20 +74,24 @@ for names that are declared and never used found one accessor in the transport.
 
 ## Second review: prefetches, slices, the gate and the send thread
 
-It covers the changes since commit ecfac2d. Each test below fails without its fix.
+It covers the changes since commit ecfac2d. Each test in the table fails without its fix.
 
 | Fault | Cause | Fix and test |
 |---|---|---|
 | A stale value block was returned as valid. | PW is compatible with CR, so a PW reservation recalled no delegation or reservation in CR. Those kept handing out the empty value after the first write. | A writer's reservation is refused beside any recallable lock. `PrefetchedWriterTest`. |
 | A deadlock lasted as long as the recovery handler. | A request that awaits a recall has no position, and a failed node never answers. Delegations had this fault before; read-ahead widens it. | Such requests are queued once the failed node's lease has expired. Try-locks stay deferred, so an unused delegation still causes no conflict. `UnansweredRecallTest`. |
+| A node of the winning side was evicted when a partition healed at the moment of the decision. | One read of the slots mixed reports from before and after the healing. With nodes 3 and 5 cut off, the graph then excluded 3 and 6. This fault is older than the changes. | The decision waits while a silent link has recovered within the pause threshold. `PartitionThatHealsAtItsDecisionEvictsNoWinner`, in 2 of its 20 seeds. |
 | New transactions waited forever. | `take_events()` drained a congested queue without reopening the gate, and the queue's descriptor then gave no reason to poll. | It ends the congestion. `TakingEventsWithoutPollEndsCongestion`. |
 | The simulator got 2.4 cores from 20 threads: 8,000 seeds did not end in 55 s. | Each detection round reserved room for whole chunks, so even the smallest mapped and unmapped its tables. | It reserves the exact count. 3,000 seeds take 2.0 s. No test asserts this speed. |
 
-The first and third were found by reading. The random schedules had missed the first, because a
-request rarely matched an earlier prefetch, and they never reached the gate. Now a request may follow
-its own prefetch, and queues are congested for up to 1 ms. Without the first fix, 3 of CTest's 5,000
-seeds then fail. The second fault was 1 seed of the next 30,000. The schedules still never trigger
-read-ahead or the gate's refusals, which only scripted tests and the audit cover.
+The stale value and the endless wait were found by reading. The random schedules had missed the first,
+because a request rarely matched an earlier prefetch, and they never reached the gate or read-ahead.
+Now a request may follow its own prefetch, sessions scan consecutive names, and queues are congested
+for up to 1 ms. With the prefetches added and without its fix, the stale value failed 3 of CTest's 5,000
+seeds. The deadlock was 1 seed of 30,000, and the eviction 1 of 60,000. The congestion is too short to
+test the gate's refusals, which scripted tests and the audit cover.
+
+`WakeRelay` had no test. `OneReleaseEndsManyCalls` hangs if woken calls wake no others.
 
 Left as it is:
 
