@@ -51,9 +51,7 @@ class Server {
   bool run_iteration(Duration timeout) {
     std::array<Event, 64> events;
     const std::size_t event_count = state_.service->queue.poll(events, timeout);
-    for (const Event& event : std::span(events).first(event_count)) {
-      connections_.dispatch_event(event);
-    }
+    connections_.dispatch_events(std::span(events).first(event_count));
     std::array<epoll_event, kConnectionCount> ready{};
     const int ready_count = ::epoll_wait(epoll_.get(), ready.data(), ready.size(), 0);
     for (const epoll_event& event : std::span(ready).first(std::max(ready_count, 0))) {
