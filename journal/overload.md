@@ -96,5 +96,10 @@ With 400,000 sessions the sustained phase carried 2.76 (2.25) million at a p99 o
 last phase had a p99 of 618 (807) µs. No run had an eviction or a violation, and the longest deadlock that the sampled
 history shows lasted 45 ms. A pause of one node at peak, and `hot-table` with 50,000 holders, caused no refusal.
 
+**The gate lowers the rate at the edge of saturation.** On the 10x stretch (3 million requests/s, 20 million resources), in one
+run each on a noisy host, the cluster carried 2.49 million with the gate and 2.99 million without it. A suspension of 0 or 50 µs,
+1,024 events left by a poll, and batches of 256 gave 2.25, 2.72, 2.51 and 2.62 million, all with refusals. The likely cause is that less
+concurrency means smaller packets. The gate stays, since without it a load just beyond that edge never recovers.
+
 Not covered: an application that empties its queue at each poll never congests it, and has only the window and its 200 ms
 limit. That case was not measured. Nor is load refused that only contends for locks, since it must queue.
