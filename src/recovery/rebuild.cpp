@@ -70,6 +70,9 @@ bool Rebuild::is_phase_finished() const {
 }
 
 void Rebuild::update_phase() {
+  if (membership_.are_departures_expired(context_.now)) {
+    roles_.requester.handle_expired_departures();
+  }
   while (!is_complete() && is_phase_finished()) {
     enter_phase(static_cast<RebuildPhase>(static_cast<int>(phase_) + 1));
   }

@@ -89,9 +89,10 @@ struct RequestRecord : TimeoutHook {
   std::uint64_t sequence = 0;  // Kept across the death of the master; 0 until first queued.
   std::uint64_t first_waiter_sequence = 0;
   std::uint64_t admission_number = 0;
-  ListLinks links;             // In the list of waits, while is_waiting.
-  bool is_waiting = false;     // A master has queued it, and no grant has arrived.
-  bool is_plain_wait = false;  // Only while is_waiting. See WaitRecord::is_plain.
+  ListLinks links;                       // In the list of waits, while is_waiting.
+  bool is_waiting = false;               // A master has queued it, and no grant has arrived.
+  bool is_plain_wait = false;            // Only while is_waiting. See WaitRecord::is_plain.
+  bool is_queued_event_pending = false;  // It has a position that is not guaranteed yet.
   // The master has granted it, but the lease has lapsed. `blocked_modes` follow the grant.
   bool is_withheld = false;
   bool needs_update_after_grant = false;

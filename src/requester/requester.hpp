@@ -66,6 +66,9 @@ class Requester {
   MonotonicTime get_next_deadline() const;
   void advance();
   void install_view();
+  // An evicted node can grant a later request until its lease expires. So a position on a frozen
+  // resource counts for deadlock detection at once, but its `queued` event waits for this call.
+  void handle_expired_departures();
   // Needs every flush marker of the epoch.
   void begin_restoration();
   bool can_restore_more() const;
@@ -126,6 +129,8 @@ class Requester {
   void commit_staged_value(PoolIndex lock);
   void report_local_grant(PoolIndex lock, Mode mode, EventTarget target);
   void report_grant(PoolIndex lock, Mode mode, EventTarget target);
+  // Emits the `queued` event of the lock's request, if that is pending.
+  void report_queued(PoolIndex lock);
   void report_failure(PoolIndex lock, StatusCode status);
   // Whether the lock's request only awaits the acknowledgement of a mode that it already holds.
   bool awaits_acknowledgement(PoolIndex lock) const;
@@ -185,6 +190,7 @@ class Requester {
   ScanCursor request_cursor_;
   ScanCursor lock_cursor_;
   bool has_unbound_lock_ = false;
+  bool are_departures_expired_ = false;  // Of the current view.
   std::uint64_t highest_sequence_ = 0;
 };
 

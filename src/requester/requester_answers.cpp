@@ -95,11 +95,10 @@ void Requester::handle(MemberId sender, const QueuedMessage& message) {
   }
   RequestRecord& request = table_.get_request(lock);
   const bool is_new_wait = request.sequence == 0;
-  if (is_new_wait) {
-    ++context_.statistics.queued_count;
-    context_.emit_event(
-        request.target,
-        {.type = EventType::queued, .mode = request.request.mode, .lock = message.lock});
+  request.is_queued_event_pending |= is_new_wait;
+  const bool is_resource_frozen = message.first_waiter_sequence == 0;
+  if (!is_resource_frozen || are_departures_expired_) {
+    report_queued(lock);
   }
   request.sequence = message.sequence;
   highest_sequence_ = std::max(highest_sequence_, message.sequence);

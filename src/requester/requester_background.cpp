@@ -50,6 +50,18 @@ void Requester::install_view() {
   link_.install_view();
   request_cursor_.reset();
   lock_cursor_.reset();
+  are_departures_expired_ = false;
+}
+
+void Requester::handle_expired_departures() {
+  if (std::exchange(are_departures_expired_, true)) {
+    return;
+  }
+  table_.get_requests().visit_all([this](PoolIndex index) {
+    if (const RequestRecord& request = table_.get_requests()[index]; request.is_waiting) {
+      report_queued(request.lock);
+    }
+  });
 }
 
 void Requester::begin_restoration() {

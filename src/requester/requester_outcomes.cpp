@@ -26,7 +26,20 @@ void Requester::report_grant(PoolIndex lock, Mode mode, EventTarget target) {
                       {.type = EventType::granted, .mode = mode, .lock = table_.get_lock_id(lock)});
 }
 
+void Requester::report_queued(PoolIndex lock) {
+  RequestRecord& request = table_.get_request(lock);
+  if (std::exchange(request.is_queued_event_pending, false)) {
+    ++context_.statistics.queued_count;
+    context_.emit_event(request.target, {.type = EventType::queued,
+                                         .mode = request.request.mode,
+                                         .lock = table_.get_lock_id(lock)});
+  }
+}
+
 void Requester::report_failure(PoolIndex lock, StatusCode status) {
+  if (status == StatusCode::deadlock) {
+    report_queued(lock);  // A victim always gets `queued` first.
+  }
   const RequestRecord& request = table_.get_request(lock);
   if (!request.request.has_flag(kDelegation)) {
     count_failure(context_.statistics, status);

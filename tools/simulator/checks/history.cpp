@@ -97,17 +97,27 @@ void History::record_attachment(Lock& lock, TransactionNumber transaction) {
   finish_change(*lock.resource);
 }
 
-void History::record_queued(Lock& lock, std::uint64_t sequence) {
+void History::record_position(Lock& lock, std::uint64_t sequence) {
+  if (!lock.request || lock.request->queued) {
+    return;
+  }
   begin_step();
   INTERLOCK_TRACE(scheduler_, "  {} is queued, sequence={:#x}", format_lock(lock), sequence);
-  Request& request = get_pending_request(lock, "queued");
-  if (request.queued || !request.can_wait()) {
-    throw Violation("outcome", "{} was queued twice, or cannot wait", format_lock(lock));
-  }
+  Request& request = *lock.request;
   request.queued = model_.now;
   request.sequence = sequence;
   notify_checkers(&Checker::handle_queued, lock, request);
   finish_change(*lock.resource);
+}
+
+void History::record_queued(Lock& lock, std::uint64_t sequence) {
+  begin_step();
+  Request& request = get_pending_request(lock, "queued");
+  if (request.queued_event || !request.can_wait()) {
+    throw Violation("outcome", "{} was queued twice, or cannot wait", format_lock(lock));
+  }
+  request.queued_event = model_.now;
+  record_position(lock, sequence);
 }
 
 void History::record_sent_grant(Lock& lock, MemberId master) {

@@ -25,6 +25,9 @@ class History {
   void record_acknowledgement(const Lock& lock);
   void record_attachment(Lock& lock, TransactionNumber transaction);
 
+  // Does nothing unless `lock` has a request whose position is not recorded yet.
+  void record_position(Lock& lock, std::uint64_t sequence);
+  // Records the `queued` event, and also the position if that is new.
   void record_queued(Lock& lock, std::uint64_t sequence);
   // Only the deadlock oracle uses this: a request whose grant is in flight waits for nothing.
   void record_sent_grant(Lock& lock, MemberId master);

@@ -46,9 +46,10 @@ struct Request {
   RequestKind kind = RequestKind::new_lock;
   Mode mode = Mode::NL;
   RequestOptions options;
-  Instant submitted;  // Its step identifies the request.
-  std::optional<Instant> queued;
-  std::uint64_t sequence = 0;  // The position that the engine reported when it was queued.
+  Instant submitted;                    // Its step identifies the request.
+  std::optional<Instant> queued;        // When its owner's engine learned its position.
+  std::optional<Instant> queued_event;  // When its application did, which a rebuild delays.
+  std::uint64_t sequence = 0;           // The position that the engine reported when it was queued.
   // The latest instant at which it was submitted, or a lock that may have blocked it changed.
   Instant unblocked;
   Step last_blocked_step = 0;       // No master can have granted it before this step.

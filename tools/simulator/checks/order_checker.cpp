@@ -30,6 +30,7 @@ class OrderChecker : public Checker {
     if (!request.is_subject_to_queue()) {
       return;
     }
+    check_reported_rivals(lock, request);
     visit_queued_rivals(lock, [&](const Lock& rival, const Request& earlier) {
       if (was_ahead_at_grant(earlier, request) &&
           (are_in_conflict(earlier.mode, request.mode) || has_live_blocker(rival, earlier.mode))) {
@@ -52,6 +53,20 @@ class OrderChecker : public Checker {
   }
 
  private:
+  // A `queued` event also binds an evicted node, which delivers grants until its lease expires.
+  static void check_reported_rivals(const Lock& lock, const Request& request) {
+    for (const Lock* rival : lock.resource->locks) {
+      if (rival == &lock || !rival->owner->is_live() || !rival->request) {
+        continue;
+      }
+      const Request& earlier = *rival->request;
+      if (earlier.queued_event && earlier.queued_event->step < request.submitted.step &&
+          request.kind == RequestKind::new_lock && are_in_conflict(earlier.mode, request.mode)) {
+        throw Violation("order", "{} overtook {}", format_lock(lock), format_lock(*rival));
+      }
+    }
+  }
+
   template <typename Visitor>
   static void visit_queued_rivals(const Lock& lock, Visitor&& visit) {
     for (const Lock* rival : lock.resource->locks) {

@@ -281,6 +281,9 @@ void SimulatedCluster::report_events(NodeId node) {
       observer->handle_event(node, event);
     }
   }
+  for (ClusterObserver* observer : observers_) {
+    observer->handle_end_of_events(node);
+  }
 }
 
 void SimulatedCluster::send_messages(NodeId node) {

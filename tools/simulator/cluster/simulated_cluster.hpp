@@ -40,6 +40,8 @@ class ClusterObserver {
   virtual ~ClusterObserver() = default;
 
   virtual void handle_event(NodeId /*node*/, const EngineEvent& /*event*/) {}
+  // Follows the events of each call of the engine, also if there were none.
+  virtual void handle_end_of_events(NodeId /*node*/) {}
   // `bytes` holds whole messages.
   virtual void handle_send(MemberId /*sender*/, MemberId /*receiver*/, std::string_view /*bytes*/) {
   }

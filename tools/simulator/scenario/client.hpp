@@ -38,7 +38,7 @@ struct ClientLock {
   bool is_cancellable() const {
     return model->request && model->request->kind != RequestKind::down_conversion;
   }
-  bool is_queued() const { return model->request && model->request->queued; }
+  bool is_queued() const { return model->request && model->request->queued_event; }
 };
 
 // The node of an operation must be an active member. A method that returns a pointer returns null
@@ -96,6 +96,7 @@ class Client : private ClusterObserver {
   };
 
   void handle_event(NodeId node, const EngineEvent& event) override;
+  void handle_end_of_events(NodeId node) override;
   void handle_send(MemberId sender, MemberId receiver, std::string_view bytes) override;
   void handle_lock_event(NodeId node, const Event& event);
   void handle_answer(Query& query, const Event& event);

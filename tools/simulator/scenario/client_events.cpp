@@ -14,6 +14,23 @@ void Client::handle_event(NodeId node, const EngineEvent& event) {
   }
 }
 
+// During a rebuild, a request can have its position long before its `queued` event.
+void Client::handle_end_of_events(NodeId node) {
+  const Engine& engine = cluster_.get_engine(node);
+  if (engine.get_rebuild_progress().phase == RebuildPhase::complete) {
+    return;
+  }
+  const auto record_new_position = [&](const LockDescription& description) {
+    const auto found = locks_by_id_.find({cluster_.get_member(node), description.lock});
+    if (description.sequence != 0 && found != locks_by_id_.end()) {
+      history_.record_position(*found->second->model, description.sequence);
+    }
+  };
+  for (std::optional<std::uint32_t> cursor = 0; cursor;) {
+    cursor = engine.scan_locks(*cursor, 64, record_new_position);
+  }
+}
+
 void Client::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
   for (; !bytes.empty(); bytes.remove_prefix(get_message_size(bytes))) {
     if (bytes.front() != GrantedMessage::kType) {

@@ -30,6 +30,24 @@ class RecoveryRegressionTest : public RegressionTest {
   RecoveryRegressionTest() : RegressionTest(true) {}
 };
 
+// Node 2 does not learn of its eviction, and so grants until its lease expires.
+TEST_F(RegressionTest, ReportsQueuedOnlyOnceEvictedMasterCannotGrant) {
+  acquire_row(0, Mode::PR);
+  const NodeMask survivors = get_node_bit(0) | get_node_bit(1);
+  injector_.cut_links(get_node_bit(2), survivors, true, 20s);
+  const ClientLock& writer = cluster_.request_lock(cluster_.begin_transaction(1), kRow, Mode::EX);
+  cluster_.wait_until([&] {
+    return cluster_.get_engine(0).get_rebuild_progress().phase != RebuildPhase::complete;
+  });
+  injector_.disconnect_from_disk(2, 20s);
+  cluster_.run_for(5ms);
+
+  acquire_row(2, Mode::PR);
+  EXPECT_FALSE(writer.is_queued());
+  cluster_.run_for(500ms);
+  EXPECT_TRUE(writer.is_queued());
+}
+
 TEST_F(RegressionTest, FailsSameModeConversionAtItsTimeout) {
   ClientLock& lock = acquire_row(0, Mode::CR);
   client_.request_conversion(lock, Mode::CR, {.timeout = 0ms});
