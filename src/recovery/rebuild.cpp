@@ -15,6 +15,7 @@ void Rebuild::begin_epoch(bool has_lost_member) {
   registration_cursor_.reset();
 
   roles_.requester.install_view();
+  roles_.requester.get_gate().begin_rebuild();
   roles_.master.install_view(has_lost_member);
   roles_.master.get_resources().set_erasure_allowed(false);
   context_.outbox.broadcast(context_.view.nodes,
@@ -112,6 +113,7 @@ void Rebuild::enter_phase(RebuildPhase phase) {
       roles_.master.resume_granting();
       break;
     case RebuildPhase::complete:
+      roles_.requester.get_gate().end_rebuild();
       ++context_.statistics.rebuild_count;
       context_.emit_node_event(EventType::rebuild_completed, context_.self);
       break;

@@ -121,6 +121,7 @@ struct TransactionRecord {
   std::uint32_t victim_cost = 0;
   ScanDetector scan_detector;
   bool is_admitted = false;  // Another node has granted or queued one of its requests.
+  bool is_stalled = false;   // A rebuild delayed its latest grant. See TransactionGate.
   bool is_ended = false;
   bool is_joined = false;
   bool is_contended = false;  // It is joined, and has had a queued request or a blocking lock.

@@ -74,7 +74,7 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   if (get_lock_count() >= limits_.max_lock_count) {
     return make_limit_error("max_lock_count", limits_.max_lock_count);
   }
-  if (gate_.must_wait(request.target.queue) && is_starting_transaction(request)) [[unlikely]] {
+  if (gate_.must_wait(request.target.queue) && is_starting_or_resuming(request)) [[unlikely]] {
     return defer_request(request);
   }
   const HashedName name(request.name);

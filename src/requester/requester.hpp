@@ -116,7 +116,7 @@ class Requester {
   PoolIndex grant_covered_lock(const LockRequest& request, PoolIndex delegation);
   Status make_overload_error(std::string message);
   PoolIndex create_pending_lock(const LockRequest& request);
-  bool is_starting_transaction(const LockRequest& request);
+  bool is_starting_or_resuming(const LockRequest& request);
   Result<LockId> defer_request(const LockRequest& request);
   void admit_request(LockId lock);
   PoolIndex find_delegation(const HashedName& name, Mode mode) const;

@@ -68,6 +68,10 @@ void Requester::deliver_grant(PoolIndex lock) {
   table_.end_request(lock);
   table_.set_held_mode(lock, request.request.mode);
   monitor_.record_grant(context_.now - request.start_time);
+  if (const PoolIndex transaction = table_[lock].transaction) {
+    table_.get_transaction(transaction).is_stalled =
+        gate_.is_stalled_by_rebuild(request.start_time);
+  }
   report_grant(lock, request.request.mode, request.target);
   if (request.needs_update_after_grant) {
     link_.send_update(lock);

@@ -13,6 +13,10 @@ namespace interlock {
 // with no lock, in one FIFO per queue. A burst waits, and sustained overload is refused. See
 // journal/overload.md.
 //
+// The end of a rebuild resumes thousands of stalled transactions at once, with the same effect. So
+// their next requests wait too. They hold locks, so they precede new transactions, ignore
+// suspensions, are never refused, and wait at most kMaxBurstWait.
+//
 // A queue has an entry from its congestion until it has no waiting request, suspension or overload.
 // Not thread-safe.
 class TransactionGate {
@@ -30,6 +34,8 @@ class TransactionGate {
   // the latest admission.
   static constexpr Duration kSuspensionPerChainedWait = std::chrono::microseconds(200);
   static constexpr Duration kMaxSuspension = std::chrono::milliseconds(20);
+  // A request that overlaps a rebuild and takes longer than this has stalled its transaction.
+  static constexpr Duration kMinStallTime = std::chrono::milliseconds(20);
 
   explicit TransactionGate(const NodeContext& context) : context_(context) {}
 
@@ -43,9 +49,16 @@ class TransactionGate {
     }
   }
 
+  void begin_rebuild() { rebuild_end_time_ = kNever; }
+  void end_rebuild() { rebuild_end_time_ = context_.now; }
+  // Whether a rebuild has stalled a request that is granted now.
+  bool is_stalled_by_rebuild(MonotonicTime start_time) const {
+    return start_time < rebuild_end_time_ && context_.now - start_time > kMinStallTime;
+  }
+
   bool must_wait(std::uint32_t queue) const { return backlogs_.contains(queue); }
 
-  // The next three require must_wait(queue).
+  // The next four require must_wait(queue).
   bool try_refuse_transaction(std::uint32_t queue) {
     Backlog& backlog = backlogs_.at(queue);
     const bool is_sustained =
@@ -60,6 +73,9 @@ class TransactionGate {
   void add_request(std::uint32_t queue, LockId lock) {
     backlogs_.at(queue).requests.push_back({context_.now, lock});
   }
+  void add_resumed_request(std::uint32_t queue, LockId lock) {
+    backlogs_.at(queue).resumed_requests.push_back({context_.now, lock});
+  }
   // A chained wait is one whose transaction may block others. Blocked transactions produce no
   // events, so without this the gate would open as soon as the load thrashes.
   void record_chained_wait(std::uint32_t queue) {
@@ -72,7 +88,9 @@ class TransactionGate {
   MonotonicTime get_next_deadline() const {
     MonotonicTime deadline = kNever;
     for (const auto& [queue, backlog] : backlogs_) {
-      if (backlog.get_admissible_count() != 0) {
+      if (!backlog.resumed_requests.empty()) {
+        deadline = std::min(deadline, std::max(get_resumption_time(backlog), context_.now));
+      } else if (backlog.get_admissible_count() != 0) {
         deadline = std::min(deadline, std::max(backlog.resume_time, context_.now));
       }
     }
@@ -84,7 +102,15 @@ class TransactionGate {
   void admit_requests(Admit&& admit) {
     for (auto entry = backlogs_.begin(); entry != backlogs_.end();) {
       Backlog& backlog = entry->second;
-      for (std::size_t count = backlog.get_admissible_count();
+      for (std::size_t count = 0;
+           count < kAdmissionBatchSize && !backlog.resumed_requests.empty() &&
+           get_resumption_time(backlog) <= context_.now;
+           ++count) {
+        admit(backlog.resumed_requests.front().lock);
+        backlog.resumed_requests.pop_front();
+      }
+      for (std::size_t count = backlog.resumed_requests.empty() ? backlog.get_admissible_count()
+                                                                : 0;
            count != 0 && context_.now >= backlog.resume_time; --count) {
         admit(backlog.requests.front().lock);
         backlog.requests.pop_front();
@@ -108,6 +134,7 @@ class TransactionGate {
     bool is_congested = false;
     bool has_credit = false;
     std::deque<WaitingRequest> requests;
+    std::deque<WaitingRequest> resumed_requests;
 
     std::size_t get_admissible_count() const {
       return std::min(requests.size(),
@@ -115,15 +142,21 @@ class TransactionGate {
     }
   };
 
+  // When the oldest of the resumed requests may be admitted.
+  static MonotonicTime get_resumption_time(const Backlog& backlog) {
+    return backlog.resumed_requests.front().time +
+           (backlog.is_congested ? kMaxBurstWait : Duration());
+  }
   bool is_overloaded(const Backlog& backlog) const {
     return context_.now < backlog.overload_end_time;
   }
   bool is_expired(const Backlog& backlog) const {
-    return !backlog.is_congested && backlog.requests.empty() && !is_overloaded(backlog) &&
-           context_.now >= backlog.resume_time;
+    return !backlog.is_congested && backlog.requests.empty() && backlog.resumed_requests.empty() &&
+           !is_overloaded(backlog) && context_.now >= backlog.resume_time;
   }
 
   const NodeContext& context_;
+  MonotonicTime rebuild_end_time_;
   boost::container::flat_map<std::uint32_t, Backlog> backlogs_;  // By queue ID.
 };
 

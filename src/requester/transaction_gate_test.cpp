@@ -91,6 +91,39 @@ TEST_F(TransactionGateTest, ChainedWaitsSuspendAdmissionsForBoundedTime) {
   EXPECT_EQ(admit_requests(), std::vector{LockId{1}});
 }
 
+TEST_F(TransactionGateTest, ResumedRequestsPrecedeNewOnesAndIgnoreSuspension) {
+  gate_.add_resumed_request(kQueue, LockId{2});
+  EXPECT_TRUE(admit_requests().empty());
+  gate_.set_congested(kQueue, false);
+  gate_.record_chained_wait(kQueue);
+  EXPECT_EQ(gate_.get_next_deadline(), context_.now);
+  EXPECT_EQ(admit_requests(), std::vector{LockId{2}});
+
+  context_.now += TransactionGate::kMaxSuspension;
+  gate_.add_resumed_request(kQueue, LockId{3});
+  EXPECT_EQ(admit_requests(), (std::vector{LockId{3}, LockId{1}}));
+}
+
+TEST_F(TransactionGateTest, ResumedRequestWaitsForBoundedTime) {
+  gate_.add_resumed_request(kQueue, LockId{2});
+  context_.now += TransactionGate::kMaxBurstWait - 1ms;
+  EXPECT_TRUE(admit_requests().empty());
+  EXPECT_EQ(gate_.get_next_deadline(), context_.now + 1ms);
+  context_.now += 1ms;
+  EXPECT_EQ(admit_requests(), std::vector{LockId{2}});
+}
+
+TEST_F(TransactionGateTest, OnlySlowRequestThatOverlapsRebuildIsStalled) {
+  const MonotonicTime start_time = context_.now;
+  gate_.begin_rebuild();
+  context_.now += TransactionGate::kMinStallTime;
+  EXPECT_FALSE(gate_.is_stalled_by_rebuild(start_time));
+  gate_.end_rebuild();
+  const MonotonicTime end_time = std::exchange(context_.now, context_.now + 1s);
+  EXPECT_TRUE(gate_.is_stalled_by_rebuild(start_time));
+  EXPECT_FALSE(gate_.is_stalled_by_rebuild(end_time));
+}
+
 // The number of sessions may keep every wait below kMaxBurstWait.
 TEST_F(TransactionGateTest, DetectsOverloadFromBacklogThatNeverDrains) {
   context_.now += TransactionGate::kOverloadOnset;
