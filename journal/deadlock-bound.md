@@ -85,4 +85,4 @@ for one round. A second resolver that takes over earlier would need its own proo
 
 With one node paused at the peak load on one host, the p99 of unaffected requests was 9.6 and 10.4 ms
 before these changes, and 11.7 to 15.3 ms after them and the other commits of that hour. Longer bursts
-of rebuild slices are the likely cause.
+of rebuild slices were a wrong guess: see [the burst after a rebuild](overload.md#the-burst-after-a-rebuild).

@@ -103,3 +103,35 @@ concurrency means smaller packets. The gate stays, since without it a load just 
 
 Not covered: an application that empties its queue at each poll never congests it, and has only the window and its 200 ms
 limit. That case was not measured. Nor is load refused that only contends for locks, since it must queue.
+
+## The burst after a rebuild
+
+With one node paused at peak, the p99 of unaffected requests rose from under 3 ms (commit ecfac2d) to over 10 ms. Each
+suspect was switched off in turn, in `ticketing` with `--duration 2 --fault pause:3@0.3`. Each figure is one run.
+
+| Switched off | Unaffected p99, ms |
+|---|---|
+| Nothing | 10.0, 11.7 |
+| Extra rebuild slices, here and in all rows below | 10.6, 10.9 |
+| Memory trimming | 8.6, 10.6 |
+| Mapped blocks | 9.5, 9.7 |
+| The gate | 9.6, 13.8 |
+| The generator's offer of arrivals while it is behind (commit 6a2dcf3) | 3.2, 3.3 |
+
+Most slow probes fell in the last 80 ms of the rebuild, when the stalled transactions resume. Each handled grant leads
+to another request, so the completion queue stays long until they have all finished. The gate let them pass, since they
+hold locks. The old generator started no probe while that queue was long, and timed a probe from its actual start. So
+its figure omitted the worst period, and the generator stays as it is.
+
+Now the next request of a stalled transaction waits in the gate while the queue is congested. It has a FIFO of its own:
+a suspension or a refusal would prolong its locks. Its wait is bounded, since detection cannot see an unsent request.
+Withholding the grants instead was not built, since it would change how notices and upgrade rights are handled.
+
+| Fault | Unaffected p99 before, ms | After, ms | `recovery_ms` after |
+|---|---|---|---|
+| Pause | 10.0 to 13.4 (6 runs) | 3.4 to 9.2, median 4.6 (7 runs) | 1,385 to 1,446 |
+| Isolation | 6.4 (1 run) | 3.6 to 6.7 (4 runs) | 1,400 to 1,420 |
+| Crash | 3.7 (1 run) | 1.7 to 4.8 (5 runs) | 362 to 374 |
+
+The runs lasted 2 to 4 s, and none had a retryable error. Only the gain for a pause is beyond the noise. Conversions, and
+requests made while a poll leaves fewer than 128 events, are still not paced.
