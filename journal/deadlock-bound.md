@@ -71,6 +71,17 @@ test fails with only its change undone.
    waited for an eviction. The version now stays. This was reasoned, not measured, and has no test
    of its own.
 
+## A violation that the first fix introduced
+
+A frozen resource reported `queued` before the evicted nodes' leases had expired, and until then those
+nodes still grant. With 4 of 8 nodes cut off, the history checker found a later PR grant on the evicted
+side ahead of a queued EX request, in `test_fault_bench.py` and in 2 of 40 repetitions on a loaded host.
+The simulator had ignored the order of an evicted node's grants. Now it finds this in 2 of 10,000 seeds.
+
+The requester now delays only the event until the expiry (commit a4d40c5), and 150 repetitions had no
+violation. Delaying the position itself was rejected unbuilt: it would add a lease period to the
+detection of each such cycle.
+
 ## Result
 
 Two longer trials ran the audit's own faults, and passed its checks; no process lived long enough for the
