@@ -122,6 +122,7 @@ No test or check was removed.
 | Simulator: coverage; message fuzzer | More required operations and message types. | Stricter. |
 | Audit | Adds `value_pair` and `admission`, and bounds the delay of two more roles. | Stricter. |
 | `ReturnsBytesOfShortSendToConnection` | It failed under ThreadSanitizer: filling the buffer outlasted the 200 ms stall timeout, and a reconnection is then right. That timeout is now off in this test. | As strict: a corrupt stream still causes a second connection. |
+| Simulator: positions and `queued` events | Recorded apart, since a rebuild delays the event. An evicted node's grants must respect reported requests. | Stricter. The deadlock bound still counts from the position. The history checker and the audit see only the event, so on a frozen resource their clock can start up to one lease period later. |
 | Two tests of a lasting partition | Share their set-up. | The same steps. |
 
 ### A disk outage in the audit's time limits
