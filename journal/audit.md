@@ -10,7 +10,7 @@ public headers. Product source was read only to diagnose the findings below.
 ## Decisions
 
 - **Sample by name.** 30 minutes are 540 million requests. Exclusion and order are properties of one
-  resource, so every request on 1 row in 128 is recorded. That is about 4,500 requests/s with the
+  resource, so every request on 1 row in 128 is recorded. That is about 6,000 requests/s with the
   other recorded parts. A table's locks are sampled singly, which is sound because a violation
   between two locks does not depend on the others.
 - **Construct the answer for deadlocks.** Rebuilding the wait-for graph needs every request and one
@@ -33,6 +33,33 @@ and reported recovery before repairing. In 40 s at 1% of the peak the checker re
 `exclusion`, 24 `order`, 382 `booking_once`, 1,192 `value_current`, 597 `recovery_first`, 412
 `retention`, 10 `outcome` and 8 `no_false_deadlock` violations.
 
+## Prefetches, read-ahead and overload
+
+These came after the first 30-minute runs. Their promises are that a prefetch changes no outcome and no
+order, that a prefetched release is still visible once acknowledged, and that overload refuses only new
+transactions.
+
+- **Prefetch under the existing checks.** Half of the recorded rows, bookings and episodes prefetch first,
+  and then sleep for up to 150 ms. Only counters without a value block can be reserved in EX, so 8 such
+  counters were added, and the disk proves their exclusion.
+- **Pairs of values.** A scan only reads, so no counter repeats if its lock is wrong. Writers therefore store
+  one value in two blocks. My first version had 3 cases in 12,020 reads, because the values expired
+  between uses; NL locks now keep three quarters of them. A client that skipped 2% of the second writes gave
+  10 violations in 1,096 cases.
+- **Overload on a second queue,** with names whose home is the node itself. Overloading the main queue would
+  have cost the load that the slow machines lack. The queue is polled ahead of the client's other timers,
+  or their lateness would count as the library's.
+
+A temporary record showed whether the features were in use. Of the requests that followed their prefetch by
+1 to 100 ms, 99% were granted within the call for episodes, 75% for rows, 29% for counters, and none behind a
+queue. So were 57% of the blocks with no explicit prefetch. Without any prefetch it was 7 to 12%, about the share
+of local masters. An earlier 10 s sample had far lower shares, and only 22% of table locks instead of 97%. I
+guess that new transactions were being held on a busy host, but its records were overwritten. Whether the
+send thread ran was not recorded.
+
+With all 8 nodes confined to 3 cores, 23% of the sampled transactions were refused while the rate still read
+306,000/s, because a refused request counts. The report now prints that share. Every check passed in that run.
+
 ## Findings
 
 The one-host figures come from a 32-core machine that other work kept at a load average of 40 to 195.
@@ -53,11 +80,14 @@ The one-host figures come from a 32-core machine that other work kept at a load 
    past its timeout: 2 of 69,571 requests with a timeout or a cancel. The requirement bounds rebuilds,
    and an outage starts none, so the page now states this, and the checker extends a grant's limit by
    the outage. The product is unchanged.
-4. **A deadlock took 2.27 s in a one-way partition that evicted 3 of 8 nodes. Open.** The cycle closed
+4. **A deadlock took 2.27 s in a one-way partition that evicted 3 of 8 nodes.** The cycle closed
    25 ms after the partition began. Eviction took 1.03 s, restoring the three masters' locks 0.94 s on
    the loaded host, and detection 0.33 s more. The docs promise 2 s through one node's failure, but the
    requirement says every cycle, so the check keeps the limit for partitions. In a run with 1.5 s
    between faults, one cycle also took 2.27 s where packet loss and a second fault were adjacent.
+
+   The cause was that a wait stayed invisible to detection from its master's departure until the end of
+   the rebuild. Commit 8f53a14 finds cycles on frozen resources; see [deadlock-bound.md](deadlock-bound.md).
 5. **Memory is not flat under repeated partitions.** In 17 minutes, long-lived processes grew
    from about 90 to 150 or 165 MiB, and a rejoin returned only part of it. A node that only witnessed
    170 departures at a fifth of the load stayed between 44 and 47 MiB after its first minute. Two
@@ -72,11 +102,11 @@ The one-host figures come from a 32-core machine that other work kept at a load 
    and in 100 s of 4-4 partitions a rejoined node was then back at 46 to 83 MiB. And mastership drifted
    to the oldest nodes, which commit 90004da ends; see [rebuild.md](rebuild.md).
 
-## The 30-minute runs
+## The first 30-minute runs: failed
 
-Both ran on commit ca713b5; docs/audit.md has the figures. Two findings are open.
+Both ran on commit ca713b5, with 553 and 566 million requests. No safety check failed, but two others did.
 
-6. **Six deadlocks took 2.04 to 2.75 s on the separate machines. Open.** The report names five. Two closed
+6. **Six deadlocks took 2.04 to 2.75 s on the separate machines.** The report names five. Two closed
    during a graceful leave, whose rebuild took 1.37 s on those machines and was followed 1.6 s later by a
    rejoin of 1.58 s. Moving locked resources to a joiner has made that second rebuild longer. The other three
    closed with no node failure, so rebuilds are not the only cause. Across hosts the time is an upper bound.
@@ -84,10 +114,38 @@ Both ran on commit ca713b5; docs/audit.md has the figures. Two findings are open
    every wait, thousands of them behind DDL, in slices on a thread that is nearly saturated. To try: report
    only the waits of transactions that block somebody, and keep restored waits visible during a rebuild.
 
-   Both were done, and three more causes removed; see [deadlock-bound.md](deadlock-bound.md).
+   Both were done, and three more causes removed: rebuilds ran one slice per iteration of a slow loop, rounds
+   with all members could starve, and a rebuild changed the versions of waiting requests. No trial reproduced
+   a cycle over 2 s, so which cause these six had is unknown. See [deadlock-bound.md](deadlock-bound.md).
 7. **Memory still rose under faults.** Mastership is now even: one process held 245,000 to 255,000
    resources between faults throughout, yet went from 85 to 128 MiB, in steps. On one host the ratchet
    across rejoins is gone (90 to 117 MiB over 28 minutes), but one process of seven grew by 12%. Pools, name
-   tables and the outbox never shrink, so a node keeps the peak of its worst partition. That this is the
-   whole cause is not shown. It was not: stalled detection rounds were a second cause.
-   [memory-return.md](memory-return.md) has the accounting, the fixes and a 10-minute run that passes.
+   tables and the outbox never shrink, so a node keeps the peak of its worst partition. Stalled detection rounds,
+   each with its own tables on the heap, were a second cause. Pools now hand out the lowest index and discard
+   free pages, and large tables are mapped by themselves; see [memory-return.md](memory-return.md).
+
+## The second 30-minute runs: passed
+
+Both ran once on commit ecb3a76, at the same time, with the same fault seeds as before and the larger
+workload. They found no violation. docs/audit.md has all figures.
+
+| | ca713b5, one host | ecb3a76 | ca713b5, machines | ecb3a76 |
+|---|---|---|---|---|
+| Worst deadlock | 1.44 s | 1.60 s | 2.75 s | 1.11 s |
+| Worst rebuild delay | 1.57 s | 1.64 s | 3.99 s | 1.76 s |
+| Largest memory growth | 12% | 6% | 29% | 7% |
+
+What these runs do not show:
+
+- **That the fixes alone removed finding 6.** The machines were other ones, and their speed varies. A leave
+  delayed requests by at most 0.49 s, where its rebuild had taken 1.37 s.
+- **That memory stops growing.** The medians by third were 84, 87 and 86 MiB for the oldest process on one host,
+  and 83, 87 and 87 on the machines. But another process there had 81, 83 and 89.
+- **Rare races.** The first fix of finding 4 let an evicted node's grant overtake a queued request. The fault
+  suite found that, in 2 of 40 runs. Seven short audits of code with that bug, with 4 partitions of 3 or 4 nodes among
+  them, had passed.
+
+The fix of that race delays `queued` on a frozen resource, and the audit counts a cycle from its last `queued`.
+To exclude that this hides time, rings, conversions and joined cycles were also timed from each request's
+submission to its outcome, taking the shortest in each cycle. The worst was 1.65 s on one host and 1.11 s on the
+machines. No cycle needed the longer limit that the check allows under packet loss and multiple faults.
