@@ -27,6 +27,9 @@ the host in this sitting, so the default's p99 is about 13% above that of the do
 It is the largest single gain of the protocol: p99 falls to 0.31x. Counting the longest booking's round trips predicts much less. The likely
 remainder is queueing on each node's thread, which handles half as many messages.
 
+Repeated at commit ecb3a76, `ticketing` had a p99 of 489 (500) µs and 1.15 messages with delegation, against 696 (745) µs and 2.21
+without. The gain is smaller, probably because the [send thread](send-thread.md) now takes the extra packets to a second core.
+
 ## Where it lost
 
 `recalled-table` is one resource with 50,000 readers and 100 writers a second. Delegation still halves the messages, and cuts CPU per request
