@@ -21,11 +21,10 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # Every directory below src, tools, examples and tests that has a CMakeLists.txt is a component.
-file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt
+file(GLOB component_files CONFIGURE_DEPENDS src/*/*/CMakeLists.txt tools/*/CMakeLists.txt
      examples/*/CMakeLists.txt tests/*/CMakeLists.txt)
 if(NOT INTERLOCK_BUILD_PROGRAM)
-  list(FILTER component_files INCLUDE REGEX "/src/[^/]+/CMakeLists.txt$")
-  list(FILTER component_files EXCLUDE REGEX "/src/(cli|cluster|server)/CMakeLists.txt$")
+  list(FILTER component_files INCLUDE REGEX "/src/(core|io|api)/[^/]+/CMakeLists.txt$")
 endif()
 foreach(component_file IN LISTS component_files)
   cmake_path(GET component_file PARENT_PATH component_directory)

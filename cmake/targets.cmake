@@ -4,7 +4,9 @@ function(interlock_add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
   add_library(interlock_${name} STATIC ${argument_SOURCES})
   target_include_directories(interlock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
-                             ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
+                             ${PROJECT_SOURCE_DIR}/src/core ${PROJECT_SOURCE_DIR}/src/io
+                             ${PROJECT_SOURCE_DIR}/src/api ${PROJECT_SOURCE_DIR}/src/programs
+                             ${PROJECT_SOURCE_DIR}/tools)
   target_link_libraries(interlock_${name} PUBLIC ${argument_LIBRARIES})
 endfunction()
 

@@ -1,4 +1,4 @@
-"""Runs the C API's test program, src/c_api/c_api_test.c, against a disk service."""
+"""Runs the C API's test program, src/api/c_api/c_api_test.c, against a disk service."""
 
 import subprocess
 

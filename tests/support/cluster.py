@@ -32,7 +32,7 @@ def run_interlock(*arguments, timeout=TIMEOUT):
 def reserve_port():
     """Returns a socket that keeps a loopback port from other clusters while a server listens on it.
 
-    src/config/local_config.cpp describes the protocol.
+    src/io/config/local_config.cpp describes the protocol.
     """
     while True:
         address = ("127.0.0.1", random.SystemRandom().randrange(12000, 32768))

@@ -12,9 +12,9 @@ endif()
 # Defines the plugin `target` below `prefix`, where prefix/bin/interlock finds it. nbdkit has no
 # sanitizer runtime, so the plugin compiles its own uninstrumented copy of the sources.
 function(add_disk_plugin target prefix)
-  add_library(${target} MODULE nbdkit_plugin.cpp ${service_sources} ../base/check.cpp
-                               ../base/text.cpp ../posix/files.cpp)
-  target_include_directories(${target} PRIVATE .. ${PROJECT_SOURCE_DIR}/include)
+  add_library(${target} MODULE nbdkit_plugin.cpp ${service_sources} ../../core/base/check.cpp
+                               ../../core/base/text.cpp ../posix/files.cpp)
+  target_include_directories(${target} PRIVATE .. ../../core ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${target} PRIVATE Boost::headers fmt::fmt PkgConfig::nbdkit
                                           PkgConfig::xxhash Threads::Threads)
   target_compile_options(${target} PRIVATE -fno-sanitize=all)
