@@ -18,13 +18,24 @@ struct Departure {
 };
 
 struct View {
-  // Rises with each change of `members`. `departures` also shrinks within an epoch.
+  // Rises with each change of `members` or `demoted_nodes`. `departures` also shrinks within an
+  // epoch. A node may skip epochs.
   std::uint32_t epoch = 0;
+  // The highest that every member supports. No message type of a later version may be sent.
+  std::uint32_t protocol_version = 0;
   NodeMask nodes = 0;
+  // Members that are no directory node, master or witness. Never all of `nodes`.
+  NodeMask demoted_nodes = 0;
   NodeMask nodes_with_recovery_handler = 0;
   std::array<MemberId, kMaxNodeCount> members{};     // MemberId::none outside `nodes`.
   std::array<std::string, kMaxNodeCount> addresses;  // "host:port" of each member.
   std::vector<Departure> departures;
+  // The epoch in which each member last joined, was demoted or was promoted. It reveals a demotion
+  // and a promotion in epochs that this node has skipped.
+  std::array<std::uint32_t, kMaxNodeCount> role_epochs{};
+
+  NodeMask get_serving_nodes() const { return nodes & ~demoted_nodes; }
+  bool is_demoted(NodeId node) const { return (demoted_nodes & get_node_bit(node)) != 0; }
 
   bool contains(MemberId member) const {
     return member != MemberId::none && members[get_node(member)] == member;
