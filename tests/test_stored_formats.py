@@ -1,0 +1,65 @@
+"""A cluster starts on the image and membership record of an earlier version, and loses nothing.
+
+fixtures/format-1/generate.py describes their content.
+"""
+
+import gzip
+import json
+import re
+
+from support.cluster import REPOSITORY
+from support.operator_commands import get_report
+from support.waiting import wait_until
+
+FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures/format-1"
+DATA_SIZE = 1 << 20
+
+
+def make_expected_data():
+    data = bytearray(DATA_SIZE)
+    for offset, value in ((0, b"first bytes"), (4000, bytes(range(256)) * 40),
+                          (DATA_SIZE - 10, b"last bytes")):
+        data[offset:offset + len(value)] = value
+    return bytes(data)
+
+
+def verify_fields(actual, expected):
+    """A later version may add fields to an event, and reword its description."""
+    for key, value in expected.items():
+        if isinstance(value, dict):
+            verify_fields(actual[key], value)
+        elif key != "description":
+            assert actual[key] == value, (key, actual)
+
+
+def verify_content(cluster):
+    expected_events = json.loads((FIXTURE_DIRECTORY / "events.json").read_text())
+    events = get_report(cluster, "events")["events"]
+    for actual, expected in zip(events[:len(expected_events)], expected_events, strict=True):
+        verify_fields(actual, expected)
+    client = cluster.connect(0)
+    chunk_size = 1 << 18
+    chunks = [client.run_command("DISK.READ", offset, chunk_size)
+              for offset in range(0, DATA_SIZE, chunk_size)]
+    assert b"".join(chunks) == make_expected_data()
+    assert client.get_info()["incarnation"] > expected_events[-1]["epoch"]
+    problems = [entry["message"] for entry in get_report(cluster, "status", status=1)["problems"]]
+    for pattern in (r"node 2 \(incarnation 5\).*recovery handler", r"node 4 .*`interlock admit`"):
+        assert any(re.search(pattern, message) for message in problems), problems
+
+
+def test_cluster_starts_on_format_1(create_cluster):
+    cluster = create_cluster(5)
+    cluster.config_file.write_text(re.sub(r"(?m)^cluster_id = .*$", 'cluster_id = "format-1"',
+                                          cluster.config_file.read_text()))
+    image = gzip.decompress((FIXTURE_DIRECTORY / "disk.img.gz").read_bytes())
+    (cluster.directory / "disk.img").write_bytes(image)
+    # The second start reads what this version has stored.
+    for _ in range(2):
+        cluster.start_disk()
+        cluster.start_node(0)
+        wait_until(lambda: str(cluster.get_info(0)["member_ids"]) == "0", "node 3 is evicted")
+        verify_content(cluster)
+        for process in (cluster.nodes[0], cluster.disk):
+            process.kill()
+            process.wait()
