@@ -15,7 +15,7 @@ namespace interlock {
 // which passes it to the recorded master or chooses one. There is no separate lookup.
 class Router final : public RouteResolver {
  public:
-  Router(NodeContext& context, const MasterPolicy& policy, Directory& directory, Master& master)
+  Router(NodeContext& context, const LockPolicy& policy, Directory& directory, Master& master)
       : context_(context), policy_(policy), directory_(directory), master_(master) {}
 
   NodeId find_route(const HashedName& name) const override;
@@ -51,7 +51,7 @@ class Router final : public RouteResolver {
   void assign_master(const HashedName& name, const AcquireMessage& message);
 
   NodeContext& context_;
-  const MasterPolicy& policy_;
+  const LockPolicy& policy_;
   Directory& directory_;
   Master& master_;
   RouteCache route_cache_;

@@ -10,7 +10,7 @@ constexpr std::uint32_t kServedCountPerMessage = 2;
 
 }  // namespace
 
-Master::Master(NodeContext& context, const MasterPolicy& policy, const ShardMap& shard_map)
+Master::Master(NodeContext& context, const LockPolicy& policy, const ShardMap& shard_map)
     : context_(context),
       policy_(policy),
       resources_(context, policy, shard_map),

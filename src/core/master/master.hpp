@@ -21,7 +21,7 @@ namespace interlock {
 // Handlers throw ProtocolError for a message that contradicts the queues.
 class Master final : private QueueListener {
  public:
-  Master(NodeContext& context, const MasterPolicy& policy, const ShardMap& shard_map);
+  Master(NodeContext& context, const LockPolicy& policy, const ShardMap& shard_map);
 
   ResourceTable& get_resources() { return resources_; }
   const ResourceTable& get_resources() const { return resources_; }
@@ -107,7 +107,7 @@ class Master final : private QueueListener {
   void unfreeze_resource(PoolIndex resource);
 
   NodeContext& context_;
-  const MasterPolicy& policy_;
+  const LockPolicy& policy_;
   ResourceTable resources_;
   LockQueues queues_{*this};
   ValueStore values_;

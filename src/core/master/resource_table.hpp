@@ -35,7 +35,7 @@ struct Resource {
 // An idle resource expires after one to two lifetimes, or earlier when there are too many.
 class ResourceTable {
  public:
-  ResourceTable(NodeContext& context, const MasterPolicy& policy, const ShardMap& shard_map)
+  ResourceTable(NodeContext& context, const LockPolicy& policy, const ShardMap& shard_map)
       : context_(context), policy_(policy), shard_map_(shard_map) {}
 
   PoolIndex find(const HashedName& name) const { return resources_.find(name); }
@@ -84,7 +84,7 @@ class ResourceTable {
   void check_oldest_entry();
 
   NodeContext& context_;
-  const MasterPolicy& policy_;
+  const LockPolicy& policy_;
   const ShardMap& shard_map_;
   NameTable<Resource> resources_;
   std::deque<ExpiryEntry> expiry_queue_;

@@ -7,7 +7,7 @@
 #include <cstdint>
 
 #include "base/member_id.hpp"
-#include "master/master_policy.hpp"
+#include "protocol/lock_policy.hpp"
 
 namespace interlock {
 
@@ -15,7 +15,7 @@ class ResourceUsage {
  public:
   // Counts a request of `node` in a majority vote. A rival's request weighs double, so a node
   // keeps its lead only with more than two thirds of the requests.
-  void record_request(NodeId node, const MasterPolicy& policy) {
+  void record_request(NodeId node, const LockPolicy& policy) {
     if (node == leader_) {
       lead_ = std::min<std::uint32_t>(lead_ + 1, policy.remaster_threshold + 2);
     } else if (lead_ > 2) {
@@ -30,12 +30,12 @@ class ResourceUsage {
   }
   NodeId get_leader() const { return leader_; }
   // Whether one more request makes `node` dominant.
-  bool is_about_to_dominate(NodeId node, const MasterPolicy& policy) const {
+  bool is_about_to_dominate(NodeId node, const LockPolicy& policy) const {
     return node == leader_ && lead_ + 1U >= policy.remaster_threshold;
   }
 
   // Counts a grant in a shared mode, and returns whether the resource is hot.
-  bool record_shared_grant(MonotonicTime now, const MasterPolicy& policy) {
+  bool record_shared_grant(MonotonicTime now, const LockPolicy& policy) {
     if (get_ticks_since_last_share(now) > kMaxGapTicks) {
       shared_streak_ = 0;
     }

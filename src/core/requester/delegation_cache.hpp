@@ -5,7 +5,7 @@
 #include <deque>
 #include <vector>
 
-#include "master/master_policy.hpp"
+#include "protocol/lock_policy.hpp"
 #include "requester/lock_table.hpp"
 
 namespace interlock {
@@ -28,7 +28,7 @@ struct Delegation {
 // Bookkeeping only: the caller sends the messages. Methods take lock indexes.
 class DelegationCache {
  public:
-  DelegationCache(NodeContext& context, LockTable& table, const MasterPolicy& policy)
+  DelegationCache(NodeContext& context, LockTable& table, const LockPolicy& policy)
       : context_(context), table_(table), policy_(policy) {}
 
   // Returns the lock of the open, granted delegation of `name` in `mode`, or 0.
@@ -74,7 +74,7 @@ class DelegationCache {
 
   NodeContext& context_;
   LockTable& table_;
-  const MasterPolicy& policy_;
+  const LockPolicy& policy_;
   Pool<Delegation> delegations_;
   boost::unordered_flat_map<std::uint64_t, PoolIndex> open_locks_;
   std::deque<std::pair<MonotonicTime, LockId>> expiry_queue_;

@@ -29,8 +29,8 @@ Status validate_name(std::string_view name) {
   return {};
 }
 
-Requester::Requester(NodeContext& context, const RequesterLimits& limits,
-                     const MasterPolicy& policy, RouteResolver& routes, std::uint64_t random_seed)
+Requester::Requester(NodeContext& context, const RequesterLimits& limits, const LockPolicy& policy,
+                     RouteResolver& routes, std::uint64_t random_seed)
     : context_(context),
       limits_(limits),
       policy_(policy),

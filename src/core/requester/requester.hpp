@@ -4,11 +4,11 @@
 #include <deque>
 
 #include "base/slice_pacer.hpp"
+#include "protocol/requester_limits.hpp"
 #include "requester/delegation_cache.hpp"
 #include "requester/master_link.hpp"
 #include "requester/prefetch_table.hpp"
 #include "requester/request_monitor.hpp"
-#include "requester/requester_limits.hpp"
 #include "requester/transaction_gate.hpp"
 #include "requester/upgrade_predictor.hpp"
 
@@ -25,7 +25,7 @@ Status validate_name(std::string_view name);
 // requester_values.cpp.
 class Requester {
  public:
-  Requester(NodeContext& context, const RequesterLimits& limits, const MasterPolicy& policy,
+  Requester(NodeContext& context, const RequesterLimits& limits, const LockPolicy& policy,
             RouteResolver& routes, std::uint64_t random_seed);
 
   Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
@@ -171,7 +171,7 @@ class Requester {
 
   NodeContext& context_;
   const RequesterLimits& limits_;
-  const MasterPolicy& policy_;
+  const LockPolicy& policy_;
   RouteResolver& routes_;
   LockTable table_;
   Acknowledgements acknowledgements_;

@@ -7,7 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "engine/engine_config.hpp"
+#include "membership/membership_config.hpp"
+#include "protocol/lock_policy.hpp"
+#include "protocol/requester_limits.hpp"
 
 namespace interlock {
 
@@ -57,7 +59,7 @@ struct ClusterConfig {
   std::vector<NodeConfig> nodes;
   MembershipTiming timing;
   RequesterLimits limits;
-  MasterPolicy policy;
+  LockPolicy policy;
   // While a copy of this pointer exists, no other local cluster selects this cluster's ports.
   std::shared_ptr<const void> port_reservation;
 

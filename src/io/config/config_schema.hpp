@@ -55,7 +55,7 @@ void visit_keys(RequesterLimits& limits, auto& visit) {
   visit("request_window", limits.request_window, 1, 1'000'000);
 }
 
-void visit_keys(MasterPolicy& policy, auto& visit) {
+void visit_keys(LockPolicy& policy, auto& visit) {
   visit("placement", policy.placement);
   visit("idle_resource_lifetime_ms", policy.idle_resource_lifetime, 0, 3'600'000);
   visit("max_idle_resource_count", policy.max_idle_resource_count, 0, 100'000'000);

@@ -15,7 +15,7 @@ enum class Placement : std::uint8_t {
 };
 
 // Choices that affect speed only. Nodes with different policies work together.
-struct MasterPolicy {
+struct LockPolicy {
   Placement placement = Placement::adaptive;
   // The lead in requests that a node needs to become master, from 1 to 100.
   std::uint32_t remaster_threshold = 4;
