@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/text.hpp"
+#include "posix/job_thread.hpp"
 #include "posix/signals.hpp"
 #include "transport/socket.hpp"
 
@@ -36,7 +37,8 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                          .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
                          .minimum_revision = raise_seen_revision(config.cluster_id, 0)},
           .limits = config.limits,
-          .policy = config.policy};
+          .policy = config.policy,
+          .job_executor = posix::make_thread_executor()};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/job_executor.hpp"
 #include "membership/membership_config.hpp"
 #include "protocol/lock_policy.hpp"
 #include "protocol/requester_limits.hpp"
@@ -14,6 +15,7 @@ struct EngineConfig {
   LockPolicy policy;
   // Records that one slice of background work visits.
   std::uint32_t slice_size = 1024;
+  JobExecutor job_executor = run_job_inline;
 };
 
 }  // namespace interlock

@@ -54,6 +54,10 @@ void SimulatedCluster::start_node(NodeId node) {
   config.membership.wall_clock_offset = 1'000'000s - state.clock_offset;
   config.membership.random_seed = random_.draw_bits();
   config.membership.minimum_revision = state.record_revision;
+  config.job_executor = [this](Job job) {
+    scheduler_.schedule_after(random_.draw_duration(10us, 1ms),
+                              [job = std::make_shared<Job>(std::move(job))] { (*job)(); });
+  };
   if (options_.customize_engine) {
     options_.customize_engine(config);
   }
