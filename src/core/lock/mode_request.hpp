@@ -16,6 +16,8 @@ inline constexpr RequestFlags kDelegation = 8;
 inline constexpr RequestFlags kUpgradeExpected = 16;
 // The request is a prefetch: the master records a recallable lock at once, or refuses it.
 inline constexpr RequestFlags kReservation = 32;
+// From this request on, the lock is retained in any mode if its node fails.
+inline constexpr RequestFlags kPersistent = 64;
 
 // One request of one lock. An answer to any attempt but the latest is ignored.
 struct ModeRequest {

@@ -42,6 +42,7 @@ struct RestoreMessage {
   std::optional<ModeRequest> queued_request;
   std::uint64_t sequence = 0;
   ValueField value;  // Present only if the held mode proves that it is the latest.
+  bool is_persistent = false;
 };
 
 struct LocateMessage {

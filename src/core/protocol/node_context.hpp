@@ -30,6 +30,15 @@ struct NodeContext {
   std::uint32_t get_event_slice_size() const { return std::min(slice_size, kMaxEventSliceSize); }
   bool is_lease_valid() const { return now < lease_expiry; }
 
+  // A master ID names one period in which a member serves as master: its node, and the epoch of its
+  // join or promotion. It ends with the member's departure or demotion. `node` must be serving.
+  MemberId get_master_id(NodeId node) const { return make_member_id(node, view.role_epochs[node]); }
+  bool is_serving(MemberId master_id) const {
+    const NodeId node = get_node(master_id);
+    return (view.get_serving_nodes() & get_node_bit(node)) != 0 && get_master_id(node) == master_id;
+  }
+  bool is_demoted() const { return view.is_demoted(get_local_node()); }
+
   // Drops the message if `member` has departed: its node's buffer may belong to a successor.
   template <typename Message>
   void send(MemberId member, const Message& message) const {
