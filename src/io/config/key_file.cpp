@@ -2,8 +2,8 @@
 #include "config/key_file.hpp"
 
 #include <fmt/core.h>
-#include <openssl/rand.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <sstream>
@@ -91,8 +91,8 @@ Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_fil
 
 std::string generate_random_hexadecimal(std::size_t byte_count) {
   std::vector<unsigned char> bytes(byte_count);
-  INTERLOCK_CHECK(RAND_bytes(bytes.data(), static_cast<int>(byte_count)) == 1,
-                  "RAND_bytes failed: byte_count={}", byte_count);
+  INTERLOCK_CHECK(::getentropy(bytes.data(), byte_count) == 0, "getentropy failed: byte_count={}",
+                  byte_count);
   std::string digits;
   boost::algorithm::hex_lower(bytes, std::back_inserter(digits));
   return digits;
