@@ -8,7 +8,7 @@
 #include "posix/files.hpp"
 #include "posix/system_call.hpp"
 #include "posix/temporary_directory.hpp"
-#include "transport/test_proxy.hpp"
+#include "transport/testing/proxy.hpp"
 #include "transport/transport.hpp"
 
 namespace interlock::fuzz {

@@ -1,12 +1,12 @@
 // Keys, hellos, and connections that break the protocol.
 #include <random>
 
-#include "transport/transport_fixture.hpp"
+#include "transport/testing/transport_fixture.hpp"
 
 namespace interlock::transport {
 namespace {
 
-constexpr MemberId kNewcomer = make_member_id(2, 3);
+constexpr MemberId kJoiningMember = make_member_id(2, 3);
 
 // A client that has the key, and sends whatever segments the test gives it.
 class ScriptedClient final : public ConnectionOwner {
@@ -63,7 +63,7 @@ class HandshakeTest : public TransportFixture {
     return decode<Hello>(run_script({{0, hello_payload}}).at(0)).refusal;
   }
 
-  static Hello make_hello(MemberId sender = kNewcomer) {
+  static Hello make_hello(MemberId sender = kJoiningMember) {
     return {.cluster_id = "test", .sender = sender, .receiver = kServer, .connection_number = 1};
   }
 

@@ -2,7 +2,7 @@
 #include <random>
 #include <thread>
 
-#include "transport/transport_fixture.hpp"
+#include "transport/testing/transport_fixture.hpp"
 
 namespace interlock::transport {
 namespace {

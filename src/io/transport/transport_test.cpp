@@ -1,7 +1,7 @@
 // Delivery, resumption and failure detection between two well-behaved transports.
 #include <random>
 
-#include "transport/transport_fixture.hpp"
+#include "transport/testing/transport_fixture.hpp"
 
 namespace interlock::transport {
 namespace {

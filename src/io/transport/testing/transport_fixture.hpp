@@ -9,7 +9,7 @@
 #include "config/key_file.hpp"
 #include "posix/files.hpp"
 #include "posix/temporary_directory.hpp"
-#include "transport/test_proxy.hpp"
+#include "transport/testing/proxy.hpp"
 #include "transport/transport.hpp"
 
 namespace interlock::transport {
