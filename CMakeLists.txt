@@ -20,7 +20,8 @@ include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
-# Every directory below src, tools, examples and tests that has a CMakeLists.txt is a component.
+# Every directory with a CMakeLists.txt in a layer of src, or in tools, examples or tests, is a
+# component.
 file(GLOB component_files CONFIGURE_DEPENDS src/*/*/CMakeLists.txt tools/*/CMakeLists.txt
      examples/*/CMakeLists.txt tests/*/CMakeLists.txt)
 if(NOT INTERLOCK_BUILD_PROGRAM)

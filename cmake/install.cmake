@@ -20,7 +20,9 @@ install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 if(INTERLOCK_BUILD_PROGRAM)
   # The program finds the plugin at ../lib/interlock, whatever CMAKE_INSTALL_LIBDIR is.
-  install(TARGETS interlock_cli RUNTIME DESTINATION bin)
+  install(TARGETS interlock_cli interlock-bench interlock-check interlock-demo
+          RUNTIME DESTINATION bin)
+  set_target_properties(interlock-demo PROPERTIES INSTALL_RPATH $ORIGIN/../${CMAKE_INSTALL_LIBDIR})
   install(TARGETS interlock_disk_plugin LIBRARY DESTINATION lib/interlock)
   install(FILES man/interlock.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
   file(GLOB systemd_units CONFIGURE_DEPENDS deploy/*.service deploy/*/*.service)

@@ -1,13 +1,28 @@
+add_custom_target(interlock_check_includes
+  COMMAND ${CMAKE_COMMAND} -DSOURCE_DIRECTORY=${PROJECT_SOURCE_DIR}/src
+          -P ${CMAKE_CURRENT_LIST_DIR}/check_includes.cmake
+  COMMENT "Checking the includes against cmake/layers.cmake" VERBATIM)
+
 # interlock_add_component(NAME SOURCES file... [LIBRARIES target...])
-# Defines the static library interlock_NAME.
+# Defines the static library interlock_NAME. Its include path has the public headers, its own layer
+# and the layers of its LIBRARIES.
 function(interlock_add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
   add_library(interlock_${name} STATIC ${argument_SOURCES})
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH layer_directory)
   target_include_directories(interlock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
-                             ${PROJECT_SOURCE_DIR}/src/core ${PROJECT_SOURCE_DIR}/src/io
-                             ${PROJECT_SOURCE_DIR}/src/api ${PROJECT_SOURCE_DIR}/src/programs
-                             ${PROJECT_SOURCE_DIR}/tools)
+                                                      ${layer_directory})
   target_link_libraries(interlock_${name} PUBLIC ${argument_LIBRARIES})
+  add_dependencies(interlock_${name} interlock_check_includes)
+endfunction()
+
+# interlock_add_subcommand_program(NAME SOURCES file... LIBRARIES target...)
+# Defines the program interlock-NAME, which `interlock NAME` executes.
+function(interlock_add_subcommand_program name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
+  add_executable(interlock-${name} ${argument_SOURCES})
+  target_link_libraries(interlock-${name} PRIVATE interlock_command_line ${argument_LIBRARIES})
+  add_dependencies(interlock-${name} interlock_cli)
 endfunction()
 
 # interlock_add_test(NAME SOURCES file... [LIBRARIES target...] [SHARDS count])
@@ -19,6 +34,8 @@ function(interlock_add_test name)
   endif()
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "SHARDS" "SOURCES;LIBRARIES")
   add_executable(${name}_test ${argument_SOURCES})
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH layer_directory)
+  target_include_directories(${name}_test PRIVATE ${layer_directory})
   target_link_libraries(${name}_test PRIVATE ${argument_LIBRARIES} GTest::gmock GTest::gtest_main)
   if(NOT argument_SHARDS)
     add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -186,7 +186,7 @@ def test_fetch_content_builds_only_the_library_and_leaks_nothing(tmp_path, creat
         is_library = "/interlock-src/" in entry["file"]
         assert ("-O2" in entry["command"].split()) == is_library
         assert is_library or not re.search(r" -(W|f|D)|interlock-src/src", entry["command"])
-        assert not re.search(r"interlock-src/(tools|examples|tests|src/programs/cli)/|_test\.|nbdkit_",
+        assert not re.search(r"interlock-src/(tools|examples|tests|src/programs)/|_test\.|nbdkit_",
                              entry["file"])
     assert "Total Tests: 0" in run_command("ctest", "--test-dir", build_directory, "--show-only")
     run_command("cmake", "--install", build_directory, "--prefix", tmp_path / "prefix")

@@ -3,5 +3,5 @@ add_executable(interlock_audit_client client/bookings.cpp client/driver.cpp clie
                client/main.cpp client/overload.cpp client/probes.cpp client/recorder.cpp
                client/scans.cpp client/tracked_lock.cpp client/transactions.cpp
                client/workload.cpp)
-target_link_libraries(interlock_audit_client PRIVATE interlock_runtime fmt::fmt CLI11::CLI11
+target_link_libraries(interlock_audit_client PRIVATE interlock::interlock fmt::fmt CLI11::CLI11
                       Boost::headers)

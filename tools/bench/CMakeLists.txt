@@ -1,7 +1,7 @@
 # The trace parser and the statistics, which need no cluster.
 interlock_add_component(bench_input
   SOURCES failure.cpp fault.cpp results.cpp trace/spool.cpp trace/trace_parser.cpp
-  LIBRARIES interlock_base)
+  LIBRARIES interlock_posix)
 
 interlock_add_component(bench
   SOURCES backends/connection_set.cpp backends/echo_backend.cpp backends/interlock_backend.cpp
@@ -16,6 +16,8 @@ interlock_add_component(bench
           workloads/trace_replay.cpp workloads/workloads.cpp
   LIBRARIES interlock_bench_input interlock_checker interlock_cluster interlock_history
             interlock_runtime nlohmann_json::nlohmann_json PkgConfig::hiredis)
+
+interlock_add_subcommand_program(bench SOURCES bench_command.cpp LIBRARIES interlock_bench)
 
 interlock_add_test(bench
   SOURCES recovery_tracker_test.cpp statistics_test.cpp trace/trace_parser_test.cpp

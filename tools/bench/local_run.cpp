@@ -10,6 +10,7 @@
 #include "bench/outcome.hpp"
 #include "cluster/local_cluster.hpp"
 #include "history/history_writer.hpp"
+#include "posix/files.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -73,11 +74,11 @@ class Coordinator {
     control.is_suspended = false;
     control.has_finished = false;
     const int descriptor = state_.get_descriptor();
-    workers_[node] = take_value(
-        ChildProcess::spawn({{get_interlock_program(), "bench-worker", plan_.work_directory,
-                              std::to_string(node), std::to_string(descriptor)},
-                             get_log_file(node),
-                             {descriptor}}));
+    workers_[node] = take_value(ChildProcess::spawn(
+        {{posix::get_executable_directory() / "interlock-bench", "bench-worker",
+          plan_.work_directory, std::to_string(node), std::to_string(descriptor)},
+         get_log_file(node),
+         {descriptor}}));
   }
 
   void kill_worker(NodeId node) {

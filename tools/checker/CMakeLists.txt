@@ -3,6 +3,7 @@ interlock_add_component(
   SOURCES checker.cpp deadlock_checker.cpp file_survey.cpp findings.cpp
           lock_tracker.cpp resource_checker.cpp timeline.cpp wait_graph.cpp
   LIBRARIES interlock_history)
+interlock_add_subcommand_program(check SOURCES check_command.cpp LIBRARIES interlock_checker)
 interlock_add_test(checker SHARDS 4
                    SOURCES checker_test.cpp directory_test.cpp script_history.cpp soundness_test.cpp
                    LIBRARIES interlock_checker)

@@ -47,7 +47,7 @@ interlock::ChildProcess ServerProcess::spawn_process(const ServerSettings& setti
   socket_ = interlock::posix::FileDescriptor(sockets[0]);
   const interlock::posix::FileDescriptor child_socket(sockets[1]);
   std::vector<std::string> arguments = {
-      interlock::get_interlock_program(),
+      interlock::posix::get_executable_directory() / "interlock-demo",
       kServerCommand,
       "--directory=" + settings.directory.string(),
       fmt::format("--id={}", node),

@@ -1,15 +1,11 @@
-# Each *_command.cpp registers its own subcommand; see command.hpp.
+# main(), for every program that consists of subcommands; see command.hpp.
+interlock_add_component(command_line SOURCES command.cpp main.cpp
+                        LIBRARIES interlock_posix CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_compile_definitions(interlock_command_line PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")
+
 file(GLOB command_sources CONFIGURE_DEPENDS *_command.cpp)
-add_executable(interlock_cli main.cpp command.cpp operator_support.cpp ${command_sources})
+add_executable(interlock_cli external_commands.cpp operator_support.cpp ${command_sources})
 set_target_properties(interlock_cli PROPERTIES OUTPUT_NAME interlock)
-target_compile_definitions(interlock_cli PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")
-target_link_libraries(interlock_cli PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
-target_link_libraries(interlock_cli PRIVATE interlock_config)
-target_link_libraries(interlock_cli PRIVATE interlock_cluster PkgConfig::hiredis)
-target_link_libraries(interlock_cli PRIVATE interlock_checker)
-target_link_libraries(interlock_cli PRIVATE interlock_disk)
+target_link_libraries(interlock_cli PRIVATE interlock_command_line interlock_admin_client
+                      interlock_cluster interlock_disk interlock_server PkgConfig::hiredis)
 add_dependencies(interlock_cli interlock_disk_plugin)
-target_link_libraries(interlock_cli PRIVATE interlock_bench)
-target_link_libraries(interlock_cli PRIVATE interlock_demo)
-target_link_libraries(interlock_cli PRIVATE interlock_server)
-target_link_libraries(interlock_cli PRIVATE interlock_admin_client)

@@ -24,12 +24,20 @@ inline constexpr int kExitSuccess = 0;
 inline constexpr int kExitFailure = 1;  // A failed check, an unhealthy cluster, a run-time error.
 inline constexpr int kExitUsage = 2;    // A usage or configuration error.
 
+// The subcommands that both `interlock` and a program of their own list.
+inline constexpr const char* kBenchDescription =
+    "Measure a workload or a trace, and check what its clients saw";
+inline constexpr const char* kCheckDescription =
+    "Check recorded client histories against the five promises";
+inline constexpr const char* kDemoDescription =
+    "Sell train seats on 8 servers through a crash and a pause, then audit the disk";
+
 // Runs after the command line is parsed, and returns the exit status.
 using CommandRunner = std::function<int()>;
 
 struct CommandDefinition {
   std::string description;
-  // Adds the options to `command`.
+  // Adds the options to `command`. If null, the program interlock-NAME runs the subcommand.
   CommandRunner (*define)(CLI::App& command);
 };
 

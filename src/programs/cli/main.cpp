@@ -1,10 +1,13 @@
-// The `interlock` command: parses the command line, and runs one subcommand (see command.hpp).
+// main() of `interlock` and its tools: parses the command line, and runs one subcommand (see
+// command.hpp).
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <exception>
 
 #include "base/text.hpp"
 #include "cli/command.hpp"
+#include "posix/files.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -17,7 +20,24 @@ int report_usage_error(const CLI::App& application, std::string_view message) {
        fmt::format("{}\nRun `interlock {}--help` for the usage.", escape_bytes(message), name)});
 }
 
+bool is_external_command(const std::string& name) {
+  const auto command = get_commands().find(name);
+  return command != get_commands().end() && command->second.define == nullptr;
+}
+
+// Replaces this process by the program of the subcommand arguments[1]. Returns only on failure.
+int execute_external_command(char** arguments) {
+  std::string program =
+      posix::get_executable_directory() / fmt::format("interlock-{}", arguments[1]);
+  arguments[0] = program.data();
+  execv(arguments[0], arguments);
+  return report_status(posix::make_file_error("execute", program));
+}
+
 int run_command_line(int argument_count, char** arguments) {
+  if (argument_count > 1 && is_external_command(arguments[1])) {
+    return execute_external_command(arguments);
+  }
   CLI::App application("Distributed lock manager for database servers that share one disk",
                        "interlock");
   application.set_version_flag("--version", "interlock " INTERLOCK_VERSION);
@@ -25,7 +45,9 @@ int run_command_line(int argument_count, char** arguments) {
   std::map<const CLI::App*, CommandRunner> runners;
   for (const auto& [name, definition] : get_commands()) {
     CLI::App* command = application.add_subcommand(name, definition.description);
-    runners[command] = definition.define(*command);
+    if (definition.define != nullptr) {
+      runners[command] = definition.define(*command);
+    }
   }
   try {
     application.parse(argument_count, arguments);

@@ -131,9 +131,7 @@ CommandRunner define_server_command(CLI::App& command) {
   };
 }
 
-const CommandRegistration kDemoRegistration(
-    "demo", "Sell train seats on 8 servers through a crash and a pause, then audit the disk",
-    define_demo_command);
+const CommandRegistration kDemoRegistration("demo", kDemoDescription, define_demo_command);
 const CommandRegistration kServerRegistration(demo::kServerCommand,
                                               "Run one server of `interlock demo`",
                                               define_server_command);

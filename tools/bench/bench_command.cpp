@@ -159,8 +159,7 @@ CommandRunner define_worker_command(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration(
-    "bench", "Measure a workload or a trace, and check what its clients saw", define_bench_command);
+const CommandRegistration kRegistration("bench", kBenchDescription, define_bench_command);
 const CommandRegistration kWorkerRegistration("bench-worker", "Run one node of `interlock bench`",
                                               define_worker_command);
 

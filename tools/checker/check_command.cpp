@@ -108,9 +108,7 @@ CommandRunner define_check_command(CLI::App& command) {
   return [options] { return run_check(*options); };
 }
 
-const CommandRegistration kRegistration("check",
-                                        "Check recorded client histories against the five promises",
-                                        define_check_command);
+const CommandRegistration kRegistration("check", kCheckDescription, define_check_command);
 
 }  // namespace
 }  // namespace interlock::cli

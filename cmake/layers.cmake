@@ -1,0 +1,48 @@
+# The components below src/, lowest first, and the components whose headers each may include.
+# check_includes.cmake enforces this table.
+
+# A dependency must be declared before its user, so the table has no cycle. Dependencies are not
+# transitive, except that every component may use `base`.
+function(declare_component name)
+  foreach(dependency IN LISTS ARGN)
+    if(NOT DEFINED ${dependency}_dependencies)
+      message(FATAL_ERROR "${name} depends on ${dependency}, which is not declared before it")
+    endif()
+  endforeach()
+  set(${name}_dependencies ${name} base ${ARGN} PARENT_SCOPE)
+endfunction()
+
+# src/core: deterministic state machines, with no I/O, threads or clocks.
+declare_component(base)
+declare_component(lock)
+declare_component(protocol lock)
+declare_component(directory protocol)
+declare_component(membership protocol)
+declare_component(deadlock lock protocol)
+declare_component(master directory lock protocol)
+declare_component(requester deadlock directory lock protocol)
+declare_component(recovery directory lock master membership protocol requester)
+declare_component(engine deadlock directory lock master membership protocol recovery requester)
+
+# src/io: files, sockets and the shared disk.
+declare_component(posix)
+declare_component(config membership posix protocol)
+declare_component(transport config posix protocol)
+declare_component(disk config posix protocol transport)
+declare_component(admin config deadlock disk engine lock membership posix protocol recovery
+                  transport)
+
+# src/api: libinterlock.
+declare_component(runtime admin config deadlock disk engine lock membership posix protocol
+                  transport)
+declare_component(c_api)
+
+# src/programs: the `interlock` command.
+declare_component(cluster config posix)
+declare_component(server config lock posix runtime)
+declare_component(cli admin cluster config disk membership posix protocol server)
+
+# System headers that src/core may not include, and the file that maps the pools' memory.
+set(io_header_pattern "sys/.*|netinet/.*|spdlog/.*|fcntl.h|netdb.h|poll.h|pthread.h|unistd.h")
+string(APPEND io_header_pattern "|condition_variable|filesystem|fstream|iostream|mutex|thread")
+set(core_files_with_system_calls core/base/page_allocator.cpp)
