@@ -286,7 +286,7 @@ interlock_lock_id interlock_lock_get_id(const interlock_lock* lock);
 /* The handle must still be destroyed. */
 interlock_status interlock_lock_release(interlock_lock* lock,
                                         const interlock_release_options* options);
-/* Releases the lock first, if it is held. */
+/* Releases the lock first, with invalidate_value, if it is held. */
 void interlock_lock_destroy(interlock_lock* lock);
 
 /* Blocks until the conversion ends. After a failure the lock keeps its mode. */

@@ -120,7 +120,8 @@ class INTERLOCK_API Transaction {
   void* notice_context_ = nullptr;
 };
 
-// A lock outside any transaction. The destructor releases it.
+// A lock outside any transaction. The destructor releases it as
+// release({.invalidate_value = true}) does.
 class INTERLOCK_API Lock {
  public:
   Lock();

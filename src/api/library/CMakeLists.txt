@@ -12,8 +12,9 @@ target_sources(interlock_library INTERFACE FILE_SET HEADERS
 target_compile_features(interlock_library INTERFACE $<$<BOOL:$<CXX_COMPILER_ID>>:cxx_std_20>)
 
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+# Detached threads may outlive a node, so dlclose() must not unmap the library.
 target_link_options(interlock_library PRIVATE LINKER:--version-script=${version_script}
-                    LINKER:--as-needed LINKER:--gc-sections)
+                    LINKER:--as-needed LINKER:--gc-sections LINKER:-z,nodelete)
 # SOVERSION rises with each incompatible change of the API or of a C++ struct's layout.
 set_target_properties(interlock_library PROPERTIES OUTPUT_NAME interlock EXPORT_NAME interlock
                       VERSION ${PROJECT_VERSION} SOVERSION 0 LINK_DEPENDS ${version_script})

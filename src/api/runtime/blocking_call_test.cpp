@@ -1,7 +1,7 @@
 // The blocking calls and the RAII handles, on a cluster of three nodes.
 #include <thread>
 
-#include "runtime/cluster_fixture.hpp"
+#include "runtime/testing/cluster_fixture.hpp"
 
 namespace interlock {
 namespace {
@@ -50,6 +50,18 @@ TEST_F(BlockingCallTest, TransactionDestructorReleasesAndInvalidates) {
   Transaction transaction = begin_transaction(0);
   EXPECT_OK(transaction.acquire("row", Mode::EX));
   transaction = begin_transaction(0);
+  EXPECT_OK(nodes_[1].convert(anchor.get_id(), Mode::PR, {.timeout = kTestTimeout}));
+  EXPECT_FALSE(get_value(nodes_[1].get_value(anchor.get_id())).is_valid);
+}
+
+TEST_F(BlockingCallTest, LockDestructorReleasesAndInvalidates) {
+  const Lock anchor = acquire_lock(1, "row", Mode::NL);
+  Lock writer = acquire_lock(0, "row");
+  EXPECT_OK(nodes_[0].set_value(writer.get_id(), "version 1"));
+  EXPECT_OK(writer.release());
+  writer = acquire_lock(0, "row");
+  EXPECT_TRUE(get_value(nodes_[0].get_value(writer.get_id())).is_valid);
+  writer = Lock();
   EXPECT_OK(nodes_[1].convert(anchor.get_id(), Mode::PR, {.timeout = kTestTimeout}));
   EXPECT_FALSE(get_value(nodes_[1].get_value(anchor.get_id())).is_valid);
 }

@@ -1,25 +1,18 @@
 // The monotonic clock, and conversions for system calls.
 #pragma once
 
-#include <algorithm>
-#include <ctime>
-
-#include "base/time.hpp"
+#include "posix/clock.hpp"
 
 namespace interlock::detail {
 
-inline MonotonicTime read_clock() { return std::chrono::steady_clock::now(); }
+using posix::add_timeout;
+using posix::make_timespec;
 
-// Returns now + timeout, or kNever if that overflows.
-inline MonotonicTime add_timeout(MonotonicTime now, Duration timeout) {
-  return timeout >= kNever - now ? kNever : now + std::max(timeout, Duration::zero());
-}
+inline MonotonicTime read_clock() { return posix::read_boot_clock(); }
 
-// A negative duration becomes zero.
-inline timespec make_timespec(Duration duration) {
-  constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
-  const std::int64_t count = std::max<std::int64_t>(duration.count(), 0);
-  return {count / kNanosecondsPerSecond, count % kNanosecondsPerSecond};
+// For condition variables, which wait on std::chrono::steady_clock.
+inline MonotonicTime make_steady_deadline(Duration timeout) {
+  return add_timeout(std::chrono::steady_clock::now(), timeout);
 }
 
 }  // namespace interlock::detail

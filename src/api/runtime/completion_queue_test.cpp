@@ -2,7 +2,7 @@
 #include <sys/eventfd.h>
 
 #include "posix/file_descriptor.hpp"
-#include "runtime/cluster_fixture.hpp"
+#include "runtime/testing/cluster_fixture.hpp"
 
 namespace interlock {
 namespace {

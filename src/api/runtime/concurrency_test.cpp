@@ -2,7 +2,7 @@
 #include <atomic>
 #include <random>
 
-#include "runtime/cluster_fixture.hpp"
+#include "runtime/testing/cluster_fixture.hpp"
 
 namespace interlock {
 namespace {

@@ -1,20 +1,15 @@
 #include "runtime/node_log.hpp"
 
 #include <fmt/format.h>
-#include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
 
 #include <cstdlib>
-#include <future>
 
 #include "base/text.hpp"
 #include "membership/event_text.hpp"
-#include "posix/signals.hpp"
+#include "runtime/log_sink.hpp"
 
 namespace interlock::detail {
 namespace {
-
-constexpr std::size_t kMaxPendingLineCount = 512;
 
 spdlog::level::level_enum read_log_level() {
   const char* variable = std::getenv("INTERLOCK_LOG_LEVEL");
@@ -28,16 +23,6 @@ spdlog::level::level_enum read_log_level() {
   return level;
 }
 
-// spdlog starts the thread, which inherits the signal mask of the thread that constructs the pool.
-std::shared_ptr<spdlog::details::thread_pool> start_log_thread() {
-  std::packaged_task create_pool([] {
-    pthread_setname_np(pthread_self(), "interlock-log");
-    return std::make_shared<spdlog::details::thread_pool>(kMaxPendingLineCount, 1);
-  });
-  posix::start_thread_without_signals(std::ref(create_pool)).join();
-  return create_pool.get_future().get();
-}
-
 std::string format_nodes(NodeMask nodes) {
   std::vector<NodeId> ids;
   visit_nodes(nodes, [&ids](NodeId node) { ids.push_back(node); });
@@ -46,10 +31,11 @@ std::string format_nodes(NodeMask nodes) {
 
 }  // namespace
 
-NodeLog::NodeLog(NodeId node) : thread_pool_(start_log_thread()) {
-  logger_ = std::make_shared<spdlog::async_logger>(
-      fmt::format("interlock node {}", node), std::make_shared<spdlog::sinks::stderr_sink_mt>(),
-      thread_pool_, spdlog::async_overflow_policy::overrun_oldest);
+NodeLog::NodeLog(NodeId node)
+    : logger_(std::make_shared<spdlog::logger>(fmt::format("interlock node {}", node),
+                                               std::make_shared<LogSink>())) {
+  // The default handler prints to standard error, which may block. The line is dropped instead.
+  logger_->set_error_handler([](const std::string&) {});
   logger_->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
   logger_->set_level(read_log_level());
 }

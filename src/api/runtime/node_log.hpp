@@ -7,10 +7,6 @@
 
 #include "engine/engine.hpp"
 
-namespace spdlog::details {
-class thread_pool;
-}
-
 namespace interlock::detail {
 
 // Writes to standard error on a thread of its own, and drops the oldest lines rather than block.
@@ -34,8 +30,6 @@ class NodeLog {
   void log_record_events(const MembershipAgent& membership);
 
   std::shared_ptr<spdlog::logger> logger_;
-  // Destroyed first: its thread writes the pending lines, and exits.
-  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   MonotonicTime next_disk_error_time_;
   std::uint32_t logged_event_epoch_ = 0;
   std::uint32_t logged_epoch_ = 0;

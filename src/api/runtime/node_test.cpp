@@ -2,8 +2,8 @@
 #include <csignal>
 
 #include "disk/disk_client.hpp"
-#include "runtime/cluster_fixture.hpp"
 #include "runtime/fault_injection.hpp"
+#include "runtime/testing/cluster_fixture.hpp"
 
 namespace interlock {
 namespace {

@@ -1,5 +1,5 @@
 // New transactions on a completion queue whose application is behind with its events.
-#include "runtime/cluster_fixture.hpp"
+#include "runtime/testing/cluster_fixture.hpp"
 
 namespace interlock {
 namespace {

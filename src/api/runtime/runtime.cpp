@@ -92,7 +92,7 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
 Runtime::~Runtime() { stop("the join was abandoned"); }
 
 Status Runtime::join(const NodeOptions& options) {
-  const MonotonicTime deadline = add_timeout(read_clock(), options.join_timeout);
+  const MonotonicTime deadline = make_steady_deadline(options.join_timeout);
   if (!host_.wait_for_join_or_stop(deadline, options.stop_token)) {
     if (options.stop_token.stop_requested()) {
       return {StatusCode::cancelled, "the join was cancelled"};
@@ -114,7 +114,7 @@ Status Runtime::join(const NodeOptions& options) {
 
 Status Runtime::leave() {
   const std::lock_guard lock(leave_mutex_);
-  const bool is_drained = disk_.drain(read_clock() + kDrainTimeout);
+  const bool is_drained = disk_.drain(make_steady_deadline(kDrainTimeout));
   if (!is_drained) {
     // A graceful departure is not fenced, so none may reach the disk while a write can still land.
     driver_.close();

@@ -15,7 +15,7 @@ class Timer {
  public:
   // Throws std::system_error.
   Timer()
-      : descriptor_(posix::check_result(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
+      : descriptor_(posix::check_result(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC),
                                         "timerfd_create")) {}
 
   int get_descriptor() const { return descriptor_.get(); }

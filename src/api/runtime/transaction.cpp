@@ -140,7 +140,7 @@ Lock& Lock::operator=(Lock&& other) noexcept {
 
 Lock::~Lock() {
   if (runtime_) {
-    static_cast<void>(release());
+    static_cast<void>(release({.invalidate_value = true}));
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "admin/lock_scan.hpp"
 #include "admin/lock_tasks.hpp"
+#include "posix/clock.hpp"
 #include "protocol/codec.hpp"
 
 namespace interlock::admin {
@@ -74,7 +75,7 @@ class ActivityTask final : public QueryTask {
   const NodeInspector& inspector_;
   LockScan scan_;
   ActivityQuery query_;
-  MonotonicTime start_time_ = std::chrono::steady_clock::now();
+  MonotonicTime start_time_ = posix::read_boot_clock();
   std::vector<NameSample> samples_;
   bool has_all_samples_ = false;
   std::map<std::string, ResourceActivity> resources_;

@@ -1,6 +1,7 @@
 #include "admin/node_inspector.hpp"
 
 #include "base/statistics_fields.hpp"
+#include "posix/clock.hpp"
 
 namespace interlock::admin {
 namespace {
@@ -17,7 +18,7 @@ MembershipRecord copy_without_events(const MembershipRecord& record) {
 }
 
 void read_membership(const Engine& engine, NodeReport& report) {
-  const MonotonicTime now = std::chrono::steady_clock::now();
+  const MonotonicTime now = posix::read_boot_clock();
   const MembershipAgent& membership = engine.get_membership();
   report.time = now;
   report.self = membership.get_self();

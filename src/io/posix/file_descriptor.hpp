@@ -5,13 +5,20 @@
 
 #include <utility>
 
+#include "posix/fork.hpp"
+#include "posix/thread_group.hpp"
+
 namespace interlock::posix {
 
 // Closes its descriptor on destruction. A negative value means none.
 class FileDescriptor {
  public:
   FileDescriptor() = default;
-  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {
+    if (ThreadGroup::get_current() != nullptr) {
+      ForkHandler::register_socket(descriptor);
+    }
+  }
   FileDescriptor(FileDescriptor&& other) noexcept
       : descriptor_(std::exchange(other.descriptor_, -1)) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {

@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "base/time.hpp"
+#include "posix/thread_group.hpp"
 
 namespace interlock::posix {
 
 // Starts a thread with every signal blocked, so that it takes none of the application's signals,
-// and a write to a closed socket fails with EPIPE instead of ending the process.
+// and a write to a closed socket fails with EPIPE instead of ending the process. It joins
+// the caller's ThreadGroup.
 template <typename Function>
 std::thread start_thread_without_signals(Function&& function) {
   struct MaskGuard {
@@ -22,7 +24,19 @@ std::thread start_thread_without_signals(Function&& function) {
     ~MaskGuard() { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); }
     sigset_t previous_mask{};
   } const guard;
-  return std::thread(std::forward<Function>(function));
+  ThreadGroup* const current_group = ThreadGroup::get_current();
+  if (current_group == nullptr) {
+    return std::thread(std::forward<Function>(function));
+  }
+  return std::thread([group = current_group->shared_from_this(),
+                      run_thread = std::forward<Function>(function)]() mutable {
+    const ThreadGroup::Scope scope(group.get());
+    try {
+      run_thread();
+    } catch (...) {
+      group->record_exception();
+    }
+  });
 }
 
 // Blocks SIGTERM and SIGINT, so that only wait_for_signal() receives them. Construct it before any

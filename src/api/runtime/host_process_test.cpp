@@ -1,0 +1,65 @@
+// Conditions of the host: a suspend, and a standard error that nobody reads.
+#include <dlfcn.h>
+#include <fcntl.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "posix/file_descriptor.hpp"
+#include "runtime/testing/cluster_fixture.hpp"
+
+namespace {
+
+std::atomic<int> suspended_seconds = 0;
+
+}  // namespace
+
+// A suspend advances CLOCK_BOOTTIME and not CLOCK_MONOTONIC.
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  static const auto read_time =
+      reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
+  const int result = read_time(clock, time);
+  if (clock == CLOCK_BOOTTIME) {
+    time->tv_sec += suspended_seconds.load(std::memory_order_relaxed);
+  }
+  return result;
+}
+
+namespace interlock {
+namespace {
+
+using HostProcessTest = JoinedClusterFixture;
+
+TEST_F(HostProcessTest, LeaseExpiresDuringSuspend) {
+  ASSERT_TRUE(wait_until([this] { return nodes_[0].is_lease_valid(); }));
+  disk_.value().send_signal(SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));  // The signal is asynchronous.
+  suspended_seconds += 2;
+  EXPECT_FALSE(nodes_[0].is_lease_valid());
+  disk_.value().send_signal(SIGCONT);
+  acquire_lock(0, "row");
+}
+
+TEST_F(HostProcessTest, NodeRejoinsWhileLogPipeIsFull) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe2(descriptors.data(), O_CLOEXEC), 0);
+  posix::FileDescriptor read_end(descriptors[0]);
+  const posix::FileDescriptor write_end(descriptors[1]);
+  const std::string filler(fcntl(write_end.get(), F_GETPIPE_SZ), '\n');
+  ASSERT_EQ(write(write_end.get(), filler.data(), filler.size()), filler.size());
+  const posix::FileDescriptor original_output(dup(STDERR_FILENO));
+  dup2(write_end.get(), STDERR_FILENO);
+
+  auto rejoin = std::async(std::launch::async, [this] {
+    nodes_.pop_back();
+    nodes_.push_back(get_value(Node::open(config_file_, 2)));
+    acquire_lock(2, "row");
+  });
+  EXPECT_EQ(rejoin.wait_for(kTestTimeout / 3), std::future_status::ready);
+  dup2(original_output.get(), STDERR_FILENO);
+  read_end = posix::FileDescriptor();
+  rejoin.get();
+}
+
+}  // namespace
+}  // namespace interlock

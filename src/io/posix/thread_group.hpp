@@ -1,0 +1,62 @@
+// The library's threads of one node, which fail together.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdio>
+#include <exception>
+#include <memory>
+#include <utility>
+
+namespace interlock::posix {
+
+// A thread that start_thread_without_signals() starts joins the group of the thread that starts it.
+// An exception that leaves such a thread is recorded here instead of ending the host process. A
+// socket that a member of any group opens is closed in the child of a fork(). Thread-safe.
+class ThreadGroup : public std::enable_shared_from_this<ThreadGroup> {
+ public:
+  // Makes the calling thread a member of `group`, which may be null, while it exists.
+  class Scope {
+   public:
+    explicit Scope(ThreadGroup* group) : outer_group_(std::exchange(current_group, group)) {}
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+    ~Scope() { current_group = outer_group_; }
+
+   private:
+    ThreadGroup* outer_group_;
+  };
+
+  // Returns the calling thread's group, or null.
+  static ThreadGroup* get_current() { return current_group; }
+
+  // Records the exception that is being handled, unless it is not the first. Allocates nothing.
+  void record_exception() noexcept {
+    if (is_recording_.exchange(true)) {
+      return;
+    }
+    const char* description = "unknown exception";
+    try {
+      throw;
+    } catch (const std::exception& error) {
+      description = error.what();
+    } catch (...) {
+    }
+    std::snprintf(failure_.data(), failure_.size(), "an exception stopped the node: %s",
+                  description);
+    has_failed_ = true;
+  }
+
+  bool has_failed() const { return has_failed_; }
+  // Needs has_failed().
+  const char* get_failure() const { return failure_.data(); }
+
+ private:
+  static inline thread_local ThreadGroup* current_group = nullptr;
+
+  std::atomic<bool> is_recording_ = false;
+  std::atomic<bool> has_failed_ = false;
+  std::array<char, 256> failure_{};
+};
+
+}  // namespace interlock::posix
