@@ -225,7 +225,7 @@ void Master::handle_queued(const PendingRequest& pending, std::uint64_t first_wa
   const bool is_frozen = resources_[record.resource].is_frozen;
   context_.send(record.owner,
                 QueuedMessage{pending.lock, record.id, pending.request.attempt, pending.sequence,
-                              is_frozen ? 0 : first_waiter_sequence});
+                              is_frozen ? 0 : first_waiter_sequence, is_frozen});
 }
 
 void Master::handle_blocking(PoolIndex lock, Mode blocked_mode) {

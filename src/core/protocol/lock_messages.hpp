@@ -105,6 +105,8 @@ struct QueuedMessage {
   std::uint32_t attempt = 0;
   std::uint64_t sequence = 0;
   std::uint64_t first_waiter_sequence = 0;  // See WaitRecord. 0 while the resource is frozen.
+  // A former master that does not know of the takeover may still grant a later request.
+  bool is_provisional = false;
 };
 
 // After a conflict the master has forgotten the request, and the lock too unless it holds a mode.
