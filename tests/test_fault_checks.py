@@ -31,7 +31,8 @@ def test_disturbed_queue_is_detected(cluster, disturb, message):
 def test_write_without_a_lock_is_detected():
     with start_fault_cluster(2) as cluster, CounterLoad(cluster) as load:
         load.wait_for_commits(cluster.node_ids, count=50)
-        cluster.connect(0).run_command("DISK.WRITE", COUNTERS_OFFSET, bytes(COUNTERS.size))
+        writer = cluster.connect(0).allow_unguarded_writes()
+        writer.run_command("DISK.WRITE", COUNTERS_OFFSET, bytes(COUNTERS.size))
         with pytest.raises(AssertionError, match="lost update|violations"):
             load.verify(cluster.node_ids)
 

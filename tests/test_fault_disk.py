@@ -95,7 +95,7 @@ def test_wrong_image_stops_every_node(create_image, cause):
 def test_write_that_waited_for_the_disk_is_not_acknowledged_by_a_wrong_image(create_image, cause):
     with start_fault_cluster(2) as cluster:
         image = create_image(cluster)
-        writers = [cluster.connect(node_id) for node_id in cluster.node_ids]
+        writers = [cluster.connect(node).allow_unguarded_writes() for node in cluster.node_ids]
         for writer in writers:
             assert writer.run_command("DISK.WRITE", 0, "first") == "OK"
         cluster.kill_disk()
@@ -143,7 +143,7 @@ def test_full_disk_fails_the_write_and_corrupts_nothing():
             cluster.kill_disk()
             cluster.start_disk(namespace.prefix)
 
-        client = cluster.connect(1)
+        client = cluster.connect(1).allow_unguarded_writes()
         for offset, expected in chunks.items():
             assert client.run_command("DISK.READ", offset, CHUNK_SIZE) == expected, f"{offset=}"
         namespace.run_command("mount", "-o", "remount,size=8m", mount_point)
@@ -152,6 +152,7 @@ def test_full_disk_fails_the_write_and_corrupts_nothing():
 
 def fill_disk(client):
     """Writes until an error. Returns the expected bytes by offset, and the error."""
+    client.allow_unguarded_writes()
     chunks = {}
     for index in range(4, 64):
         offset, chunk = index * CHUNK_SIZE, bytes([index]) * CHUNK_SIZE

@@ -32,10 +32,10 @@ def verify_paused_holder_has_no_effect(binary):
           HoldingProxy(cluster.addresses[0]) as proxy):
         start_with_proxy(cluster, proxy)
         holder = acquire_lock(cluster, 0, "block", "EX").client
-        late_reader, late_writer = cluster.connect(0), cluster.connect(0)
+        late_reader, late_writer = cluster.connect(0), cluster.connect(0).allow_unguarded_writes()
         blocker = acquire_lock(cluster, 1, "@1/awaited", "EX").client
         waiter = queue_lock(cluster, 0, "@1/awaited", "EX")
-        holder.send_command("DISK.WRITE", 0, STALE_BLOCK)
+        holder.send_command("DISK.WRITE", 0, STALE_BLOCK, "block")
         wait_until(lambda: proxy.get_held_size() >= BLOCK_SIZE, "the write is in the network")
 
         cluster.pause_node(0)
@@ -44,7 +44,7 @@ def verify_paused_holder_has_no_effect(binary):
         late_writer.send_command("DISK.WRITE", 0, STALE_BLOCK)
         successor = acquire_lock(cluster, 2, "block", "EX").client
         successor.acquire_lock("@1/awaited", "EX")
-        assert successor.run_command("DISK.WRITE", 0, FRESH_BLOCK) == "OK"
+        assert successor.run_command("DISK.WRITE", 0, FRESH_BLOCK, "block") == "OK"
 
         proxy.release()
         wait_until(lambda: proxy.has_reply_to_held_bytes, "the disk answers the delayed write")
@@ -71,9 +71,9 @@ def test_fence_survives_a_restart_of_the_disk_service():
         cluster.start()
         holder = acquire_lock(cluster, 0, "block", "EX").client
         cluster.pause_node(0)
-        holder.send_command("DISK.WRITE", 0, STALE_BLOCK)
+        holder.send_command("DISK.WRITE", 0, STALE_BLOCK, "block")
         successor = acquire_lock(cluster, 1, "block", "EX").client
-        assert successor.run_command("DISK.WRITE", 0, FRESH_BLOCK) == "OK"
+        assert successor.run_command("DISK.WRITE", 0, FRESH_BLOCK, "block") == "OK"
         cluster.kill_disk()
         cluster.start_disk()
         cluster.resume_node(0)

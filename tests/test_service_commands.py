@@ -149,7 +149,9 @@ def test_cluster_outlives_node_and_stops_on_sigterm(directory):
 def test_cluster_restarts_with_same_disk_after_sigkill(directory):
     command = ["cluster", "--directory", directory, "--nodes"]
     with run_cluster(directory, 2):
-        connect_to_node(directory, 0).execute_command("DISK.WRITE", 7, "ticket")
+        writer = connect_to_node(directory, 0)
+        writer.execute_command("DISK.UNGUARDED")
+        writer.execute_command("DISK.WRITE", 7, "ticket")
         result = run_interlock(*command, 2)
         assert (result.returncode, "already running" in result.stderr) == (2, True)
     wait_until(lambda: not any(map(is_running, read_pids(directory).values())),

@@ -43,7 +43,7 @@ def test_close_is_noticed_while_the_connection_waits(cluster, name, backlog):
     client.acquire_lock(name, "EX")
     client.send_command("LOCK", f"{name}/awaited", "EX")
     assert holder.read_push()[0] == "blocking"
-    write = encode_command("DISK.WRITE", 100, "never")
+    write = encode_command("DISK.WRITE", 100, "never", name)
     if backlog == "full":
         send_until_blocked(client, write)
     elif backlog != "none":
@@ -79,7 +79,7 @@ def test_write_drains_before_the_locks_are_released(create_cluster):
     assert reader.read_outcome() == ("queued", lock_id, "PR")
     pause_process(cluster.disk)
     data = b"w" * MEBIBYTE
-    writer.send_command("DISK.WRITE", 0, data)
+    writer.send_command("DISK.WRITE", 0, data, "row")
     writer.close()
     cluster.wait_for_pending_requests(0, 0)
     assert not reader.has_input(0.5)

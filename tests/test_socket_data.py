@@ -59,12 +59,12 @@ def test_value_needs_a_granted_lock_in_the_right_mode(cluster, name):
 @pytest.mark.parametrize("size", [0, 1, 4097, MAX_TRANSFER_SIZE])
 def test_write_is_readable_on_another_node(cluster, size):
     data = random.Random(size).randbytes(size)
-    assert cluster.connect(0).run_command("DISK.WRITE", 3, data) == "OK"
+    assert cluster.connect(0).allow_unguarded_writes().run_command("DISK.WRITE", 3, data) == "OK"
     assert cluster.connect(1).run_command("DISK.READ", 3, size) == data
 
 
 def test_disk_range_is_checked(cluster):
-    client = cluster.connect(0)
+    client = cluster.connect(0).allow_unguarded_writes()
     disk_size = client.run_command("DISK.SIZE")
     assert disk_size >= 64 << 20
     assert client.run_command("DISK.WRITE", disk_size - 1, "z") == "OK"
@@ -79,7 +79,7 @@ def test_pipelined_writes_stay_inside_their_lock(cluster, name):
     clients = [cluster.connect(node) for node in range(3)]
     round_count = 30
     for index, client in enumerate(clients):
-        client.send_pipeline([("LOCK", name, "EX"), ("DISK.WRITE", 0, index),
+        client.send_pipeline([("LOCK", name, "EX"), ("DISK.WRITE", 0, index, name),
                               ("DISK.READ", 0, 1), ("UNLOCKALL",)] * round_count)
     for index, client in enumerate(clients):
         replies = [client.read_reply() for _ in range(4 * round_count)]

@@ -42,6 +42,7 @@ class Client:
         self._table.connection = self._connection
         try:
             self._connection.run_command("HELLO", 3, "SETNAME", name)
+            self._connection.run_command("DISK.UNGUARDED")
         except BaseException:
             self.close()
             raise

@@ -166,6 +166,7 @@ class CounterLoad:
         run_command("CONVERT", lock_id, "PW")
         counter = self._read_counter(run_command, row, lock_id) + 1
         self._sent_writes.append((row, counter))
-        run_command("DISK.WRITE", COUNTERS_OFFSET + row * COUNTER.size, COUNTER.pack(counter))
+        run_command("DISK.WRITE", COUNTERS_OFFSET + row * COUNTER.size, COUNTER.pack(counter),
+                    f"load/{row}")
         self._acknowledged_writes.append((row, counter))
         run_command("VALUE.SET", lock_id, COUNTER.pack(counter))

@@ -115,6 +115,11 @@ class RespClient:
         assert isinstance(lock_id, int) and 0 < lock_id < 2**53, lock_id
         return lock_id
 
+    def allow_unguarded_writes(self):
+        """Runs DISK.UNGUARDED, and returns this client."""
+        assert self.run_command("DISK.UNGUARDED") == "OK"
+        return self
+
     def queue_lock(self, name, mode, *options):
         """Runs LOCK ASYNC, awaits its `queued` push, and returns the lock ID."""
         lock_id = self.acquire_lock(name, mode, "ASYNC", *options)

@@ -26,13 +26,12 @@ Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments&
     request.options.notify_blockers = true;
   } else if (syntax.allows_notxn && matches_keyword(text, "NOTXN")) {
     request.is_transactional = false;
-  } else if (syntax.allows_async && matches_keyword(text, "ASYNC")) {
+  } else if (matches_keyword(text, "ASYNC")) {
     request.is_async = true;
   } else {
     return {StatusCode::invalid_argument,
-            fmt::format("unknown option {}: expected {}{}NOWAIT, NOTIFY or TIMEOUT ms",
-                        quote_argument(text), syntax.allows_async ? "ASYNC, " : "",
-                        syntax.allows_notxn ? "NOTXN, " : "")};
+            fmt::format("unknown option {}: expected ASYNC, {}NOWAIT, NOTIFY or TIMEOUT ms",
+                        quote_argument(text), syntax.allows_notxn ? "NOTXN, " : "")};
   }
   return {};
 }

@@ -27,7 +27,6 @@ struct RequestArguments {
 // The options that only some commands accept.
 struct RequestSyntax {
   bool allows_notxn = false;
-  bool allows_async = false;
 };
 
 // Parses `mode [option]...`.

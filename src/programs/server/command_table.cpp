@@ -12,7 +12,7 @@ namespace {
 // What a command needs from the node.
 enum class Requirement : std::uint8_t {
   none,
-  member,   // An unfenced connection. It waits while the membership is in doubt.
+  member,   // An unfenced connection. It waits while the membership is unconfirmed.
   request,  // The same, but the handler decides whether to wait, since a timeout must not.
 };
 
@@ -21,9 +21,9 @@ struct Command {
   std::string_view usage;
   std::size_t min_argument_count;
   std::size_t max_argument_count;
-  Progress (*run)(Session& session, Arguments arguments);
+  Progress (*run)(ClientSession& session, Arguments arguments);
   Requirement requirement = Requirement::member;
-  void (*prefetch)(Session& session, Arguments arguments) = nullptr;
+  void (*prefetch)(ClientSession& session, Arguments arguments) = nullptr;
 
   bool accepts_argument_count(std::size_t count) const {
     return count >= min_argument_count && count <= max_argument_count;
@@ -41,13 +41,16 @@ constexpr auto kCommands = std::to_array<Command>({
     {"CONVERT", " lock_id mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [ASYNC]", 2, kAny, run_convert,
      Requirement::request},
     {"PING", " [message]", 0, 1, run_ping, Requirement::none},
-    {"LOCK.ATLEAST", " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms]", 2, kAny, run_lock_at_least,
-     Requirement::request},
+    {"LOCK.ATLEAST", " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [ASYNC]", 2, kAny,
+     run_lock_at_least, Requirement::request},
+    {"LOCK.GROUP", " pending_lock_id [TXN] [lock_id]...", 1, kAny, run_lock_group},
     {"CANCEL", " lock_id", 1, 1, run_cancel},
     {"VALUE.GET", " lock_id", 1, 1, run_value_get},
     {"VALUE.SET", " lock_id bytes", 2, 2, run_value_set},
     {"DISK.READ", " offset length", 2, 2, run_disk_read},
-    {"DISK.WRITE", " offset bytes", 2, 2, run_disk_write},
+    {"DISK.WRITE", " offset bytes name", 2, 3, run_disk_write},
+    {"LEASE", "", 0, 0, run_lease, Requirement::request},
+    {"DISK.UNGUARDED", "", 0, 0, run_disk_unguarded, Requirement::none},
     {"DISK.SIZE", "", 0, 0, run_disk_size},
     {"LOCATE", " name", 1, 1, run_locate},
     {"TXN.END", "", 0, 0, run_transaction_end},
@@ -75,14 +78,14 @@ const Command* find_command(std::string_view name) {
   return command != kCommands.end() ? command : nullptr;
 }
 
-Progress refuse_command(Session& session, StatusCode code) {
+Progress refuse_command(ClientSession& session, StatusCode code) {
   session.get_writer().write_error(code);
   return Progress::done;
 }
 
 }  // namespace
 
-void prefetch_command(Session& session, Arguments arguments) {
+void prefetch_command(ClientSession& session, Arguments arguments) {
   const Command* command = find_command(arguments.front());
   if (command != nullptr && command->prefetch != nullptr &&
       command->accepts_argument_count(arguments.size() - 1)) {
@@ -90,7 +93,7 @@ void prefetch_command(Session& session, Arguments arguments) {
   }
 }
 
-Progress run_command(Session& session, Arguments arguments) {
+Progress run_command(ClientSession& session, Arguments arguments) {
   const Command* command = find_command(arguments.front());
   if (command == nullptr) {
     return session.reply_with_error("unknown command " + quote_argument(arguments.front()));
@@ -104,7 +107,7 @@ Progress run_command(Session& session, Arguments arguments) {
     if (session.is_fenced()) {
       return refuse_command(session, StatusCode::fenced);
     }
-    if (server.is_membership_in_doubt &&
+    if (server.is_membership_unconfirmed &&
         (command->requirement == Requirement::member || !server.service)) {
       return Progress::blocked;
     }

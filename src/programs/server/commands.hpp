@@ -1,58 +1,61 @@
 // The commands of the node socket. command_table.cpp states what each needs.
 #pragma once
 
-#include "server/session.hpp"
+#include "server/client_session.hpp"
 
 namespace interlock::server {
 
 // Runs the command that arguments[0] names. Bad input gets an error reply.
-Progress run_command(Session& session, Arguments arguments);
+Progress run_command(ClientSession& session, Arguments arguments);
 // Makes the round trip of a later command in advance, if it has one that no client can observe.
-// Ignores bad input, which the command reports in its turn. Needs a session with a pending reply.
-void prefetch_command(Session& session, Arguments arguments);
+// Ignores bad input, which the command reports when it runs. Needs a session with a pending reply.
+void prefetch_command(ClientSession& session, Arguments arguments);
 
 // The handlers get the arguments after the command's name, whose count is already checked.
 
 // lock_commands.cpp
-Progress run_lock(Session& session, Arguments arguments);
-Progress run_lock_at_least(Session& session, Arguments arguments);
-Progress run_convert(Session& session, Arguments arguments);
-Progress run_cancel(Session& session, Arguments arguments);
-Progress run_unlock(Session& session, Arguments arguments);
-Progress run_value_get(Session& session, Arguments arguments);
-Progress run_value_set(Session& session, Arguments arguments);
-Progress run_locate(Session& session, Arguments arguments);
-void prefetch_lock(Session& session, Arguments arguments);
-void prefetch_unlock(Session& session, Arguments arguments);
+Progress run_lock(ClientSession& session, Arguments arguments);
+Progress run_lock_at_least(ClientSession& session, Arguments arguments);
+Progress run_convert(ClientSession& session, Arguments arguments);
+Progress run_cancel(ClientSession& session, Arguments arguments);
+Progress run_unlock(ClientSession& session, Arguments arguments);
+Progress run_value_get(ClientSession& session, Arguments arguments);
+Progress run_value_set(ClientSession& session, Arguments arguments);
+Progress run_lease(ClientSession& session, Arguments arguments);
+Progress run_locate(ClientSession& session, Arguments arguments);
+void prefetch_lock(ClientSession& session, Arguments arguments);
+void prefetch_unlock(ClientSession& session, Arguments arguments);
 
 // Parses the ID of one of the session's own locks.
-Result<LockId> parse_own_lock(Session& session, std::string_view text);
+Result<LockId> parse_own_lock(ClientSession& session, std::string_view text);
 
 // transaction_commands.cpp
-Progress run_unlock_all(Session& session, Arguments arguments);
-Progress run_transaction_end(Session& session, Arguments arguments);
-Progress run_transaction_id(Session& session, Arguments arguments);
-Progress run_transaction_join(Session& session, Arguments arguments);
-Progress run_transaction_label(Session& session, Arguments arguments);
-Progress run_transaction_cost(Session& session, Arguments arguments);
-Progress run_transaction_attach(Session& session, Arguments arguments);
-Progress run_transaction_detach(Session& session, Arguments arguments);
+Progress run_unlock_all(ClientSession& session, Arguments arguments);
+Progress run_transaction_end(ClientSession& session, Arguments arguments);
+Progress run_transaction_id(ClientSession& session, Arguments arguments);
+Progress run_transaction_join(ClientSession& session, Arguments arguments);
+Progress run_transaction_label(ClientSession& session, Arguments arguments);
+Progress run_transaction_cost(ClientSession& session, Arguments arguments);
+Progress run_transaction_attach(ClientSession& session, Arguments arguments);
+Progress run_transaction_detach(ClientSession& session, Arguments arguments);
+Progress run_lock_group(ClientSession& session, Arguments arguments);
 
 // disk_commands.cpp
-Progress run_disk_read(Session& session, Arguments arguments);
-Progress run_disk_write(Session& session, Arguments arguments);
-Progress run_disk_size(Session& session, Arguments arguments);
+Progress run_disk_read(ClientSession& session, Arguments arguments);
+Progress run_disk_write(ClientSession& session, Arguments arguments);
+Progress run_disk_unguarded(ClientSession& session, Arguments arguments);
+Progress run_disk_size(ClientSession& session, Arguments arguments);
 
 // connection_commands.cpp
-Progress run_ping(Session& session, Arguments arguments);
-Progress run_hello(Session& session, Arguments arguments);
-Progress run_client(Session& session, Arguments arguments);
-Progress run_select(Session& session, Arguments arguments);
-Progress run_config(Session& session, Arguments arguments);
-Progress run_command_documentation(Session& session, Arguments arguments);
-Progress run_quit(Session& session, Arguments arguments);
+Progress run_ping(ClientSession& session, Arguments arguments);
+Progress run_hello(ClientSession& session, Arguments arguments);
+Progress run_client(ClientSession& session, Arguments arguments);
+Progress run_select(ClientSession& session, Arguments arguments);
+Progress run_config(ClientSession& session, Arguments arguments);
+Progress run_command_documentation(ClientSession& session, Arguments arguments);
+Progress run_quit(ClientSession& session, Arguments arguments);
 
 // info_command.cpp
-Progress run_info(Session& session, Arguments arguments);
+Progress run_info(ClientSession& session, Arguments arguments);
 
 }  // namespace interlock::server

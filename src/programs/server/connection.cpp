@@ -53,7 +53,7 @@ void Connection::record_readiness(std::uint32_t epoll_events) {
 bool Connection::should_read() const {
   return is_readable_ && !session_.has_input_ended() &&
          (pause_ == Pause::input_needed ||
-          (pause_ != Pause::turn_used && input_.get_size() < kMaxReadAheadSize));
+          (pause_ != Pause::slice_used && input_.get_size() < kMaxReadAheadSize));
 }
 
 void Connection::read_input() {
@@ -67,8 +67,8 @@ void Connection::read_input() {
   has_peer_closed_ |= size < 0 && errno != EAGAIN;
 }
 
-void Connection::run_turn(const std::function<void()>& dispatch_events) {
-  session_.write_completed_reply();
+void Connection::run_time_slice(const std::function<void()>& dispatch_events) {
+  session_.run_task_slice();
   if (!socket_.is_open()) {
     return;
   }
@@ -79,7 +79,7 @@ void Connection::run_turn(const std::function<void()>& dispatch_events) {
   if (session_.has_pending_reply() && !session_.is_waiting_in_queue() && !has_peer_closed_) {
     prefetch_commands();
   }
-  // What a client sent just before it closed gets this one turn.
+  // What a client sent just before it closed gets this one time slice.
   if (has_peer_closed_ && !(pause_ == Pause::input_needed && should_read())) {
     close_connection();
   }
@@ -87,11 +87,14 @@ void Connection::run_turn(const std::function<void()>& dispatch_events) {
 
 Connection::Pause Connection::run_commands(const std::function<void()>& dispatch_events) {
   ServerState& server = session_.get_server();
-  for (std::size_t count = 0; count < kMaxCommandsPerTurn; ++count) {
+  const std::size_t initial_size = input_.get_size();
+  for (std::size_t count = 0;
+       count < kMaxCommandsPerSlice && initial_size - input_.get_size() < kMaxInputSizePerSlice;
+       ++count) {
     if (input_.is_empty() || session_.has_input_ended()) {
       return Pause::input_needed;
     }
-    if (session_.has_pending_reply()) {
+    if (session_.is_busy()) {
       return Pause::command_blocked;
     }
     if (session_.get_writer().get_buffer().get_size() >= kMaxUnsentOutputSize) {
@@ -107,17 +110,17 @@ Connection::Pause Connection::run_commands(const std::function<void()>& dispatch
       continue;
     }
     const Arguments arguments = server.parser.get_arguments();
-    if (!arguments.empty() && run_command(session_, arguments) == Progress::blocked) {
-      return Pause::command_blocked;
+    const Progress progress = arguments.empty() ? Progress::done : run_command(session_, arguments);
+    if (progress != Progress::done) {
+      return progress == Progress::blocked ? Pause::command_blocked : Pause::slice_used;
     }
     ++server.command_count;
     consume_command(server.parser.get_command_size());
     if (session_.has_pending_reply()) {
       dispatch_events();
-      session_.write_completed_reply();
     }
   }
-  return Pause::turn_used;
+  return Pause::slice_used;
 }
 
 void Connection::consume_command(std::size_t size) {
@@ -130,9 +133,9 @@ void Connection::consume_command(std::size_t size) {
 
 void Connection::prefetch_commands() {
   RespParser& parser = session_.get_server().parser;
-  while (prefetched_count_ < kMaxPrefetchedCommandCount &&
-         parser.parse_command(input_.get_bytes().substr(prefetched_size_)) ==
-             ParseResult::complete) {
+  while (
+      prefetched_count_ < kMaxPrefetchedCommandCount && prefetched_size_ < kMaxInputSizePerSlice &&
+      parser.parse_command(input_.get_bytes().substr(prefetched_size_)) == ParseResult::complete) {
     if (!parser.get_arguments().empty()) {
       prefetch_command(session_, parser.get_arguments());
     }
@@ -166,7 +169,7 @@ void Connection::write_output() {
     }
   }
   if (pause_ == Pause::output_full && output.get_size() < kMaxUnsentOutputSize) {
-    pause_ = Pause::turn_used;
+    pause_ = Pause::slice_used;
   }
 }
 
@@ -182,18 +185,18 @@ bool Connection::has_ended() {
     return true;
   }
   const bool has_more_input = !session_.has_input_ended() && (!has_peer_shut_down_ || is_readable_);
-  return !has_more_input && pause_ == Pause::input_needed && !session_.has_pending_reply() &&
+  return !has_more_input && pause_ == Pause::input_needed && !session_.is_busy() &&
          session_.get_writer().get_buffer().is_empty();
 }
 
 bool Connection::has_work() const {
-  return socket_.is_open() && (pause_ == Pause::turn_used || should_read() || has_peer_closed_);
+  return session_.has_runnable_task() ||
+         (socket_.is_open() && (pause_ == Pause::slice_used || should_read() || has_peer_closed_));
 }
 
 void Connection::close_connection() {
   close_socket();
   session_.close();
-  session_.write_completed_reply();
 }
 
 }  // namespace interlock::server

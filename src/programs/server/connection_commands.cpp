@@ -7,7 +7,7 @@
 namespace interlock::server {
 namespace {
 
-Status set_client_name(Session& session, std::string_view name) {
+Status set_client_name(ClientSession& session, std::string_view name) {
   if (name.size() > kMaxLabelSize) {
     return {StatusCode::invalid_argument,
             fmt::format("the name has {} bytes; the limit is {}", name.size(), kMaxLabelSize)};
@@ -16,7 +16,7 @@ Status set_client_name(Session& session, std::string_view name) {
   return {};
 }
 
-Status apply_hello_options(Session& session, Arguments options) {
+Status apply_hello_options(ClientSession& session, Arguments options) {
   if (options.empty()) {
     return {};
   }
@@ -28,7 +28,7 @@ Status apply_hello_options(Session& session, Arguments options) {
                       quote_argument(options[0]))};
 }
 
-void write_server_description(Session& session) {
+void write_server_description(ClientSession& session) {
   RespWriter& writer = session.get_writer();
   writer.begin_map(7);
   for (const char* text : {"server", "interlock", "version", INTERLOCK_VERSION, "proto"}) {
@@ -45,7 +45,7 @@ void write_server_description(Session& session) {
 
 }  // namespace
 
-Progress run_ping(Session& session, Arguments arguments) {
+Progress run_ping(ClientSession& session, Arguments arguments) {
   if (arguments.empty()) {
     session.get_writer().write_status("PONG");
   } else {
@@ -54,7 +54,7 @@ Progress run_ping(Session& session, Arguments arguments) {
   return Progress::done;
 }
 
-Progress run_hello(Session& session, Arguments arguments) {
+Progress run_hello(ClientSession& session, Arguments arguments) {
   if (!arguments.empty()) {
     const Result<std::int64_t> version = parse_integer("the protocol version", arguments[0]);
     if (version.is_ok() && *version != 2 && *version != 3) {
@@ -72,7 +72,7 @@ Progress run_hello(Session& session, Arguments arguments) {
   return Progress::done;
 }
 
-Progress run_client(Session& session, Arguments arguments) {
+Progress run_client(ClientSession& session, Arguments arguments) {
   const auto is_subcommand = [arguments](std::string_view name, std::size_t argument_count) {
     return matches_keyword(arguments[0], name) && arguments.size() == 1 + argument_count;
   };
@@ -95,12 +95,12 @@ Progress run_client(Session& session, Arguments arguments) {
   return Progress::done;
 }
 
-Progress run_select(Session& session, Arguments arguments) {
+Progress run_select(ClientSession& session, Arguments arguments) {
   return session.reply_with_status(parse_integer("the database", arguments[0], 0).get_status());
 }
 
 // redis-benchmark asks for the two persistence settings, and warns if it gets no value.
-Progress run_config(Session& session, Arguments arguments) {
+Progress run_config(ClientSession& session, Arguments arguments) {
   if (!matches_keyword(arguments[0], "GET")) {
     return session.reply_with_error("unknown CONFIG subcommand " + quote_argument(arguments[0]));
   }
@@ -115,13 +115,13 @@ Progress run_config(Session& session, Arguments arguments) {
   return Progress::done;
 }
 
-// An interactive redis-cli asks for COMMAND DOCS. The empty answer turns its Redis hints off.
-Progress run_command_documentation(Session& session, Arguments /*arguments*/) {
+// An interactive redis-cli asks for COMMAND DOCS. The empty answer time slices its Redis hints off.
+Progress run_command_documentation(ClientSession& session, Arguments /*arguments*/) {
   session.get_writer().begin_array(0);
   return Progress::done;
 }
 
-Progress run_quit(Session& session, Arguments /*arguments*/) {
+Progress run_quit(ClientSession& session, Arguments /*arguments*/) {
   session.end_input();
   return session.reply_with_status({});
 }

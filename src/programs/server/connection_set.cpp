@@ -44,7 +44,7 @@ void ConnectionSet::dispatch_events(std::span<const Event> events) {
     if (has_fence_event_) {
       return;
     }
-    if (Connection* connection = find_connection(find_event_connection(*server_.service, event))) {
+    if (Connection* connection = find_connection(get_event_connection(event))) {
       connection->get_session().handle_event(event);
       schedule_connection(*connection);
     }
@@ -79,9 +79,9 @@ void ConnectionSet::close_all() {
 
 void ConnectionSet::run_round(MonotonicTime now) {
   if (!runnable_.empty()) {
-    run_turns();
+    run_time_slices();
     for (Connection* connection : running_) {
-      finish_turn(*connection, now);
+      finish_time_slice(*connection, now);
     }
     running_.clear();
   }
@@ -90,15 +90,15 @@ void ConnectionSet::run_round(MonotonicTime now) {
   }
 }
 
-// The messages of all turns travel together, and leave before any reply is written.
-void ConnectionSet::run_turns() {
-  const auto run_each_turn = [this] {
+// The messages of all time slices travel together, and leave before any reply is written.
+void ConnectionSet::run_time_slices() {
+  const auto run_each_slice = [this] {
     const MonotonicTime deadline = std::chrono::steady_clock::now() + kMaxRoundDuration;
     for (std::size_t count = runnable_.size(); count > 0; --count) {
       Connection* connection = running_.emplace_back(runnable_.front());
       runnable_.pop_front();
-      connection->run_turn([this] { dispatch_local_events(); });
-      // A later turn of this round may dispatch an event to it.
+      connection->run_time_slice([this] { dispatch_local_events(); });
+      // A later time slice of this round may dispatch an event to it.
       connection->is_runnable = false;
       if (std::chrono::steady_clock::now() >= deadline) {
         return;
@@ -107,14 +107,14 @@ void ConnectionSet::run_turns() {
   };
   if (server_.service) {
     const SubmissionBatch batch = server_.service->node.begin_batch();
-    run_each_turn();
+    run_each_slice();
   } else {
-    run_each_turn();
+    run_each_slice();
   }
 }
 
-void ConnectionSet::finish_turn(Connection& connection, MonotonicTime now) {
-  Session& session = connection.get_session();
+void ConnectionSet::finish_time_slice(Connection& connection, MonotonicTime now) {
+  ClientSession& session = connection.get_session();
   if (!connection.can_defer_output()) {
     connection.write_output();
     connection.close_if_ended();

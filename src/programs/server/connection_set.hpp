@@ -11,8 +11,8 @@
 
 namespace interlock::server {
 
-// Owns a node's connections, and gives turns to those that have work, in round-robin order. The
-// cost of a round does not depend on the number of idle connections. Not thread-safe.
+// Owns a node's connections, and gives time slices to those that have work, in round-robin order.
+// The cost of a round does not depend on the number of idle connections. Not thread-safe.
 class ConnectionSet {
  public:
   // The longest time for which a reply waits for later replies of its pipeline.
@@ -35,7 +35,7 @@ class ConnectionSet {
   // Writes what the sockets accept, and closes them. The locks stay held.
   void close_all();
 
-  // Gives turns for kMaxRoundDuration, and writes the output that is due.
+  // Gives time slices for kMaxRoundDuration, and writes the output that is due.
   void run_round(MonotonicTime now);
   bool has_runnable_connections() const { return !runnable_.empty(); }
   bool has_deferred_output() const { return !deferred_.empty(); }
@@ -43,9 +43,9 @@ class ConnectionSet {
  private:
   Connection* find_connection(ConnectionId id);
   void schedule_connection(Connection& connection);
-  void run_turns();
+  void run_time_slices();
   void dispatch_local_events();
-  void finish_turn(Connection& connection, MonotonicTime now);
+  void finish_time_slice(Connection& connection, MonotonicTime now);
   void flush_deferred_output();
 
   ServerState& server_;

@@ -82,7 +82,7 @@ bool is_section_selected(const Section& section, Arguments arguments) {
 
 }  // namespace
 
-Progress run_info(Session& session, Arguments arguments) {
+Progress run_info(ClientSession& session, Arguments arguments) {
   std::string text;
   for (const Section& section : kSections) {
     if (is_section_selected(section, arguments)) {

@@ -16,8 +16,12 @@ inline constexpr std::size_t kMaxReadAheadSize = std::size_t{4} << 20;
 // With this much unsent output, no further command starts.
 inline constexpr std::size_t kMaxUnsentOutputSize = std::size_t{16} << 20;
 
-// Commands that one connection runs before the others get their turn.
-inline constexpr std::size_t kMaxCommandsPerTurn = 256;
+// What one connection may do in one time slice, before the others get theirs.
+inline constexpr std::size_t kMaxCommandsPerSlice = 256;
+inline constexpr std::size_t kMaxInputSizePerSlice = std::size_t{128} << 10;
+inline constexpr std::size_t kMaxLocksPerSlice = 512;
+// With this many unacknowledged releases, UNLOCKALL or a close starts no further slice.
+inline constexpr std::size_t kMaxUnacknowledgedReleaseCount = 2048;
 // Commands behind a pending one whose round trips are made in advance.
 inline constexpr std::size_t kMaxPrefetchedCommandCount = 256;
 inline constexpr std::size_t kMaxLocksPerConnection = 4'000'000;

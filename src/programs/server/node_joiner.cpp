@@ -2,6 +2,8 @@
 
 #include <cstdio>
 
+#include "config/cluster_config.hpp"
+
 namespace interlock::server {
 namespace {
 
@@ -17,15 +19,24 @@ JoinResult open_service(const std::filesystem::path& config_file, NodeId id,
   return std::make_unique<LockService>(std::move(*node), std::move(*queue));
 }
 
+bool should_retry(StatusCode code, const std::filesystem::path& config_file, bool is_rejoin) {
+  if (code == StatusCode::invalid_argument) {
+    return is_rejoin && !load_config(config_file).is_ok();  // The file is being edited.
+  }
+  return code == StatusCode::fenced ||
+         (is_rejoin && (code == StatusCode::timeout || code == StatusCode::io_error));
+}
+
 JoinResult join_cluster(const std::filesystem::path& config_file, NodeId id, bool is_rejoin,
                         const std::stop_token& stop_token) {
   while (true) {
     JoinResult result = open_service(config_file, id, stop_token);
     const StatusCode code = result.get_status().get_code();
-    const bool should_retry =
-        code == StatusCode::fenced || (is_rejoin && code == StatusCode::timeout);
-    if (!should_retry || stop_token.stop_requested()) {
-      return result;
+    if (!should_retry(code, config_file, is_rejoin) || stop_token.stop_requested()) {
+      // A restart may succeed, since the disk or another process can change.
+      return code == StatusCode::invalid_argument
+                 ? Status(StatusCode::io_error, result.get_status().get_message())
+                 : std::move(result);
     }
     std::fprintf(stderr, "interlock: node %u has not joined yet, and tries again: %s\n", id,
                  result.get_status().get_message().c_str());

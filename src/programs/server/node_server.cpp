@@ -25,14 +25,14 @@ constexpr std::uint64_t kStopTag = UINT64_MAX - 1;
 constexpr rlim_t kReservedDescriptorCount = 256;
 constexpr std::size_t kMaxAcceptsPerIteration = 64;
 
-// How long lock commands wait for the membership to be settled. A node that resumes after a pause
+// How long lock commands wait for the membership to be confirmed. A node that resumes after a pause
 // learns of its fence within one disk round trip, and a rejoin takes about one lease period.
 constexpr Duration kLapsedLeaseDelay = 500ms;
 constexpr Duration kRejoinDelay = 5s;
 
 // The lease and the join have no descriptor, so they are checked at these intervals.
 constexpr Duration kIdleInterval = 100ms;
-constexpr Duration kUnsettledInterval = 5ms;
+constexpr Duration kUnconfirmedInterval = 5ms;
 // While events keep coming, the sockets are polled this often, to save system calls.
 constexpr Duration kBusySocketInterval = 20us;
 
@@ -83,7 +83,7 @@ class NodeServer {
     if (connections_.has_deferred_output()) {
       return ConnectionSet::kMaxOutputDelay;
     }
-    return state_.is_lease_valid ? kIdleInterval : kUnsettledInterval;
+    return state_.is_lease_valid ? kIdleInterval : kUnconfirmedInterval;
   }
 
   void wait_for_work() {
@@ -128,7 +128,7 @@ class NodeServer {
       return;
     }
     ++state_.rejoin_count;
-    doubt_deadline_ = now_ + kRejoinDelay;
+    confirmation_deadline_ = now_ + kRejoinDelay;
     joiner_.emplace(options_.config_file, options_.node_id, std::move(state_.service));
   }
 
@@ -139,7 +139,7 @@ class NodeServer {
       return service.get_status();
     }
     state_.service = std::move(*service);
-    doubt_deadline_ = now_ + kLapsedLeaseDelay;
+    confirmation_deadline_ = now_ + kLapsedLeaseDelay;
     connections_.schedule_all();
     // A node that is fenced already fails here, and is handled when its event arrives.
     Status status = state_.service->queue.watch_descriptor(epoll_.get());
@@ -157,19 +157,20 @@ class NodeServer {
   void update_membership_flags() {
     const bool is_lease_valid = state_.service && state_.service->node.is_lease_valid();
     if (state_.service && state_.is_lease_valid && !is_lease_valid) {
-      doubt_deadline_ = now_ + kLapsedLeaseDelay;
+      confirmation_deadline_ = now_ + kLapsedLeaseDelay;
     }
-    const bool is_in_doubt = !is_lease_valid && now_ < doubt_deadline_;
-    if (is_lease_valid != state_.is_lease_valid || is_in_doubt != state_.is_membership_in_doubt) {
+    const bool is_unconfirmed = !is_lease_valid && now_ < confirmation_deadline_;
+    if (is_lease_valid != state_.is_lease_valid ||
+        is_unconfirmed != state_.is_membership_unconfirmed) {
       state_.is_lease_valid = is_lease_valid;
-      state_.is_membership_in_doubt = is_in_doubt;
+      state_.is_membership_unconfirmed = is_unconfirmed;
       connections_.schedule_all();
     }
   }
 
   // A client that connects to a node whose fence is imminent is left to the next incarnation.
   bool can_accept() const {
-    return now_ >= next_accept_time_ && !(state_.service && state_.is_membership_in_doubt);
+    return now_ >= next_accept_time_ && !(state_.service && state_.is_membership_unconfirmed);
   }
 
   void accept_connections() {
@@ -207,7 +208,7 @@ class NodeServer {
   std::array<Event, 1024> events_;
   std::array<epoll_event, 1024> socket_events_{};
   MonotonicTime now_;
-  MonotonicTime doubt_deadline_;
+  MonotonicTime confirmation_deadline_;
   MonotonicTime next_accept_time_ = kNever;
   MonotonicTime next_socket_poll_time_;
   bool is_stop_requested_ = false;

@@ -7,7 +7,7 @@ namespace {
 
 // Replies with the status of (transaction.*method)(*argument).
 template <typename Argument, typename Parameter>
-Progress update_transaction(Session& session, Status (Transaction::*method)(Parameter),
+Progress update_transaction(ClientSession& session, Status (Transaction::*method)(Parameter),
                             const Result<Argument>& argument) {
   if (!argument.is_ok()) {
     return session.reply_with_status(argument.get_status());
@@ -18,19 +18,32 @@ Progress update_transaction(Session& session, Status (Transaction::*method)(Para
                                        : transaction.get_status());
 }
 
+// Begins the transaction of a group, which is a part of the connection's if `is_part`.
+Result<Transaction> begin_group(ClientSession& session, bool is_part) {
+  Node& node = session.get_service().node;
+  const TransactionOptions options{.label = session.get_label(),
+                                   .notice_context = session.get_context()};
+  if (!is_part) {
+    return node.begin_transaction(options);
+  }
+  const Result<Transaction*> transaction = session.get_transaction();
+  return transaction.is_ok() ? node.join_transaction((*transaction)->get_id(), options)
+                             : transaction.get_status();
+}
+
 }  // namespace
 
-Progress run_unlock_all(Session& session, Arguments /*arguments*/) {
+Progress run_unlock_all(ClientSession& session, Arguments /*arguments*/) {
   session.end_transaction(/*includes_notxn_locks=*/true);
   return Progress::done;
 }
 
-Progress run_transaction_end(Session& session, Arguments /*arguments*/) {
+Progress run_transaction_end(ClientSession& session, Arguments /*arguments*/) {
   session.end_transaction(/*includes_notxn_locks=*/false);
   return Progress::done;
 }
 
-Progress run_transaction_id(Session& session, Arguments /*arguments*/) {
+Progress run_transaction_id(ClientSession& session, Arguments /*arguments*/) {
   const Result<Transaction*> transaction = session.get_transaction();
   if (!transaction.is_ok()) {
     return session.reply_with_status(transaction.get_status());
@@ -39,7 +52,7 @@ Progress run_transaction_id(Session& session, Arguments /*arguments*/) {
   return Progress::done;
 }
 
-Progress run_transaction_join(Session& session, Arguments arguments) {
+Progress run_transaction_join(ClientSession& session, Arguments arguments) {
   const std::optional<TransactionId> id = parse_transaction_id(arguments[0]);
   if (!id) {
     return session.reply_with_error("a transaction ID has 32 hexadecimal digits, got " +
@@ -48,21 +61,53 @@ Progress run_transaction_join(Session& session, Arguments arguments) {
   return session.reply_with_status(session.join_transaction(*id));
 }
 
-Progress run_transaction_label(Session& session, Arguments arguments) {
+Progress run_transaction_label(ClientSession& session, Arguments arguments) {
   return update_transaction(session, &Transaction::set_label, Result(arguments[0]));
 }
 
-Progress run_transaction_cost(Session& session, Arguments arguments) {
+Progress run_transaction_cost(ClientSession& session, Arguments arguments) {
   return update_transaction(session, &Transaction::set_victim_cost,
                             parse_integer("cost", arguments[0], UINT32_MAX));
 }
 
-Progress run_transaction_attach(Session& session, Arguments arguments) {
+Progress run_transaction_attach(ClientSession& session, Arguments arguments) {
   return update_transaction(session, &Transaction::attach, parse_own_lock(session, arguments[0]));
 }
 
-Progress run_transaction_detach(Session& session, Arguments arguments) {
+Progress run_transaction_detach(ClientSession& session, Arguments arguments) {
   return update_transaction(session, &Transaction::detach, parse_own_lock(session, arguments[0]));
+}
+
+Progress run_lock_group(ClientSession& session, Arguments arguments) {
+  std::vector<LockId> locks;
+  bool is_part = false;
+  for (const std::string_view argument : arguments) {
+    if (!locks.empty() && matches_keyword(argument, "TXN")) {
+      is_part = true;
+    } else if (const Result<LockId> lock = parse_own_lock(session, argument); lock.is_ok()) {
+      is_part |= session.get_locks().find_lock(*lock)->is_transactional;
+      locks.push_back(*lock);
+    } else {
+      return session.reply_with_status(lock.get_status());
+    }
+  }
+  auto& requests = session.get_locks().get_async_requests();
+  const auto request = requests.find(locks.front());
+  if (request != requests.end()) {
+    std::optional<Transaction>& group = request->second;
+    if (!group) {
+      Result<Transaction> transaction = begin_group(session, is_part);
+      if (!transaction.is_ok()) {
+        return session.reply_with_status(transaction.get_status());
+      }
+      group = std::move(*transaction);
+    }
+    for (const LockId lock : locks) {
+      static_cast<void>(group->attach(lock));  // A lock that is in a transaction stays there.
+    }
+  }
+  session.get_writer().write_integer(request != requests.end() ? 1 : 0);
+  return Progress::done;
 }
 
 }  // namespace interlock::server

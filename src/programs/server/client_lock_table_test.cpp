@@ -1,4 +1,4 @@
-#include "server/lock_record_table.hpp"
+#include "server/client_lock_table.hpp"
 
 #include <gtest/gtest.h>
 
@@ -8,16 +8,16 @@
 namespace interlock::server {
 namespace {
 
-TEST(LockRecordTableTest, MatchesAMapWhenIdsCollide) {
-  LockRecordTable table;
+TEST(ClientLockTableTest, MatchesAMapWhenIdsCollide) {
+  ClientLockTable table;
   std::map<LockId, ConnectionId> expected;
   std::mt19937_64 random(1);
   for (ConnectionId step = 1; step <= 20000; ++step) {
     const LockId lock{(1 + random() % 4) << 32 | random() % 8 * 1500};
-    LockRecord* record = table.find_record(lock);
+    ClientLock* record = table.find_record(lock);
     ASSERT_EQ(record != nullptr, expected.contains(lock));
     if (record == nullptr) {
-      table.insert_record({.lock = lock, .connection = step});
+      table.insert_record(lock, step, "name");
       expected[lock] = step;
     } else {
       ASSERT_EQ(record->connection, expected[lock]);

@@ -1,0 +1,290 @@
+#include "server/client_session.hpp"
+
+#include "server/limits.hpp"
+
+namespace interlock::server {
+namespace {
+
+// A lock whose request has just failed is already gone, and counts as released.
+void count_release(const Status& status, PendingReply& reply) {
+  if (status.is_ok()) {
+    ++reply.awaited_event_count;
+  } else if (status.get_code() != StatusCode::invalid_argument) {
+    reply.status = status.get_code();
+  }
+}
+
+}  // namespace
+
+Progress ClientSession::await_event(const Status& status, PendingReply reply) {
+  if (!status.is_ok()) {
+    return reply_with_status(status);
+  }
+  reply_ = std::move(reply);
+  return Progress::done;
+}
+
+Progress ClientSession::await_request(PendingReply reply, bool is_async) {
+  if (is_async) {
+    locks_.get_async_requests().try_emplace(reply.lock);
+    write_reply(reply, writer_);
+  } else {
+    reply_ = std::move(reply);
+  }
+  return Progress::done;
+}
+
+Progress ClientSession::reply_with_status(const Status& status) {
+  if (status.is_ok()) {
+    writer_.write_ok();
+  } else {
+    writer_.write_error(get_error_code(status.get_code()), status.get_message());
+  }
+  return Progress::done;
+}
+
+Progress ClientSession::reply_with_error(std::string message) {
+  return reply_with_status({StatusCode::invalid_argument, std::move(message)});
+}
+
+TransactionOptions ClientSession::make_transaction_options() {
+  return {
+      .label = get_label(), .notice_queue = &get_service().queue, .notice_context = get_context()};
+}
+
+Result<Transaction*> ClientSession::get_transaction() {
+  if (!transaction_) {
+    Result<Transaction> transaction =
+        get_service().node.begin_transaction(make_transaction_options());
+    if (!transaction.is_ok()) {
+      return transaction.get_status();
+    }
+    transaction_ = std::move(*transaction);
+  }
+  return &*transaction_;
+}
+
+Status ClientSession::join_transaction(TransactionId id) {
+  if (locks_.get_transaction_lock_count() != 0) {
+    return {StatusCode::invalid_argument,
+            "the connection's transaction already has locks; send TXN.JOIN before LOCK"};
+  }
+  Result<Transaction> transaction =
+      get_service().node.join_transaction(id, make_transaction_options());
+  if (transaction.is_ok()) {
+    transaction_ = std::move(*transaction);
+  }
+  return transaction.get_status();
+}
+
+ReleaseOptions ClientSession::get_release_options() const {
+  return {.acknowledge = true, .invalidate_value = is_closed_};
+}
+
+void ClientSession::begin_release(ClientLock& record, bool is_ended_with_transaction,
+                                  PendingReply& reply) {
+  const LockId lock = record.lock;
+  reply.integer += record.held_mode ? 1 : 0;
+  locks_.remove_lock(record);
+  // The library's own event will find no record.
+  const bool has_async_request = locks_.get_async_requests().erase(lock) != 0;
+  if (has_async_request) {
+    push_lock_event("failed", lock, get_error_code(StatusCode::cancelled));
+  }
+  if (has_async_request || !is_ended_with_transaction) {
+    count_release(get_service().queue.release(lock, get_release_options(), get_context()), reply);
+  }
+}
+
+// The reply's initial event count of 1 stands for the submission of the releases.
+void ClientSession::release_lock(ClientLock& record) {
+  begin_release(record, /*is_ended_with_transaction=*/false, reply_.emplace());
+  count_awaited_event(StatusCode::ok);
+}
+
+void ClientSession::end_transaction(bool includes_notxn_locks) {
+  reply_ = {.type = ReplyType::integer};
+  task_ = includes_notxn_locks ? Task::release_all : Task::end_transaction;
+  run_release_slice();
+}
+
+void ClientSession::close() {
+  is_closed_ = true;
+  if (!is_fenced_) {
+    task_ = Task::release_all;
+  }
+  run_task_slice();
+}
+
+void ClientSession::fence() {
+  if (std::exchange(is_fenced_, true)) {
+    return;
+  }
+  if (reply_) {
+    writer_.write_error(StatusCode::fenced);
+    get_service().abandoned_buffers.push_back(std::move(reply_->bytes));
+    reply_.reset();
+  }
+  locks_.clear();
+  task_ = Task::report_fence;
+  run_fence_report_slice();
+}
+
+// Unacknowledged releases are bounded, so that they fill neither the links nor the event queue.
+bool ClientSession::has_runnable_task() const {
+  if (task_ == Task::none) [[likely]] {
+    return false;
+  }
+  if (has_disk_operation()) {
+    return locks_.has_async_requests();
+  }
+  return !reply_ || reply_->awaited_event_count < kMaxUnacknowledgedReleaseCount;
+}
+
+void ClientSession::run_task_slice() {
+  if (!has_runnable_task()) {
+    return;
+  }
+  if (task_ == Task::report_fence) {
+    run_fence_report_slice();
+  } else if (has_disk_operation()) {
+    run_cancellation_slice();
+  } else {
+    run_release_slice();
+  }
+}
+
+// A closed session adds its releases to any reply that was pending, which nobody will read.
+void ClientSession::run_release_slice() {
+  PendingReply& reply = reply_ ? *reply_ : reply_.emplace();
+  for (std::size_t count = 0; count < kMaxLocksPerSlice; ++count) {
+    if (ClientLock* record = locks_.find_any_lock(/*is_transactional=*/true)) {
+      begin_release(*record, /*is_ended_with_transaction=*/true, reply);
+    } else if (transaction_) {
+      count_release(
+          get_service().queue.end_transaction(*transaction_, get_release_options(), get_context()),
+          reply);
+      transaction_.reset();
+    } else if (task_ == Task::release_all && locks_.get_size() != 0) {
+      begin_release(*locks_.find_any_lock(/*is_transactional=*/false),
+                    /*is_ended_with_transaction=*/false, reply);
+    } else {
+      task_ = Task::none;
+      count_awaited_event(StatusCode::ok);
+      return;
+    }
+  }
+}
+
+void ClientSession::run_cancellation_slice() {
+  auto& requests = locks_.get_async_requests();
+  for (std::size_t count = 0; count < kMaxLocksPerSlice && !requests.empty(); ++count) {
+    static_cast<void>(get_service().node.cancel(requests.extract(requests.begin()).key()));
+  }
+}
+
+void ClientSession::run_fence_report_slice() {
+  auto& requests = locks_.get_async_requests();
+  for (std::size_t count = 0; count < kMaxLocksPerSlice && !requests.empty(); ++count) {
+    push_lock_event("failed", requests.extract(requests.begin()).key(),
+                    get_error_code(StatusCode::fenced));
+  }
+  if (requests.empty()) {
+    task_ = Task::none;
+    begin_push("fenced", 0);
+  }
+}
+
+void ClientSession::handle_event(const Event& event) {
+  switch (event.type) {
+    case EventType::queued:
+      handle_queued_event(event);
+      break;
+    case EventType::granted:
+    case EventType::failed:
+      handle_request_outcome(event);
+      break;
+    case EventType::blocking:
+      if (locks_.find_lock(event.lock) != nullptr) {
+        push_lock_event("blocking", event.lock, get_mode_name(event.mode));
+      }
+      break;
+    case EventType::abort_requested:
+      if (transaction_ && begin_push("abort", 1)) {
+        writer_.write_string(format_transaction_id(transaction_->get_id()));
+      }
+      break;
+    case EventType::located:
+      if (reply_) {
+        reply_->location = event.location;
+      }
+      [[fallthrough]];
+    case EventType::disk_completed:
+    case EventType::released:
+      count_awaited_event(event.status);
+      break;
+    default:
+      break;
+  }
+}
+
+void ClientSession::handle_queued_event(const Event& event) {
+  if (locks_.get_async_requests().contains(event.lock)) {
+    push_lock_event("queued", event.lock, get_mode_name(event.mode));
+  } else if (reply_ && reply_->lock == event.lock) {
+    reply_->is_queued = true;
+  }
+}
+
+void ClientSession::handle_request_outcome(const Event& event) {
+  ClientLock* record = locks_.find_lock(event.lock);
+  if (record == nullptr) {
+    return;
+  }
+  const bool is_granted = event.type == EventType::granted;
+  if (const std::optional<Mode> mode = is_granted ? event.mode : record->held_mode) {
+    locks_.set_held_mode(*record, *mode);
+  } else {
+    locks_.remove_lock(*record);
+  }
+  const bool is_async = locks_.get_async_requests().erase(event.lock) != 0;
+  if (is_async) {
+    push_lock_event(is_granted ? "granted" : "failed", event.lock,
+                    is_granted ? get_mode_name(event.mode) : get_error_code(event.status));
+  }
+  // The only command that awaits an ASYNC request is CANCEL, which has succeeded.
+  if (reply_ && reply_->lock == event.lock) {
+    count_awaited_event(is_async ? StatusCode::ok : event.status);
+  }
+}
+
+void ClientSession::count_awaited_event(StatusCode status) {
+  if (!reply_) {
+    return;
+  }
+  if (status != StatusCode::ok) {
+    reply_->status = status;
+  }
+  if (--reply_->awaited_event_count == 0) {
+    write_reply(*reply_, writer_);
+    reply_.reset();
+  }
+}
+
+bool ClientSession::begin_push(std::string_view name, std::int64_t argument_count) {
+  if (!writer_.is_resp3() || is_closed_) {
+    return false;
+  }
+  writer_.begin_push(name, argument_count);
+  has_new_push_ = true;
+  return true;
+}
+
+void ClientSession::push_lock_event(std::string_view name, LockId lock, std::string_view argument) {
+  if (begin_push(name, 2)) {
+    writer_.write_lock_id(lock);
+    writer_.write_string(argument);
+  }
+}
+
+}  // namespace interlock::server

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "server/lock_set.hpp"
+#include "server/pending_reply.hpp"
+#include "server/resp_writer.hpp"
+#include "server/server_state.hpp"
+
+namespace interlock::server {
+
+// What a command did. Unless it is `done`, it has had no effect, and runs again.
+enum class Progress : std::uint8_t {
+  done,
+  blocked,  // Until the node's membership changes.
+  yielded,  // Until the connection's next time slice.
+};
+
+// Returns the connection that `event` concerns, or 0 if it concerns none.
+inline ConnectionId get_event_connection(const Event& event) {
+  return reinterpret_cast<ConnectionId>(event.context);
+}
+
+// The protocol state of one connection: its transaction, its locks and its reply. It does no socket
+// I/O.
+//
+// Invariants:
+//   1. No command starts while is_busy(). A push never precedes the reply that reports its lock or
+//      its grant.
+//   2. No lock is released while a disk operation is in flight.
+//   3. A fenced session has no locks and no pending reply.
+//
+// Not thread-safe. It may be destroyed once is_finished(), or after fence().
+class ClientSession {
+ public:
+  // `default_label` labels the transactions of a client that has set no name.
+  ClientSession(ConnectionId id, std::string default_label, ServerState& server)
+      : id_(id), server_(server), default_label_(std::move(default_label)), locks_(id) {}
+
+  ConnectionId get_id() const { return id_; }
+  // The context of its library calls. It is an ID, since an event may outlive the session.
+  void* get_context() const {
+    return reinterpret_cast<void*>(id_);  // NOLINT(performance-no-int-to-ptr)
+  }
+  ServerState& get_server() { return server_; }
+  // Needs an unfenced session on a node that is a member, as do all lock methods below.
+  LockService& get_service() { return *server_.service; }
+  LockSet& get_locks() { return locks_; }
+  RespWriter& get_writer() { return writer_; }
+  // If set, it labels the connection's transactions.
+  std::string& get_client_name() { return client_name_; }
+  std::string_view get_label() const {
+    return client_name_.empty() ? default_label_ : client_name_;
+  }
+  bool is_fenced() const { return is_fenced_; }
+
+  void allow_unguarded_writes() { allows_unguarded_writes_ = true; }
+  bool allows_unguarded_writes() const { return allows_unguarded_writes_; }
+
+  // After QUIT or a protocol error: no further command runs.
+  void end_input() { has_input_ended_ = true; }
+  bool has_input_ended() const { return has_input_ended_; }
+
+  // Replies.
+
+  bool has_pending_reply() const { return reply_.has_value(); }
+  bool is_busy() const { return has_pending_reply() || task_ != Task::none; }
+  bool is_waiting_in_queue() const { return reply_ && reply_->is_queued; }
+  // Awaits the one event of a library call that returned `status`, or replies with its error.
+  Progress await_event(const Status& status, PendingReply reply);
+  // Follows an accepted request for reply.lock. With is_async, writes `reply` at once.
+  Progress await_request(PendingReply reply, bool is_async);
+  // These write an immediate reply.
+  Progress reply_with_status(const Status& status);
+  Progress reply_with_error(std::string message);
+
+  // Transactions and locks.
+
+  // Begins the transaction if this is its first use.
+  Result<Transaction*> get_transaction();
+  Status join_transaction(TransactionId id);
+  // These reply once the releases are acknowledged.
+  void release_lock(ClientLock& record);
+  void end_transaction(bool includes_notxn_locks);
+
+  // Events, sliced work and the end of the connection.
+
+  void handle_event(const Event& event);
+  // Whether run_task_slice() would make progress.
+  bool has_runnable_task() const;
+  // Continues the work on all of the connection's locks, for up to kMaxLocksPerSlice of them.
+  void run_task_slice();
+  // Returns whether a push was written since the last call.
+  bool take_push_flag() { return std::exchange(has_new_push_, false); }
+  // Ends every pending request with FENCED, and forgets the locks. Needs the fenced service.
+  void fence();
+  // Cancels the requests, and releases the locks once no disk operation is in flight.
+  void close();
+  bool is_finished() const { return is_closed_ && task_ == Task::none; }
+
+ private:
+  // Work whose time grows with the number of locks.
+  enum class Task : std::uint8_t { none, end_transaction, release_all, report_fence };
+
+  TransactionOptions make_transaction_options();
+  bool has_disk_operation() const { return reply_ && !reply_->bytes.empty(); }
+  ReleaseOptions get_release_options() const;
+  // Removes `record`, and releases its lock unless the end of the transaction will.
+  void begin_release(ClientLock& record, bool is_ended_with_transaction, PendingReply& reply);
+  void run_release_slice();
+  void run_cancellation_slice();
+  void run_fence_report_slice();
+
+  void handle_queued_event(const Event& event);
+  void handle_request_outcome(const Event& event);
+  // Writes the pending reply if this was the last event that it awaited.
+  void count_awaited_event(StatusCode status);
+  bool begin_push(std::string_view name, std::int64_t argument_count);
+  void push_lock_event(std::string_view name, LockId lock, std::string_view argument);
+
+  ConnectionId id_;
+  ServerState& server_;
+  std::string default_label_;
+  RespWriter writer_;
+  std::string client_name_;
+  std::optional<Transaction> transaction_;
+  LockSet locks_;
+  std::optional<PendingReply> reply_;
+  Task task_ = Task::none;
+  bool allows_unguarded_writes_ = false;
+  bool has_new_push_ = false;
+  bool has_input_ended_ = false;
+  bool is_fenced_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace interlock::server

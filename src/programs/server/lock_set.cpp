@@ -1,0 +1,83 @@
+#include "server/lock_set.hpp"
+
+#include "lock/mode.hpp"
+#include "server/limits.hpp"
+
+namespace interlock::server {
+namespace {
+
+bool needs_indexing(const ClientLock& record) {
+  return record.permits_writes && !record.is_indexed;
+}
+
+}  // namespace
+
+ClientLock* LockSet::find_lock(LockId lock) {
+  ClientLock* record = table_ == nullptr ? nullptr : table_->find_record(lock);
+  return record != nullptr && record->connection == connection_ ? record : nullptr;
+}
+
+ClientLock* LockSet::find_any_lock(bool is_transactional) {
+  List& list = get_list(is_transactional);
+  return list.empty() ? nullptr : &list.front();
+}
+
+ClientLock& LockSet::add_lock(ClientLockTable& table, LockId lock, std::string_view name,
+                              bool is_transactional) {
+  table_ = &table;
+  ClientLock& record = table.insert_record(lock, connection_, name);
+  record.is_transactional = is_transactional;
+  get_list(is_transactional).push_front(record);
+  return record;
+}
+
+void LockSet::remove_lock(ClientLock& record) {
+  get_list(record.is_transactional).erase(List::s_iterator_to(record));
+  table_->erase_record(record);
+}
+
+void LockSet::clear() {
+  transaction_locks_.clear();
+  notxn_locks_.clear();
+  table_ = nullptr;
+}
+
+void LockSet::begin_conversion(ClientLock& record, Mode mode) {
+  set_permits_writes(record, record.permits_writes && is_at_least(mode, Mode::CW));
+}
+
+void LockSet::set_held_mode(ClientLock& record, Mode mode) {
+  record.held_mode = mode;
+  set_permits_writes(record, is_at_least(mode, Mode::CW));
+}
+
+void LockSet::set_permits_writes(ClientLock& record, bool permits_writes) {
+  if (record.permits_writes != permits_writes) {
+    record.permits_writes = permits_writes;
+    table_->set_indexed(record, false);
+    reposition_lock(record);
+  }
+}
+
+void LockSet::reposition_lock(ClientLock& record) {
+  List& list = get_list(record.is_transactional);
+  list.erase(List::s_iterator_to(record));
+  list.insert(needs_indexing(record) ? list.end() : list.begin(), record);
+}
+
+std::optional<bool> LockSet::has_write_lock(std::string_view name) {
+  std::size_t indexed_count = 0;
+  for (List* list : {&transaction_locks_, &notxn_locks_}) {
+    for (; indexed_count < kMaxLocksPerSlice && !list->empty() && needs_indexing(list->back());
+         ++indexed_count) {
+      table_->set_indexed(list->back(), true);
+      reposition_lock(list->back());
+    }
+  }
+  if (table_ != nullptr && table_->has_indexed_record(connection_, name)) {
+    return true;
+  }
+  return indexed_count < kMaxLocksPerSlice ? std::optional(false) : std::nullopt;
+}
+
+}  // namespace interlock::server

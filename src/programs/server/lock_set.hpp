@@ -1,0 +1,65 @@
+#pragma once
+
+#include <interlock/interlock.hpp>
+#include <map>
+#include <optional>
+
+#include "server/client_lock_table.hpp"
+
+namespace interlock::server {
+
+// The locks of one connection.
+//
+// Invariants:
+//   1. The two lists hold exactly the records of the table that name this connection.
+//   2. Only records that permit writes are indexed. Those that are not indexed yet are at the back
+//      of their list, so a connection that never writes pays nothing for the index.
+//
+// No operation takes time that grows with the number of locks, beyond a logarithm. Not thread-safe.
+class LockSet {
+ public:
+  explicit LockSet(ConnectionId connection) : connection_(connection) {}
+
+  std::size_t get_size() const { return transaction_locks_.size() + notxn_locks_.size(); }
+  std::size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
+  // Returns null if the lock is unknown or another connection's.
+  ClientLock* find_lock(LockId lock);
+  // Returns null if there is no lock of that kind.
+  ClientLock* find_any_lock(bool is_transactional);
+
+  // Every call passes the same `table`, which must exist until clear().
+  ClientLock& add_lock(ClientLockTable& table, LockId lock, std::string_view name,
+                       bool is_transactional);
+  void remove_lock(ClientLock& record);
+  // Forgets the locks, whose table is about to be destroyed. The ASYNC requests stay.
+  void clear();
+
+  // A conversion to `mode` was requested, and may take effect at any moment.
+  void begin_conversion(ClientLock& record, Mode mode);
+  // The lock has no pending request, and is held in `mode`.
+  void set_held_mode(ClientLock& record, Mode mode);
+  // Whether a lock on `name` is held in CW, PW or EX, and is not converting to another mode.
+  // Returns nothing if it has indexed one slice of the locks, and must be called again.
+  std::optional<bool> has_write_lock(std::string_view name);
+
+  bool has_async_requests() const { return !async_requests_.empty(); }
+  // The pending ASYNC requests, each with the transaction that LOCK.GROUP has begun for it.
+  std::map<LockId, std::optional<Transaction>>& get_async_requests() { return async_requests_; }
+
+ private:
+  using List = boost::intrusive::list<ClientLock>;
+
+  List& get_list(bool is_transactional) {
+    return is_transactional ? transaction_locks_ : notxn_locks_;
+  }
+  void set_permits_writes(ClientLock& record, bool permits_writes);
+  void reposition_lock(ClientLock& record);
+
+  ConnectionId connection_;
+  ClientLockTable* table_ = nullptr;
+  List transaction_locks_;
+  List notxn_locks_;
+  std::map<LockId, std::optional<Transaction>> async_requests_;
+};
+
+}  // namespace interlock::server

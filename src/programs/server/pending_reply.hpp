@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <interlock/types.hpp>
+#include <optional>
+#include <vector>
+
+#include "server/resp_writer.hpp"
+
+namespace interlock::server {
+
+enum class ReplyType : std::uint8_t { ok, lock_id, hold_result, integer, bytes, location };
+
+// The reply to a command, which may await events of the library.
+struct PendingReply {
+  ReplyType type = ReplyType::ok;
+  StatusCode status = StatusCode::ok;
+  std::uint32_t awaited_event_count = 1;
+  LockId lock = LockId::none;  // The lock whose request it awaits, if any.
+  bool is_queued = false;
+  std::optional<Mode> prior_mode;
+  Mode granted_mode = Mode::NL;
+  std::int64_t integer = 0;
+  ResourceLocation location;
+  std::vector<char> bytes;  // The buffer of a disk operation. A move keeps its address.
+};
+
+void write_reply(const PendingReply& reply, RespWriter& writer);
+
+}  // namespace interlock::server
