@@ -99,8 +99,8 @@ class Scenario final : private TransportListener {
 
   void write_segment(TlsStream& tls, const std::string& payload) {
     received_offset_ += input_.take_index(4) == 3 ? input_.take_integer<std::int16_t>() : 0;
-    std::ignore = tls.encrypt(encode(static_cast<std::uint32_t>(payload.size())) +
-                              encode(received_offset_) + payload);
+    tls.encrypt(encode(static_cast<std::uint32_t>(payload.size())) + encode(received_offset_) +
+                payload);
   }
 
   void run_action(TlsStream& tls) {
@@ -114,7 +114,7 @@ class Scenario final : private TransportListener {
       case 4:
         return transport_.send_messages(now_, 1, take_message(input_));
       case 5:
-        std::ignore = tls.encrypt(input_.take_bytes(input_.take_index(64)));
+        tls.encrypt(input_.take_bytes(input_.take_index(64)));
         return;
       case 6:
         return tls.get_output().append(input_.take_bytes(input_.take_index(64)));

@@ -73,7 +73,7 @@ void Connection::write_segment(const Segment& segment) {
   std::memcpy(buffer + sizeof(payload_size), &segment.received_offset,
               sizeof(segment.received_offset));
   segment.payload.copy(buffer + kSegmentHeaderSize, payload_size);
-  record_status(tls_->encrypt({buffer, kSegmentHeaderSize + payload_size}));
+  tls_->encrypt({buffer, kSegmentHeaderSize + payload_size});
 }
 
 void Connection::send_output(bool has_more_output) {

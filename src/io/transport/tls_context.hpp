@@ -1,20 +1,20 @@
-// The pre-shared keys of peer and operator connections.
+// TLS 1.3 settings and pre-shared keys of peer connections.
 #pragma once
 
-#include <gnutls/gnutls.h>
+#include <openssl/ssl.h>
 #include <spdlog/logger.h>
 
 #include <filesystem>
+#include <memory>
 #include <vector>
 
 #include "config/cluster_config.hpp"
 
 namespace interlock::transport {
 
-enum class ConnectionRole : std::uint8_t { client, server };
-
-// Reads the key file for each handshake; while the file is unreadable, the keys last read stay in
-// use. Not thread-safe. Outlives its streams.
+// Offers one cipher suite (AES-128-GCM), with an ephemeral key exchange, and no certificates or
+// tickets. Reads the key file for each handshake; while the file is unreadable, the keys last read
+// stay in use. Not thread-safe. Outlives its streams.
 class TlsContext {
  public:
   // `keys` is the current content of `key_file`, and not empty.
@@ -22,24 +22,24 @@ class TlsContext {
              spdlog::logger& logger);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
-  ~TlsContext();
 
-  // Makes a client `session` offer the first key, and a server accept any. Uses the session's user
-  // pointer. Returns a GnuTLS error code.
-  int set_credentials(gnutls_session_t session, ConnectionRole role);
+  SSL_CTX* get_native_context() { return context_.get(); }
+  // Connects an SSL object to the buffers of its TlsStream.
+  const BIO_METHOD* get_buffer_method() const { return buffer_method_.get(); }
 
  private:
-  static int select_client_key(gnutls_session_t session, char** identity, gnutls_datum_t* secret);
-  static int find_server_key(gnutls_session_t session, const gnutls_datum_t* identity,
-                             gnutls_datum_t* secret);
-  static const std::vector<PresharedKey>& reload_keys(gnutls_session_t session);
+  static int select_client_key(SSL* ssl, const EVP_MD* digest, const unsigned char** identity,
+                               std::size_t* identity_size, SSL_SESSION** session);
+  static int find_server_key(SSL* ssl, const unsigned char* identity, std::size_t identity_size,
+                             SSL_SESSION** session);
+  static const std::vector<PresharedKey>& reload_keys(SSL* ssl);
 
   std::filesystem::path key_file_;
   std::vector<PresharedKey> keys_;
   std::string key_file_error_;
   spdlog::logger& logger_;
-  gnutls_psk_client_credentials_t client_credentials_ = nullptr;
-  gnutls_psk_server_credentials_t server_credentials_ = nullptr;
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_;
+  std::unique_ptr<BIO_METHOD, decltype(&BIO_meth_free)> buffer_method_;
 };
 
 }  // namespace interlock::transport

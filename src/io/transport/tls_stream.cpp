@@ -1,121 +1,112 @@
 #include "transport/tls_stream.hpp"
 
-#include <cerrno>
-#include <new>
+#include <openssl/err.h>
+
+#include <utility>
 
 #include "base/check.hpp"
 
 namespace interlock::transport {
-namespace {
 
-// In order of preference. No program can enable what the host's GnuTLS configuration disables, so
-// each algorithm has an alternative. AES-256-GCM would need a key for SHA-384.
-constexpr const char* kPriorities =
-    "NONE:+VERS-TLS1.3:+ECDHE-PSK:+AES-128-GCM:+CHACHA20-POLY1305:+AEAD:+SIGN-ALL"
-    ":+GROUP-X25519:+GROUP-SECP256R1:+GROUP-SECP384R1";
-constexpr unsigned kSessionFlags = GNUTLS_NONBLOCK | GNUTLS_NO_TICKETS | GNUTLS_KEY_SHARE_TOP;
+TlsStream::TlsStream(TlsContext& context, ConnectionRole role, std::uint64_t records_per_key)
+    : ssl_(SSL_new(context.get_native_context()), SSL_free), records_per_key_(records_per_key) {
+  BIO* bio = BIO_new(context.get_buffer_method());
+  INTERLOCK_CHECK(ssl_ != nullptr && bio != nullptr, "OpenSSL is out of memory");
+  BIO_set_data(bio, this);
+  SSL_set_app_data(ssl_.get(), this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  if (role == ConnectionRole::client) {
+    // The trust store is empty, so a server that presents a certificate instead of the key fails.
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
 
-}  // namespace
+BIO_METHOD* TlsStream::create_buffer_method() {
+  BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "interlock buffers");
+  INTERLOCK_CHECK(method != nullptr, "OpenSSL is out of memory");
+  BIO_meth_set_read(method, read_input);
+  BIO_meth_set_write(method, write_output);
+  BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+    return command == BIO_CTRL_FLUSH ? 1 : 0;
+  });
+  return method;
+}
 
-TlsStream::TlsStream(TlsContext& context, ConnectionRole role) {
-  const unsigned role_flag = role == ConnectionRole::client ? GNUTLS_CLIENT : GNUTLS_SERVER;
-  INTERLOCK_CHECK(gnutls_init(&session_, role_flag | kSessionFlags) == 0 &&
-                      context.set_credentials(session_, role) == 0,
-                  "GnuTLS cannot allocate a session");
-  gnutls_handshake_set_timeout(session_, 0);  // The owner has its own timeout.
-  gnutls_transport_set_ptr(session_, this);
-  gnutls_transport_set_pull_function(session_, read_input);
-  gnutls_transport_set_push_function(session_, write_output);
-  error_code_ = gnutls_priority_set_direct(session_, kPriorities, nullptr);
+// A line is a label, the client's random value and the secret, the last two in hexadecimal.
+void TlsStream::receive_secret(const SSL* ssl, const char* line) {
+  auto* stream = static_cast<TlsStream*>(SSL_get_app_data(ssl));
+  const std::string_view text = line;
+  const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (stream == nullptr || (!is_client_secret && !text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) {
+    return;
+  }
+  TrafficSecret secret{};
+  std::size_t size = 0;
+  const int result =
+      OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1, '\0');
+  INTERLOCK_CHECK(result == 1 && size == secret.size(), "secret_size={}", size);
+  if (is_client_secret == (SSL_is_server(ssl) == 0)) {
+    stream->writer_.emplace(secret, stream->records_per_key_);
+  } else {
+    stream->reader_.emplace(secret);
+  }
+  OPENSSL_cleanse(secret.data(), secret.size());
 }
 
 Status TlsStream::decrypt(std::string_view ciphertext, ByteQueue& plaintext) {
-  input_ = ciphertext;
-  while (error_code_ == 0) {
-    if (is_established_) [[likely]] {
-      read_record(plaintext);
-    } else {
-      continue_handshake();
+  if (!is_established()) [[unlikely]] {
+    input_ = ciphertext;
+    if (SSL_do_handshake(ssl_.get()) != 1) {
+      return take_error();
     }
-    if (input_.empty()) {
-      break;
+    if (SSL_session_reused(ssl_.get()) != 1) {
+      return {StatusCode::io_error, "TLS: the handshake did not use the pre-shared key"};
     }
+    // Without read-ahead or tickets, OpenSSL has neither read nor written a record under the
+    // traffic secrets, so both directions start at record 0.
+    ssl_.reset();
+    ciphertext = std::exchange(input_, {});
   }
-  return get_status();
+  return reader_.value().read_data(ciphertext, plaintext);
 }
 
-Status TlsStream::encrypt(std::string_view plaintext) {
-  INTERLOCK_CHECK(is_established_, "the handshake is incomplete");
-  while (error_code_ == 0 && !plaintext.empty()) {
-    const ssize_t result = gnutls_record_send(session_, plaintext.data(), plaintext.size());
-    if (result >= 0) [[likely]] {
-      plaintext.remove_prefix(result);
-    } else {
-      error_code_ = static_cast<int>(result);
-    }
-  }
-  return get_status();
+void TlsStream::encrypt(std::string_view plaintext) {
+  INTERLOCK_CHECK(is_established(), "the handshake is incomplete");
+  writer_.value().write_data(plaintext, output_);
 }
 
-ssize_t TlsStream::read_input(gnutls_transport_ptr_t stream, void* buffer, std::size_t size) {
-  TlsStream& self = *static_cast<TlsStream*>(stream);
-  if (self.input_.empty()) {
-    gnutls_transport_set_errno(self.session_, EAGAIN);
+int TlsStream::read_input(BIO* bio, char* buffer, int size) {
+  std::string_view& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
+  BIO_clear_retry_flags(bio);
+  if (input.empty()) {
+    BIO_set_retry_read(bio);
     return -1;
   }
-  const std::size_t copied_size = self.input_.copy(static_cast<char*>(buffer), size);
-  self.input_.remove_prefix(copied_size);
-  return static_cast<ssize_t>(copied_size);
+  const std::size_t copied_size = input.copy(buffer, size);
+  input.remove_prefix(copied_size);
+  return static_cast<int>(copied_size);
 }
 
-ssize_t TlsStream::write_output(gnutls_transport_ptr_t stream, const void* bytes,
-                                std::size_t size) {
-  TlsStream& self = *static_cast<TlsStream*>(stream);
-  try {
-    self.output_.append({static_cast<const char*>(bytes), size});
-  } catch (const std::bad_alloc&) {  // An exception must not unwind through GnuTLS.
-    gnutls_transport_set_errno(self.session_, ENOMEM);
-    return -1;
-  }
-  return static_cast<ssize_t>(size);
+int TlsStream::write_output(BIO* bio, const char* bytes, int size) {
+  static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(std::string_view(bytes, size));
+  return size;
 }
 
-// The session has no other credentials than the key, so no handshake can complete without it.
-void TlsStream::continue_handshake() {
-  const int result = gnutls_handshake(session_);
-  is_established_ = result == GNUTLS_E_SUCCESS;
-  if (!is_established_ && result != GNUTLS_E_AGAIN) {
-    error_code_ = result;
-    gnutls_alert_send_appropriate(session_, result);
-  }
-}
-
-// GNUTLS_E_AGAIN follows a partial record, or a key update.
-void TlsStream::read_record(ByteQueue& plaintext) {
-  gnutls_packet_t packet = nullptr;
-  const ssize_t result = gnutls_record_recv_packet(session_, &packet);
-  if (result > 0) [[likely]] {
-    gnutls_datum_t data{};
-    gnutls_packet_get(packet, &data, nullptr);
-    plaintext.append({reinterpret_cast<const char*>(data.data), data.size});
-    gnutls_packet_deinit(packet);
-  } else if (result != GNUTLS_E_AGAIN) {
-    error_code_ = result == 0 ? GNUTLS_E_SESSION_EOF : static_cast<int>(result);
-  }
-}
-
-Status TlsStream::get_status() const {
-  if (error_code_ == 0) [[likely]] {
+// SSL_get_error() is not used, because it depends on the thread's error queue, in which the host
+// application may have left entries.
+Status TlsStream::take_error() {
+  if (BIO_should_read(SSL_get_rbio(ssl_.get())) != 0 && input_.empty()) {
     return {};
   }
-  std::string message = fmt::format("TLS: {}", gnutls_strerror(error_code_));
-  if (error_code_ == GNUTLS_E_NO_PRIORITIES_WERE_SET) {
-    message += fmt::format(" {} must allow TLS 1.3, with AES-128-GCM or CHACHA20-POLY1305",
-                           gnutls_get_system_config_file());
-  } else if (!is_established_) {
-    message += " Do both sides have the same key file?";
-  }
-  return {StatusCode::io_error, std::move(message)};
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  return {StatusCode::io_error,
+          fmt::format("TLS: {} (do both sides have the same key file?)",
+                      reason != nullptr ? reason : "the peer ended the stream")};
 }
 
 }  // namespace interlock::transport

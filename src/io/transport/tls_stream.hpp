@@ -1,48 +1,56 @@
-// One end of a TLS 1.3 connection, over memory buffers.
+// One end of a TLS connection, over memory buffers.
 #pragma once
 
-#include <gnutls/gnutls.h>
+#include <openssl/ssl.h>
 
+#include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/byte_queue.hpp"
+#include "transport/record_layer.hpp"
 #include "transport/tls_context.hpp"
 
 namespace interlock::transport {
 
-// Authenticates by pre-shared key, with an ephemeral key exchange, and no certificates or tickets.
-// GnuTLS never sees the socket. So the owner makes one system call for any number of records, and
-// no write can raise SIGPIPE. An error is permanent. Not thread-safe.
+enum class ConnectionRole : std::uint8_t { client, server };
+
+// OpenSSL runs the handshake, and never sees the socket. So the owner makes one system call for any
+// number of records, and no write can raise SIGPIPE. After an error the stream must be destroyed.
+// Not thread-safe.
 class TlsStream {
  public:
-  TlsStream(TlsContext& context, ConnectionRole role);
+  TlsStream(TlsContext& context, ConnectionRole role,
+            std::uint64_t records_per_key = RecordWriter::kRecordsPerKey);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
-  ~TlsStream() { gnutls_deinit(session_); }
+
+  static BIO_METHOD* create_buffer_method();
+  // OpenSSL's key log callback, which is how it hands over the traffic secrets.
+  static void receive_secret(const SSL* ssl, const char* line);
 
   // Whether the peer has proved that it has the key.
-  bool is_established() const { return is_established_; }
+  bool is_established() const { return ssl_ == nullptr; }
   // Consumes all of `ciphertext`: advances the handshake, and appends to `plaintext`. A client
   // starts its handshake with empty `ciphertext`.
   Status decrypt(std::string_view ciphertext, ByteQueue& plaintext);
   // Needs is_established().
-  Status encrypt(std::string_view plaintext);
+  void encrypt(std::string_view plaintext);
   // The ciphertext that waits to be sent.
   ByteQueue& get_output() { return output_; }
-  gnutls_session_t get_native_session() { return session_; }
 
  private:
-  static ssize_t read_input(gnutls_transport_ptr_t stream, void* buffer, std::size_t size);
-  static ssize_t write_output(gnutls_transport_ptr_t stream, const void* bytes, std::size_t size);
-  void continue_handshake();
-  void read_record(ByteQueue& plaintext);
-  Status get_status() const;
+  static int read_input(BIO* bio, char* buffer, int size);
+  static int write_output(BIO* bio, const char* bytes, int size);
+  // Called after an OpenSSL call that did not succeed. Returns ok if it only needs more input.
+  Status take_error();
 
-  gnutls_session_t session_ = nullptr;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;  // Null after the handshake.
   std::string_view input_;
   ByteQueue output_;
-  int error_code_ = GNUTLS_E_SUCCESS;
-  bool is_established_ = false;
+  std::uint64_t records_per_key_;
+  std::optional<RecordWriter> writer_;
+  std::optional<RecordReader> reader_;
 };
 
 }  // namespace interlock::transport
