@@ -5,7 +5,8 @@
         client.write_disk(4096, b"sold")
 """
 
-from interlock.client import Client, Location
+from interlock.client import Client, Notice
+from interlock.core.client_calls import Location
 from interlock.errors import (
     CancelledError,
     CommandError,
@@ -17,8 +18,9 @@ from interlock.errors import (
     LockTimeoutError,
     TryAgainError,
 )
-from interlock.locks import Lock, Mode
-from interlock.notices import AbortNotice, BlockingNotice, FencedNotice, Notice
+from interlock.locks import BlockingNotice, Lock
+from interlock.modes import Mode
+from interlock.notices import AbortNotice, FencedNotice
 from interlock.transaction import Transaction
 
 __all__ = [

@@ -1,26 +1,20 @@
-"""The client: one connection to one node."""
+"""The blocking client: one connection to one node."""
 
 import os
-import threading
-from collections import OrderedDict
-from dataclasses import dataclass
 from typing import Self
 
 from interlock.connection import Connection
-from interlock.errors import CommandError, FencedError, InterlockError
-from interlock.locks import Lock, LockTable, Mode, encode_request_options
-from interlock.notices import AbortNotice, BlockingNotice, FencedNotice, Notice
-from interlock.resp import Push
+from interlock.core import client_calls, lock_calls
+from interlock.core.client_calls import Location
+from interlock.core.lock_calls import Request
+from interlock.core.protocol import NoticeState
+from interlock.interrupts import protect_entry
+from interlock.locks import BlockingNotice, Lock
+from interlock.modes import Mode
+from interlock.notices import AbortNotice, FencedNotice
 from interlock.transaction import Transaction
 
-# The node closes a connection that declares a longer argument.
-MAX_TRANSFER_SIZE = 16 << 20
-
-
-@dataclass(frozen=True)
-class Location:
-    directory: int
-    master: int | None
+Notice = BlockingNotice | AbortNotice | FencedNotice
 
 
 class Client:
@@ -32,109 +26,68 @@ class Client:
 
     def __init__(self, socket_file: str | os.PathLike[str], *, name: str = "") -> None:
         """`name` is the default label of the client's transactions."""
-        self._table = LockTable(self._remove_notices)
-        self._transaction: Transaction | None = None
-        self._transaction_mutex = threading.Lock()
-        # Unread notices in arrival order. The keys bound them to one per held lock and mode.
-        self._notices: OrderedDict[object, Notice] = OrderedDict()
-        self._close_error: InterlockError | None = None
-        self._connection = Connection(socket_file, self._handle_push, self._handle_close)
-        self._table.connection = self._connection
-        try:
-            self._connection.run_command("HELLO", 3, "SETNAME", name)
-            self._connection.run_command("DISK.UNGUARDED")
-        except BaseException:
-            self.close()
-            raise
+        self._connection = Connection(socket_file, name)
 
+    @protect_entry
     def __enter__(self) -> Self:
         return self
 
+    @protect_entry
     def __exit__(self, *_exception: object) -> None:
         self.close()
 
+    @protect_entry
     def close(self) -> None:
         """Locks that are still held in PW or EX leave their value blocks invalid."""
         self._connection.close()
 
     def begin_transaction(self, *, join_id: str | None = None) -> Transaction:
         """Begins a transaction, or takes part in the one whose `id` is join_id, on any node."""
-        with self._transaction_mutex:
-            if self._transaction is not None and not self._transaction.has_ended:
-                raise CommandError(f"transaction {self._transaction.id} has not ended")
-            if join_id is not None:
-                self._connection.run_command("TXN.JOIN", join_id)
-            transaction_id = self._connection.run_command("TXN.ID").decode()
-            self._transaction = Transaction(self._table, transaction_id)
-            return self._transaction
+        return self._connection.create_handle(client_calls.begin_transaction(join_id), Transaction)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None) -> Lock:
         """Requests a lock outside any transaction, and returns at once."""
-        return self._table.request_lock(name, mode, encode_request_options(no_wait, timeout), False)
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None)
+        return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                 timeout: float | None = None) -> Lock:
         """Blocks until a lock outside any transaction is granted. `timeout` is in seconds."""
-        return self._table.await_grant(
-            self.request_lock(name, mode, no_wait=no_wait, timeout=timeout))
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None,
+                                       self._connection.get_scope())
+        return self._connection.create_handle(call, Lock._get_handle)
+
+    def is_lease_valid(self) -> bool:
+        """Whether the client's locks are certainly still in force."""
+        return self._connection.is_lease_valid()
 
     def wait_for_notice(self, timeout: float | None = None) -> Notice | None:
         """Returns the next notice, or None after `timeout` seconds.
 
         Raises ConnectionClosedError once the connection has ended and no notice is left.
         """
-        notice: Notice | None = self._connection.wait_until(self._take_notice, timeout)
-        return notice
+        return self._connection.create_handle(client_calls.wait_for_notice(timeout), _make_notice)
 
     def read_disk(self, offset: int, length: int) -> bytes:
-        data: bytes = self._connection.run_command("DISK.READ", offset, length)
-        return data
+        return self._connection.run_call(client_calls.run_query(bytes, "DISK.READ", offset, length))
 
     def write_disk(self, offset: int, data: bytes) -> None:
         """Returns once `data` is durable."""
-        if len(data) > MAX_TRANSFER_SIZE:
-            raise CommandError(f"data has {len(data)} bytes; the limit is {MAX_TRANSFER_SIZE}")
-        self._connection.run_command("DISK.WRITE", offset, data)
+        self._connection.run_call(client_calls.write_disk(offset, data))
 
     def get_disk_size(self) -> int:
-        return int(self._connection.run_command("DISK.SIZE"))
+        return self._connection.run_call(client_calls.run_query(int, "DISK.SIZE"))
 
     def locate(self, name: str | bytes) -> Location:
-        directory, master = self._connection.run_command("LOCATE", name)
-        return Location(directory, None if master < 0 else master)
+        return self._connection.run_call(client_calls.locate_resource(name))
 
     def get_info(self) -> dict[str, str]:
         """Returns the fields of INFO."""
-        lines = self._connection.run_command("INFO").decode().splitlines()
-        return dict(line.split(":", 1) for line in lines if ":" in line)
+        return self._connection.run_call(client_calls.get_info())
 
-    def _handle_push(self, push: Push) -> None:
-        match push.name:
-            case b"queued" | b"granted" | b"failed":
-                self._table.handle_request_push(push)
-            case b"blocking":
-                if lock := self._table.find_lock(push.arguments[0]):
-                    mode = Mode(push.arguments[1].decode())
-                    self._notices[lock.id, mode] = BlockingNotice(lock, mode)
-            case b"abort":
-                self._notices["abort"] = AbortNotice(push.arguments[0].decode())
-            case b"fenced":
-                self._table.lose_locks(FencedError("the node lost its membership"))
-                self._notices["fenced"] = FencedNotice()
 
-    def _take_notice(self) -> Notice | None:
-        if self._notices:
-            return self._notices.popitem(last=False)[1]
-        if self._close_error is not None:
-            raise self._close_error
-        return None
-
-    def _remove_notices(self, lock: Lock) -> None:
-        if self._notices:
-            for mode in Mode:
-                self._notices.pop((lock.id, mode), None)
-
-    def _handle_close(self, error: InterlockError) -> None:
-        self._close_error = error
-        self._table.lose_locks(error)
+def _make_notice(connection: Connection, notice: NoticeState | None) -> Notice | None:
+    if isinstance(notice, tuple):
+        return BlockingNotice(Lock._get_handle(connection, notice[0]), notice[1])
+    return notice

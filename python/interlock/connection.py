@@ -1,159 +1,148 @@
-"""One socket: matches replies to commands, and dispatches pushes."""
+"""Blocking calls on a connection."""
 
 import contextlib
 import math
 import os
-import select
-import socket
+import queue
 import threading
 import time
-from collections import deque
+import weakref
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
-from interlock.errors import ConnectionClosedError, InterlockError
-from interlock.resp import Argument, IncompleteMessageError, Push, encode_command, parse_message
+from interlock.channel import Channel
+from interlock.core import client_calls
+from interlock.core.call import Call, Result
+from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
+from interlock.core.protocol import Protocol
+from interlock.core.state import Scope
+from interlock.errors import ConnectionClosedError, FencedError, InterlockError
+from interlock.interrupts import protect_entry
+from interlock.io_thread import IoThread, Task
 
-ReplyHandler = Callable[[Any], Any]
-# The list receives the command's result or error.
-PendingReply = tuple[list[Any], ReplyHandler]
+Handle = TypeVar("Handle")
 
-RECEIVE_SIZE = 64 << 10
-# A signal handler's call may dispatch the input that an interrupted poll() resumes waiting for.
-MAX_POLL_TIMEOUT = 0.1
+# Seconds. A signal that arrives just before a wait does not interrupt it.
+MAX_WAIT_INTERVAL = 0.1
+
+
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        self.scope: Scope = set()
 
 
 class Connection:
-    """Thread-safe. One of the waiting threads reads the socket, so a reply needs no hand-off.
+    """Thread-safe and reentrant. It closes when it is garbage-collected."""
 
-    Every handler runs under one mutex, in the order of the node's messages.
-    """
-
-    def __init__(self, socket_file: str | os.PathLike[str], handle_push: Callable[[Push], None],
-                 handle_close: Callable[[InterlockError], None]) -> None:
-        with contextlib.ExitStack() as stack:
-            self._socket = stack.enter_context(socket.socket(socket.AF_UNIX))
-            self._socket.connect(os.fspath(socket_file))
-            stack.pop_all()
-        self._handle_push = handle_push
-        self._handle_close = handle_close
-        self._send_mutex = threading.Lock()
-        self._mutex = threading.RLock()
-        self._input_dispatched = threading.Condition(self._mutex)
-        self._reader_thread_id: int | None = None
-        self._input = bytearray()
-        self._pending_replies: deque[PendingReply] = deque()
-        self._close_reason: str | None = None
-
-    def run_command(self, *arguments: Argument,
-                    handle_reply: ReplyHandler = lambda reply: reply) -> Any:
-        """Returns handle_reply(reply), or raises the error of an error reply.
-
-        An interruption, such as KeyboardInterrupt, closes the connection, since the command's
-        effect is then unknown.
-        """
-        data = encode_command(*arguments)
-        results: list[Any] = []
+    def __init__(self, socket_file: str | os.PathLike[str], name: str) -> None:
+        self._channel = Channel(socket_file)
+        self._thread = IoThread(self._channel)
+        self._thread_state = _ThreadState()
+        weakref.finalize(self, self._thread.post_task, _close_protocol).atexit = False
+        call = client_calls.open_session(name)
         try:
-            self._send_command(data, (results, handle_reply))
-            self.wait_until(lambda: results)
+            completions = self._submit_call(call)
+            self._thread.start()
+            completions.get()
+            call.get_result()
         except BaseException:
-            self._shut_down_socket()
+            self._thread.post_task(_close_protocol)
             raise
-        if isinstance(results[0], InterlockError):
-            raise results[0]
-        return results[0]
 
-    def wait_until(self, get_result: Callable[[], Any], timeout: float | None = None) -> Any:
-        """Dispatches input until get_result() is true, or for `timeout` seconds, and returns it.
+    def get_scope(self) -> Scope:
+        return self._thread_state.scope
 
-        get_result() runs under the mutex, and must be true once handle_close() has run. Input that
-        has arrived is dispatched even if `timeout` is 0.
-        """
-        deadline = math.inf if timeout is None else time.monotonic() + timeout
-        with self._mutex:
-            has_expired = False
-            while not (result := get_result()) and not has_expired:
-                remaining = max(0.0, min(deadline - time.monotonic(), MAX_POLL_TIMEOUT))
-                has_expired = not self._wait_for_input(remaining) and remaining == 0
-            return result
+    def run_call(self, call: Call[Result]) -> Result:
+        return self.create_handle(call, lambda _, result: result)
 
-    def dispatch_input(self) -> None:
-        """Dispatches the input that has arrived."""
-        self.wait_until(lambda: self._close_reason, 0)
-
-    def close(self) -> None:
-        self._shut_down_socket()
-        self.wait_until(lambda: self._close_reason)
-
-    def _send_command(self, data: bytes, reply: PendingReply) -> None:
-        with self._send_mutex:
-            if self._close_reason is not None:
-                raise ConnectionClosedError(self._close_reason)
-            self._pending_replies.append(reply)
-            try:
-                self._socket.sendall(data)
-            except ConnectionError:
-                pass  # The input has the node's last reply, or the closure.
-
-    def _shut_down_socket(self) -> None:
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)
-
-    def _wait_for_input(self, timeout: float) -> bool:
-        """Needs the mutex, and unlocks it while it waits. Returns False after the timeout."""
-        thread_id, previous_id = threading.get_ident(), self._reader_thread_id
-        # This thread is already the reader if the call comes from a signal handler.
-        if previous_id not in (None, thread_id):
-            return self._input_dispatched.wait(timeout)
-        poller = select.poll()
-        poller.register(self._socket, select.POLLIN)
-        self._reader_thread_id = thread_id
+    def create_handle(self, call: Call[Result],
+                      make_handle: Callable[["Connection", Result], Handle]) -> Handle:
+        """Returns make_handle(self, result). An asynchronous exception reverts the call."""
+        self._channel.check_owner()
+        if not self._thread.can_be_awaited():
+            raise InterlockError("a finalizer can call only set_value, release, end and close")
         try:
-            self._mutex.release()
-            is_readable = bool(poller.poll(timeout * 1000))
-        finally:
-            self._mutex.acquire()
-            self._reader_thread_id = previous_id
-            self._input_dispatched.notify_all()
-        if is_readable and self._close_reason is None:
-            self._receive_input()
-        return is_readable
-
-    def _receive_input(self) -> None:
-        """An interruption here may lose a message, so it too ends the connection."""
-        try:
-            data = self._socket.recv(RECEIVE_SIZE, socket.MSG_DONTWAIT)
-            if not data:
-                raise EOFError("the node closed the connection")
-            self._input += data
-            while self._input:
-                message, size = parse_message(self._input, 0)
-                del self._input[:size]
-                self._dispatch_message(message)
-        except (IncompleteMessageError, BlockingIOError):
-            pass
+            self._await_call(call)
+            return make_handle(self, call.get_result())
         except BaseException as error:
-            self._end_connection(f"the connection has ended: {str(error) or repr(error)}")
-            if not isinstance(error, Exception):
+            if error is not call.error:
+                self._thread.post_task(lambda protocol: protocol.abandon_call(call))
+                # The reply follows the reversal, so the application sees the locks released.
+                self._await_call(client_calls.run_command("PING", timeout=ANSWER_GRACE_PERIOD))
+            raise
+
+    def run_finalizer_call(self, call: Call[None]) -> None:
+        """As run_call(), but returns at once if the caller is a finalizer that cannot wait."""
+        self._channel.check_owner()
+        if self._thread.can_be_awaited():
+            self.run_call(call)
+        else:
+            self._submit_call(call)
+
+    @protect_entry
+    def run_release(self, make_call: Callable[[], Call[None]], has_failed: bool = False) -> None:
+        """Runs an idempotent call, which an asynchronous exception cannot prevent.
+
+        has_failed says that a `with` block has raised. Neither the loss of the locks nor a node
+        that does not answer may then hide that exception.
+        """
+        try:
+            call = make_call()
+            if has_failed:
+                call.timeout = ANSWER_GRACE_PERIOD
+            self.run_finalizer_call(call)
+        except BaseException as error:
+            self._thread.post_task(lambda protocol: protocol.start_call(make_call()))
+            if not (has_failed and isinstance(error, (FencedError, ConnectionClosedError))):
                 raise
 
-    def _dispatch_message(self, message: Any) -> None:
-        if isinstance(message, Push):
-            self._handle_push(message)
-        elif not self._pending_replies:
-            raise ValueError(f"the node sent a reply to no command: {message}")
-        else:
-            results, handle_reply = self._pending_replies[0]
-            is_error = isinstance(message, InterlockError)
-            results.append(message if is_error else handle_reply(message))
-            self._pending_replies.popleft()
+    def is_lease_valid(self) -> bool:
+        if self._channel.is_inherited():
+            return False
+        if not self._thread.can_be_awaited():
+            return self._channel.protocol.has_valid_lease()
+        if not self._thread.has_undispatched_input() and self._channel.protocol.has_valid_lease():
+            return True
+        return self.run_call(client_calls.check_lease())
 
-    def _end_connection(self, reason: str) -> None:
-        self._shut_down_socket()
-        with self._send_mutex:
-            self._close_reason = reason
-            self._socket.close()
-        self._handle_close(ConnectionClosedError(reason))
-        for results, _ in self._pending_replies:
-            results.append(ConnectionClosedError(reason))
+    @protect_entry
+    def close(self) -> None:
+        self._thread.post_task(_close_protocol)
+        if self._thread.can_be_awaited() and not self._channel.is_inherited():
+            completions: queue.SimpleQueue[object] = queue.SimpleQueue()
+            while not self._thread.has_ended:
+                self._run_task(completions.put)
+                completions.get()
+
+    def _run_task(self, task: Task) -> None:
+        """Runs `task` once: on the I/O thread, or else here, where every call ends at once."""
+        tasks = iter([task])
+
+        def run_once(protocol: Protocol) -> None:
+            for unclaimed_task in tasks:
+                unclaimed_task(protocol)
+
+        self._thread.post_task(run_once)
+        if self._thread.has_ended:
+            run_once(self._channel.protocol)
+
+    def _submit_call(self, call: Call[Any]) -> "queue.SimpleQueue[None]":
+        completions: queue.SimpleQueue[None] = queue.SimpleQueue()
+        call.notify_caller = lambda: completions.put(None)
+        self._run_task(lambda protocol: protocol.start_call(call))
+        return completions
+
+    def _await_call(self, call: Call[Any]) -> None:
+        completions = self._submit_call(call)
+        deadline = math.inf if call.timeout is None else time.monotonic() + call.timeout
+        while not call.is_done:
+            remaining = deadline - time.monotonic()
+            if remaining <= 0:
+                self._run_task(lambda protocol: protocol.expire_call(call))
+                deadline = remaining = math.inf
+            with contextlib.suppress(queue.Empty):
+                completions.get(timeout=min(MAX_WAIT_INTERVAL, remaining))
+
+
+def _close_protocol(protocol: Protocol) -> None:
+    protocol.close("the client was closed")

@@ -1,16 +1,6 @@
-"""What a node tells a client without being asked."""
+"""The notices that concern no single lock."""
 
 from dataclasses import dataclass
-
-from interlock.locks import Lock, Mode
-
-
-@dataclass(frozen=True)
-class BlockingNotice:
-    """`lock` blocks another request, for `blocked_mode`."""
-
-    lock: Lock
-    blocked_mode: Mode
 
 
 @dataclass(frozen=True)
@@ -23,6 +13,3 @@ class AbortNotice:
 @dataclass(frozen=True)
 class FencedNotice:
     """The node lost its membership, and every lock of this client is lost."""
-
-
-Notice = BlockingNotice | AbortNotice | FencedNotice

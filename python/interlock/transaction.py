@@ -1,63 +1,61 @@
-"""A client's transaction."""
+"""A transaction of the blocking client."""
 
-import threading
-from typing import Any, Self
+from typing import Self
 
-from interlock.errors import CommandError
-from interlock.locks import Lock, LockTable, Mode, encode_request_options, end_scope
-from interlock.resp import Argument
+from interlock.connection import Connection
+from interlock.core import client_calls, lock_calls
+from interlock.core.lock_calls import Request
+from interlock.core.resp import Argument
+from interlock.handles import TransactionHandle
+from interlock.interrupts import protect_entry
+from interlock.locks import Lock
+from interlock.modes import Mode
 
 
-class Transaction:
+class Transaction(TransactionHandle[Connection]):
     """A client's current transaction. Leaving its `with` block ends it. Thread-safe."""
 
-    def __init__(self, table: LockTable, transaction_id: str) -> None:
-        self.id = transaction_id
-        self.has_ended = False
-        self._table = table
-        self._end_mutex = threading.Lock()
-
+    @protect_entry
     def __enter__(self) -> Self:
-        return self
+        try:
+            self._state.enter_scope(self._connection.get_scope())
+            return self
+        except BaseException as error:
+            self.__exit__(None, error, None)
+            raise
 
+    @protect_entry
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        end_scope(self.end, error)
+        self._connection.run_release(lambda: client_calls.end_transaction(self._state),
+                                     has_failed=error is not None)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None) -> Lock:
         """Requests a new lock, and returns at once."""
-        self._check_active()
-        return self._table.request_lock(name, mode, encode_request_options(no_wait, timeout), True)
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state)
+        return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                 timeout: float | None = None) -> Lock:
         """Blocks until a new lock is granted. `timeout` is in seconds."""
-        return self._table.await_grant(
-            self.request_lock(name, mode, no_wait=no_wait, timeout=timeout))
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state,
+                                       self._connection.get_scope())
+        return self._connection.create_handle(call, Lock._get_handle)
 
     def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                       timeout: float | None = None) -> tuple[Lock, Mode | None]:
-        """Reuses or converts the transaction's lock on `name`, and returns it with its prior mode.
-
-        While it waits, the calls of other threads on this client wait too.
-        """
-        def record_grant(reply: list[Any]) -> tuple[Lock, Mode | None]:
-            lock = self._table.find_lock(reply[0]) or self._table.add_lock(reply[0], name, True)
-            self._table.end_request(lock, Mode(reply[2].decode()), None)
-            return lock, None if reply[1] is None else Mode(reply[1].decode())
-
-        self._check_active()
-        result: tuple[Lock, Mode | None] = self._table.connection.run_command(
-            "LOCK.ATLEAST", name, mode, *encode_request_options(no_wait, timeout),
-            handle_reply=record_grant)
-        return result
+        """Reuses or converts the transaction's lock on `name`. Returns it and its prior mode."""
+        call = lock_calls.hold_at_least(name, Request(mode, no_wait, timeout), self._state,
+                                        self._connection.get_scope())
+        return self._connection.create_handle(
+            call, lambda connection, hold: (Lock._get_handle(connection, hold[0]), hold[1]))
 
     def set_label(self, label: str) -> None:
         """Sets the text that operators see."""
         self._run_command("TXN.LABEL", label)
 
     def set_victim_cost(self, cost: int) -> None:
-        """Among otherwise equal candidates, the lowest cost is the deadlock victim."""
+        """The transaction with the lowest cost is the preferred deadlock victim."""
         self._run_command("TXN.COST", cost)
 
     def attach(self, lock: Lock) -> None:
@@ -67,18 +65,10 @@ class Transaction:
     def detach(self, lock: Lock) -> None:
         self._run_command("TXN.DETACH", lock.id)
 
+    @protect_entry
     def end(self) -> None:
         """Cancels the pending requests, and releases the locks. Does nothing a second time."""
-        with self._end_mutex:
-            had_ended, self.has_ended = self.has_ended, True
-        if not had_ended:
-            self._table.connection.run_command(
-                "TXN.END", handle_reply=lambda _: self._table.remove_transaction_locks())
-
-    def _check_active(self) -> None:
-        if self.has_ended:
-            raise CommandError(f"transaction {self.id} has ended")
+        self.__exit__(None, None, None)
 
     def _run_command(self, *arguments: Argument) -> None:
-        self._check_active()
-        self._table.connection.run_command(*arguments)
+        self._connection.run_call(client_calls.run_command(*arguments, transaction=self._state))

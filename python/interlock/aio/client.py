@@ -1,0 +1,90 @@
+"""The asyncio client: one connection to one node."""
+
+import asyncio
+import os
+from typing import Self
+
+from interlock.aio.connection import Connection
+from interlock.aio.context import allow_async_with
+from interlock.aio.locks import BlockingNotice, Lock
+from interlock.aio.transaction import Transaction
+from interlock.channel import Channel
+from interlock.core import client_calls, lock_calls
+from interlock.core.client_calls import Location
+from interlock.core.lock_calls import Request
+from interlock.modes import Mode
+from interlock.notices import AbortNotice, FencedNotice
+
+Notice = BlockingNotice | AbortNotice | FencedNotice
+
+
+class Client:
+    """As interlock.Client, with coroutines. connect() creates it. One loop's tasks may share it."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        self._connection.close()
+
+    @allow_async_with
+    async def begin_transaction(self, *, join_id: str | None = None) -> Transaction:
+        call = client_calls.begin_transaction(join_id)
+        return Transaction(self._connection, await self._connection.run_call(call))
+
+    @allow_async_with
+    async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
+                           timeout: float | None = None) -> Lock:
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None)
+        return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    @allow_async_with
+    async def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
+                      timeout: float | None = None) -> Lock:
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None,
+                                       self._connection.get_scope())
+        return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    async def is_lease_valid(self) -> bool:
+        return await self._connection.is_lease_valid()
+
+    async def wait_for_notice(self, timeout: float | None = None) -> Notice | None:
+        notice = await self._connection.run_call(client_calls.wait_for_notice(timeout))
+        if isinstance(notice, tuple):
+            return BlockingNotice(Lock._get_handle(self._connection, notice[0]), notice[1])
+        return notice
+
+    async def read_disk(self, offset: int, length: int) -> bytes:
+        return await self._connection.run_call(
+            client_calls.run_query(bytes, "DISK.READ", offset, length))
+
+    async def write_disk(self, offset: int, data: bytes) -> None:
+        await self._connection.run_call(client_calls.write_disk(offset, data))
+
+    async def get_disk_size(self) -> int:
+        return await self._connection.run_call(client_calls.run_query(int, "DISK.SIZE"))
+
+    async def locate(self, name: str | bytes) -> Location:
+        return await self._connection.run_call(client_calls.locate_resource(name))
+
+    async def get_info(self) -> dict[str, str]:
+        return await self._connection.run_call(client_calls.get_info())
+
+
+@allow_async_with
+async def connect(socket_file: str | os.PathLike[str], *, name: str = "") -> Client:
+    """`name` is the default label of the client's transactions."""
+    # A non-blocking connect() to a Unix socket cannot wait for space in the listener's backlog.
+    connection = Connection(await asyncio.to_thread(Channel, socket_file))
+    try:
+        await connection.run_call(client_calls.open_session(name))
+    except BaseException:
+        connection.close()
+        raise
+    return Client(connection)

@@ -1,0 +1,104 @@
+"""Calls on a connection that an event loop serves."""
+
+import asyncio
+import weakref
+
+from interlock.channel import Channel
+from interlock.core import client_calls
+from interlock.core.call import Call, Result
+from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
+from interlock.core.state import Scope
+from interlock.errors import ConnectionClosedError, FencedError
+
+
+class _ChannelWatcher:
+    """Registers a Channel with the running loop until its connection ends."""
+
+    def __init__(self, channel: Channel) -> None:
+        self.loop = asyncio.get_running_loop()
+        self._channel = channel
+        self._is_watching_output = False
+        self.loop.add_reader(channel.socket.fileno(), self._read_input)
+
+    def flush_output(self) -> None:
+        """Follows every change of the protocol's state."""
+        channel, descriptor = self._channel, self._channel.socket.fileno()
+        if descriptor < 0:
+            return
+        channel.write_output()
+        is_closed = channel.protocol.close_reason is not None
+        has_output = bool(channel.protocol.output) and not is_closed
+        if has_output and not self._is_watching_output:
+            self.loop.add_writer(descriptor, self.flush_output)
+        elif self._is_watching_output and not has_output:
+            self.loop.remove_writer(descriptor)
+        self._is_watching_output = has_output
+        if is_closed:
+            self.loop.remove_reader(descriptor)
+            channel.shut_down()
+            channel.socket.close()
+
+    def _read_input(self) -> None:
+        self._channel.read_input()
+        self.flush_output()
+
+
+class Connection:
+    """For the tasks of one event loop. It closes when it is garbage-collected."""
+
+    def __init__(self, channel: Channel) -> None:
+        self._channel = channel
+        self._watcher = _ChannelWatcher(channel)
+        self._scopes: weakref.WeakKeyDictionary[object, Scope] = weakref.WeakKeyDictionary()
+        weakref.finalize(self, channel.shut_down)
+
+    def get_scope(self) -> Scope:
+        return self._scopes.setdefault(asyncio.current_task(), set())
+
+    async def run_call(self, call: Call[Result]) -> Result:
+        """Starts `call` before it suspends. Cancellation reverts the call."""
+        self._channel.check_owner()
+        loop, completion = self._watcher.loop, asyncio.Event()
+        if asyncio.get_running_loop() is not loop:
+            raise RuntimeError("the client belongs to another event loop")
+        call.notify_caller = completion.set
+        self._channel.protocol.start_call(call)
+        self._watcher.flush_output()
+        timer = None
+        if call.timeout is not None:
+            timer = loop.call_later(call.timeout, self._expire_call, call)
+        try:
+            await completion.wait()
+        except BaseException:
+            self._channel.protocol.abandon_call(call)
+            self._watcher.flush_output()
+            raise
+        finally:
+            if timer is not None:
+                timer.cancel()
+        return call.get_result()
+
+    async def run_release(self, call: Call[None], has_failed: bool) -> None:
+        """has_failed says that a block has raised, whose exception nothing may hide."""
+        if has_failed:
+            call.timeout = ANSWER_GRACE_PERIOD
+        try:
+            await self.run_call(call)
+        except (FencedError, ConnectionClosedError):
+            if not has_failed:
+                raise
+
+    async def is_lease_valid(self) -> bool:
+        if self._channel.is_inherited():
+            return False
+        self._channel.read_input()  # It may report the loss of the locks.
+        return await self.run_call(client_calls.check_lease())
+
+    def close(self) -> None:
+        if not self._channel.is_inherited():
+            self._channel.protocol.close("the client was closed")
+            self._watcher.flush_output()
+
+    def _expire_call(self, call: Call[Result]) -> None:
+        self._channel.protocol.expire_call(call)
+        self._watcher.flush_output()

@@ -1,0 +1,65 @@
+"""A lock of the asyncio client."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from interlock.aio.connection import Connection
+from interlock.core import client_calls, lock_calls
+from interlock.core.lock_calls import Request
+from interlock.handles import LockHandle
+from interlock.modes import Mode
+
+
+class Lock(LockHandle[Connection]):
+    """As interlock.Lock, with coroutines."""
+
+    async def __aenter__(self) -> Self:
+        self._state.enter_scope(self._connection.get_scope())
+        return self
+
+    async def __aexit__(self, _type: object, error: BaseException | None,
+                        _traceback: object) -> None:
+        await self._connection.run_release(lock_calls.release_lock(self._state),
+                                           has_failed=error is not None)
+
+    async def get_mode(self) -> Mode | None:
+        """Returns the held mode, or None unless the lock is held and the lease is valid."""
+        return self._state.get_held_mode() if await self._connection.is_lease_valid() else None
+
+    async def wait_for_grant(self, timeout: float | None = None) -> bool:
+        # Cancelling this wait leaves the request pending, so the task's locks do not depend on it.
+        return await self._connection.run_call(
+            lock_calls.wait_for_grant(self._state, timeout, set()))
+
+    async def wait_until_queued(self) -> bool:
+        return await self._connection.run_call(lock_calls.wait_until_queued(self._state))
+
+    async def request_conversion(self, mode: Mode | str, *, no_wait: bool = False,
+                                 timeout: float | None = None) -> None:
+        await self._connection.run_call(
+            lock_calls.request_conversion(self._state, Request(mode, no_wait, timeout)))
+
+    async def convert(self, mode: Mode | str, *, no_wait: bool = False,
+                      timeout: float | None = None) -> None:
+        await self._connection.run_call(lock_calls.request_conversion(
+            self._state, Request(mode, no_wait, timeout), self._connection.get_scope()))
+
+    async def cancel(self) -> bool:
+        return await self._connection.run_call(client_calls.run_query(bool, "CANCEL", self.id))
+
+    async def release(self) -> None:
+        await self.__aexit__(None, None, None)
+
+    async def get_value(self) -> bytes | None:
+        return await self._connection.run_call(lock_calls.get_value(self._state))
+
+    async def set_value(self, value: bytes) -> None:
+        await self._connection.run_call(client_calls.run_command("VALUE.SET", self.id, value))
+
+
+@dataclass(frozen=True)
+class BlockingNotice:
+    """`lock` blocks another request, for `blocked_mode`."""
+
+    lock: Lock
+    blocked_mode: Mode

@@ -1,0 +1,63 @@
+"""A transaction of the asyncio client."""
+
+from typing import Self
+
+from interlock.aio.connection import Connection
+from interlock.aio.context import allow_async_with
+from interlock.aio.locks import Lock
+from interlock.core import client_calls, lock_calls
+from interlock.core.lock_calls import Request
+from interlock.core.resp import Argument
+from interlock.handles import TransactionHandle
+from interlock.modes import Mode
+
+
+class Transaction(TransactionHandle[Connection]):
+    """As interlock.Transaction, with coroutines."""
+
+    async def __aenter__(self) -> Self:
+        self._state.enter_scope(self._connection.get_scope())
+        return self
+
+    async def __aexit__(self, _type: object, error: BaseException | None,
+                        _traceback: object) -> None:
+        await self._connection.run_release(client_calls.end_transaction(self._state),
+                                           has_failed=error is not None)
+
+    @allow_async_with
+    async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
+                           timeout: float | None = None) -> Lock:
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state)
+        return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    @allow_async_with
+    async def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
+                      timeout: float | None = None) -> Lock:
+        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state,
+                                       self._connection.get_scope())
+        return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    async def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
+                            timeout: float | None = None) -> tuple[Lock, Mode | None]:
+        state, prior_mode = await self._connection.run_call(lock_calls.hold_at_least(
+            name, Request(mode, no_wait, timeout), self._state, self._connection.get_scope()))
+        return Lock._get_handle(self._connection, state), prior_mode
+
+    async def set_label(self, label: str) -> None:
+        await self._run_command("TXN.LABEL", label)
+
+    async def set_victim_cost(self, cost: int) -> None:
+        await self._run_command("TXN.COST", cost)
+
+    async def attach(self, lock: Lock) -> None:
+        await self._run_command("TXN.ATTACH", lock.id)
+
+    async def detach(self, lock: Lock) -> None:
+        await self._run_command("TXN.DETACH", lock.id)
+
+    async def end(self) -> None:
+        await self.__aexit__(None, None, None)
+
+    async def _run_command(self, *arguments: Argument) -> None:
+        await self._connection.run_call(
+            client_calls.run_command(*arguments, transaction=self._state))

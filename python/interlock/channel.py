@@ -1,0 +1,85 @@
+"""The socket of one connection."""
+
+import contextlib
+import os
+import socket
+import threading
+import weakref
+
+from interlock.core.protocol import Protocol
+from interlock.errors import ConnectionClosedError
+
+RECEIVE_SIZE = 64 << 10
+
+
+class Channel:
+    """Moves bytes between a non-blocking socket and its Protocol. Not thread-safe.
+
+    A child process closes its copy of the socket when it is forked, so that the node sees the end
+    of the parent.
+    """
+
+    def __init__(self, socket_file: str | os.PathLike[str]) -> None:
+        self.protocol = Protocol()
+        self._owner_pid = os.getpid()
+        with _sockets_mutex:
+            self.socket = socket.socket(socket.AF_UNIX)
+            _sockets.add(self.socket)
+        try:
+            self.socket.connect(os.fspath(socket_file))
+            self.socket.setblocking(False)
+        except BaseException:
+            self.socket.close()
+            raise
+
+    def is_inherited(self) -> bool:
+        return os.getpid() != self._owner_pid
+
+    def check_owner(self) -> None:
+        if self.is_inherited():
+            raise ConnectionClosedError(
+                f"this client belongs to process {self._owner_pid}, and was inherited through "
+                f"fork(); open a new Client in process {os.getpid()}")
+
+    def read_input(self) -> None:
+        """Dispatches the input that has arrived."""
+        try:
+            while data := self.socket.recv(RECEIVE_SIZE):
+                self.protocol.receive_data(data)
+                if len(data) < RECEIVE_SIZE:
+                    return
+            self.protocol.close("the node closed the connection")
+        except BlockingIOError:
+            pass
+        except Exception as error:
+            self.protocol.close(str(error) or repr(error))
+
+    def write_output(self) -> None:
+        """Sends as much as the socket accepts."""
+        output = self.protocol.output
+        try:
+            while output:
+                del output[:self.socket.send(output, socket.MSG_NOSIGNAL)]
+        except BlockingIOError:
+            pass
+        except OSError:
+            output.clear()
+            self.shut_down()  # The input has the node's last reply, and then its end.
+
+    def shut_down(self) -> None:
+        """Ends the connection, which read_input() then reports. Any thread may call it."""
+        if not self.is_inherited():
+            with contextlib.suppress(OSError):
+                self.socket.shutdown(socket.SHUT_RDWR)
+
+
+def _close_inherited_sockets() -> None:
+    for inherited_socket in list(_sockets):
+        inherited_socket.close()
+    _sockets_mutex.release()
+
+
+_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+_sockets_mutex = threading.RLock()
+os.register_at_fork(before=_sockets_mutex.acquire, after_in_parent=_sockets_mutex.release,
+                    after_in_child=_close_inherited_sockets)

@@ -1,0 +1,1 @@
+"""The protocol without I/O, which the blocking client and the asyncio client share."""

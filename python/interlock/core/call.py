@@ -1,0 +1,56 @@
+"""One call of the application, as a generator of protocol steps."""
+
+from __future__ import annotations
+
+import copy
+from collections.abc import Callable, Generator
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+from interlock.core.resp import Argument
+from interlock.core.state import Waiters
+
+if TYPE_CHECKING:
+    from interlock.core.protocol import Protocol
+
+Result = TypeVar("Result")
+
+# A step is a command, which yields its reply or raises its error; or the Waiters to wait among.
+Steps = Generator[tuple[Argument, ...] | Waiters, Any, Result]
+
+
+class Call(Generic[Result]):
+    """After `timeout` seconds, the outcome is that of get_timeout_result(protocol).
+
+    A call is abandoned if its caller stops waiting. It then takes no further step, unless
+    is_cancellable is false, and `undo` reverts its effect, even if it had finished.
+    """
+
+    def __init__(self, make_steps: Callable[[Protocol, Call[Result]], Steps[Result]], *,
+                 timeout: float | None = None,
+                 get_timeout_result: Callable[[Protocol], Any] = lambda protocol: None,
+                 is_cancellable: bool = True) -> None:
+        self.make_steps = make_steps
+        self.timeout = None if timeout is None else max(timeout, 0)
+        self.get_timeout_result = get_timeout_result
+        self.is_cancellable = is_cancellable
+        self.undo: Callable[[], Call[None] | None] = lambda: None
+        self.notify_caller: Callable[[], object] = lambda: None
+        self.steps: Steps[Result] | None = None  # None unless the call is running.
+        self.waiters: Waiters | None = None
+        self.is_abandoned = False
+        self.is_done = False
+        self.error: Exception | None = None
+        self._result: Any = None
+
+    def set_outcome(self, result: Any, error: Exception | None = None) -> None:
+        if not self.is_done:
+            # The traceback of a shared exception would keep the caller's client alive.
+            self._result, self.error = result, error and copy.copy(error)
+            self.is_done = True
+            self.notify_caller()
+
+    def get_result(self) -> Result:
+        if self.error is not None:
+            raise self.error
+        result: Result = self._result
+        return result

@@ -1,0 +1,139 @@
+"""The calls that concern no single lock."""
+
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from interlock.core.call import Call, Result, Steps
+from interlock.core.protocol import NoticeState, Protocol, read_lease_clock
+from interlock.core.resp import Argument
+from interlock.core.state import TransactionState
+from interlock.errors import CommandError, ConnectionClosedError, InterlockError
+
+# The node closes a connection that declares a longer argument.
+MAX_TRANSFER_SIZE = 16 << 20
+# Seconds after which a node that has not answered LEASE is taken to have no lease.
+LEASE_QUERY_TIMEOUT = 1.0
+
+
+@dataclass(frozen=True)
+class Location:
+    directory: int
+    master: int | None
+
+
+def check_active(transaction: TransactionState | None) -> None:
+    if transaction is not None and transaction.has_ended:
+        raise CommandError(f"transaction {transaction.id} has ended")
+
+
+def run_query(decode_reply: Callable[[Any], Result], *arguments: Argument) -> Call[Result]:
+    def make_steps(_protocol: Protocol, _call: Call[Result]) -> Steps[Result]:
+        return decode_reply((yield arguments))
+
+    return Call(make_steps)
+
+
+def run_command(*arguments: Argument, transaction: TransactionState | None = None,
+                timeout: float | None = None) -> Call[None]:
+    def make_steps(_protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        check_active(transaction)
+        yield arguments
+
+    return Call(make_steps, timeout=timeout)
+
+
+def open_session(name: str) -> Call[None]:
+    def make_steps(_protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        yield ("HELLO", 3, "SETNAME", name)
+        # This client never reconnects, and a failed request raises before the caller can write.
+        yield ("DISK.UNGUARDED",)
+
+    return Call(make_steps)
+
+
+def write_disk(offset: int, data: bytes) -> Call[None]:
+    if len(data) > MAX_TRANSFER_SIZE:
+        raise CommandError(f"data has {len(data)} bytes; the limit is {MAX_TRANSFER_SIZE}")
+    return run_command("DISK.WRITE", offset, data)
+
+
+def locate_resource(name: str | bytes) -> Call[Location]:
+    return run_query(lambda reply: Location(reply[0], None if reply[1] < 0 else reply[1]),
+                     "LOCATE", name)
+
+
+def get_info() -> Call[dict[str, str]]:
+    def parse_fields(reply: bytes) -> dict[str, str]:
+        return dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)
+
+    return run_query(parse_fields, "INFO")
+
+
+def check_lease() -> Call[bool]:
+    def make_steps(protocol: Protocol, _call: Call[bool]) -> Steps[bool]:
+        with contextlib.suppress(InterlockError):
+            while not protocol.has_valid_lease():
+                query_time = read_lease_clock()
+                remaining_ms = yield ("LEASE",)
+                if remaining_ms == 0:
+                    break
+                protocol.lease_expiry = query_time + remaining_ms / 1000
+        return protocol.has_valid_lease()
+
+    return Call(make_steps, timeout=LEASE_QUERY_TIMEOUT,
+                get_timeout_result=Protocol.has_valid_lease)
+
+
+def wait_for_notice(timeout: float | None) -> Call[NoticeState | None]:
+    def make_steps(protocol: Protocol, call: Call[NoticeState | None]) -> Steps[NoticeState | None]:
+        while not protocol.notices:
+            if protocol.close_reason is not None:
+                raise ConnectionClosedError(protocol.close_reason)
+            yield protocol.notice_waiters
+        key, notice = protocol.notices.popitem(last=False)
+        call.undo = lambda: _restore_notice(key, notice)
+        return notice
+
+    return Call(make_steps, timeout=timeout)
+
+
+def _restore_notice(key: object, notice: NoticeState) -> Call[None]:
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        protocol.notices[key] = notice
+        protocol.notices.move_to_end(key, last=False)
+        protocol.wake_waiters(protocol.notice_waiters)
+        yield from ()
+
+    return Call(make_steps)
+
+
+def begin_transaction(join_id: str | None) -> Call[TransactionState]:
+    def make_steps(protocol: Protocol, call: Call[TransactionState]) -> Steps[TransactionState]:
+        if protocol.transaction is not None and not protocol.transaction.has_ended:
+            raise CommandError(f"transaction {protocol.transaction.id} has not ended")
+        transaction = protocol.transaction = TransactionState()
+        call.undo = lambda: end_transaction(transaction)
+        try:
+            if join_id is not None:
+                yield ("TXN.JOIN", join_id)
+            transaction.id = (yield ("TXN.ID",)).decode()
+        except Exception:
+            transaction.has_ended = True
+            raise
+        return transaction
+
+    return Call(make_steps)
+
+
+def end_transaction(transaction: TransactionState) -> Call[None]:
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        transaction.leave_scope()
+        if not transaction.has_ended:
+            transaction.has_ended = True
+            yield ("TXN.END",)
+            for lock in list(transaction.locks):
+                protocol.remove_lock(lock)
+
+    return Call(make_steps, is_cancellable=False)

@@ -1,0 +1,211 @@
+"""The calls on locks. Every request is sent with ASYNC, so a wait never blocks the connection."""
+
+import contextlib
+import copy
+import math
+from typing import NamedTuple, NoReturn
+
+from interlock.core.call import Call, Result, Steps
+from interlock.core.client_calls import check_active, run_query
+from interlock.core.protocol import Protocol
+from interlock.core.resp import Argument, encode_command
+from interlock.core.state import LockState, RequestState, Scope, TransactionState
+from interlock.errors import CommandError, InterlockError, LockTimeoutError
+from interlock.modes import Mode, is_at_least
+
+# Seconds by which the node's answer may be late. A node that is paused reports no timeout.
+ANSWER_GRACE_PERIOD = 0.5
+# The lock IDs of one LOCK.GROUP. A command has at most 256 arguments.
+MAX_GROUP_SIZE = 250
+UNANSWERED_LOCK_ID = 0
+
+HoldResult = tuple[LockState, Mode | None]
+
+
+class Request(NamedTuple):
+    mode: Mode | str
+    no_wait: bool
+    timeout: float | None
+
+    def encode_arguments(self) -> list[Argument]:
+        arguments: list[Argument] = [self.mode, "ASYNC"]
+        if self.no_wait:
+            arguments.append("NOWAIT")
+        if self.timeout is not None:
+            if not 0 <= self.timeout < math.inf:
+                raise ValueError(
+                    f"timeout must be a finite, non-negative number, got {self.timeout}")
+            arguments += ["TIMEOUT", math.ceil(self.timeout * 1000)]
+        return arguments
+
+    def get_call_timeout(self) -> float | None:
+        return None if self.timeout is None else self.timeout + ANSWER_GRACE_PERIOD
+
+    def raise_timeout(self, _protocol: Protocol) -> NoReturn:
+        raise LockTimeoutError(f"the node did not answer within timeout={self.timeout} s")
+
+
+def request_lock(name: str | bytes, request: Request, transaction: TransactionState | None,
+                 scope: Scope | None = None) -> Call[LockState]:
+    """With the caller's `scope`, also waits for the grant."""
+    arguments = request.encode_arguments() + (["NOTXN"] if transaction is None else [])
+
+    def make_steps(protocol: Protocol, call: Call[LockState]) -> Steps[LockState]:
+        check_active(transaction)
+        lock = protocol.add_lock(LockState((yield ("LOCK", name, *arguments)), name, transaction))
+        _begin_request(lock, call)
+        if scope is not None:
+            yield from _await_grant(lock, scope)
+        return lock
+
+    return Call(make_steps, timeout=request.get_call_timeout(),
+                get_timeout_result=request.raise_timeout)
+
+
+def request_conversion(lock: LockState, request: Request, scope: Scope | None = None) -> Call[None]:
+    """With the caller's `scope`, also waits for the grant."""
+    arguments = request.encode_arguments()
+    has_lowered_mode = False
+
+    def make_steps(_protocol: Protocol, call: Call[None]) -> Steps[None]:
+        nonlocal has_lowered_mode
+        has_lowered_mode = _apply_down_conversion(lock, request.mode)
+        yield ("CONVERT", lock.id, *arguments)
+        _begin_request(lock, call)
+        if scope is not None:
+            yield from _await_grant(lock, scope)
+
+    def get_timeout_result(protocol: Protocol) -> None:
+        if not has_lowered_mode:
+            request.raise_timeout(protocol)
+
+    return Call(make_steps, timeout=request.get_call_timeout(),
+                get_timeout_result=get_timeout_result)
+
+
+def hold_at_least(name: str | bytes, request: Request, transaction: TransactionState,
+                  scope: Scope) -> Call[HoldResult]:
+    arguments, key = request.encode_arguments(), encode_command(name)
+
+    def make_steps(protocol: Protocol, call: Call[HoldResult]) -> Steps[HoldResult]:
+        # The node refuses a second request for a lock, so calls for one name run in sequence.
+        while (earlier := transaction.latest_holds.get(key)) and earlier.request.is_pending:
+            yield earlier.waiters
+        check_active(transaction)
+        unanswered = LockState(UNANSWERED_LOCK_ID, name, transaction)
+        transaction.latest_holds[key] = unanswered
+        try:
+            lock_id, prior_mode, _ = yield ("LOCK.ATLEAST", name, *arguments)
+            lock = transaction.latest_holds[key] = (
+                protocol.locks.get(lock_id)
+                or protocol.add_lock(LockState(lock_id, name, transaction)))
+            _begin_request(lock, call)
+        finally:
+            unanswered.end_request(None, None)
+            protocol.wake_waiters(unanswered.waiters)
+        yield from _await_grant(lock, scope)
+        return lock, None if prior_mode is None else Mode(prior_mode.decode())
+
+    return Call(make_steps, timeout=request.get_call_timeout(),
+                get_timeout_result=request.raise_timeout)
+
+
+def wait_for_grant(lock: LockState, timeout: float | None, scope: Scope) -> Call[bool]:
+    def make_steps(_protocol: Protocol, _call: Call[bool]) -> Steps[bool]:
+        # After a timeout the request is still pending, while the caller can release its locks.
+        yield from _await_grant(lock, scope if timeout is None else set())
+        return True
+
+    return Call(make_steps, timeout=timeout, get_timeout_result=lambda protocol: False)
+
+
+def wait_until_queued(lock: LockState) -> Call[bool]:
+    def make_steps(_protocol: Protocol, _call: Call[bool]) -> Steps[bool]:
+        while lock.request.is_pending and not lock.request.is_queued:
+            yield lock.waiters
+        return lock.request.is_pending
+
+    return Call(make_steps)
+
+
+def get_value(lock: LockState) -> Call[bytes | None]:
+    return run_query(lambda reply: None if reply is None else bytes(reply), "VALUE.GET", lock.id)
+
+
+def release_lock(lock: LockState) -> Call[None]:
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        lock.leave_scope()
+        if lock.id in protocol.locks:
+            lock.is_release_sent = True
+            # The node refuses the ID if the request has just failed, or it was released already.
+            with contextlib.suppress(CommandError):
+                yield ("UNLOCK", lock.id)
+            protocol.remove_lock(lock)
+
+    return Call(make_steps, is_cancellable=False)
+
+
+def _apply_down_conversion(lock: LockState, mode: Mode | str) -> bool:
+    """Lowers the mode, if `mode` is not stronger: that takes effect before the node answers."""
+    with contextlib.suppress(ValueError):  # The node reports an unknown mode.
+        if lock.mode and not lock.request.is_pending and is_at_least(lock.mode, Mode(mode)):
+            lock.mode = Mode(mode)
+            return True
+    return False
+
+
+def _begin_request(lock: LockState, call: Call[Result]) -> None:
+    request = lock.request = RequestState()
+    prior_mode = lock.mode
+
+    def make_undo_call() -> Call[None] | None:
+        if lock.request is not request or _has_unanswered_hold(lock):
+            return None  # Another call has reused the lock.
+        return _restore_mode(lock, prior_mode) if prior_mode else release_lock(lock)
+
+    call.undo = make_undo_call
+
+
+def _has_unanswered_hold(lock: LockState) -> bool:
+    hold = lock.transaction and lock.transaction.latest_holds.get(encode_command(lock.name))
+    return isinstance(hold, LockState) and hold.id == UNANSWERED_LOCK_ID
+
+
+def _restore_mode(lock: LockState, mode: Mode) -> Call[None]:
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        yield ("CANCEL", lock.id)
+        yield from _await_grant(lock, set())
+        if lock.mode is None or lock.mode == mode:
+            return
+        if is_at_least(lock.mode, mode):
+            yield ("CONVERT", lock.id, mode, "ASYNC")
+            lock.mode, lock.request = mode, RequestState()
+            yield from _await_grant(lock, set())
+        else:
+            protocol.close(f"a withdrawn conversion from {mode} to {lock.mode} was granted")
+
+    return Call(make_steps)
+
+
+def _await_grant(lock: LockState, scope: Scope) -> Steps[None]:
+    request = lock.request
+    while request.is_pending and not request.is_queued:
+        yield lock.waiters
+    if request.is_pending:
+        yield from _group_with_scope(lock, scope)
+    while request.is_pending:
+        yield lock.waiters
+    if request.error is not None:
+        raise copy.copy(request.error)
+
+
+def _group_with_scope(lock: LockState, scope: Scope) -> Steps[None]:
+    """Tells deadlock detection which locks the caller keeps while it waits for `lock`."""
+    members = scope - {lock}
+    lock_ids = [member.id for member in members
+                if isinstance(member, LockState) and member.transaction is None]
+    has_transaction = len(lock_ids) < len(members) and lock.transaction is None
+    arguments: list[Argument] = ["TXN", *lock_ids] if has_transaction else [*lock_ids]
+    for start in range(0, len(arguments), MAX_GROUP_SIZE):
+        with contextlib.suppress(InterlockError):  # The request has its own outcome.
+            yield ("LOCK.GROUP", lock.id, *arguments[start:start + MAX_GROUP_SIZE])

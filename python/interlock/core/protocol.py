@@ -1,0 +1,198 @@
+"""The state machine of one connection."""
+
+import time
+from collections import OrderedDict, deque
+from typing import Any
+
+from interlock.core.call import Call
+from interlock.core.resp import IncompleteMessageError, Push, encode_command, parse_message
+from interlock.core.state import LockState, TransactionState, Waiters
+from interlock.errors import (
+    CancelledError,
+    ConnectionClosedError,
+    FencedError,
+    InterlockError,
+    create_error,
+)
+from interlock.modes import Mode
+from interlock.notices import AbortNotice, FencedNotice
+
+# The tuple is a lock and the mode that it blocks.
+NoticeState = tuple[LockState, Mode] | AbortNotice | FencedNotice
+
+
+def read_lease_clock() -> float:
+    """Returns seconds on a clock that also advances while the host is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class Protocol:
+    """Runs calls, turns their steps into `output`, and resumes them on input.
+
+    No call starts while an abandoned one is being reverted, so no call can observe its effect.
+    Not thread-safe, and not reentrant.
+    """
+
+    def __init__(self) -> None:
+        self.output = bytearray()
+        self.locks: dict[int, LockState] = {}
+        self.transaction: TransactionState | None = None
+        # Unread notices in arrival order. The keys bound them to one per held lock and mode.
+        self.notices: OrderedDict[object, NoticeState] = OrderedDict()
+        self.notice_waiters: Waiters = {}
+        self.lease_expiry = 0.0
+        self.close_reason: str | None = None
+        self._input = bytearray()
+        self._calls_awaiting_replies: deque[Call[Any]] = deque()
+        self._reverting_calls: set[Call[Any]] = set()
+        self._deferred_calls: deque[Call[Any]] = deque()
+
+    def has_valid_lease(self) -> bool:
+        return read_lease_clock() < self.lease_expiry
+
+    def start_call(self, call: Call[Any]) -> None:
+        if self._reverting_calls:
+            self._deferred_calls.append(call)
+        elif not call.is_abandoned:
+            self._run_call(call)
+
+    def expire_call(self, call: Call[Any]) -> None:
+        if not call.is_done:
+            try:
+                call.set_outcome(call.get_timeout_result(self))
+            except InterlockError as error:
+                call.set_outcome(None, error)
+            self.abandon_call(call)
+
+    def abandon_call(self, call: Call[Any]) -> None:
+        if call.is_abandoned or not call.is_cancellable:
+            return
+        call.is_abandoned = True
+        self._reverting_calls.add(call)
+        if call.waiters is not None:
+            call.waiters.pop(call, None)
+        if call.waiters is not None or call.steps is None:  # Otherwise it awaits a reply.
+            self._end_call(call)
+
+    def wake_waiters(self, waiters: Waiters) -> None:
+        for call in list(waiters):
+            if call in waiters:
+                del waiters[call]
+                self._resume_call(call, None)
+
+    def receive_data(self, data: bytes) -> None:
+        """Raises an Exception if `data` violates the protocol."""
+        self._input += data
+        try:
+            while self._input and self.close_reason is None:
+                message, size = parse_message(self._input, 0)
+                del self._input[:size]
+                if isinstance(message, Push):
+                    self._handle_push(message)
+                elif self._calls_awaiting_replies:
+                    self._resume_call(self._calls_awaiting_replies.popleft(), message)
+                else:
+                    raise ValueError(f"the node sent a reply to no command: {message}")
+        except IncompleteMessageError:
+            pass
+
+    def close(self, reason: str) -> None:
+        """Ends every call. The owner must then close the socket."""
+        if self.close_reason is None:
+            self.close_reason = f"the connection has ended: {reason}"
+            error = ConnectionClosedError(self.close_reason)
+            self._lose_locks(error)
+            while self._calls_awaiting_replies:
+                self._resume_call(self._calls_awaiting_replies.popleft(), error)
+            self.wake_waiters(self.notice_waiters)
+
+    def add_lock(self, lock: LockState) -> LockState:
+        self.locks[lock.id] = lock
+        if lock.transaction is not None:
+            lock.transaction.locks.add(lock)
+        return lock
+
+    def remove_lock(self, lock: LockState) -> None:
+        error = lock.request.error or CancelledError(f"lock {lock.id} was released")
+        self._end_request(lock, None, error)
+
+    def _run_call(self, call: Call[Any]) -> None:
+        call.steps = call.make_steps(self, call)
+        self._resume_call(call, None)
+
+    def _resume_call(self, call: Call[Any], reply: Any) -> None:
+        steps, call.waiters = call.steps, None
+        assert steps is not None
+        try:
+            step = steps.throw(reply) if isinstance(reply, InterlockError) else steps.send(reply)
+            if not call.is_abandoned:
+                if not isinstance(step, tuple):
+                    call.waiters = step
+                    step[call] = None
+                elif self.close_reason is None:
+                    self.output += encode_command(*step)
+                    self._calls_awaiting_replies.append(call)
+                else:
+                    self._resume_call(call, ConnectionClosedError(self.close_reason))
+                return
+        except StopIteration as stop:
+            call.set_outcome(stop.value)
+        except Exception as error:
+            call.set_outcome(None, error)
+        self._end_call(call)
+
+    def _end_call(self, call: Call[Any]) -> None:
+        steps, call.steps, call.waiters = call.steps, None, None
+        if call.is_abandoned and (undo := call.undo()):
+            self._reverting_calls.add(undo)
+            self._run_call(undo)
+        if steps is not None:
+            steps.close()
+        if call in self._reverting_calls:
+            self._reverting_calls.remove(call)
+            while self._deferred_calls and not self._reverting_calls:
+                self.start_call(self._deferred_calls.popleft())
+
+    def _handle_push(self, push: Push) -> None:
+        match push:
+            case (b"queued", [lock_id, _]):
+                self.locks[lock_id].request.is_queued = True
+                self.wake_waiters(self.locks[lock_id].waiters)
+            case (b"granted", [lock_id, mode_name]):
+                self._end_request(self.locks[lock_id], Mode(mode_name.decode()), None)
+            case (b"failed", [lock_id, code]):
+                lock = self.locks[lock_id]
+                message = f"the request for {lock.name!r} ended with {code.decode()}"
+                self._end_request(lock, lock.mode, create_error(code.decode(), message))
+            case (b"blocking", [lock_id, mode_name]) if lock_id in self.locks:
+                mode = Mode(mode_name.decode())
+                self._add_notice((lock_id, mode), (self.locks[lock_id], mode))
+            case (b"abort", [transaction_id]):
+                self._add_notice("abort", AbortNotice(transaction_id.decode()))
+            case (b"fenced", _):
+                self._lose_locks(FencedError("the node lost its membership"))
+                self._add_notice("fenced", FencedNotice())
+
+    def _add_notice(self, key: object, notice: NoticeState) -> None:
+        self.notices[key] = notice
+        self.wake_waiters(self.notice_waiters)
+
+    def _end_request(self, lock: LockState, mode: Mode | None,
+                     error: InterlockError | None) -> None:
+        lock.end_request(mode, error)
+        if mode is None:
+            self.locks.pop(lock.id, None)
+            lock.leave_scope()
+            if lock.transaction is not None:
+                lock.transaction.locks.discard(lock)
+            if self.notices:
+                for blocked_mode in Mode:
+                    self.notices.pop((lock.id, blocked_mode), None)
+        self.wake_waiters(lock.waiters)
+
+    def _lose_locks(self, error: InterlockError) -> None:
+        """Keeps the entries, so that a later release reports the loss."""
+        self.lease_expiry = 0.0
+        for lock in list(self.locks.values()):
+            lock.end_request(None, error)
+            self.wake_waiters(lock.waiters)

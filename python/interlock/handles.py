@@ -1,0 +1,44 @@
+"""What the lock and transaction objects of the two clients have in common."""
+
+import weakref
+from typing import Generic, Self, TypeVar
+
+from interlock.core.state import LockState, TransactionState
+
+ConnectionType = TypeVar("ConnectionType")
+
+
+class LockHandle(Generic[ConnectionType]):
+    """It keeps its connection open. The protocol's state refers to it only weakly."""
+
+    def __init__(self, connection: ConnectionType, state: LockState) -> None:
+        self.id = state.id
+        self.name = state.name
+        self._connection = connection
+        self._state = state
+        state.find_handle = weakref.ref(self)
+
+    @classmethod
+    def _get_handle(cls, connection: ConnectionType, state: LockState) -> Self:
+        return state.find_handle() or cls(connection, state)
+
+    def __repr__(self) -> str:
+        return f"Lock(id={self.id}, name={self.name!r}, mode={self._state.get_held_mode()})"
+
+    # Two threads can each create a handle for one lock.
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, LockHandle) and self._state is other._state
+
+    def __hash__(self) -> int:
+        return hash(self._state)
+
+
+class TransactionHandle(Generic[ConnectionType]):
+    def __init__(self, connection: ConnectionType, state: TransactionState) -> None:
+        self.id = state.id
+        self._connection = connection
+        self._state = state
+
+    @property
+    def has_ended(self) -> bool:
+        return self._state.has_ended

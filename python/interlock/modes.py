@@ -1,0 +1,28 @@
+"""The six lock modes."""
+
+from __future__ import annotations
+
+import enum
+
+
+class Mode(enum.StrEnum):
+    """Mode("sx") is Mode.CW: both spellings are accepted, in any letter case."""
+
+    NL = "NL"
+    CR = "CR"
+    CW = "CW"
+    PR = "PR"
+    PW = "PW"
+    EX = "EX"
+
+    @classmethod
+    def _missing_(cls, value: object) -> Mode | None:
+        names = {"N": "NL", "SS": "CR", "SX": "CW", "S": "PR", "SSX": "PW", "X": "EX"}
+        name = str(value).upper()
+        return cls.__members__.get(names.get(name, name))
+
+
+def is_at_least(mode: Mode, other: Mode) -> bool:
+    """Whether `mode` excludes everything that `other` excludes. CW and PR are incomparable."""
+    modes = list(Mode)
+    return modes.index(mode) >= modes.index(other) and (mode, other) != (Mode.PR, Mode.CW)
