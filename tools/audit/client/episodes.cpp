@@ -234,11 +234,8 @@ Task initiate_handover(Driver& driver, const Workload& workload) {
   TrackedLock lock(driver, nullptr, episode.get_name(), Role::probe);
   co_await lock.prefetch_lock_at_random(Mode::EX);
   co_await lock.request_mode({Mode::EX});
-  co_await lock.prefetch_release_at_random();
-  Completion release;
-  lock.release_lock(&release);
-  const bool is_released = co_await release;
-  if (is_released) {
+  co_await lock.release_with_acknowledgement();
+  if (lock.is_release_acknowledged()) {
     co_await lock.prefetch_lock_at_random(Mode::EX);
     TrackedTransaction caller(driver);
     co_await call_responder(driver, workload, caller, episode, 0);

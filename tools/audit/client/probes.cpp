@@ -100,11 +100,8 @@ Task probe_delay(Driver& driver) {
     co_await lock.request_mode({Mode::PR, driver.draw_below(4) == 0 ? 200 * kMillisecond : 0});
     co_await driver.sleep_at_most(kSecond);
     co_await lock.request_mode({Mode::EX});
-    co_await lock.prefetch_release_at_random();
-    Completion release;
-    lock.release_lock(&release);
-    const bool is_released = co_await release;
-    if (is_released) {
+    co_await lock.release_with_acknowledgement();
+    if (lock.is_release_acknowledged()) {
       co_await lock.request_mode({Mode::EX, 0, true});
     }
   }

@@ -82,6 +82,13 @@ Task TrackedLock::prefetch_release_at_random() {
   }
 }
 
+Task TrackedLock::release_with_acknowledgement() {
+  co_await prefetch_release_at_random();
+  Completion release;
+  release_lock(&release);
+  is_release_acknowledged_ = co_await release;
+}
+
 void TrackedLock::begin_request(Request request) {
   ++driver_.request_count;
   request_ = request;

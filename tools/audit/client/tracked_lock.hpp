@@ -61,6 +61,8 @@ class TrackedLock {
   void cancel_request();
   // With a `completion`, the release is acknowledged and the caller awaits it.
   void release_lock(Completion* completion = nullptr);
+  // Prefetches the release at random, releases, and awaits the acknowledgement.
+  Task release_with_acknowledgement();
   // Stops tracking. The lock stays held until the incarnation ends.
   void detach_lock();
   // The value block as two words. Empty if the value is invalid, and {0, 0} if it is empty.
@@ -75,6 +77,7 @@ class TrackedLock {
   bool is_pending() const { return submit_time_ != 0 && end_time_ == 0; }
   bool is_granted() const { return end_time_ != 0 && status_ == interlock::StatusCode::ok; }
   bool is_held() const { return id_ != interlock::LockId::none && held_mode_; }
+  bool is_release_acknowledged() const { return is_release_acknowledged_; }
   bool is_victim() const { return status_ == interlock::StatusCode::deadlock; }
   bool has_position() const { return queued_time_ != 0 || !is_pending(); }
   bool has_blocking_notice() const { return has_blocking_notice_; }
@@ -97,6 +100,7 @@ class TrackedLock {
   interlock::LockId id_ = interlock::LockId::none;
   std::optional<interlock::Mode> held_mode_;
   bool has_blocking_notice_ = false;
+  bool is_release_acknowledged_ = false;
   std::coroutine_handle<> waiter_;
 
   // The latest request.
