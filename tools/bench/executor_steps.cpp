@@ -39,6 +39,10 @@ void Executor::run_steps(Session& session) {
     if (step.kind == StepKind::think_until) {
       return start_think(session, std::max(now_, MonotonicTime(Duration(step.argument))));
     }
+    if (step.kind == StepKind::prefetch) {
+      backend_.prefetch_lock(session.script.get_name(step), step.mode);
+      continue;
+    }
     const bool is_new_lock = step.kind <= StepKind::try_lock;
     if (!is_new_lock && session.locks[step.lock_step_index] == LockId::none) {
       continue;  // Its try-lock was refused.

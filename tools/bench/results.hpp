@@ -4,9 +4,9 @@
 
 #include <string>
 
-#include "base/histogram.hpp"
 #include "bench/plan.hpp"
 #include "bench/script.hpp"
+#include "history/histogram.hpp"
 
 namespace interlock::bench {
 

@@ -12,7 +12,15 @@
 
 namespace interlock::bench {
 
-enum class StepKind : std::uint8_t { lock, try_lock, convert, release, think, think_until };
+enum class StepKind : std::uint8_t {
+  lock,
+  try_lock,
+  convert,
+  release,
+  think,
+  think_until,
+  prefetch
+};
 
 // Has no padding, because a trace's spool file stores its bytes.
 struct Step {

@@ -5,7 +5,8 @@ interlock_add_component(
   LIBRARIES interlock_history)
 interlock_add_subcommand_program(check SOURCES check_command.cpp LIBRARIES interlock_checker)
 interlock_add_test(checker SHARDS 4
-                   SOURCES checker_test.cpp directory_test.cpp script_history.cpp soundness_test.cpp
+                   SOURCES checker_test.cpp directory_test.cpp soundness_test.cpp
+                           testing/script_history.cpp
                    LIBRARIES interlock_checker)
 set_source_files_properties(
   checker_test.cpp PROPERTIES COMPILE_DEFINITIONS

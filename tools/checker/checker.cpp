@@ -6,11 +6,11 @@
 #include <deque>
 #include <future>
 
-#include "base/histogram.hpp"
 #include "base/text.hpp"
 #include "checker/deadlock_checker.hpp"
 #include "checker/lock_tracker.hpp"
 #include "checker/resource_checker.hpp"
+#include "history/histogram.hpp"
 
 namespace interlock::checker {
 namespace {

@@ -7,7 +7,7 @@
 
 #include <fstream>
 
-#include "checker/script_history.hpp"
+#include "checker/testing/script_history.hpp"
 
 namespace interlock::checker {
 namespace {

@@ -11,7 +11,7 @@
 #include <set>
 
 #include "checker/rules.hpp"
-#include "checker/script_history.hpp"
+#include "checker/testing/script_history.hpp"
 
 namespace interlock::checker {
 namespace {

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 WARMUP_US = 1_000_000
+PREFETCH_DEPTH = 16
 
 
 @dataclass(frozen=True)
@@ -72,6 +73,15 @@ def create_order_entry(arrival: Arrival) -> list[str]:
     return steps + ["W:1000"]
 
 
+def create_scan(names: list[str]) -> list[str]:
+    """Locks `names` in PR one by one, and prefetches PREFETCH_DEPTH names ahead."""
+    prefetches = [f"P:PR:{name}" for name in names]
+    steps = prefetches[1:PREFETCH_DEPTH]
+    for index, name in enumerate(names, PREFETCH_DEPTH):
+        steps += [*prefetches[index:index + 1], f"L:PR:{name}"]
+    return steps
+
+
 def create_page_cache(arrival: Arrival) -> list[str]:
     """Cached read locks on uniform pages for 0.2 to 2 s, range scans, and 1% writers."""
     generator = arrival.generator
@@ -81,7 +91,7 @@ def create_page_cache(arrival: Arrival) -> list[str]:
         return [f"L:PR:p{page:x}", f"W:{generator.randint(200_000, 2_000_000)}"]
     if kind < 0.99:
         pages = range(page, page + generator.randint(20, 200))
-        return [f"L:PR:p{index:x}" for index in pages] + ["W:5000"]
+        return create_scan([f"p{index:x}" for index in pages]) + ["W:5000"]
     # A writer defers a page that a cache holds; its wait would measure only the cache's lifetime.
     return [f"T:EX:p{page:x}", "W:500"]
 

@@ -38,6 +38,8 @@ class Backend {
   virtual Status request_conversion(LockId /*lock*/, Mode /*mode*/, void* /*context*/) {
     return {StatusCode::invalid_argument, "the backend has no conversions"};
   }
+  // A hint, whose failure the next request reports.
+  virtual void prefetch_lock(std::string_view /*name*/, Mode /*mode*/) {}
   // Does not wait for an acknowledgement.
   virtual Status release_lock(LockId lock, std::string_view name) = 0;
   virtual Status end_transaction(Transaction& /*transaction*/) { return {}; }

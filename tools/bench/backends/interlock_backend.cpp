@@ -19,6 +19,9 @@ class InterlockBackend final : public Backend {
   Status request_conversion(LockId lock, Mode mode, void* context) override {
     return queue_.request_conversion(lock, mode, {}, context);
   }
+  void prefetch_lock(std::string_view name, Mode mode) override {
+    std::ignore = node_.prefetch_lock(name, mode);
+  }
   Status release_lock(LockId lock, std::string_view /*name*/) override {
     return queue_.release(lock, {}, nullptr);
   }

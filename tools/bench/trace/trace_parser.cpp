@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cctype>
 #include <memory>
 
 #include "bench/failure.hpp"
@@ -12,6 +13,7 @@ namespace interlock::bench {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr std::string_view kWindowKeyword = "measurement_window_us";
 constexpr std::uint32_t kNoStep = UINT32_MAX;
 
 template <typename... Arguments>
@@ -32,6 +34,23 @@ std::uint64_t parse_integer(std::string_view text, std::string_view role, std::u
 
 Duration parse_microseconds(std::string_view text, std::string_view role) {
   return std::chrono::microseconds(parse_integer(text, role, kMaxTraceTime.count()));
+}
+
+// Whether `comment` has kWindowKeyword before its first digit, with any punctuation or unit.
+bool resembles_window_line(std::string_view comment) {
+  constexpr std::string_view kStem = "measurementwindow";
+  constexpr std::size_t kUnitSize = 2;
+  std::string letters;
+  const std::size_t digit_index = comment.find_first_of("0123456789");
+  for (const unsigned char byte : comment.substr(0, digit_index)) {
+    if (std::isalpha(byte) != 0 && letters.size() <= kStem.size() + kUnitSize) {
+      letters += static_cast<char>(std::tolower(byte));
+    }
+  }
+  const bool is_prose =
+      (letters.size() > kStem.size() + kUnitSize || digit_index == std::string_view::npos) &&
+      comment.substr(0, digit_index).find('_') == std::string_view::npos;
+  return letters.starts_with(kStem) && !is_prose;
 }
 
 // Parses one line at a time. Throws Failure for a malformed line.
@@ -82,8 +101,12 @@ class LineParser {
 
   void parse_comment() {
     take_prefix(remainder_, '#');
-    if (!matches_keyword(take_field(), "measurement_window_us")) {
+    if (!resembles_window_line(remainder_)) {
       return;
+    }
+    if (const std::string_view keyword = take_field(); !matches_keyword(keyword, kWindowKeyword)) {
+      refuse_line("expected `# {} START END`, but found {} after the #", kWindowKeyword,
+                  quote_text(keyword.empty() ? remainder_ : keyword));
     }
     const Duration start = parse_microseconds(take_field(), "the window's START");
     const Duration end = parse_microseconds(take_field(), "the window's END");
@@ -175,10 +198,12 @@ class LineParser {
       std::uint32_t& lock_step_index = find_lock_step(step, operands);
       script_.add_release(lock_step_index);
       lock_step_index = shadowed_steps_[lock_step_index];
+    } else if (matches_keyword(letter, "p")) {
+      add_named_step(StepKind::prefetch, step, operands);
     } else if (matches_keyword(letter, "w")) {
       parse_think(operands);
     } else {
-      refuse_line("step {} does not start with L:, T:, C:, U: or W:", quote_text(step));
+      refuse_line("step {} does not start with L:, T:, C:, U:, P: or W:", quote_text(step));
     }
   }
 
@@ -190,13 +215,18 @@ class LineParser {
     return *mode;
   }
 
-  void parse_request(StepKind kind, std::string_view step, std::string_view operands) {
+  // Returns the index of the new step, and leaves its name in `operands`.
+  std::uint32_t add_named_step(StepKind kind, std::string_view step, std::string_view& operands) {
     const Mode mode = take_mode(step, operands);
     if (operands.empty() || operands.size() > kMaxNameSize) {
       refuse_line("the name of step {} has {} bytes; expected 1 to {}", quote_text(step),
                   operands.size(), kMaxNameSize);
     }
-    const std::uint32_t index = script_.add_request(kind, mode, operands);
+    return script_.add_request(kind, mode, operands);
+  }
+
+  void parse_request(StepKind kind, std::string_view step, std::string_view operands) {
+    const std::uint32_t index = add_named_step(kind, step, operands);
     shadowed_steps_.resize(index + 1);
     shadowed_steps_[index] =
         std::exchange(lock_steps_.try_emplace(operands, kNoStep).first->second, index);

@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "bench/clock.hpp"
-#include "bench/script_text.hpp"
+#include "bench/testing/script_text.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -27,12 +27,12 @@ std::string describe_trace(const std::string& text, std::size_t max_line_size = 
 }
 
 TEST(TraceParserTest, ParsesEveryStep) {
-  EXPECT_EQ(describe_trace("nodes 2\ntxn 5 1 7 L:PR:a:b T:EX:#c C:EX:a:b U:#c W:30\n"),
-            "5 1 L:PR:a:b T:EX:#c C:EX:a:b U:#c W:30\n");
+  EXPECT_EQ(describe_trace("nodes 2\ntxn 5 1 7 L:PR:a:b T:EX:#c C:EX:a:b U:#c P:PR:d W:30\n"),
+            "5 1 L:PR:a:b T:EX:#c C:EX:a:b U:#c P:PR:d W:30\n");
 }
 
 TEST(TraceParserTest, AcceptsFilesAsPeopleSaveThem) {
-  EXPECT_EQ(describe_trace("\xef\xbb\xbfNodes\t2 \r\n\r\n  # a comment\r\n"
+  EXPECT_EQ(describe_trace("\xef\xbb\xbfNodes\t2 \r\n\r\n  # Measurement window of day 2\r\n"
                            "TXN\t5  1 s7 l:sx:Name # another\r\ntxn 5 0 0 L:Ex:b"),
             "5 1 L:CW:Name\n5 0 L:EX:b\n");
 }
@@ -84,6 +84,11 @@ TEST(TraceParserTest, RefusesAMalformedLineWithItsNumberAndCause) {
       {"fault 9 kill 0 1", "unexpected field"},
       {"# measurement_window_us 5 5", "must be after"},
       {"# measurement_window_us 5", "END"},
+      {"# measurement_window_us: 5 50", "expected `# measurement_window_us START END`"},
+      {"#measurement_window_us=5,50", "expected `# measurement_window_us START END`"},
+      {"## measurement_window_us 5 50", "expected `# measurement_window_us START END`"},
+      {"# Measurement-Window-ms 5 50", "expected `# measurement_window_us START END`"},
+      {"txn 9 0 0 P:PR:a U:a", "names no lock"},
       {std::string(1001, ' '), "longer than 1000 bytes"},
   };
   for (const auto& [line, cause] : cases) {

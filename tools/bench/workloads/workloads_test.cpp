@@ -7,7 +7,7 @@
 #include <span>
 
 #include "bench/clock.hpp"
-#include "bench/script_text.hpp"
+#include "bench/testing/script_text.hpp"
 
 namespace interlock::bench {
 namespace {

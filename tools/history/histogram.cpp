@@ -1,4 +1,4 @@
-#include "base/histogram.hpp"
+#include "history/histogram.hpp"
 
 #include <cmath>
 

@@ -8,8 +8,8 @@ namespace interlock::bench {
 inline std::string format_steps(const Script& script) {
   std::vector<std::string> texts;
   for (const Step& step : script.steps) {
-    const char letter = "LTCUWW"[static_cast<std::size_t>(step.kind)];
-    if (step.kind >= StepKind::think) {
+    const char letter = "LTCUWWP"[static_cast<std::size_t>(step.kind)];
+    if (letter == 'W') {
       texts.push_back(fmt::format("W:{}", step.argument / 1000));
     } else if (step.kind == StepKind::release) {
       texts.push_back(fmt::format("U:{}", script.get_name(step)));

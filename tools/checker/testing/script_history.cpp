@@ -1,4 +1,4 @@
-#include "checker/script_history.hpp"
+#include "checker/testing/script_history.hpp"
 
 #include <algorithm>
 #include <map>
