@@ -102,6 +102,26 @@ def test_later_of_two_converters_is_the_victim(cluster, name):
     assert first.read_outcome() == ("granted", first_lock, "EX")
 
 
+def test_retry_loop_commits_although_it_always_converts_last(cluster, name):
+    """The cost is the attempt number, as in the manual. The fast session is always on its first."""
+    fast, slow = cluster.connect(0, protocol=3), cluster.connect(1)
+
+    def run_attempt(attempt):
+        slow.run_command("TXN.COST", attempt)
+        slow_lock, fast_lock = slow.acquire_lock(name, "PR"), fast.acquire_lock(name, "PR")
+        fast.queue_conversion(fast_lock, "EX")
+        slow.send_command("CONVERT", slow_lock, "EX")
+        wait_until(lambda: fast.has_input() or slow.has_input(), "a conversion has ended")
+        fast.run_command("UNLOCKALL")
+        fast.pushes.clear()
+        is_victim = get_error_code(slow.read_reply()) == "DEADLOCK"
+        slow.run_command("UNLOCKALL")
+        return not is_victim
+
+    for _ in range(20):
+        assert [run_attempt(attempt) for attempt in range(2)] == [False, True]
+
+
 def test_transaction_deadlocks_with_itself_across_nodes(cluster, name):
     owner, part = cluster.connect(0), cluster.connect(1, protocol=3)
     part.run_command("TXN.JOIN", owner.run_command("TXN.ID"))

@@ -1,6 +1,7 @@
 interlock_add_component(deadlock
-  SOURCES candidate_paths.cpp cycle_search.cpp deadlock_detector.cpp detection_round.cpp
-          resolver.cpp victim_minimizer.cpp victim_registry.cpp victim_selector.cpp
+  SOURCES bulk_selector.cpp cancel_plan.cpp confirmation_log.cpp cycle_search.cpp
+          deadlock_detector.cpp detection_round.cpp resolver.cpp resolver_election.cpp
+          round_analysis.cpp survivor_graph.cpp victim_registry.cpp victim_selector.cpp
           wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
   LIBRARIES interlock_base)
 
@@ -8,13 +9,14 @@ if(INTERLOCK_BUILD_TESTS)
   interlock_add_component(deadlock_testing
     SOURCES testing/fake_cluster.cpp testing/fake_wait_source.cpp testing/scenario.cpp
     LIBRARIES interlock_deadlock)
-  interlock_add_test(deadlock SOURCES deadlock_detector_test.cpp victim_rules_test.cpp
+  interlock_add_test(deadlock SOURCES deadlock_detector_test.cpp resolver_election_test.cpp
+                                      victim_rules_test.cpp
                      LIBRARIES interlock_deadlock_testing)
   interlock_add_test(deadlock_property SOURCES deadlock_property_test.cpp
                      LIBRARIES interlock_deadlock_testing rapidcheck)
   set_tests_properties(deadlock_property PROPERTIES ENVIRONMENT "RC_PARAMS=max_success=5000")
   interlock_add_test(deadlock_engine SOURCES deadlock_engine_test.cpp
                      LIBRARIES interlock_deadlock_testing interlock_simulator)
-  add_executable(deadlock_benchmark deadlock_benchmark.cpp)
+  add_executable(deadlock_benchmark testing/deadlock_benchmark.cpp)
   target_link_libraries(deadlock_benchmark PRIVATE interlock_deadlock_testing benchmark::benchmark)
 endif()

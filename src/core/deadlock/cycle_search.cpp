@@ -1,159 +1,163 @@
 #include "deadlock/cycle_search.hpp"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
 
 namespace interlock::deadlock {
 
-Task CycleSearch::find_all_components(std::vector<VertexList>& components) {
-  VertexList vertices;
-  vertices.reserve(graph_.get_vertex_count());
-  states_.reserve(graph_.get_vertex_count());
-  frames_.reserve(graph_.get_vertex_count());
-  stack_.reserve(graph_.get_vertex_count());
-  for (Vertex vertex = 0; vertex < graph_.get_vertex_count(); ++vertex) {
-    vertices.push_back(vertex);
-    states_.emplace_back();
-    co_await runner_.count_steps();
-  }
-  co_await find_components(vertices, components);
+std::vector<VertexList> CycleSearch::find_all_components() {
+  VertexList vertices(graph_.get_vertex_count());
+  std::iota(vertices.begin(), vertices.end(), 0);
+  frames_.reserve(vertices.size());
+  stack_.reserve(vertices.size());
+  return find_components(vertices);
 }
 
-Task CycleSearch::set_scope(const VertexList& scope) {
+void CycleSearch::set_scope(const VertexList& scope) {
   ++scope_number_;
+  step_count_ += scope.size();
   for (const Vertex vertex : scope) {
     states_[vertex].scope_number = scope_number_;
-    states_[vertex].is_on_cycle = false;
-    co_await runner_.count_steps();
+    states_[vertex].component_index = kNoIndex;
   }
+}
+
+std::vector<VertexList> CycleSearch::find_components(const VertexList& scope) {
+  set_scope(scope);
+  ++search_number_;
+  stack_.clear();
+  std::uint32_t component_count = 0;
+  for (const Vertex root : scope) {
+    if (graph_.is_request(root) && is_usable(root) && !is_visited(root)) {
+      label_components(root, component_count);
+    }
+  }
+  std::vector<VertexList> components(component_count);
+  for (const Vertex vertex : scope) {
+    if (is_on_cycle(vertex)) {
+      components[states_[vertex].component_index].push_back(vertex);
+    }
+  }
+  return components;
 }
 
 // Tarjan's algorithm.
-Task CycleSearch::find_components(const VertexList& scope, std::vector<VertexList>& components) {
-  co_await set_scope(scope);
-  ++search_number_;
-  stack_.clear();
-  for (const Vertex root : scope) {
-    if (graph_.is_request(root) && is_usable(root) && !is_visited(root)) {
-      enter_vertex(root);
+void CycleSearch::label_components(Vertex root, std::uint32_t& component_count) {
+  for (enter_vertex(root); !frames_.empty();) {
+    Frame& frame = frames_.back();
+    // The second target of a blocker is adjacent in memory.
+    Vertex& next_target =
+        frame.second_target != kNoIndex ? frame.second_target : frame.first_target;
+    const Vertex target = std::exchange(next_target, kNoIndex);
+    if (target == kNoIndex) {
+      leave_vertex(component_count);
+    } else if (is_visited(target)) {
+      states_[frame.vertex].link = std::min(states_[frame.vertex].link, states_[target].link);
+    } else if (is_usable(target)) {
+      enter_vertex(target);
     }
-    while (!frames_.empty()) {
-      const Frame frame = frames_.back();
-      if (frame.remaining_targets != std::default_sentinel) {
-        follow_next_edge(frames_.back());
-      } else {
-        frames_.pop_back();
-        std::uint32_t& link = states_[frame.vertex].link;
-        if (link < frame.stack_index) {
-          std::uint32_t& parent_link = states_[frames_.back().vertex].link;
-          parent_link = std::min(parent_link, link);
-        } else if (stack_.back() == frame.vertex) {
-          link = kNoIndex;
-          stack_.pop_back();
-        } else {
-          co_await pop_component(frame.stack_index, components);
-        }
-      }
-      co_await runner_.count_steps();
-    }
-    co_await runner_.count_steps();
   }
 }
 
 void CycleSearch::enter_vertex(Vertex vertex) {
   const auto stack_index = static_cast<std::uint32_t>(stack_.size());
+  ++step_count_;
   states_[vertex].search_number = search_number_;
   states_[vertex].link = stack_index;
   stack_.push_back(vertex);
-  frames_.push_back({vertex, stack_index, graph_.list_targets(vertex)});
+  frames_.push_back(
+      {vertex, stack_index, graph_[vertex].first_target, graph_[vertex].second_target});
 }
 
-void CycleSearch::follow_next_edge(Frame& frame) {
-  const Vertex target = *frame.remaining_targets;
-  ++frame.remaining_targets;
-  if (!is_usable(target)) {
+void CycleSearch::leave_vertex(std::uint32_t& component_count) {
+  const Frame frame = frames_.back();
+  frames_.pop_back();
+  if (const std::uint32_t link = states_[frame.vertex].link; link < frame.stack_index) {
+    std::uint32_t& parent_link = states_[frames_.back().vertex].link;
+    parent_link = std::min(parent_link, link);
     return;
   }
-  if (is_visited(target)) {
-    states_[frame.vertex].link = std::min(states_[frame.vertex].link, states_[target].link);
-  } else {
-    enter_vertex(target);
+  const std::uint32_t index = stack_.back() == frame.vertex ? kNoIndex : component_count++;
+  for (; stack_.size() > frame.stack_index; stack_.pop_back()) {
+    states_[stack_.back()].link = kNoIndex;
+    states_[stack_.back()].component_index = index;
   }
 }
 
-Task CycleSearch::pop_component(std::uint32_t stack_index, std::vector<VertexList>& components) {
-  components.emplace_back(stack_.begin() + stack_index, stack_.end());
-  stack_.resize(stack_index);
-  for (const Vertex vertex : components.back()) {
-    states_[vertex].link = kNoIndex;
-    states_[vertex].is_on_cycle = true;
-    co_await runner_.count_steps();
-  }
+bool CycleSearch::needs_removed_mode(Vertex vertex, Vertex start) const {
+  const VertexData& data = graph_[vertex];
+  return data.kind == VertexKind::requested_mode && data.lock_index != start &&
+         is_removed(data.lock_index);
 }
 
 // Breadth-first search in which only requests count toward the distance.
-Task CycleSearch::find_shortest_cycle(Vertex start, VertexList& cycle) {
+Cycle CycleSearch::find_shortest_cycle(Vertex start, CycleConstraint constraint) {
+  const auto is_too_cheap = [&](Vertex vertex) {
+    return constraint.min_victim_cost != 0 && graph_.is_request(vertex) &&
+           graph_.get_transaction(vertex).victim_cost < constraint.min_victim_cost;
+  };
   ++search_number_;
-  cycle.clear();
   stack_.assign(1, start);
   next_layer_.clear();
   while (!stack_.empty()) {
     const Vertex vertex = stack_.back();
     stack_.pop_back();
-    for (const Vertex target : graph_.list_targets(vertex)) {
+    ++step_count_;
+    const bool is_skipped = constraint.avoids_removed_modes && needs_removed_mode(vertex, start);
+    for (const Vertex target :
+         {is_skipped ? kNoIndex : graph_[vertex].first_target, graph_[vertex].second_target}) {
       if (target == start) {
-        co_await trace_cycle(start, vertex, cycle);
-        co_return;
+        return trace_cycle(start, vertex);
       }
-      if (is_usable(target) && !is_visited(target)) {
+      if (is_usable(target) && !is_visited(target) && !is_too_cheap(target)) {
         states_[target].search_number = search_number_;
         states_[target].link = vertex;
         (graph_.is_request(target) ? next_layer_ : stack_).push_back(target);
       }
-      co_await runner_.count_steps();
     }
     if (stack_.empty()) {
       stack_.swap(next_layer_);
     }
   }
+  return {};
 }
 
-Task CycleSearch::trace_cycle(Vertex start, Vertex last, VertexList& cycle) {
-  for (Vertex vertex = last; vertex != start; vertex = states_[vertex].link) {
-    if (graph_.get_kind(vertex) != VertexKind::set) {
+Cycle CycleSearch::trace_cycle(Vertex start, Vertex last) const {
+  Cycle cycle;
+  for (Vertex vertex = last, successor = start; vertex != start;) {
+    if (graph_.is_request(vertex) ||
+        (graph_[vertex].is_blocker() && graph_[vertex].first_target == successor)) {
       cycle.push_back(vertex);
     }
-    co_await runner_.count_steps();
+    successor = std::exchange(vertex, states_[vertex].link);
   }
   cycle.push_back(start);
   std::reverse(cycle.begin(), cycle.end());
+  return cycle;
 }
 
-Task CycleSearch::find_any_cycle(const VertexList& component, VertexList& cycle) {
-  co_await set_scope(component);
-  const Vertex start = *std::find_if(component.begin(), component.end(),
-                                     [this](Vertex vertex) { return graph_.is_request(vertex); });
-  co_await find_shortest_cycle(start, cycle);
+Cycle CycleSearch::find_any_cycle(const VertexList& component) {
+  set_scope(component);
+  return find_shortest_cycle(
+      *std::find_if(component.begin(), component.end(),
+                    [this](Vertex vertex) { return graph_.is_request(vertex); }));
 }
 
 // A chord of a shortest cycle closes a cycle that avoids the start. So the search repeats among
 // the other requests of the cycle until they have no cycle of their own.
-Task CycleSearch::find_chordless_cycle(const VertexList& component, VertexList& cycle) {
+Cycle CycleSearch::find_chordless_cycle(const VertexList& component) {
+  const auto is_request = [this](Vertex vertex) { return graph_.is_request(vertex); };
   std::vector<VertexList> inner_components;
   for (const VertexList* region = &component;; region = &inner_components.front()) {
-    co_await find_any_cycle(*region, cycle);
+    Cycle cycle = find_any_cycle(*region);
     VertexList scope;
-    std::copy_if(cycle.begin() + 1, cycle.end(), std::back_inserter(scope),
-                 [this](Vertex vertex) { return graph_.is_request(vertex); });
-    for (const Vertex vertex : *region) {
-      if (!graph_.is_request(vertex)) {
-        scope.push_back(vertex);
-      }
-      co_await runner_.count_steps();
-    }
-    inner_components.clear();
-    co_await find_components(scope, inner_components);
+    scope.reserve(region->size());
+    std::copy_if(cycle.begin() + 1, cycle.end(), std::back_inserter(scope), is_request);
+    std::remove_copy_if(region->begin(), region->end(), std::back_inserter(scope), is_request);
+    inner_components = find_components(scope);
     if (inner_components.empty()) {
-      co_return;
+      return cycle;
     }
   }
 }

@@ -10,32 +10,49 @@
 
 namespace interlock::deadlock {
 
+// The requests of a cycle, each followed by the blocker through which it waits for the next.
+using Cycle = VertexList;
+
+struct CycleConstraint {
+  std::uint32_t min_victim_cost = 0;  // Of each request's transaction.
+  // No edge may need the requested mode of a removed request other than the start.
+  bool avoids_removed_modes = false;
+};
+
 class CycleSearch {
  public:
-  CycleSearch(const WaitForGraph& graph, SliceRunner& runner) : graph_(graph), runner_(runner) {}
+  explicit CycleSearch(const WaitForGraph& graph)
+      : graph_(graph), states_(graph.get_vertex_count()) {}
 
-  // Appends every strongly connected component that has a cycle. Must be the first call.
-  Task find_all_components(std::vector<VertexList>& components);
-  // The same within `scope`, which becomes the current scope.
-  Task find_components(const VertexList& scope, std::vector<VertexList>& components);
+  // Returns every strongly connected component that has a cycle, each in ascending order. Must be
+  // the first call.
+  std::vector<VertexList> find_all_components();
+  // The same within `scope`, which becomes the current scope, and in the order of `scope`.
+  std::vector<VertexList> find_components(const VertexList& scope);
   // Whether the latest find_components() put `vertex`, which was in its scope, in a component.
-  bool is_on_cycle(Vertex vertex) const { return states_[vertex].is_on_cycle; }
+  bool is_on_cycle(Vertex vertex) const { return states_[vertex].component_index != kNoIndex; }
+  // Whether it also put the first target of `blocker` in the same component.
+  bool is_edge_on_cycle(Vertex blocker) const {
+    return is_on_cycle(blocker) && states_[graph_[blocker].first_target].component_index ==
+                                       states_[blocker].component_index;
+  }
 
-  Task set_scope(const VertexList& scope);
-  // Sets `cycle` to a cycle through the request `start` with the fewest requests, or clears it.
-  // The cycle begins with `start`, which may be removed, and omits the vertices of kind `set`.
-  Task find_shortest_cycle(Vertex start, VertexList& cycle);
-  // Sets `cycle` to a chordless cycle of `component`. Changes the current scope.
-  Task find_chordless_cycle(const VertexList& component, VertexList& cycle);
-  // Sets `cycle` to a shortest cycle through some request of `component`, the new scope.
-  Task find_any_cycle(const VertexList& component, VertexList& cycle);
+  void set_scope(const VertexList& scope);
+  // Returns a cycle through the request `start` with the fewest requests, or an empty list. The
+  // cycle begins with `start`, which may be removed.
+  Cycle find_shortest_cycle(Vertex start, CycleConstraint constraint = {});
+  // Returns a chordless cycle of `component`. Changes the current scope.
+  Cycle find_chordless_cycle(const VertexList& component);
+  // Returns a shortest cycle through some request of `component`, the new scope.
+  Cycle find_any_cycle(const VertexList& component);
 
   void set_removed(Vertex request, bool is_removed) { states_[request].is_removed = is_removed; }
   bool is_removed(Vertex vertex) const { return states_[vertex].is_removed; }
-  // Whether `vertex` is in the current scope and is not removed.
-  bool is_usable(Vertex vertex) const {
-    return states_[vertex].scope_number == scope_number_ && !states_[vertex].is_removed;
-  }
+  // Whether `vertex` blocks by the requested mode of a removed request other than `start`.
+  bool needs_removed_mode(Vertex vertex, Vertex start) const;
+
+  // The vertices that all calls so far have visited.
+  std::uint64_t get_step_count() const { return step_count_; }
 
  private:
   struct VertexState {
@@ -44,27 +61,33 @@ class CycleSearch {
     // In find_components(), the lowest reachable index in the component stack, or kNoIndex once
     // the vertex has left that stack. In find_shortest_cycle(), the predecessor.
     std::uint32_t link = 0;
+    std::uint32_t component_index = kNoIndex;
     bool is_removed = false;
-    bool is_on_cycle = false;
   };
 
   struct Frame {
     Vertex vertex = 0;
     std::uint32_t stack_index = 0;
-    WaitForGraph::TargetRange remaining_targets;
+    // The targets that the search has not followed yet.
+    Vertex first_target = kNoIndex;
+    Vertex second_target = kNoIndex;
   };
 
+  bool is_usable(Vertex vertex) const {
+    return vertex != kNoIndex && states_[vertex].scope_number == scope_number_ &&
+           !states_[vertex].is_removed;
+  }
   bool is_visited(Vertex vertex) const { return states_[vertex].search_number == search_number_; }
+  void label_components(Vertex root, std::uint32_t& component_count);
   void enter_vertex(Vertex vertex);
-  void follow_next_edge(Frame& frame);
-  Task pop_component(std::uint32_t stack_index, std::vector<VertexList>& components);
-  Task trace_cycle(Vertex start, Vertex last, VertexList& cycle);
+  void leave_vertex(std::uint32_t& component_count);
+  Cycle trace_cycle(Vertex start, Vertex last) const;
 
   const WaitForGraph& graph_;
-  SliceRunner& runner_;
   PageVector<VertexState> states_;
   std::uint32_t scope_number_ = 0;
   std::uint32_t search_number_ = 0;
+  std::uint64_t step_count_ = 0;
   PageVector<Frame> frames_;
   VertexList stack_;
   VertexList next_layer_;

@@ -10,44 +10,64 @@ namespace interlock {
 using namespace deadlock;
 
 DeadlockDetector::DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source,
-                                   Duration wall_clock_offset,
-                                   std::uint32_t max_unfiltered_wait_count)
+                                   DetectorConfig config)
     : view_(view),
       outbox_(outbox),
       source_(source),
-      wall_clock_offset_(wall_clock_offset),
-      max_unfiltered_wait_count_(max_unfiltered_wait_count) {}
+      config_(std::move(config)),
+      election_(std::make_unique<ResolverElection>(view, outbox)),
+      confirmations_(std::make_unique<ConfirmationLog>(view)) {}
 
 DeadlockDetector::~DeadlockDetector() = default;
 
+const Term& DeadlockDetector::get_term() const { return election_->get_term(); }
+
 void DeadlockDetector::handle_epoch_change(MonotonicTime now, MemberId self) {
-  const MemberId oldest_member = view_.get_oldest_member(view_.nodes);
-  epoch_ = view_.epoch;
-  resolver_node_ = get_node(oldest_member);
-  reporter_ = std::make_unique<WaitReporter>(
-      ReporterContext{outbox_, source_, wall_clock_offset_, max_unfiltered_wait_count_, epoch_,
-                      view_.nodes, resolver_node_},
-      now);
-  resolver_.reset();
-  if (oldest_member == self) {
-    resolver_ = std::make_unique<Resolver>(
-        RoundContext{outbox_, recent_deadlocks_, wall_clock_offset_}, epoch_, view_.nodes);
+  NodeMask changed_nodes = 0;
+  for (NodeId node = 0; node < kMaxNodeCount; ++node) {
+    changed_nodes |= members_[node] != view_.members[node] ? get_node_bit(node) : 0;
+  }
+  self_ = self;
+  members_ = view_.members;
+  election_->handle_view_change(now, self, changed_nodes & view_.nodes);
+  install_term(now);
+  if (reporter_) {
+    reporter_->schedule_round_request();
+  }
+  if (resolver_) {
+    resolver_->set_members(now, view_.nodes, changed_nodes);
   }
 }
 
-void DeadlockDetector::request_immediate_round(MonotonicTime now) {
-  reporter_->schedule_conversion_alert(now);
+void DeadlockDetector::install_term(MonotonicTime now) {
+  const Term& term = get_term();
+  if (reporter_ && (reporter_->get_term() != term || !view_.contains(term.resolver))) {
+    reporter_.reset();
+    resolver_.reset();
+    confirmations_->begin_term();
+  }
+  if (reporter_ || !view_.contains(term.resolver)) {
+    return;
+  }
+  reporter_ = std::make_unique<WaitReporter>(
+      ReporterContext{outbox_, source_, *election_, *confirmations_, config_.wall_clock_offset,
+                      config_.max_unfiltered_wait_count, term},
+      now);
+  if (term.resolver == self_) {
+    resolver_ = std::make_unique<Resolver>(RoundContext{outbox_, recent_deadlocks_, config_}, term,
+                                           view_.nodes);
+  }
 }
 
 template <typename Query>
 void DeadlockDetector::receive_query(MonotonicTime now, NodeId sender, std::string_view payload) {
   auto query = decode<Query>(payload);
-  if (query.round.epoch != epoch_) {
+  if (query.round.term != get_term() || !reporter_) {
     return;
   }
-  if (sender != resolver_node_ && !std::is_same_v<Query, ConversionAlert>) {
+  if (const NodeId resolver = get_node(get_term().resolver); sender != resolver) {
     throw ProtocolError(fmt::format("node {} sent message type {}, but the resolver is node {}",
-                                    sender, Query::kType, resolver_node_));
+                                    sender, Query::kType, resolver));
   }
   reporter_->receive_message(now, std::move(query));
 }
@@ -55,7 +75,7 @@ void DeadlockDetector::receive_query(MonotonicTime now, NodeId sender, std::stri
 template <typename Report>
 void DeadlockDetector::receive_report(MonotonicTime now, NodeId sender, std::string_view payload) {
   auto report = decode<Report>(payload);
-  if (report.round.epoch != epoch_ || !resolver_) {
+  if (report.round.term != get_term() || !resolver_) {
     return;
   }
   if constexpr (std::is_same_v<Report, RoundRequest>) {
@@ -65,11 +85,21 @@ void DeadlockDetector::receive_report(MonotonicTime now, NodeId sender, std::str
   }
 }
 
+template <typename Message>
+void DeadlockDetector::receive_election_message(MonotonicTime now, NodeId sender,
+                                                std::string_view payload) {
+  election_->receive_message(now, sender, decode<Message>(payload));
+  install_term(now);
+}
+
 void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, MessageType type,
                                        std::string_view payload) {
   switch (type) {
     case ConversionAlert::kType:
-      return receive_query<ConversionAlert>(now, sender, payload);
+      if (const auto alert = decode<ConversionAlert>(payload); reporter_) {
+        reporter_->receive_message(now, alert);
+      }
+      return;
     case RoundRequest::kType:
       return receive_report<RoundRequest>(now, sender, payload);
     case WaitQuery::kType:
@@ -90,13 +120,31 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
       return receive_query<CancelCommand>(now, sender, payload);
     case CancelReport::kType:
       return receive_report<CancelReport>(now, sender, payload);
+    case TermNotice::kType:
+      return receive_election_message<TermNotice>(now, sender, payload);
+    case ResolverProbe::kType:
+      if (decode<ResolverProbe>(payload).term == get_term() && resolver_) {
+        outbox_.send(sender, ResolverProbeReply{get_term(), resolver_->is_idle()});
+      }
+      return;
+    case ResolverProbeReply::kType:
+      return receive_election_message<ResolverProbeReply>(now, sender, payload);
+    case VoteRequest::kType:
+      return receive_election_message<VoteRequest>(now, sender, payload);
+    case Vote::kType:
+      return receive_election_message<Vote>(now, sender, payload);
     default:
       throw ProtocolError(fmt::format("message type {} is not a deadlock message", type));
   }
 }
 
 void DeadlockDetector::advance_time(MonotonicTime now) {
+  if (std::exchange(alert_time_, kNever) != kNever) {
+    outbox_.broadcast(view_.nodes, ConversionAlert{});
+  }
   const auto run_slice = [&] {
+    election_->advance_time(now);
+    install_term(now);
     if (reporter_) {
       reporter_->advance_time(now);
     }
@@ -108,12 +156,9 @@ void DeadlockDetector::advance_time(MonotonicTime now) {
 }
 
 MonotonicTime DeadlockDetector::get_next_deadline() const {
-  return std::min(reporter_ ? reporter_->get_next_deadline() : kNever,
-                  resolver_ ? resolver_->get_next_deadline() : kNever);
-}
-
-const std::deque<DeadlockReport>& DeadlockDetector::get_recent_deadlocks() const {
-  return recent_deadlocks_;
+  return std::min({alert_time_, election_->get_next_deadline(),
+                   reporter_ ? reporter_->get_next_deadline() : kNever,
+                   resolver_ ? resolver_->get_next_deadline() : kNever});
 }
 
 }  // namespace interlock

@@ -1,4 +1,4 @@
-// One node's part of deadlock detection: it reports local waits, and on the oldest member it also
+// One node's part of deadlock detection: it reports local waits, and on the elected member it also
 // runs the resolver. Deterministic and free of I/O. Not thread-safe.
 #pragma once
 
@@ -7,6 +7,7 @@
 
 #include "base/slice_pacer.hpp"
 #include "deadlock/deadlock_report.hpp"
+#include "deadlock/detector_config.hpp"
 #include "deadlock/wait_source.hpp"
 #include "protocol/outbox.hpp"
 #include "protocol/view.hpp"
@@ -14,23 +15,24 @@
 namespace interlock {
 
 namespace deadlock {
+class ConfirmationLog;
 class Resolver;
+class ResolverElection;
 class WaitReporter;
+struct Term;
 }  // namespace deadlock
 
 class DeadlockDetector {
  public:
-  // `view` is updated in place by its owner. Wall time is monotonic time plus wall_clock_offset.
-  // With more than `max_unfiltered_wait_count` plain waits, the node reports only those that can be
-  // on a cycle, at the cost of a round trip.
-  DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source, Duration wall_clock_offset,
-                   std::uint32_t max_unfiltered_wait_count);
+  // `view` is updated in place by its owner.
+  DeadlockDetector(const View& view, Outbox& outbox, WaitSource& source,
+                   deadlock::DetectorConfig config);
   ~DeadlockDetector();
 
-  // The epoch changed: abandons the round in progress. Nothing else is called before the first.
+  // Rounds continue unless the resolver has departed. Nothing else is called before the first call.
   void handle_epoch_change(MonotonicTime now, MemberId self);
   // The local master saw a conversion deadlock: starts a round without waiting for the threshold.
-  void request_immediate_round(MonotonicTime now);
+  void request_immediate_round(MonotonicTime now) { alert_time_ = now; }
   // Takes the deadlock message types, from members only, the local node included. The sender's
   // epoch is never later than this node's. Throws ProtocolError.
   void receive_message(MonotonicTime now, NodeId sender, MessageType type,
@@ -40,26 +42,34 @@ class DeadlockDetector {
   // Read after every batch of input, so it must be cheap. A time in the past means more slices.
   MonotonicTime get_next_deadline() const;
 
+  const deadlock::Term& get_term() const;
   // The latest cycles that this node resolved, oldest first.
-  const std::deque<DeadlockReport>& get_recent_deadlocks() const;
+  const std::deque<DeadlockReport>& get_recent_deadlocks() const { return recent_deadlocks_; }
 
  private:
+  // Replaces the reporter and the resolver if the term has changed or its resolver has departed.
+  void install_term(MonotonicTime now);
   template <typename Query>
   void receive_query(MonotonicTime now, NodeId sender, std::string_view payload);
   template <typename Report>
   void receive_report(MonotonicTime now, NodeId sender, std::string_view payload);
+  template <typename Message>
+  void receive_election_message(MonotonicTime now, NodeId sender, std::string_view payload);
 
   const View& view_;
   Outbox& outbox_;
   WaitSource& source_;
-  Duration wall_clock_offset_;
-  std::uint32_t max_unfiltered_wait_count_;
+  const deadlock::DetectorConfig config_;
   SlicePacer pacer_;
-  std::uint32_t epoch_ = 0;
-  NodeId resolver_node_ = 0;
+  MemberId self_ = MemberId::none;
+  std::array<MemberId, kMaxNodeCount> members_{};  // At the latest epoch change.
+  // The alert is sent by the next advance_time(), after the master's own messages.
+  MonotonicTime alert_time_ = kNever;
   std::deque<DeadlockReport> recent_deadlocks_;
-  std::unique_ptr<deadlock::WaitReporter> reporter_;
-  std::unique_ptr<deadlock::Resolver> resolver_;  // Only on the oldest member.
+  const std::unique_ptr<deadlock::ResolverElection> election_;
+  const std::unique_ptr<deadlock::ConfirmationLog> confirmations_;
+  std::unique_ptr<deadlock::WaitReporter> reporter_;  // Null while there is no resolver.
+  std::unique_ptr<deadlock::Resolver> resolver_;      // Only on the resolver.
 };
 
 }  // namespace interlock

@@ -16,7 +16,7 @@ using ::testing::IsEmpty;
 constexpr std::size_t kFirstHold = 0;
 constexpr std::size_t kFirstWait = 1;
 constexpr std::size_t kSecondWait = 3;
-constexpr NodeMask kAllNodes = 0b1111;
+constexpr NodeMask kAllNodes = FakeCluster::kAllNodes;
 
 class DeadlockDetectorTest : public ::testing::Test {
  protected:
@@ -33,6 +33,10 @@ class DeadlockDetectorTest : public ::testing::Test {
   void deliver_message(NodeId recipient, NodeId sender, const Message& message) {
     cluster_.get_detector(recipient).receive_message(cluster_.get_time(), sender, Message::kType,
                                                      encode(message));
+  }
+
+  RoundId make_round_id(std::uint32_t number) {
+    return {cluster_.get_detector(0).get_term(), number};
   }
 
   FakeCluster cluster_;
@@ -309,24 +313,35 @@ TEST_F(DeadlockDetectorTest, TakesNoVictimFromACycleWhoseCancelIsInFlight) {
   expect_final_victims({kFirstWait, kSecondWait});
 }
 
-TEST_F(DeadlockDetectorTest, IgnoresCancelOfAnEarlierEpoch) {
-  cluster_.add_scenario(make_ring(1, 2));
-  ASSERT_TRUE(cluster_.run_until_delivery(ConfirmationQuery::kType, 2));
-  cluster_.pause_node(2, 10ms);
-  cluster_.run_for(1ms);
-  cluster_.change_epoch(kAllNodes);
-  ASSERT_TRUE(cluster_.run_until_delivery(CancelCommand::kType, 2));
-  EXPECT_THAT(cluster_.get_victims(), IsEmpty());
+TEST_F(DeadlockDetectorTest, CompletesRoundsThatAreLongerThanAnEpoch) {
+  cluster_.job_duration = 150ms;
+  cluster_.add_scenario(make_ring(1, 16));
+  for (int count = 0; count < 20; ++count) {
+    cluster_.change_epoch(kAllNodes, get_node_bit(count % kScenarioNodeCount));
+    cluster_.run_for(50ms);
+  }
+  EXPECT_THAT(cluster_.get_victims(), ElementsAre(31));
+  expect_final_victims({31});
+}
+
+TEST_F(DeadlockDetectorTest, CompletesRoundWithoutTheCyclesOfADepartedMember) {
+  cluster_.add_scenario(concatenate_scenarios(make_ring(1, 2), make_ring(7, 2)));
+  ASSERT_TRUE(cluster_.run_until_delivery(ConfirmationQuery::kType, 0));
+  cluster_.pause_node(1, 10ms);
+  cluster_.run_for(5ms);
+  cluster_.change_epoch(0b0111);
+  EXPECT_TRUE(cluster_.run_until_victim_count(1, 7ms));
   expect_final_victims({kSecondWait});
 }
 
-TEST_F(DeadlockDetectorTest, StartsNoRoundUntilEveryMemberIsInTheEpoch) {
-  cluster_.pause_node(3, 500ms);
-  cluster_.change_epoch(kAllNodes);
+// Each chunk of the member's report arrives before the round would count as stalled.
+TEST_F(DeadlockDetectorTest, ProceedsWithoutAMemberThatReportsSlowlyButSteadily) {
+  cluster_.set_time_per_sent_byte(3, 700ns);
+  for (std::size_t index = 0; index < 50'000; ++index) {
+    cluster_.add_lock(make_wait(3, std::to_string(index)));
+  }
   cluster_.add_scenario(make_ring(1, 2));
-  cluster_.run_for(400ms);
-  EXPECT_THAT(cluster_.get_victims(), IsEmpty());
-  expect_final_victims({kSecondWait});
+  EXPECT_TRUE(cluster_.run_until_victim_count(1, 500ms));
 }
 
 // The cycle of transactions 1 and 3 exists only while transaction 1 waits for EX on "t". That
@@ -361,20 +376,23 @@ TEST_F(DeadlockDetectorTest, RejectsMalformedMessages) {
   EXPECT_THROW(detector.receive_message(cluster_.get_time(), 0, 127, ""), ProtocolError);
   EXPECT_THROW(detector.receive_message(cluster_.get_time(), 0, WaitQuery::kType, "x"),
                ProtocolError);
-  EXPECT_THROW(deliver_message(1, 2, CancelCommand{{1, 1}}), ProtocolError);
-  EXPECT_THROW(deliver_message(
-                   1, 0, ConfirmationQuery{{1, 1}, 0, std::vector<LockCheck>(kMaxChunkSize + 1)}),
-               ProtocolError);
+  EXPECT_THROW(deliver_message(1, 2, CancelCommand{make_round_id(1)}), ProtocolError);
+  EXPECT_THROW(
+      deliver_message(
+          1, 0, ConfirmationQuery{make_round_id(1), std::vector<LockCheck>(kMaxChunkSize + 1)}),
+      ProtocolError);
 }
 
 TEST_F(DeadlockDetectorTest, IgnoresUnexpectedReports) {
   cluster_.add_scenario(make_ring(1, 2));
   ASSERT_TRUE(cluster_.run_until_delivery(ConfirmationQuery::kType, 2));
   for (std::uint32_t number = 0; number < 10; ++number) {
-    deliver_message(0, 3, WaitReport{{1, number}, true});
-    deliver_message(0, 3, HoldReport{{1, number}, true});
-    deliver_message(0, 1, ConfirmationReport{{1, number}, 9, {{9, "name", ""}}});
-    deliver_message(0, 2, CancelReport{{1, number}, 0, true});
+    deliver_message(0, 3, WaitReport{make_round_id(number), true});
+    deliver_message(0, 3, HoldReport{make_round_id(number), true});
+    deliver_message(
+        0, 1,
+        ConfirmationReport{make_round_id(number), std::vector(9, LockTextSize{9, 9}), "name"});
+    deliver_message(0, 2, CancelReport{make_round_id(number), {{make_lock_id(kSecondWait)}}});
   }
   expect_final_victims({kSecondWait});
 }

@@ -38,26 +38,56 @@ Scenario generate_scenario() {
   return scenario;
 }
 
+// Transactions with several requests on few resources, some of which are conversions or holds.
+Scenario generate_dense_scenario() {
+  const std::size_t request_count = generate_integer(2, 5);
+  const std::array<std::vector<Mode>, 3> mode_lists{
+      {{Mode::EX}, {Mode::PR, Mode::EX}, {kAllModes.begin() + 1, kAllModes.end()}}};
+  Scenario scenario = make_dense_waits({.transaction_count = generate_integer(4, 12) * 1U,
+                                        .request_count = request_count,
+                                        .row_count = request_count * generate_integer(1, 3),
+                                        .modes = mode_lists[generate_integer(0, 2)],
+                                        .cost_count = generate_integer(1, 4) * 1U,
+                                        .seed = generate_integer(0, 1'000'000) * 1U});
+  for (int count = generate_integer(0, 1) * generate_integer(0, 8); count > 0; --count) {
+    LockSpec& lock = scenario[generate_integer(0, scenario.size() - 1)];
+    lock.held_mode = Mode::PR;
+    lock.requested_mode = count % 2 == 0 ? std::optional(Mode::EX) : std::nullopt;
+  }
+  RC_LOG() << testing::PrintToString(scenario);
+  return scenario;
+}
+
+// A low step count selects the method for large components.
+SelectionLimits generate_limits() {
+  constexpr std::array<std::uint64_t, 4> kStepCounts{0, 0, 300, 1'000'000};
+  return {kStepCounts[generate_integer(0, 3)],
+          generate_integer(0, 1) == 0 ? kTerminalCount : generate_integer(4, 24)};
+}
+
+WaitTable make_table(const Scenario& scenario) {
+  WaitTable table;
+  for (const bool is_wait : {true, false}) {
+    for (std::size_t index = 0; index < scenario.size(); ++index) {
+      const LockSpec& spec = scenario[index];
+      const LockEntry entry{{make_lock_id(index)},
+                            {{1, spec.transaction}, spec.victim_cost},
+                            std::hash<std::string>()(spec.name),
+                            spec.held_mode};
+      if (!is_wait) {
+        table.add_hold(spec.node, entry);
+      } else if (spec.requested_mode) {
+        table.add_wait(spec.node, {entry, *spec.requested_mode, index});
+      }
+    }
+  }
+  return table;
+}
+
 // The graph and the victims of a scenario, in terms of its indexes.
 class Analysis {
  public:
-  explicit Analysis(const Scenario& scenario) {
-    for (const bool is_wait : {true, false}) {
-      for (std::size_t index = 0; index < scenario.size(); ++index) {
-        const LockSpec& spec = scenario[index];
-        const LockEntry entry{{make_lock_id(index)},
-                              {{1, spec.transaction}, spec.victim_cost},
-                              std::stoul(spec.name),
-                              spec.held_mode};
-        if (!is_wait) {
-          table_.add_hold(spec.node, entry);
-        } else if (spec.requested_mode) {
-          table_.add_wait(spec.node, {entry, *spec.requested_mode, index});
-        }
-      }
-    }
-    run_task(graph_.build_edges());
-  }
+  explicit Analysis(const Scenario& scenario) : table_(make_table(scenario)) {}
 
   IndexSet list_successors(std::size_t index) const {
     IndexSet successors;
@@ -70,13 +100,15 @@ class Analysis {
   }
 
   // Returns the requests of each victim's cycle, the victim first.
-  std::vector<std::vector<std::size_t>> select_cycles(StepLimit step_limit = {}) {
-    std::vector<VertexList> cycles;
-    VictimSelector selector(graph_, runner_, step_limit);
-    run_task(selector.select_victims(cycles));
+  std::vector<std::vector<std::size_t>> select_cycles(SelectionLimits limits = {}) {
+    CycleSearch search(graph_);
+    const auto [victims, cycles] =
+        VictimSelector(graph_, search, limits).select_victims(search.find_all_components());
+    VertexList first_requests;
     std::vector<std::vector<std::size_t>> result;
     for (const VertexList& cycle : cycles) {
       verify_members_are_adjacent(cycle);
+      first_requests.push_back(cycle.front());
       result.emplace_back();
       for (const Vertex vertex : cycle) {
         if (graph_.is_request(vertex)) {
@@ -84,19 +116,14 @@ class Analysis {
         }
       }
     }
+    RC_ASSERT(std::ranges::is_permutation(victims, first_requests));
     return result;
   }
 
   std::size_t get_vertex_count() const { return graph_.get_vertex_count(); }
 
  private:
-  void run_task(Task task) {
-    for (runner_.start_task(std::move(task)); !runner_.is_finished();) {
-      runner_.run_slice();
-    }
-  }
-
-  // Confirmation relies on this: a cycle lists every lock that one of its edges needs.
+  // A cycle lists every lock that one of its edges needs.
   void verify_members_are_adjacent(const VertexList& cycle) const {
     for (std::size_t index = 0; index < cycle.size(); ++index) {
       const ReportedLock& lock = graph_.get_lock(cycle[index]);
@@ -109,7 +136,7 @@ class Analysis {
       RC_ASSERT(lock.resource_index == next_lock.resource_index);
       const bool is_next_ahead = std::pair(!next_lock.held_mode, next_lock.sequence) <
                                  std::pair(!lock.held_mode, lock.sequence);
-      RC_ASSERT((graph_.get_kind(next) != VertexKind::held_lock && is_next_ahead) ||
+      RC_ASSERT((graph_[next].kind != VertexKind::held_mode && is_next_ahead) ||
                 !are_compatible(next_lock.held_mode.value_or(Mode::NL), lock.requested_mode));
     }
   }
@@ -119,18 +146,17 @@ class Analysis {
   }
 
   void collect_successors(Vertex vertex, IndexSet& successors) const {
-    for (const Vertex target : graph_.list_targets(vertex)) {
+    for (const Vertex target : {graph_[vertex].first_target, graph_[vertex].second_target}) {
       if (graph_.is_request(target)) {
         successors.insert(get_index(target));
-      } else {
+      } else if (target != kNoIndex) {
         collect_successors(target, successors);
       }
     }
   }
 
   WaitTable table_;
-  WaitForGraph graph_{table_, runner_};
-  SliceRunner runner_;
+  WaitForGraph graph_{table_};
 };
 
 // No cycle then depends on the requested mode of a victim.
@@ -143,8 +169,17 @@ void keep_one_request_per_transaction(Scenario& scenario) {
   }
 }
 
+Scenario cancel_victims(Scenario scenario, const std::vector<std::vector<std::size_t>>& cycles) {
+  for (const auto& cycle : cycles) {
+    scenario[cycle.front()].requested_mode.reset();
+  }
+  return scenario;
+}
+
 void check_property(const std::function<void(const Scenario&)>& property) {
-  EXPECT_TRUE(rc::check([&property] { property(generate_scenario()); }));
+  EXPECT_TRUE(rc::check([&property] {
+    property(generate_integer(0, 9) == 0 ? generate_dense_scenario() : generate_scenario());
+  }));
 }
 
 TEST(DeadlockPropertyTest, GraphHasTheEdgesOfTheModelAndLinearSize) {
@@ -164,13 +199,21 @@ TEST(DeadlockPropertyTest, GraphHasTheEdgesOfTheModelAndLinearSize) {
 // The victim is then on a chordless cycle too, since the other members have no cycle of their own.
 TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideIt) {
   check_property([](const Scenario& scenario) {
-    // A low limit selects the methods for large components.
-    const StepLimit step_limit{generate_integer(0, 3) * 20U, generate_integer(0, 1) * 1000U,
-                               generate_integer(1, 8) * 1U};
-    const auto cycles = Analysis(scenario).select_cycles(step_limit);
-    RC_ASSERT(cycles.empty() == list_requests_on_cycles(scenario).empty());
+    const auto cycles = Analysis(scenario).select_cycles(generate_limits());
+    const IndexSet requests_on_cycles = list_requests_on_cycles(scenario);
+    // The cancels delete the edges of requested modes. A cancelled conversion that would have given
+    // up its mode also adds edges, which are not part of this graph.
+    Scenario remainder = cancel_victims(scenario, cycles);
     for (const std::vector<std::size_t>& cycle : cycles) {
-      IndexSet excluded_requests = list_requests_on_cycles(scenario);
+      const LockSpec& victim = scenario[cycle.front()];
+      if (!is_at_least(victim.requested_mode.value_or(Mode::NL),
+                       victim.held_mode.value_or(Mode::NL))) {
+        remainder[cycle.front()].held_mode = Mode::CR;
+      }
+    }
+    RC_ASSERT(cycles.empty() == requests_on_cycles.empty());
+    for (const std::vector<std::size_t>& cycle : cycles) {
+      IndexSet excluded_requests = requests_on_cycles;
       for (std::size_t index = 0; index < cycle.size(); ++index) {
         const std::size_t next = cycle[(index + 1) % cycle.size()];
         RC_ASSERT(list_awaited_requests(scenario, cycle[index]).contains(next));
@@ -180,7 +223,25 @@ TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideI
                   return !excluded_requests.contains(other.front());
                 }) == 1);
       excluded_requests.insert(cycle.front());
-      RC_ASSERT(list_requests_on_cycles(scenario, excluded_requests).empty());
+      RC_ASSERT(list_requests_on_cycles(remainder, excluded_requests).empty());
+    }
+  });
+}
+
+TEST(DeadlockPropertyTest, EachVictimIsTheCheapestOnACycleThatTheOtherCancelsLeave) {
+  check_property([](const Scenario& scenario) {
+    const auto cycles = Analysis(scenario).select_cycles(generate_limits());
+    for (const auto& cycle : cycles) {
+      const std::size_t victim = cycle.front();
+      Scenario remainder = cancel_victims(scenario, cycles);
+      remainder[victim] = scenario[victim];
+      IndexSet cheaper_requests;
+      for (std::size_t index = 0; index < scenario.size(); ++index) {
+        if (scenario[index].victim_cost < scenario[victim].victim_cost) {
+          cheaper_requests.insert(index);
+        }
+      }
+      RC_ASSERT(list_requests_on_cycles(remainder, cheaper_requests).contains(victim));
     }
   });
 }
@@ -189,8 +250,7 @@ TEST(DeadlockPropertyTest, VictimsBreakEveryCycleIfEachTransactionHasOneRequest)
   check_property([](Scenario scenario) {
     keep_one_request_per_transaction(scenario);
     IndexSet victims;
-    for (const auto& cycle : Analysis(scenario).select_cycles(
-             {generate_integer(0, 3) * 20U, 0, generate_integer(1, 8) * 1U})) {
+    for (const auto& cycle : Analysis(scenario).select_cycles(generate_limits())) {
       victims.insert(cycle.front());
     }
     RC_ASSERT(list_requests_on_cycles(scenario, victims).empty());
@@ -199,20 +259,23 @@ TEST(DeadlockPropertyTest, VictimsBreakEveryCycleIfEachTransactionHasOneRequest)
 
 TEST(DeadlockPropertyTest, BatchSizeDoesNotAffectTheVictims) {
   check_property([](Scenario scenario) {
-    const auto list_victims = [&scenario](std::size_t batch_size) {
+    const auto list_victims = [&scenario](Terminal terminal_count) {
       IndexSet victims;
-      for (const auto& cycle : Analysis(scenario).select_cycles({0, 0, batch_size})) {
+      for (const auto& cycle : Analysis(scenario).select_cycles({0, terminal_count})) {
         victims.insert(cycle.front());
       }
       return victims;
     };
     keep_one_request_per_transaction(scenario);
-    RC_ASSERT(list_victims(1) == list_victims(generate_integer(2, 12)));
+    RC_ASSERT(list_victims(4) == list_victims(generate_integer(5, 24)));
   });
 }
 
-TEST(DeadlockPropertyTest, RequestOnAllCyclesIsTheOnlyVictim) {
-  check_property([](const Scenario& scenario) {
+TEST(DeadlockPropertyTest, RequestOnAllCyclesIsTheOnlyVictimAtEqualCosts) {
+  check_property([](Scenario scenario) {
+    for (LockSpec& lock : scenario) {
+      lock.victim_cost = 1;
+    }
     IndexSet common_requests = list_requests_on_cycles(scenario);
     std::erase_if(common_requests, [&scenario](std::size_t index) {
       return !list_requests_on_cycles(scenario, {index}).empty();
@@ -225,16 +288,34 @@ TEST(DeadlockPropertyTest, RequestOnAllCyclesIsTheOnlyVictim) {
   });
 }
 
+// Compares each cancel with the brute-force model, at the instant at which it takes effect.
+class CheckedCluster : public FakeCluster {
+ public:
+  CheckedCluster() {
+    victim_observer = [this](std::size_t index) {
+      if (!list_requests_on_cycles(get_scenario()).contains(index)) {
+        false_victims_.insert(index);
+      }
+    };
+  }
+
+  void verify_outcome() {
+    run_for(4s);
+    RC_ASSERT(false_victims_.empty());
+    RC_ASSERT(list_requests_on_cycles(get_scenario()).empty());
+    for (NodeId node = 0; node < kScenarioNodeCount; ++node) {
+      RC_ASSERT(get_detector(node).get_next_deadline() == kNever);
+    }
+  }
+
+ private:
+  IndexSet false_victims_;
+};
+
 // Rounds overlap here: members are slow or paused, and conversion-only rounds run as well.
 TEST(DeadlockPropertyTest, ConcurrentRoundsCancelOnlyRequestsOnCyclesAndLeaveNoCycle) {
   check_property([](const Scenario& scenario) {
-    FakeCluster cluster;
-    IndexSet false_victims;
-    cluster.victim_observer = [&](std::size_t index) {
-      if (!list_requests_on_cycles(cluster.get_scenario()).contains(index)) {
-        false_victims.insert(index);
-      }
-    };
+    CheckedCluster cluster;
     cluster.add_scenario(scenario);
     for (int step = 0; step < 8; ++step) {
       const NodeId node = generate_integer(0, kScenarioNodeCount - 1);
@@ -243,10 +324,32 @@ TEST(DeadlockPropertyTest, ConcurrentRoundsCancelOnlyRequestsOnCyclesAndLeaveNoC
       cluster.pause_node(node, generate_integer(0, 2) * 40ms);
       cluster.run_for(generate_integer(0, 100) * generate_integer(0, 5) * 100us);
     }
-    cluster.run_for(4s);
-    RC_ASSERT(false_victims.empty());
-    RC_ASSERT(list_requests_on_cycles(cluster.get_scenario()).empty());
-    RC_ASSERT(cluster.get_detector(0).get_next_deadline() == kNever);
+    cluster.verify_outcome();
+  });
+}
+
+// A node is cut off while confirmations or cancels are in flight. Then the victim costs change, so
+// that a later round or term prefers other members of the same cycles.
+TEST(DeadlockPropertyTest, ConcurrentTermsCancelOnlyRequestsOnCyclesAndLeaveNoCycle) {
+  check_property([](const Scenario& scenario) {
+    CheckedCluster cluster;
+    cluster.job_duration = generate_integer(0, 2) * 5ms;
+    cluster.add_scenario(scenario);
+    for (int step = 0; step < 3; ++step) {
+      const NodeId node = generate_integer(0, kScenarioNodeCount - 1);
+      const NodeId resolver = cluster.get_resolver(node);
+      cluster.run_until_delivery(ConfirmationQuery::kType, node);
+      cluster.run_for(generate_integer(0, 3) * FakeCluster::kLinkDelay);
+      cluster.disconnect_node(node, generate_integer(0, 9) * 100ms);
+      for (std::size_t index = 0; index < scenario.size(); ++index) {
+        cluster.get_lock(index).spec.victim_cost = (scenario[index].transaction + step + 1) % 3;
+      }
+      cluster.run_for(generate_integer(0, 2) * 10ms);
+      cluster.pause_node(resolver, generate_integer(0, 1) * 600ms);
+      cluster.change_epoch(FakeCluster::kAllNodes, get_node_bit(node));
+      cluster.get_detector(node).request_immediate_round(cluster.get_time());
+    }
+    cluster.verify_outcome();
   });
 }
 

@@ -1,12 +1,31 @@
 #include "deadlock/detection_round.hpp"
 
-#include "deadlock/victim_selector.hpp"
+#include <algorithm>
 
 namespace interlock::deadlock {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A round is stalled once it has had no report for this long.
+constexpr Duration kStallTimeout = 30ms;
+// After this much waiting, reports no longer postpone that: a slow link can deliver them steadily.
+constexpr Duration kMaxTotalWaitDuration = 400ms;
+constexpr Duration kJobPollInterval = 250us;
+// The steps that a job counts for each reported lock, which lengthen the pause after the round.
+constexpr std::uint64_t kJobStepCount = kRecordStepCount;
+
+}  // namespace
+
+void RoundContext::release_analysis(SharedAnalysis analysis) const {
+  if (needs_executor(*analysis)) {
+    config.job_executor(Job([analysis = std::move(analysis)]() mutable { analysis.reset(); }));
+  }
+}
 
 DetectionRound::DetectionRound(RoundContext& context, const WaitQuery& query, NodeMask participants)
     : context_(context), id_(query.round), participants_(participants) {
-  runner_.start_task(run_round(query.is_complete));
+  runner_.start_task(run_round(query));
 }
 
 void DetectionRound::run_slice(MonotonicTime now) {
@@ -14,15 +33,34 @@ void DetectionRound::run_slice(MonotonicTime now) {
   runner_.run_slice();
 }
 
-template <typename Message>
-void DetectionRound::send_query(NodeMask nodes, const Message& message) {
-  context_.outbox.broadcast(nodes, message);
+MonotonicTime DetectionRound::get_stall_time() const {
+  if (!is_blocked()) {
+    return kNever;
+  }
+  const Duration wait_limit = std::max(kMaxTotalWaitDuration - total_wait_duration_, Duration());
+  return std::min(progress_time_, wait_start_time_ + wait_limit) + kStallTimeout;
+}
+
+void DetectionRound::remove_participants(NodeMask nodes) {
+  participants_ &= ~nodes;
+  awaited_nodes_ &= ~nodes;
+  if (has_selected_victims_) {
+    analysis_->get_plan().acknowledge_cancels(nodes);
+  }
+}
+
+template <typename Report, typename Query>
+void DetectionRound::send_query(NodeMask nodes, const Query& query) {
+  nodes &= participants_;
+  context_.outbox.broadcast(nodes, query);
   awaited_nodes_ |= nodes;
+  awaited_type_ = Report::kType;
   visit_nodes(nodes, [this](NodeId node) { ++awaited_report_counts_[node]; });
 }
 
-bool DetectionRound::accept_report(MonotonicTime now, NodeId sender, bool is_last) {
-  if (awaited_report_counts_[sender] == 0) {
+bool DetectionRound::accept_report(MonotonicTime now, NodeId sender, MessageType type,
+                                   bool is_last) {
+  if (type != awaited_type_ || (awaited_nodes_ & get_node_bit(sender)) == 0) {
     return false;
   }
   progress_time_ = now;
@@ -34,44 +72,45 @@ bool DetectionRound::accept_report(MonotonicTime now, NodeId sender, bool is_las
 
 Task DetectionRound::wait_for_reports() {
   is_waiting_ = true;
+  wait_start_time_ = progress_time_;
   while (awaited_nodes_ != 0) {
     co_await runner_.end_slice();
   }
+  total_wait_duration_ += progress_time_ - wait_start_time_;
   is_waiting_ = false;
 }
 
-Task DetectionRound::run_round(bool is_complete) {
-  co_await collect_waits(is_complete);
-  co_await collect_holds();
-  co_await graph_.build_edges();
-  std::vector<VertexList> cycles;
-  VictimSelector selector(graph_, runner_);
-  co_await selector.select_victims(cycles);
-  for (VertexList& members : cycles) {
-    co_await send_confirmations(std::move(members));
+// No report is awaited, so nothing else uses the analysis until the job has ended.
+Task DetectionRound::run_job(void (RoundAnalysis::*job)()) {
+  if (context_.needs_executor(*analysis_)) {
+    Job task(std::bind_front(job, analysis_));
+    std::future<void> result = task.get_future();
+    context_.config.job_executor(std::move(task));
+    while (result.wait_for(0s) != std::future_status::ready) {
+      run_time_ = progress_time_ + kJobPollInterval;
+      co_await runner_.end_slice();
+    }
+    result.get();
+  } else {
+    std::invoke(job, analysis_);
   }
-  co_await wait_for_reports();
+  co_await runner_.count_steps(analysis_->get_entry_count() * kJobStepCount);
 }
 
-Task DetectionRound::collect_waits(bool is_complete) {
-  send_query(participants_, WaitQuery{id_, is_complete});
+Task DetectionRound::run_round(WaitQuery query) {
+  send_query<WaitReport>(participants_, query);
   co_await wait_for_reports();
   if (filter_.get_omitted_count() != 0) {
     co_await collect_omitted_waits();
   }
-  auto chunks = std::move(wait_chunks_);
-  // The exact count keeps the tables of a small round on the heap, where they cost no system call.
-  std::size_t wait_count = 0;
-  for (const auto& chunk : chunks) {
-    wait_count += chunk.second.size();
-  }
-  table_.reserve_waits(wait_count);
-  for (auto& chunk : chunks) {
-    for (const WaitEntry& entry : chunk.second) {
-      table_.add_wait(chunk.first, entry);
-      co_await runner_.count_steps(kRecordStepCount);
-    }
-    chunk.second = PageVector<WaitEntry>();
+  co_await run_job(&RoundAnalysis::index_waits);
+  co_await collect_holds();
+  co_await run_job(&RoundAnalysis::find_locks_on_cycles);
+  has_found_cycle_ = analysis_->has_cycle();
+  if (has_found_cycle_) {
+    co_await confirm_locks();
+    co_await run_job(&RoundAnalysis::select_victims);
+    co_await cancel_victims();
   }
 }
 
@@ -79,8 +118,8 @@ Task DetectionRound::collect_omitted_waits() {
   if (OmittedWaitQuery query = filter_.make_transaction_query(id_); !query.is_empty()) {
     co_await query_omitted_waits(std::move(query));
   }
-  // No report is awaited, so wait_chunks_ does not change between slices.
-  for (const auto& chunk : wait_chunks_) {
+  // No report is awaited, so the chunks do not change between slices.
+  for (const auto& chunk : analysis_->get_wait_chunks()) {
     for (const WaitEntry& entry : chunk.second) {
       filter_.add_wait(entry);
     }
@@ -91,20 +130,28 @@ Task DetectionRound::collect_omitted_waits() {
 }
 
 Task DetectionRound::query_omitted_waits(OmittedWaitQuery query) {
-  send_query(participants_, query);
+  send_query<WaitReport>(participants_, query);
   // Includes the local member's work for the query, so that the pause accounts for it.
-  const std::uint64_t wait_count = filter_.get_omitted_count() / std::popcount(participants_);
+  const std::uint64_t wait_count =
+      filter_.get_omitted_count() / std::max(1, std::popcount(participants_));
   co_await runner_.count_steps(query.is_empty() ? 0 : wait_count * kRecordStepCount);
   co_await wait_for_reports();
 }
 
+void DetectionRound::receive_report(MonotonicTime now, NodeId sender, WaitReport report) {
+  if (accept_report(now, sender, WaitReport::kType, report.is_last)) {
+    filter_.add_report(report);
+    analysis_->add_waits(sender, std::move(report.entries));
+  }
+}
+
 Task DetectionRound::collect_holds() {
-  const PageVector<ReportedTransaction>& transactions = table_.get_transactions();
+  const PageVector<ReportedTransaction>& transactions = analysis_->get_table().get_transactions();
   HoldQuery query{id_};
   for (const ReportedTransaction& transaction : transactions) {
     query.transactions.push_back(transaction.summary.id);
     if (query.transactions.size() == kMaxChunkSize || &transaction == &transactions.back()) {
-      send_query(participants_, query);
+      send_query<HoldReport>(participants_, query);
       // Includes the local member's work for the query, so that the pause accounts for it.
       co_await runner_.count_steps(query.transactions.size() *
                                    (kRecordStepCount + std::popcount(participants_)));
@@ -112,141 +159,99 @@ Task DetectionRound::collect_holds() {
     }
   }
   co_await wait_for_reports();
-  auto chunks = std::move(hold_chunks_);
-  for (auto& chunk : chunks) {
-    for (const LockEntry& entry : chunk.second) {
-      table_.add_hold(chunk.first, entry);
-      co_await runner_.count_steps(kRecordStepCount);
-    }
-    chunk.second = PageVector<LockEntry>();
-  }
-}
-
-void DetectionRound::receive_report(MonotonicTime now, NodeId sender, WaitReport report) {
-  if (!accept_report(now, sender, report.is_last)) {
-    return;
-  }
-  filter_.add_report(report);
-  if (!report.entries.empty()) {
-    wait_chunks_.emplace_back(sender, std::move(report.entries));
-  }
 }
 
 void DetectionRound::receive_report(MonotonicTime now, NodeId sender, HoldReport report) {
-  if (accept_report(now, sender, report.is_last) && !report.entries.empty()) {
-    hold_chunks_.emplace_back(sender, std::move(report.entries));
+  if (accept_report(now, sender, HoldReport::kType, report.is_last)) {
+    analysis_->add_holds(sender, std::move(report.entries));
   }
 }
 
-Task DetectionRound::send_confirmations(VertexList members) {
-  const auto cycle_index = static_cast<std::uint32_t>(cycles_.size());
-  Cycle& cycle = cycles_.emplace_back();
-  cycle.members = std::move(members);
-  cycle.unconfirmed_count = cycle.members.size();
-  cycle.texts.resize(cycle.members.size());
-  for (std::size_t begin = 0; begin < cycle.members.size(); begin += kMaxChunkSize) {
-    const std::size_t end = std::min(begin + kMaxChunkSize, cycle.members.size());
-    NodeMask nodes = 0;
-    for (std::size_t index = begin; index < end; ++index) {
-      nodes |= get_node_bit(graph_.get_lock(cycle.members[index]).node);
-    }
-    visit_nodes(nodes, [&](NodeId node) {
-      ConfirmationQuery query{id_, cycle_index};
-      for (std::uint32_t index = begin; index < end; ++index) {
-        const Vertex member = cycle.members[index];
-        if (graph_.get_lock(member).node == node) {
-          query.checks.push_back({index, graph_.get_lock(member).lock,
-                                  graph_.get_kind(member) != VertexKind::held_lock});
-        }
+Task DetectionRound::send_chunks(const LocksByNode& locks, ChunkSender send_chunk) {
+  NodeMask remaining_nodes = participants_;
+  for (std::size_t offset = 0; remaining_nodes != 0; offset += kMaxChunkSize) {
+    for (NodeId node = 0; node < kMaxNodeCount; ++node) {
+      if (offset >= locks[node].size()) {
+        remaining_nodes &= ~get_node_bit(node);
+        continue;
       }
-      send_query(get_node_bit(node), query);
-    });
-    // Includes the work for the replies, which are processed on arrival.
-    co_await runner_.count_steps((end - begin) * 2 * kRecordStepCount +
-                                 std::popcount(nodes) * 2 * kRecordStepCount);
-  }
-}
-
-void DetectionRound::receive_report(MonotonicTime now, NodeId sender,
-                                    const ConfirmationReport& report) {
-  if (report.cycle_index >= cycles_.size() || !accept_report(now, sender, true)) {
-    return;
-  }
-  Cycle& cycle = cycles_[report.cycle_index];
-  for (const LockText& text : report.unchanged_locks) {
-    // A name is never empty, so an empty name marks an unconfirmed member.
-    if (text.member_index >= cycle.texts.size() || text.name.empty() ||
-        !cycle.texts[text.member_index].name.empty()) {
-      continue;
-    }
-    cycle.texts[text.member_index] = {std::string(text.name), std::string(text.label)};
-    if (--cycle.unconfirmed_count == 0) {
-      cancel_victim(report.cycle_index);
+      const std::size_t size = std::min(kMaxChunkSize, locks[node].size() - offset);
+      (this->*send_chunk)(node, LockSpan(locks[node]).subspan(offset, size));
+      // Includes the work for the reply, which is processed on arrival.
+      co_await runner_.count_steps(size * kRecordStepCount);
     }
   }
 }
 
-void DetectionRound::cancel_victim(std::uint32_t cycle_index) {
-  Cycle& cycle = cycles_[cycle_index];
-  if (has_matching_names(cycle) &&
-      context_.victims.begin_cancel(list_needed_requests(cycle), context_.latest_round_number)) {
-    const ReportedLock& victim = graph_.get_lock(cycle.members.front());
-    cycle.is_cancel_in_flight = true;
-    send_query(get_node_bit(victim.node), CancelCommand{id_, cycle_index, victim.lock});
+Task DetectionRound::confirm_locks() {
+  co_await send_chunks(analysis_->get_locks_on_cycles(), &DetectionRound::send_confirmation_query);
+  co_await wait_for_reports();
+  co_await context_.victims.exclude_registered_victims(runner_, *analysis_);
+  visit_nodes(~participants_, [this](NodeId node) { analysis_->discard_confirmations(node); });
+}
+
+void DetectionRound::send_confirmation_query(NodeId node, LockSpan locks) {
+  ConfirmationQuery query{id_};
+  query.checks.reserve(locks.size());
+  for (const std::uint32_t index : locks) {
+    query.checks.push_back(analysis_->make_check(index));
+  }
+  send_query<ConfirmationReport>(get_node_bit(node), query);
+}
+
+void DetectionRound::receive_report(MonotonicTime now, NodeId sender, ConfirmationReport report) {
+  if (accept_report(now, sender, ConfirmationReport::kType, true)) {
+    analysis_->add_confirmation(sender, std::move(report));
   }
 }
 
-// The member that follows a request is on the same resource, unless two names had one hash.
-bool DetectionRound::has_matching_names(const Cycle& cycle) const {
-  for (std::size_t index = 0; index < cycle.members.size(); ++index) {
-    if (graph_.is_request(cycle.members[index]) &&
-        cycle.texts[index].name != cycle.texts[(index + 1) % cycle.members.size()].name) {
-      return false;
-    }
-  }
-  return true;
+Task DetectionRound::cancel_victims() {
+  has_selected_victims_ = true;
+  analysis_->get_plan().acknowledge_cancels(~participants_);
+  co_await context_.victims.register_victims(runner_, analysis_);
+  co_await send_chunks(analysis_->get_victims(), &DetectionRound::send_cancel_command);
+  co_await wait_for_reports();
+  context_.victims.finish_cancels(analysis_, context_.latest_round_number);
 }
 
-std::vector<RequestKey> DetectionRound::list_needed_requests(const Cycle& cycle) const {
-  std::vector<RequestKey> requests;
-  for (const Vertex member : cycle.members) {
-    if (graph_.get_kind(member) != VertexKind::held_lock) {
-      const ReportedLock& lock = graph_.get_lock(member);
-      requests.emplace_back(lock.node, lock.lock.lock, lock.lock.version);
+void DetectionRound::send_cancel_command(NodeId node, LockSpan victims) {
+  CancelCommand command{id_, context_.nodes_in_term};
+  command.victims.reserve(victims.size());
+  for (const Vertex victim : victims) {
+    if (analysis_->get_plan().is_victim(victim)) {
+      command.victims.push_back(analysis_->get_table().get_locks()[victim].lock);
     }
   }
-  return requests;
+  send_query<CancelReport>(get_node_bit(node), command);
 }
 
 void DetectionRound::receive_report(MonotonicTime now, NodeId sender, const CancelReport& report) {
-  if (report.cycle_index >= cycles_.size() || !cycles_[report.cycle_index].is_cancel_in_flight ||
-      !accept_report(now, sender, true)) {
+  if (!accept_report(now, sender, CancelReport::kType, true)) {
     return;
   }
-  Cycle& cycle = cycles_[report.cycle_index];
-  context_.victims.end_cancel(list_needed_requests(cycle));
-  if (report.is_cancelled) {
-    record_deadlock(now, cycle);
-  }
-  cycle = Cycle();
-}
-
-void DetectionRound::record_deadlock(MonotonicTime now, Cycle& cycle) {
-  DeadlockReport report{WallTime(now.time_since_epoch() + context_.wall_clock_offset)};
-  for (std::size_t index = 0; index < cycle.members.size(); ++index) {
-    const Vertex member = cycle.members[index];
-    if (graph_.is_request(member)) {
-      const ReportedLock& lock = graph_.get_lock(member);
-      MemberText& text = cycle.texts[index];
-      report.cycle.push_back({lock.node, graph_.get_transaction(member).summary.id,
-                              std::move(text.label), std::move(text.name), lock.held_mode,
-                              lock.requested_mode});
+  const WaitTable& table = analysis_->get_table();
+  for (const LockVersion lock : report.uncancelled_victims) {
+    if (const Vertex victim = table.find_lock({lock, sender}); victim < table.get_wait_count()) {
+      analysis_->get_plan().drop_victim(victim);
     }
   }
-  if (context_.recent_deadlocks.size() == kMaxRecentDeadlockCount) {
-    context_.recent_deadlocks.pop_front();
+  if (++cancel_report_counts_[sender] * kMaxChunkSize >= analysis_->get_victims()[sender].size()) {
+    analysis_->get_plan().acknowledge_cancels(get_node_bit(sender));
+    record_deadlocks(now, sender);
   }
-  context_.recent_deadlocks.push_back(std::move(report));
+}
+
+void DetectionRound::record_deadlocks(MonotonicTime now, NodeId victim_node) {
+  const WallTime time(now.time_since_epoch() + context_.config.wall_clock_offset);
+  for (VictimCycle& cycle : analysis_->get_victim_cycles()) {
+    if (analysis_->get_table().get_locks()[cycle.victim_index].node == victim_node &&
+        analysis_->get_plan().is_victim(cycle.victim_index)) {
+      if (context_.recent_deadlocks.size() == kMaxRecentDeadlockCount) {
+        context_.recent_deadlocks.pop_front();
+      }
+      context_.recent_deadlocks.push_back({time, std::move(cycle.participants)});
+    }
+  }
 }
 
 }  // namespace interlock::deadlock

@@ -1,18 +1,16 @@
-// One round of the resolver: collect waits, collect holds, select victims, confirm, cancel.
+// One round of the resolver: collect waits, collect holds, confirm, select victims, cancel.
 //
-// Every report precedes every confirmation. So a cycle whose locks are all confirmed unchanged
-// existed when its first confirmation was sent. Cycles are confirmed independently of each other.
-// A round has no timeout: it waits for its participants until its owner destroys it.
+// Every report precedes every confirmation. So all locks that are confirmed unchanged existed
+// together when the first confirmation was sent, and each cycle among them is real.
+// A round has no timeout: it waits for its participants until they depart or the term ends.
 #pragma once
 
 #include <array>
 #include <deque>
-#include <vector>
 
-#include "deadlock/deadlock_report.hpp"
+#include "deadlock/detector_config.hpp"
 #include "deadlock/omitted_wait_filter.hpp"
 #include "deadlock/victim_registry.hpp"
-#include "deadlock/wait_for_graph.hpp"
 #include "protocol/outbox.hpp"
 
 namespace interlock::deadlock {
@@ -21,9 +19,16 @@ namespace interlock::deadlock {
 struct RoundContext {
   Outbox& outbox;
   std::deque<DeadlockReport>& recent_deadlocks;
-  Duration wall_clock_offset{};
+  const DetectorConfig& config;
   VictimRegistry victims;
   std::uint32_t latest_round_number = 0;
+  NodeMask nodes_in_term = 0;  // The members that have sent a message in this term.
+
+  bool needs_executor(const RoundAnalysis& analysis) const {
+    return analysis.get_entry_count() > config.max_inline_lock_count;
+  }
+  // Freeing a large analysis takes milliseconds, so a job does it.
+  void release_analysis(SharedAnalysis analysis) const;
 };
 
 class DetectionRound {
@@ -33,62 +38,63 @@ class DetectionRound {
   // These ignore a report that the round does not expect.
   void receive_report(MonotonicTime now, NodeId sender, WaitReport report);
   void receive_report(MonotonicTime now, NodeId sender, HoldReport report);
-  void receive_report(MonotonicTime now, NodeId sender, const ConfirmationReport& report);
+  void receive_report(MonotonicTime now, NodeId sender, ConfirmationReport report);
   void receive_report(MonotonicTime now, NodeId sender, const CancelReport& report);
+  void remove_participants(NodeMask nodes);
 
-  bool is_runnable() const { return !is_waiting_ || awaited_nodes_ == 0; }
+  // When run_slice() is next due. kNever while the round waits for reports.
+  MonotonicTime get_run_time() const { return is_blocked() ? kNever : run_time_; }
   void run_slice(MonotonicTime now);
   bool is_finished() const { return runner_.is_finished(); }
+  // Needs is_finished().
+  SharedAnalysis take_analysis() { return std::move(analysis_); }
 
   std::uint32_t get_number() const { return id_.number; }
   NodeMask get_participants() const { return participants_; }
   NodeMask get_awaited_nodes() const { return awaited_nodes_; }
-  // When the round last ran or received a report.
-  MonotonicTime get_progress_time() const { return progress_time_; }
+  // From this time on, the nodes that the round awaits count as late.
+  MonotonicTime get_stall_time() const;
   std::uint64_t get_step_count() const { return runner_.get_step_count(); }
-  bool has_found_cycle() const { return !cycles_.empty(); }
+  bool has_found_cycle() const { return has_found_cycle_; }
 
  private:
-  struct MemberText {
-    std::string name;
-    std::string label;
-  };
+  using LockSpan = std::span<const std::uint32_t>;
+  using ChunkSender = void (DetectionRound::*)(NodeId, LockSpan);
 
-  struct Cycle {
-    VertexList members;  // The victim is the first.
-    std::vector<MemberText> texts;
-    std::size_t unconfirmed_count = 0;
-    bool is_cancel_in_flight = false;
-  };
-
-  Task run_round(bool is_complete);
-  Task collect_waits(bool is_complete);
+  bool is_blocked() const { return is_waiting_ && awaited_nodes_ != 0; }
+  Task run_round(WaitQuery query);
   Task collect_omitted_waits();
   Task query_omitted_waits(OmittedWaitQuery query);
   Task collect_holds();
-  Task send_confirmations(VertexList members);
+  Task confirm_locks();
+  Task cancel_victims();
+  Task run_job(void (RoundAnalysis::*job)());
+  // Sends one chunk to each node in turn.
+  Task send_chunks(const LocksByNode& locks, ChunkSender send_chunk);
+  void send_confirmation_query(NodeId node, LockSpan locks);
+  void send_cancel_command(NodeId node, LockSpan victims);
+  template <typename Report, typename Query>
+  void send_query(NodeMask nodes, const Query& query);
   Task wait_for_reports();
-  template <typename Message>
-  void send_query(NodeMask nodes, const Message& message);
-  bool accept_report(MonotonicTime now, NodeId sender, bool is_last);
-  void cancel_victim(std::uint32_t cycle_index);
-  bool has_matching_names(const Cycle& cycle) const;
-  std::vector<RequestKey> list_needed_requests(const Cycle& cycle) const;
-  void record_deadlock(MonotonicTime now, Cycle& cycle);
+  bool accept_report(MonotonicTime now, NodeId sender, MessageType type, bool is_last);
+  void record_deadlocks(MonotonicTime now, NodeId victim_node);
 
   RoundContext& context_;
   RoundId id_;
   NodeMask participants_;
-  MonotonicTime progress_time_;
+  MonotonicTime progress_time_;  // When the round last ran or received a report.
+  MonotonicTime run_time_ = MonotonicTime::min();
   bool is_waiting_ = false;
+  MonotonicTime wait_start_time_;
+  Duration total_wait_duration_{};  // Before wait_start_time_.
   NodeMask awaited_nodes_ = 0;
+  MessageType awaited_type_ = 0;
   std::array<std::uint32_t, kMaxNodeCount> awaited_report_counts_{};
-  std::vector<std::pair<NodeId, PageVector<WaitEntry>>> wait_chunks_;
-  std::vector<std::pair<NodeId, PageVector<LockEntry>>> hold_chunks_;
+  std::array<std::uint32_t, kMaxNodeCount> cancel_report_counts_{};
+  bool has_found_cycle_ = false;
+  bool has_selected_victims_ = false;
   OmittedWaitFilter filter_;
-  WaitTable table_;
-  WaitForGraph graph_{table_, runner_};
-  std::deque<Cycle> cycles_;
+  SharedAnalysis analysis_ = std::make_shared<RoundAnalysis>();
   SliceRunner runner_;
 };
 

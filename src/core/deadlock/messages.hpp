@@ -2,21 +2,36 @@
 #pragma once
 
 #include <optional>
-#include <string_view>
+#include <string>
+#include <tuple>
 #include <vector>
 
+#include "base/member_id.hpp"
 #include "base/page_allocator.hpp"
 #include "deadlock/wait_source.hpp"
 #include "protocol/frame.hpp"
 
 namespace interlock::deadlock {
 
-// The most elements in one message. The largest element is a LockText, of 518 bytes.
+// The most elements in one message. The largest element is a lock's name and label, of 514 bytes.
 inline constexpr std::size_t kMaxChunkSize = 256;
 
-// Starts every message. `number` is 0 in a message that belongs to no round.
+// The period in which one member is the resolver. Each member follows the latest term it knows.
+struct Term {
+  std::uint32_t epoch = 0;   // In which it began. 0 stands for no term.
+  std::uint32_t number = 0;  // Within `epoch`.
+  MemberId resolver = MemberId::none;
+
+  bool operator==(const Term&) const = default;
+  // Of two simultaneous terms, that of the older member is later.
+  bool is_later_than(const Term& other) const {
+    return std::tie(epoch, number, other.resolver) > std::tie(other.epoch, other.number, resolver);
+  }
+};
+
+// Starts every message of a round. `number` is 0 in a request for one.
 struct RoundId {
-  std::uint32_t epoch = 0;
+  Term term;
   std::uint32_t number = 0;
   bool is_conversion_only = false;  // The round ignores queued new requests.
 };
@@ -48,7 +63,6 @@ struct WaitEntry {
 // connection, so a round that a recipient then requests finds that recipient's conversion.
 struct ConversionAlert {
   static constexpr MessageType kType = kFirstDeadlockMessageType;
-  RoundId round;
 };
 
 // Member to resolver. A round with all members starts after each of these.
@@ -60,7 +74,9 @@ struct RoundRequest {
 struct WaitQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 2;
   RoundId round;
-  bool is_complete = false;  // The round covers every wait of every member.
+  bool is_complete = false;               // The round covers every wait of every member.
+  std::uint32_t oldest_round_number = 0;  // All earlier rounds have ended.
+  NodeMask nodes_in_term = 0;             // The members that are known to follow the term.
 };
 
 struct WaitReport {
@@ -106,44 +122,75 @@ struct HoldReport {
 };
 
 struct LockCheck {
-  std::uint32_t member_index = 0;  // The lock's index in its cycle.
   LockVersion lock;
   bool must_be_queued = false;
+  // The nodes on which the round may cancel a victim whose cycle needs this request.
+  NodeMask victim_nodes = 0;
 };
 
 struct ConfirmationQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 6;
   RoundId round;
-  std::uint32_t cycle_index = 0;
   std::vector<LockCheck> checks;
 };
 
-struct LockText {
-  std::uint32_t member_index = 0;
-  std::string_view name;
-  std::string_view label;
+struct LockTextSize {
+  std::uint16_t name_size = 0;  // 0 if the lock has changed.
+  std::uint16_t label_size = 0;
 };
 
-// Lists the locks of the query that are unchanged.
+// A member answers the queries of one round in their order.
 struct ConfirmationReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 7;
   RoundId round;
-  std::uint32_t cycle_index = 0;
-  std::vector<LockText> unchanged_locks;
+  std::vector<LockTextSize> sizes;  // One per check.
+  std::string text;                 // The name and the label of each unchanged lock.
 };
 
 struct CancelCommand {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 8;
   RoundId round;
-  std::uint32_t cycle_index = 0;
-  LockVersion victim;
+  NodeMask nodes_in_term = 0;
+  std::vector<LockVersion> victims;
 };
 
 struct CancelReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 9;
   RoundId round;
-  std::uint32_t cycle_index = 0;
-  bool is_cancelled = false;
+  std::vector<LockVersion> uncancelled_victims;
+};
+
+// The remaining messages elect the resolver.
+
+// From a new resolver to every member, and from every member to a new member.
+struct TermNotice {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 11;
+  Term term;
+};
+
+struct ResolverProbe {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 12;
+  Term term;
+};
+
+struct ResolverProbeReply {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 13;
+  Term term;
+  bool is_idle = false;  // No round is running or needed.
+};
+
+// From a member whose probe is overdue to the other members.
+struct VoteRequest {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 14;
+  Term term;
+  std::uint32_t attempt_number = 0;
+};
+
+// Sent only by a member that also finds the resolver of `term` slow.
+struct Vote {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 15;
+  Term term;
+  std::uint32_t attempt_number = 0;
 };
 
 }  // namespace interlock::deadlock

@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A round that has made no progress for this long is stalled, and the nodes it awaits are late.
-constexpr Duration kStallTimeout = 30ms;
 constexpr std::size_t kMaxConcurrentRoundCount = 8;
 
 // The pause after a round. It keeps detection to about a tenth of the resolver's time.
@@ -16,14 +14,25 @@ constexpr Duration kPausePerStep = 100ns;
 constexpr Duration kMinGeneralPause = 10ms;
 constexpr Duration kMaxPause = 200ms;
 
-MonotonicTime get_stall_time(const DetectionRound& round) {
-  return round.is_runnable() ? kNever : round.get_progress_time() + kStallTimeout;
-}
-
 }  // namespace
 
+void Resolver::set_members(MonotonicTime now, NodeMask members, NodeMask departed_nodes) {
+  members_ = members;
+  context_.nodes_in_term &= ~departed_nodes;
+  for (Schedule& schedule : schedules_) {
+    for (ScheduledRound& scheduled : schedule.rounds) {
+      scheduled.round->remove_participants(departed_nodes);
+    }
+  }
+  update_deadline(now);
+}
+
+bool Resolver::is_idle() const {
+  return deadline_ == kNever && schedules_[0].rounds.empty() && schedules_[1].rounds.empty();
+}
+
 void Resolver::receive_request(MonotonicTime now, NodeId sender, const RoundRequest& request) {
-  nodes_in_epoch_ |= get_node_bit(sender);
+  context_.nodes_in_term |= get_node_bit(sender);
   request_round(get_schedule(request.round));
   update_deadline(now);
 }
@@ -51,14 +60,13 @@ void Resolver::advance_time(MonotonicTime now) {
 }
 
 NodeMask Resolver::select_participants(MonotonicTime now, const Schedule& schedule) const {
-  // A member that is still in an earlier epoch may yet apply a cancel of that epoch's resolver.
-  if (nodes_in_epoch_ != members_ || schedule.rounds.size() == kMaxConcurrentRoundCount) {
+  if (schedule.rounds.size() == kMaxConcurrentRoundCount) {
     return 0;
   }
   NodeMask late_nodes = 0;
   bool has_round_with_all_members = false;
   for (const ScheduledRound& scheduled : schedule.rounds) {
-    if (now < get_stall_time(*scheduled.round)) {
+    if (now < scheduled.round->get_stall_time()) {
       return 0;
     }
     late_nodes |= scheduled.round->get_awaited_nodes();
@@ -72,15 +80,18 @@ NodeMask Resolver::select_participants(MonotonicTime now, const Schedule& schedu
 }
 
 void Resolver::start_round(Schedule& schedule, NodeMask participants) {
-  const WaitQuery query{{epoch_, ++context_.latest_round_number, schedule.is_conversion_only},
-                        participants == members_ && !schedule.is_conversion_only};
+  const std::uint32_t oldest_round_number = get_oldest_round_number();
+  const WaitQuery query{{term_, ++context_.latest_round_number, schedule.is_conversion_only},
+                        participants == members_ && !schedule.is_conversion_only,
+                        oldest_round_number,
+                        context_.nodes_in_term};
   schedule.rounds.push_back({std::make_unique<DetectionRound>(context_, query, participants)});
 }
 
 void Resolver::run_slice(MonotonicTime now, Schedule& schedule) {
   for (std::size_t index = 0; index < schedule.rounds.size(); ++index) {
     DetectionRound& round = *schedule.rounds[index].round;
-    if (round.is_runnable()) {
+    if (round.get_run_time() <= now) {
       round.run_slice(now);
       if (round.is_finished()) {
         finish_round(now, schedule, index);
@@ -91,8 +102,7 @@ void Resolver::run_slice(MonotonicTime now, Schedule& schedule) {
 }
 
 void Resolver::finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index) {
-  const ScheduledRound finished = std::move(schedule.rounds[round_index]);
-  schedule.rounds.erase(schedule.rounds.begin() + round_index);
+  const ScheduledRound& finished = schedule.rounds[round_index];
   if (finished.round->has_found_cycle()) {
     // A failed confirmation or a cancel may have left or closed another cycle.
     request_round(schedule);
@@ -104,22 +114,30 @@ void Resolver::finish_round(MonotonicTime now, Schedule& schedule, std::size_t r
   const Duration min_pause = schedule.is_conversion_only ? Duration::zero() : kMinGeneralPause;
   schedule.earliest_start_time = now + std::clamp(pause, min_pause, kMaxPause);
 
-  std::uint32_t oldest_round_number = UINT32_MAX;
+  context_.release_analysis(finished.round->take_analysis());
+  schedule.rounds.erase(schedule.rounds.begin() + round_index);
+  for (SharedAnalysis& analysis :
+       context_.victims.take_expired_analyses(get_oldest_round_number())) {
+    context_.release_analysis(std::move(analysis));
+  }
+}
+
+std::uint32_t Resolver::get_oldest_round_number() const {
+  std::uint32_t oldest_round_number = context_.latest_round_number + 1;
   for (const Schedule& other : schedules_) {
     if (!other.rounds.empty()) {
       oldest_round_number = std::min(oldest_round_number, other.rounds.front().round->get_number());
     }
   }
-  context_.victims.expire_victims(oldest_round_number);
+  return oldest_round_number;
 }
 
 void Resolver::update_deadline(MonotonicTime now) {
   deadline_ = kNever;
   for (const Schedule& schedule : schedules_) {
     for (const ScheduledRound& scheduled : schedule.rounds) {
-      if (scheduled.round->is_runnable()) {
-        deadline_ = now;
-      } else if (const MonotonicTime time = get_stall_time(*scheduled.round); time > now) {
+      deadline_ = std::min(deadline_, std::max(now, scheduled.round->get_run_time()));
+      if (const MonotonicTime time = scheduled.round->get_stall_time(); time > now) {
         deadline_ = std::min(deadline_, time);
       }
     }

@@ -1,4 +1,4 @@
-// Decides when rounds start and which members take part, on the oldest member, for one epoch.
+// Decides when rounds start and which members take part, for one term.
 //
 // Conversion-only rounds and general rounds are scheduled independently, so a large general round
 // never delays a conversion deadlock. Each kind runs one round at a time, with a pause after it
@@ -17,13 +17,16 @@ namespace interlock::deadlock {
 
 class Resolver {
  public:
-  Resolver(RoundContext context, std::uint32_t epoch, NodeMask members)
-      : context_(std::move(context)), epoch_(epoch), members_(members) {}
+  Resolver(RoundContext context, Term term, NodeMask members)
+      : context_(std::move(context)), term_(term), members_(members) {}
 
+  // The rounds in progress continue without `departed_nodes`, which may also have joined again.
+  void set_members(MonotonicTime now, NodeMask members, NodeMask departed_nodes);
   void receive_request(MonotonicTime now, NodeId sender, const RoundRequest& request);
 
   template <typename Report>
   void receive_report(MonotonicTime now, NodeId sender, Report report) {
+    context_.nodes_in_term |= get_node_bit(sender);
     for (const ScheduledRound& scheduled : get_schedule(report.round).rounds) {
       if (scheduled.round->get_number() == report.round.number) {
         scheduled.round->receive_report(now, sender, std::move(report));
@@ -35,6 +38,7 @@ class Resolver {
 
   void advance_time(MonotonicTime now);
   MonotonicTime get_next_deadline() const { return deadline_; }
+  bool is_idle() const;
 
  private:
   struct ScheduledRound {
@@ -58,11 +62,12 @@ class Resolver {
   void run_slice(MonotonicTime now, Schedule& schedule);
   void finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index);
   void update_deadline(MonotonicTime now);
+  // Returns the number of the oldest round in progress, or else of the next round.
+  std::uint32_t get_oldest_round_number() const;
 
   RoundContext context_;
-  std::uint32_t epoch_;
+  Term term_;
   NodeMask members_;
-  NodeMask nodes_in_epoch_ = 0;  // The members that have sent a request in this epoch.
   std::array<Schedule, 2> schedules_{Schedule{true}, Schedule{false}};
   MonotonicTime deadline_ = kNever;
 };

@@ -1,11 +1,9 @@
 // Coroutines that divide a long computation into slices of bounded work. Not thread-safe.
 #pragma once
 
-#include <algorithm>
 #include <coroutine>
 #include <cstdint>
 #include <utility>
-#include <vector>
 
 namespace interlock::deadlock {
 
@@ -56,8 +54,7 @@ class [[nodiscard]] Task {
   std::coroutine_handle<promise_type> handle_;
 };
 
-// Work is counted in steps, not in time, so that a run is deterministic. A step is about one
-// traversal of a graph edge.
+// Work is counted in steps, not in time, so that a run is deterministic. A step is about 10 ns.
 inline constexpr std::uint64_t kSliceStepCount = 8192;
 // The steps for one lock or transaction that is looked up, encoded or inserted in a hash table.
 inline constexpr std::uint64_t kRecordStepCount = 16;
@@ -105,27 +102,5 @@ class SliceRunner {
   std::uint64_t step_count_ = 0;
   std::uint64_t slice_end_ = 0;
 };
-
-// Merge sort. Stable, and suspends between elements.
-template <typename Element, typename Allocator, typename Less>
-Task sort_in_slices(SliceRunner& runner, std::vector<Element, Allocator>& elements, Less less) {
-  const std::size_t size = elements.size();
-  std::vector<Element, Allocator> merged;
-  for (std::size_t width = 1; width < size; width *= 2) {
-    merged.clear();
-    merged.reserve(size);
-    for (std::size_t begin = 0; begin < size; begin += 2 * width) {
-      const std::size_t middle = std::min(begin + width, size);
-      const std::size_t end = std::min(middle + width, size);
-      for (std::size_t left = begin, right = middle; left < middle || right < end;) {
-        const bool is_right_next =
-            left == middle || (right < end && less(elements[right], elements[left]));
-        merged.push_back(elements[is_right_next ? right++ : left++]);
-        co_await runner.count_steps();
-      }
-    }
-    elements.swap(merged);
-  }
-}
 
 }  // namespace interlock::deadlock

@@ -48,8 +48,14 @@ TEST(VictimRulesTest, PrefersLowestCostToFewestLocks) {
               ElementsAre(2));
 }
 
-TEST(VictimRulesTest, PrefersLaterConverterToLowestCost) {
-  EXPECT_THAT(resolve_scenario(set_victim_cost(make_converter_group(1, 2), 2, 7)), ElementsAre(2));
+TEST(VictimRulesTest, PrefersLowestCostToLaterConverter) {
+  EXPECT_THAT(resolve_scenario(set_victim_cost(make_converter_group(1, 2), 2, 7)), ElementsAre(1));
+}
+
+TEST(VictimRulesTest, PrefersLaterConverterToFewestLocks) {
+  EXPECT_THAT(
+      resolve_scenario(concatenate_scenarios(make_converter_group(1, 2), {make_hold(2, "a")})),
+      ElementsAre(2));
 }
 
 TEST(VictimRulesTest, PrefersCommonRequestToLaterConverter) {
@@ -58,10 +64,11 @@ TEST(VictimRulesTest, PrefersCommonRequestToLaterConverter) {
               ElementsAre(1));
 }
 
-TEST(VictimRulesTest, PrefersCommonRequestToLowestCost) {
+TEST(VictimRulesTest, PrefersCommonRequestOnlyAtTheLowestCost) {
   const Scenario scenario{make_hold(1, "a"), make_hold(2, "b", PR), make_hold(3, "b", PR),
                           make_wait(2, "a"), make_wait(3, "a"),     make_wait(1, "b")};
-  EXPECT_THAT(resolve_scenario(set_victim_cost(scenario, 1, 7)), ElementsAre(1));
+  EXPECT_THAT(resolve_scenario(scenario), ElementsAre(1));
+  EXPECT_THAT(resolve_scenario(set_victim_cost(scenario, 1, 7)), ElementsAre(2, 3));
 }
 
 // Transactions 1 and 4 each wait for two readers of their own, and for a reader of the other's.
@@ -71,8 +78,10 @@ TEST(VictimRulesTest, TakesOneCommonRequestFromEachGroupOfCycles) {
                           make_hold(2, "d", PR), make_hold(5, "b", PR), make_wait(2, "a"),
                           make_wait(3, "a"),     make_wait(5, "c"),     make_wait(6, "c"),
                           make_wait(1, "b"),     make_wait(4, "d")};
-  EXPECT_THAT(resolve_scenario(set_victim_cost(set_victim_cost(scenario, 1, 7), 4, 7)),
-              ElementsAre(1, 4));
+  // By the other rules, transactions 1 and 4 are the last choices.
+  const Scenario other_locks{make_hold(1, "w"), make_hold(1, "x"), make_hold(4, "y"),
+                             make_hold(4, "z")};
+  EXPECT_THAT(resolve_scenario(concatenate_scenarios(scenario, other_locks)), ElementsAre(1, 4));
 }
 
 TEST(VictimRulesTest, FindsDeadlockThatOnlyConversionOrderShows) {
@@ -126,6 +135,18 @@ TEST(VictimRulesTest, KeepsOnlyTheEarliestOfAConverterGroup) {
   EXPECT_THAT(resolve_scenario(make_converter_group(1, 8)), ElementsAre(2, 3, 4, 5, 6, 7, 8));
 }
 
+TEST(VictimRulesTest, KeepsOnlyTheEarliestOfTheCostliestConverters) {
+  for (const std::size_t count : {8, 5000}) {
+    Scenario scenario = make_converter_group(1, count);
+    for (LockSpec& lock : scenario) {
+      lock.victim_cost = std::min(lock.transaction, count - 2);
+    }
+    const std::vector<std::uint64_t> victims = resolve_scenario(scenario);
+    EXPECT_EQ(victims.size(), count - 1);
+    EXPECT_THAT(victims, ::testing::Not(::testing::Contains(count - 2)));
+  }
+}
+
 TEST(VictimRulesTest, ResolvesCycleOf1000Transactions) {
   EXPECT_THAT(resolve_scenario(make_ring(1, 1000)), ElementsAre(1000));
 }
@@ -168,6 +189,18 @@ TEST(VictimRulesTest, Resolves40000RandomWaitsInBoundedSteps) {
   EXPECT_EQ(cluster.get_detector(0).get_next_deadline(), kNever);
   EXPECT_GT(cluster.get_victims().size(), 5000);
   EXPECT_LT(cluster.get_slice_count(0), 10'000);
+}
+
+// The second round only finds that no cycle remains.
+TEST(VictimRulesTest, ResolvesDenseWaitsInOneRound) {
+  for (const DenseShape& shape : {DenseShape{4000, 4, 100}, DenseShape{8, 1500, 1500}}) {
+    FakeCluster cluster;
+    const std::size_t round_count = cluster.get_delivery_count(WaitQuery::kType, 0);
+    cluster.add_scenario(make_dense_waits(shape));
+    cluster.run_for(std::chrono::seconds(2));
+    EXPECT_GT(cluster.get_victims().size(), cluster.get_scenario().size() / 3);
+    EXPECT_EQ(cluster.get_delivery_count(WaitQuery::kType, 0) - round_count, 2);
+  }
 }
 
 }  // namespace

@@ -2,225 +2,341 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
+
+#include "base/check.hpp"
+#include "deadlock/bulk_selector.hpp"
+#include "deadlock/deadlock_report.hpp"
 
 namespace interlock::deadlock {
 namespace {
 
 // The most requests of one cycle that remove_preferred_request() examines.
 constexpr std::size_t kMaxOverlapTestCount = 16;
-// Bounds StepLimit in the largest components, where one search already takes milliseconds.
-constexpr std::uint64_t kMaxStepLimit = 2'000'000;
+// The vertices that trace_some_cycles() may visit, after the first cycle.
+constexpr std::uint64_t kMaxTraceStepCount = 1'000'000;
+
+bool is_cheaper(const TransactionEntry& left, const TransactionEntry& right) {
+  // The last two elements are exchanged between the tuples, so the higher value is cheaper.
+  return std::tie(left.victim_cost, left.lock_count, right.first_request_time, right.id) <
+         std::tie(right.victim_cost, right.lock_count, left.first_request_time, left.id);
+}
+
+VertexList list_first_requests(const std::vector<Cycle>& cycles) {
+  VertexList requests;
+  for (const Cycle& cycle : cycles) {
+    requests.push_back(cycle.front());
+  }
+  return requests;
+}
 
 }  // namespace
 
-Task VictimSelector::select_victims(std::vector<VertexList>& cycles) {
-  std::vector<VertexList> components;
-  co_await search_.find_all_components(components);
+Selection VictimSelector::select_victims(std::vector<VertexList> components) {
+  std::vector<VertexList> bulk_components;
   for (VertexList& component : components) {
-    co_await resolve_component(component, cycles);
-    component = VertexList();
-    co_await runner_.count_steps(8 * kRecordStepCount);
+    candidates_.clear();
+    last_step_ = UINT64_MAX;
+    if (!remove_candidates(component) || !restore_redundant_candidates(component)) {
+      for (const Candidate& candidate : candidates_) {
+        search_.set_removed(candidate.request, false);
+      }
+      bulk_components.push_back(std::move(component));
+    }
+    limits_.step_count =
+        has_steps_left() ? std::min(limits_.step_count, last_step_ - search_.get_step_count()) : 0;
   }
-  co_await omit_dependent_cycles(cycles);
+  VertexList victims = bulk_components.empty() ? VertexList() : select_in_bulk(bulk_components);
+  omit_dependent_cycles();
+  const VertexList other_victims = list_first_requests(cycles_);
+  victims.insert(victims.end(), other_victims.begin(), other_victims.end());
+
+  last_step_ = UINT64_MAX;
+  for (const VertexList& component : bulk_components) {
+    trace_some_cycles(component);
+  }
+  return {std::move(victims), std::move(cycles_)};
 }
 
-Task VictimSelector::resolve_component(const VertexList& component,
-                                       std::vector<VertexList>& cycles) {
-  // Removing one request at a time costs several searches of the component per victim. Past the
-  // limit, the remaining victims are selected by cost alone.
-  const std::uint64_t step_limit = runner_.get_step_count() + get_step_limit(component);
-  candidates_.clear();
+// Each pass costs several searches of a part. The step limit applies from the first pass that does
+// not find a common request.
+bool VictimSelector::remove_candidates(const VertexList& component) {
   std::vector<VertexList> parts(1, component);
-  while (!parts.empty()) {
+  while (!parts.empty() && has_steps_left()) {
     const VertexList part = std::move(parts.back());
     parts.pop_back();
-    const std::size_t candidate_count = candidates_.size();
-    VertexList cycle;
-    VertexList requests;
-    co_await search_.find_chordless_cycle(part, cycle);
-    co_await rank_requests(cycle, requests);
-    co_await remove_common_request(part, requests);
-    if (candidates_.size() != candidate_count) {
+    const Cycle cycle = search_.find_chordless_cycle(part);
+    if (remove_common_request(part, rank_cheapest_requests(cycle))) {
       continue;
     }
-    co_await remove_later_converters(part);
-    if (candidates_.size() == candidate_count) {
-      if (runner_.get_step_count() < step_limit) {
-        co_await remove_preferred_request(part, requests, step_limit);
-      } else {
-        co_await remove_all_requests(part);
-      }
+    last_step_ = std::min(last_step_, search_.get_step_count() + limits_.step_count);
+    const std::vector<Candidate> converters = list_later_converters(part);
+    for (const Candidate& converter : converters) {
+      add_candidate(converter);
     }
-    co_await search_.find_components(part, parts);
+    if (converters.empty()) {
+      // The rest of this pass and the next one visit each vertex at least 4 times.
+      if (search_.get_step_count() + 4 * part.size() > last_step_) {
+        return false;
+      }
+      remove_preferred_request(part, cycle);
+    }
+    for (VertexList& remaining_part : search_.find_components(part)) {
+      parts.push_back(std::move(remaining_part));
+    }
   }
-  co_await restore_redundant_candidates(component, cycles);
+  return parts.empty();
 }
 
-// Sets `requests` to those of `cycle`, the preferred victim first.
-Task VictimSelector::rank_requests(const VertexList& cycle, VertexList& requests) {
-  boost::unordered_flat_map<std::uint32_t, std::uint64_t> first_conversion_sequences;
+// Returns the requests of `cycle` that have its lowest victim cost, the preferred victim first.
+VertexList VictimSelector::rank_cheapest_requests(const Cycle& cycle) const {
+  VertexList requests;
+  std::uint32_t min_cost = UINT32_MAX;
+  PageHashMap<std::uint32_t, std::uint64_t> first_conversion_sequences;
   for (const Vertex vertex : cycle) {
-    const ReportedLock& lock = graph_.get_lock(vertex);
     if (graph_.is_request(vertex)) {
       requests.push_back(vertex);
-      if (lock.held_mode) {
+      min_cost = std::min(min_cost, graph_.get_transaction(vertex).victim_cost);
+      if (const ReportedLock& lock = graph_.get_lock(vertex); lock.held_mode) {
         std::uint64_t& sequence =
             first_conversion_sequences.try_emplace(lock.resource_index, UINT64_MAX).first->second;
         sequence = std::min(sequence, lock.sequence);
       }
     }
-    co_await runner_.count_steps();
   }
+  std::erase_if(requests, [&](Vertex request) {
+    return graph_.get_transaction(request).victim_cost != min_cost;
+  });
   const auto is_later_converter = [&](Vertex request) {
     const ReportedLock& lock = graph_.get_lock(request);
     return lock.held_mode && lock.sequence > first_conversion_sequences.at(lock.resource_index);
   };
-  const auto is_preferred = [&](Vertex first, Vertex second) {
-    return is_later_converter(first) != is_later_converter(second) ? is_later_converter(first)
-                                                                   : is_cheaper(first, second);
-  };
-  co_await sort_in_slices(runner_, requests, is_preferred);
+  std::sort(requests.begin(), requests.end(), [&](Vertex first, Vertex second) {
+    if (is_later_converter(first) != is_later_converter(second)) {
+      return is_later_converter(first);
+    }
+    const TransactionEntry& left = graph_.get_transaction(first);
+    const TransactionEntry& right = graph_.get_transaction(second);
+    return left.id == right.id ? first > second : is_cheaper(left, right);
+  });
+  return requests;
 }
 
 // Removes the first of `requests` that lies on every cycle of `component`, if there is one.
-Task VictimSelector::remove_common_request(const VertexList& component, VertexList requests) {
+bool VictimSelector::remove_common_request(const VertexList& component, VertexList requests) {
   while (!requests.empty()) {
     const Vertex request = requests.front();
-    std::vector<VertexList> remaining_components;
     search_.set_removed(request, true);
-    co_await search_.find_components(component, remaining_components);
+    const std::vector<VertexList> remaining_components = search_.find_components(component);
     if (remaining_components.empty()) {
       add_candidate({request});
-      co_return;
+      return true;
     }
     search_.set_removed(request, false);
     // A common request also lies on the cycles that avoid `request`.
-    VertexList cycle;
-    co_await search_.find_any_cycle(remaining_components.front(), cycle);
-    co_await sort_in_slices(runner_, cycle, std::less<>());
+    Cycle cycle = search_.find_any_cycle(remaining_components.front());
+    std::sort(cycle.begin(), cycle.end());
     std::erase_if(requests, [&cycle](Vertex other) {
       return !std::binary_search(cycle.begin(), cycle.end(), other);
     });
   }
+  return false;
 }
 
-// Removes each conversion whose held mode blocks a surviving conversion ahead of it.
-Task VictimSelector::remove_later_converters(const VertexList& component) {
+// Returns, in queue order, each conversion whose held mode blocks a surviving conversion ahead of
+// it that has no lower victim cost.
+std::vector<VictimSelector::Candidate> VictimSelector::list_later_converters(
+    const VertexList& component) const {
   VertexList conversions;
-  for (const Vertex vertex : component) {
-    if (graph_.is_request(vertex) && graph_.get_lock(vertex).held_mode) {
-      conversions.push_back(vertex);
-    }
-    co_await runner_.count_steps();
-  }
-  const auto is_before = [this](Vertex first, Vertex second) {
+  std::copy_if(component.begin(), component.end(), std::back_inserter(conversions),
+               [this](Vertex vertex) {
+                 return graph_.is_request(vertex) && graph_.get_lock(vertex).held_mode;
+               });
+  std::sort(conversions.begin(), conversions.end(), [this](Vertex first, Vertex second) {
     const ReportedLock& first_lock = graph_.get_lock(first);
     const ReportedLock& second_lock = graph_.get_lock(second);
-    return std::tie(first_lock.resource_index, first_lock.sequence) <
-           std::tie(second_lock.resource_index, second_lock.sequence);
-  };
-  co_await sort_in_slices(runner_, conversions, is_before);
-  VertexList survivors;  // Of the current resource: the first for each requested mode.
+    return std::tie(first_lock.resource_index, first_lock.sequence, first) <
+           std::tie(second_lock.resource_index, second_lock.sequence, second);
+  });
+  std::vector<Candidate> converters;
+  std::uint32_t resource_index = kNoIndex;
+  // Of the current resource, for each requested mode: the first with the highest victim cost.
+  std::array<Vertex, kModeCount> survivors{};
   for (const Vertex conversion : conversions) {
     const ReportedLock& lock = graph_.get_lock(conversion);
-    if (!survivors.empty() && graph_.get_lock(survivors[0]).resource_index != lock.resource_index) {
-      survivors.clear();
+    if (std::exchange(resource_index, lock.resource_index) != lock.resource_index) {
+      survivors.fill(kNoIndex);
     }
-    const auto find_survivor = [&](ModeMask modes) {
-      return std::find_if(survivors.begin(), survivors.end(), [&](Vertex survivor) {
-        return (get_mode_bit(graph_.get_lock(survivor).requested_mode) & modes) != 0;
-      });
+    const auto outranks_conversion = [&](Vertex survivor) {
+      return survivor != kNoIndex && graph_.get_transaction(survivor).victim_cost >=
+                                         graph_.get_transaction(conversion).victim_cost;
     };
-    const auto blocked = find_survivor(get_conflict_mask(lock.held_mode.value_or(Mode::NL)));
+    const auto blocked = std::find_if(survivors.begin(), survivors.end(), [&](Vertex survivor) {
+      return outranks_conversion(survivor) &&
+             !are_compatible(lock.held_mode.value_or(Mode::NL),
+                             graph_.get_lock(survivor).requested_mode);
+    });
+    Vertex& survivor = survivors[get_mode_index(lock.requested_mode)];
     if (blocked != survivors.end()) {
-      add_candidate({conversion, true, {conversion, *blocked}});
-    } else if (find_survivor(get_mode_bit(lock.requested_mode)) == survivors.end()) {
-      survivors.push_back(conversion);
+      converters.push_back({conversion, *blocked});
+    } else if (!outranks_conversion(survivor)) {
+      survivor = conversion;
     }
-    co_await runner_.count_steps(kRecordStepCount);
   }
+  return converters;
 }
 
-// Removes the first of `requests` that leaves the others on no cycle, or else the first.
-Task VictimSelector::remove_preferred_request(const VertexList& component,
-                                              const VertexList& requests, std::uint64_t last_step) {
+// Removes the first of the cheapest requests that leaves the others of `cycle` on no cycle, or else
+// the first.
+void VictimSelector::remove_preferred_request(const VertexList& component, const Cycle& cycle) {
+  const VertexList requests = rank_cheapest_requests(cycle);
   const std::size_t test_count = std::min(requests.size(), kMaxOverlapTestCount);
-  for (std::size_t index = 0; index < test_count && runner_.get_step_count() < last_step; ++index) {
-    std::vector<VertexList> remaining_components;
+  for (std::size_t index = 0; index < test_count && has_steps_left(); ++index) {
     search_.set_removed(requests[index], true);
-    co_await search_.find_components(component, remaining_components);
-    if (std::none_of(requests.begin(), requests.end(),
-                     [this](Vertex request) { return search_.is_on_cycle(request); })) {
-      add_candidate({requests[index]});
-      co_return;
+    search_.find_components(component);
+    if (std::none_of(cycle.begin(), cycle.end(), [this](Vertex vertex) {
+          return graph_.is_request(vertex) && search_.is_on_cycle(vertex);
+        })) {
+      return add_candidate({requests[index]});
     }
     search_.set_removed(requests[index], false);
   }
   add_candidate({requests.front()});
 }
 
-Task VictimSelector::remove_all_requests(const VertexList& component) {
-  for (const Vertex vertex : component) {
-    if (graph_.is_request(vertex)) {
-      add_candidate({vertex});
-    }
-    co_await runner_.count_steps(2);
-  }
+void VictimSelector::add_candidate(Candidate candidate) {
+  search_.set_removed(candidate.request, true);
+  candidates_.push_back(candidate);
 }
 
-Task VictimSelector::restore_redundant_candidates(const VertexList& component,
-                                                  std::vector<VertexList>& cycles) {
-  std::vector<VictimCandidate*> order;
-  order.reserve(candidates_.size());
-  for (VictimCandidate& candidate : candidates_) {
-    order.push_back(&candidate);
-  }
+// Restores the candidates one by one. One that would close a cycle stays removed and is a victim.
+bool VictimSelector::restore_redundant_candidates(const VertexList& component) {
   // The least preferred victim is first. The sort is stable, so converters stay in queue order.
-  const auto is_restored_earlier = [this](const VictimCandidate* first,
-                                          const VictimCandidate* second) {
-    return !first->is_later_converter &&
-           (second->is_later_converter || is_cheaper(second->request, first->request));
+  const auto is_restored_earlier = [this](const Candidate& first, const Candidate& second) {
+    const TransactionEntry& left = graph_.get_transaction(first.request);
+    const TransactionEntry& right = graph_.get_transaction(second.request);
+    if (left.victim_cost != right.victim_cost) {
+      return left.victim_cost > right.victim_cost;
+    }
+    return first.earlier_conversion == kNoIndex &&
+           (second.earlier_conversion != kNoIndex || is_cheaper(right, left));
   };
-  co_await sort_in_slices(runner_, order, is_restored_earlier);
-  co_await search_.set_scope(component);
-  co_await minimizer_.decide_candidates(order, get_step_limit(component), cycles);
+  std::stable_sort(candidates_.begin(), candidates_.end(), is_restored_earlier);
+  search_.set_scope(component);
+  std::vector<Cycle> cycles;
+  for (const auto [request, earlier_conversion] : candidates_) {
+    if (earlier_conversion != kNoIndex && !search_.is_removed(earlier_conversion)) {
+      cycles.push_back({request, earlier_conversion});
+      continue;
+    }
+    if (!has_steps_left()) {
+      return false;
+    }
+    const std::uint32_t cost = graph_.get_transaction(request).victim_cost;
+    if (Cycle cycle = search_.find_shortest_cycle(request, {cost}); !cycle.empty()) {
+      cycles.push_back(std::move(cycle));
+    } else if (cost == 0 || search_.find_shortest_cycle(request).empty()) {
+      search_.set_removed(request, false);
+    } else {
+      return false;  // Each of its remaining cycles has a cheaper request.
+    }
+  }
+  std::move(cycles.begin(), cycles.end(), std::back_inserter(cycles_));
+  return true;
+}
+
+// Also removes from `components` the requests that no victim's cycle needs.
+VertexList VictimSelector::select_in_bulk(std::vector<VertexList>& components) {
+  BulkSelector selector(graph_, components, list_first_requests(cycles_), limits_.terminal_count);
+  VertexList victims = selector.select_victims(order_requests(components));
+  for (const Vertex victim : victims) {
+    search_.set_removed(victim, true);
+  }
+  // BulkSelector can leave cycles to the next round, but a round must make progress.
+  if (victims.empty()) {
+    Cycle cycle = search_.find_chordless_cycle(components.front());
+    const Vertex victim = rank_cheapest_requests(cycle).front();
+    std::rotate(cycle.begin(), std::find(cycle.begin(), cycle.end(), victim), cycle.end());
+    search_.set_removed(victim, true);
+    cycles_.push_back(std::move(cycle));
+  }
+  for (VertexList& component : components) {
+    std::erase_if(component, [&](Vertex vertex) {
+      return graph_.is_request(vertex) && !search_.is_removed(vertex) &&
+             selector.is_deferred(vertex);
+    });
+  }
+  return victims;
+}
+
+// Returns the requests of `components` in the order of BulkSelector::select_victims().
+VertexList VictimSelector::order_requests(const std::vector<VertexList>& components) const {
+  struct Transaction {
+    const TransactionEntry* summary = nullptr;
+    std::uint32_t converter_rank = 0;  // Rises in queue order from 1, for later converters.
+    Vertex last_request = kNoIndex;
+  };
+  PageVector<Transaction> transactions(graph_.get_table().get_transactions().size());
+  VertexList previous_requests(graph_.get_table().get_wait_count());
+  std::uint32_t converter_count = 0;
+  for (const VertexList& component : components) {
+    for (const Vertex vertex : component) {
+      if (graph_.is_request(vertex)) {
+        Transaction& transaction = transactions[graph_.get_lock(vertex).transaction_index];
+        transaction.summary = &graph_.get_transaction(vertex);
+        previous_requests[vertex] = std::exchange(transaction.last_request, vertex);
+      }
+    }
+    for (const Candidate& converter : list_later_converters(component)) {
+      transactions[graph_.get_lock(converter.request).transaction_index].converter_rank =
+          ++converter_count;
+    }
+  }
+  std::erase_if(transactions, [](const Transaction& entry) { return entry.summary == nullptr; });
+  std::sort(transactions.begin(), transactions.end(),
+            [](const Transaction& first, const Transaction& second) {
+              return first.summary->victim_cost == second.summary->victim_cost &&
+                             first.converter_rank != second.converter_rank
+                         ? first.converter_rank < second.converter_rank
+                         : is_cheaper(*second.summary, *first.summary);
+            });
+  VertexList requests;
+  for (const Transaction& transaction : transactions) {
+    for (Vertex request = transaction.last_request; request != kNoIndex;
+         request = previous_requests[request]) {
+      requests.push_back(request);
+    }
+  }
+  return requests;
 }
 
 // Cancelling a request also deletes the edges that its requested mode caused.
-Task VictimSelector::omit_dependent_cycles(std::vector<VertexList>& cycles) {
-  std::vector<VertexList> independent_cycles;
-  for (VertexList& cycle : cycles) {
-    co_await runner_.count_steps(cycle.size());
+void VictimSelector::omit_dependent_cycles() {
+  std::erase_if(cycles_, [this](const Cycle& cycle) {
     const bool is_dependent = std::any_of(cycle.begin(), cycle.end(), [&](Vertex vertex) {
-      const Vertex request = graph_.get_lock_index(vertex);
-      return graph_.get_kind(vertex) == VertexKind::requested_lock && request != cycle.front() &&
-             search_.is_removed(request);
+      return search_.needs_removed_mode(vertex, cycle.front());
     });
-    if (is_dependent) {
-      search_.set_removed(cycle.front(), false);
-    } else {
-      independent_cycles.push_back(std::move(cycle));
+    search_.set_removed(cycle.front(), !is_dependent);
+    return is_dependent;
+  });
+}
+
+// Finds cycles for the list of recent deadlocks.
+void VictimSelector::trace_some_cycles(const VertexList& component) {
+  search_.set_scope(component);
+  for (const Vertex vertex : component) {
+    if (cycles_.size() >= kMaxRecentDeadlockCount || !has_steps_left()) {
+      return;
+    }
+    if (search_.is_removed(vertex) &&
+        std::none_of(cycles_.begin(), cycles_.end(),
+                     [vertex](const Cycle& cycle) { return cycle.front() == vertex; })) {
+      cycles_.push_back(
+          search_.find_shortest_cycle(vertex, {graph_.get_transaction(vertex).victim_cost, true}));
+      INTERLOCK_CHECK(!cycles_.back().empty(), "victim={} is on no cycle", vertex);
+      last_step_ = std::min(last_step_, search_.get_step_count() + kMaxTraceStepCount);
     }
   }
-  cycles = std::move(independent_cycles);
-}
-
-std::uint64_t VictimSelector::get_step_limit(const VertexList& component) const {
-  return std::min(kMaxStepLimit,
-                  step_limit_.base_count + step_limit_.count_per_vertex * component.size());
-}
-
-void VictimSelector::add_candidate(VictimCandidate candidate) {
-  search_.set_removed(candidate.request, true);
-  candidates_.push_back(std::move(candidate));
-}
-
-bool VictimSelector::is_cheaper(Vertex first, Vertex second) const {
-  const TransactionEntry& left = graph_.get_transaction(first).summary;
-  const TransactionEntry& right = graph_.get_transaction(second).summary;
-  // The last three elements are exchanged between the tuples, so the higher value is cheaper.
-  return std::tie(left.victim_cost, left.lock_count, right.first_request_time, right.id, second) <
-         std::tie(right.victim_cost, right.lock_count, left.first_request_time, left.id, first);
 }
 
 }  // namespace interlock::deadlock

@@ -1,61 +1,71 @@
 // Selects the requests to cancel in one WaitForGraph.
 //
-// Each victim comes with a cycle that contains no other victim. The victims break every cycle,
-// except that a victim is omitted if its cycle needs the requested mode of another victim.
+// Each victim has a cycle that contains no other victim and no lower victim cost. The victims break
+// every cycle, except some that depend on the requested mode of another request.
 //
-// In a chordless cycle the preference is: a request on all overlapping cycles, the later of two
-// converters on one resource, the lowest victim cost, the fewest locks, the latest first request.
+// In a chordless cycle the preference is: the lowest victim cost, a request on all overlapping
+// cycles, the later of two converters on one resource, the fewest locks, the latest first request.
 //
 // The cost is linear for a strongly connected component that needs few victims or only converters.
-// Other components are left to VictimMinimizer.
+// Other components are left to BulkSelector, which does not look for overlapping cycles.
 #pragma once
 
 #include <vector>
 
-#include "deadlock/victim_minimizer.hpp"
+#include "deadlock/cycle_search.hpp"
+#include "deadlock/terminal_set.hpp"
 
 namespace interlock::deadlock {
 
-// The steps that a method whose cost can be quadratic may use in one component, and the size of the
-// batches that follow it.
-struct StepLimit {
-  std::uint64_t base_count = 200'000;
-  std::uint64_t count_per_vertex = 100;
-  std::size_t batch_size = kMaxBatchSize;
+struct SelectionLimits {
+  // The vertices that methods of quadratic cost may visit, in all components together.
+  std::uint64_t step_count = 2'000'000;
+  Terminal terminal_count = kTerminalCount;  // See BulkSelector.
+};
+
+struct Selection {
+  VertexList victims;
+  // Each begins with its victim. Only some of BulkSelector's victims have one: it costs a search.
+  std::vector<Cycle> cycles;
 };
 
 class VictimSelector {
  public:
-  VictimSelector(const WaitForGraph& graph, SliceRunner& runner, StepLimit step_limit = {})
-      : graph_(graph),
-        runner_(runner),
-        search_(graph, runner),
-        minimizer_(graph, runner, search_, step_limit.batch_size),
-        step_limit_(step_limit) {}
+  // `search` has no removed request.
+  VictimSelector(const WaitForGraph& graph, CycleSearch& search, SelectionLimits limits = {})
+      : graph_(graph), search_(search), limits_(limits) {}
 
-  // Appends one cycle per victim, in the form of CycleSearch::find_shortest_cycle(). Call it once.
-  Task select_victims(std::vector<VertexList>& cycles);
+  // `components` is the result of CycleSearch::find_all_components(). Call it once.
+  Selection select_victims(std::vector<VertexList> components);
 
  private:
-  Task resolve_component(const VertexList& component, std::vector<VertexList>& cycles);
-  Task rank_requests(const VertexList& cycle, VertexList& requests);
-  Task remove_common_request(const VertexList& component, VertexList requests);
-  Task remove_later_converters(const VertexList& component);
-  Task remove_preferred_request(const VertexList& component, const VertexList& requests,
-                                std::uint64_t last_step);
-  Task remove_all_requests(const VertexList& component);
-  Task restore_redundant_candidates(const VertexList& component, std::vector<VertexList>& cycles);
-  Task omit_dependent_cycles(std::vector<VertexList>& cycles);
-  void add_candidate(VictimCandidate candidate);
-  std::uint64_t get_step_limit(const VertexList& component) const;
-  bool is_cheaper(Vertex first, Vertex second) const;
+  // A request that has been removed from the graph, and that may still prove redundant.
+  struct Candidate {
+    Vertex request = 0;
+    Vertex earlier_conversion = kNoIndex;  // One that forms a cycle with it.
+  };
+
+  // These two return false if the component is left to BulkSelector.
+  bool remove_candidates(const VertexList& component);
+  bool restore_redundant_candidates(const VertexList& component);
+  VertexList rank_cheapest_requests(const Cycle& cycle) const;
+  bool remove_common_request(const VertexList& component, VertexList requests);
+  std::vector<Candidate> list_later_converters(const VertexList& component) const;
+  void remove_preferred_request(const VertexList& component, const Cycle& cycle);
+  void add_candidate(Candidate candidate);
+  bool has_steps_left() const { return search_.get_step_count() < last_step_; }
+
+  VertexList select_in_bulk(std::vector<VertexList>& components);
+  VertexList order_requests(const std::vector<VertexList>& components) const;
+  void omit_dependent_cycles();
+  void trace_some_cycles(const VertexList& component);
 
   const WaitForGraph& graph_;
-  SliceRunner& runner_;
-  CycleSearch search_;
-  VictimMinimizer minimizer_;
-  StepLimit step_limit_;
-  std::vector<VictimCandidate> candidates_;  // Of the current component.
+  CycleSearch& search_;
+  SelectionLimits limits_;  // Its step count is what remains.
+  std::uint64_t last_step_ = 0;
+  std::vector<Candidate> candidates_;  // Of the current component.
+  std::vector<Cycle> cycles_;
 };
 
 }  // namespace interlock::deadlock

@@ -4,19 +4,18 @@
 // of a transaction that has another lock on the resource whose effective mode conflicts with r.
 // The effective mode is the requested mode of a lock queued ahead of r, otherwise the held mode.
 //
+// The requests for one mode on one resource share a linked list of blockers, and each leads to the
+// part of it that is ahead. A conversion has a second list, of the conversions behind it.
+//
 // Invariants:
 //   1. A request waits for another exactly when a path of intermediate vertices connects them.
-//      The exception is a resource that no cycle can cross: its requests have no outgoing edges.
-//   2. Every cycle contains a request and an intermediate vertex.
+//   2. Every cycle contains a request and a blocker.
 //   3. The vertex of a request equals its index in WaitTable::get_locks().
-//   4. A request lists the locks that block it before its queue, and a queue lists its head first.
+//   4. The second target of a blocker is the preceding vertex, or kNoIndex at the end of its list.
 #pragma once
 
-#include <array>
-#include <iterator>
-#include <vector>
+#include <span>
 
-#include "deadlock/sliced_task.hpp"
 #include "deadlock/wait_table.hpp"
 #include "lock/mode.hpp"
 
@@ -26,93 +25,66 @@ using Vertex = std::uint32_t;
 using VertexList = PageVector<Vertex>;
 
 enum class VertexKind : std::uint8_t {
-  request,
-  held_lock,       // Leads to the transaction of a lock that blocks by its held mode.
-  requested_lock,  // Leads to the transaction of a lock that blocks by its requested mode alone.
-  set,             // A transaction, or a union of two vertices, such as a prefix of a queue.
+  request,      // Leads to its two lists of blockers.
+  transaction,  // Leads to one request of a transaction, and to its other requests.
+  // The other kinds are blockers. Their first target is:
+  held_mode,       // the transaction of a lock that blocks by its held mode;
+  requested_mode,  // the transaction of a lock that blocks by its requested mode alone;
+  queue_position,  // a compatible request, which blocks only by being ahead.
+};
+
+struct VertexData {
+  Vertex first_target = kNoIndex;
+  Vertex second_target = kNoIndex;
+  std::uint32_t lock_index = 0;
+  VertexKind kind = VertexKind::request;
+
+  bool is_blocker() const { return kind >= VertexKind::held_mode; }
 };
 
 class WaitForGraph {
  public:
-  // The targets of one vertex's edges, the latest edge first. It is its own iterator.
-  class TargetRange {
-   public:
-    TargetRange(const WaitForGraph& graph, std::uint32_t edge_index)
-        : graph_(&graph), edge_index_(edge_index) {}
+  // `table` must outlive the graph.
+  explicit WaitForGraph(const WaitTable& table);
 
-    TargetRange begin() const { return *this; }
-    std::default_sentinel_t end() const { return {}; }
-    bool operator==(std::default_sentinel_t) const { return edge_index_ == kNoIndex; }
-    Vertex operator*() const { return graph_->edges_[edge_index_].target; }
-    void operator++() { edge_index_ = graph_->edges_[edge_index_].next_index; }
-
-   private:
-    const WaitForGraph* graph_;
-    std::uint32_t edge_index_;
-  };
-
-  // `table` must outlive the graph, and must not change after build_edges() has started.
-  WaitForGraph(const WaitTable& table, SliceRunner& runner) : table_(table), runner_(runner) {}
-
-  // Leaves the graph without vertices if no resource can be on a cycle.
-  Task build_edges();
-
+  const WaitTable& get_table() const { return table_; }
   std::uint32_t get_vertex_count() const { return vertices_.size(); }
-  VertexKind get_kind(Vertex vertex) const { return vertices_[vertex].kind; }
+  const VertexData& operator[](Vertex vertex) const { return vertices_[vertex]; }
   bool is_request(Vertex vertex) const { return vertex < table_.get_wait_count(); }
-  // These three are defined for every kind except `set`.
-  std::uint32_t get_lock_index(Vertex vertex) const { return vertices_[vertex].lock_index; }
   const ReportedLock& get_lock(Vertex vertex) const {
-    return table_.get_locks()[get_lock_index(vertex)];
+    return table_.get_locks()[is_request(vertex) ? vertex : vertices_[vertex].lock_index];
   }
-  const ReportedTransaction& get_transaction(Vertex vertex) const {
-    return table_.get_transactions()[get_lock(vertex).transaction_index];
-  }
-
-  TargetRange list_targets(Vertex vertex) const {
-    return {*this, vertices_[vertex].first_edge_index};
+  const TransactionEntry& get_transaction(Vertex vertex) const {
+    return table_.get_transactions()[get_lock(vertex).transaction_index].summary;
   }
 
  private:
-  struct Edge {
-    Vertex target = 0;
-    std::uint32_t next_index = kNoIndex;  // The next edge from the same vertex.
+  enum class Queue : std::uint8_t { granted, converting, waiting };
+
+  // The fields of a ReportedLock that the edges depend on, stored by resource.
+  struct QueuedLock {
+    std::uint64_t sequence = 0;
+    std::uint32_t index = 0;
+    Vertex transaction = kNoIndex;
+    Queue queue = Queue::granted;
+    Mode held_mode = Mode::NL;
+    Mode effective_mode = Mode::NL;  // For the requests behind it.
+
+    bool is_request_for(Mode mode) const {
+      return queue != Queue::granted && effective_mode == mode;
+    }
   };
 
-  struct VertexData {
-    std::uint32_t first_edge_index = kNoIndex;
-    std::uint32_t lock_index = kNoIndex;
-    VertexKind kind = VertexKind::set;
-  };
-
-  // One resource's locks, as indexes into the table.
-  struct ResourceLocks {
-    VertexList queue;
-    PageVector<std::uint32_t> holders;
-    ModeMask requested_modes = 0;
-  };
-
-  // For each requested mode, the vertex that stands for the locks that block it, or kNoIndex.
-  using BlockerSets = std::array<Vertex, kModeCount>;
-
-  Task add_request_vertices();
-  Task add_resource(std::uint32_t resource_index);
-  Task add_edges_to_locks_ahead(const ResourceLocks& locks);
-  Task add_edges_to_converters_behind(const ResourceLocks& locks);
-  // Returns the vertex of the lock, or kNoIndex if `blocked_modes` is empty.
-  Vertex add_blocker(BlockerSets& sets, ModeMask blocked_modes, VertexKind kind,
-                     std::uint32_t lock_index);
-  void add_edge_to_own_hold(Vertex request);
-  Vertex add_union(Vertex set, Vertex member);
-  Vertex add_vertex(VertexKind kind, std::uint32_t lock_index);
-  void add_edge(Vertex source, Vertex target);
+  bool is_included(std::uint32_t lock_index) const;
+  // Returns the vertex of each transaction, which is kNoIndex if it has no request.
+  VertexList add_requests_and_transactions();
+  void add_resource(std::span<QueuedLock> locks);
+  void add_blockers_ahead(std::span<const QueuedLock> locks, Mode mode);
+  void add_conversions_behind(std::span<const QueuedLock> conversions, Mode mode);
+  Vertex add_vertex(const VertexData& data);
 
   const WaitTable& table_;
-  SliceRunner& runner_;
   PageVector<VertexData> vertices_;
-  PageVector<Edge> edges_;
-  // For each transaction, the vertex of its latest holder in add_edges_to_locks_ahead().
-  VertexList latest_holds_;
 };
 
 }  // namespace interlock::deadlock

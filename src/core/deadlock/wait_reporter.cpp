@@ -9,46 +9,51 @@
 namespace interlock::deadlock {
 namespace {
 
+// A cancel also makes an application run.
+constexpr std::uint64_t kCancelStepCount = 4 * kRecordStepCount;
+
 std::uint64_t hash_name(RoundId round, std::string_view name) {
   return XXH3_64bits_withSeed(name.data(), name.size(), round.number);
 }
 
+void validate_chunk_size(MessageType type, std::size_t lock_count) {
+  if (lock_count > kMaxChunkSize) {
+    throw ProtocolError(fmt::format("a message of type {} has {} locks, and the limit is {}", type,
+                                    lock_count, kMaxChunkSize));
+  }
+}
+
 template <typename Record>
-void append_if_unchanged(const std::optional<Record>& record, const LockCheck& check,
-                         std::vector<LockText>& texts) {
+void append_text(const std::optional<Record>& record, const LockCheck& check,
+                 ConfirmationReport& report) {
+  LockTextSize& size = report.sizes.emplace_back();
   if (record && record->lock.version == check.lock.version) {
-    texts.push_back({check.member_index, record->name, record->transaction.label});
+    size.name_size = record->name.size();
+    size.label_size = record->transaction.label.size();
+    report.text.append(record->name).append(record->transaction.label);
   }
 }
 
 }  // namespace
 
-void WaitReporter::schedule_conversion_alert(MonotonicTime now) {
-  work_time_ = now;
-  is_alert_scheduled_ = true;
-}
-
 void WaitReporter::advance_time(MonotonicTime now) {
   if (now >= get_request_time()) {
     covered_change_count_ = context_.source.get_edge_change_count();
     earliest_request_time_ = now + kWaitThreshold;
-    context_.outbox.send(context_.resolver, RoundRequest{{context_.epoch}});
+    request_round(now, false);
   }
-  if (std::exchange(is_alert_scheduled_, false)) {
-    context_.outbox.broadcast(context_.members, ConversionAlert{{context_.epoch, 0, true}});
-  }
-  for (JobQueue& jobs : job_queues_) {
-    if (!jobs.empty()) {
-      jobs.front().run_slice();
-      if (jobs.front().is_finished()) {
-        jobs.pop_front();
+  for (TaskQueue& tasks : task_queues_) {
+    if (!tasks.empty()) {
+      tasks.front().run_slice();
+      if (tasks.front().is_finished()) {
+        tasks.pop_front();
       }
     }
   }
 }
 
 MonotonicTime WaitReporter::get_next_deadline() const {
-  const bool has_work = is_alert_scheduled_ || !job_queues_[0].empty() || !job_queues_[1].empty();
+  const bool has_work = !task_queues_[0].empty() || !task_queues_[1].empty();
   return has_work ? work_time_ : get_request_time();
 }
 
@@ -65,60 +70,55 @@ MonotonicTime WaitReporter::get_request_time() const {
              : std::max(earliest_request_time_, oldest_wait_time + kWaitThreshold);
 }
 
-void WaitReporter::receive_message(MonotonicTime /*now*/, const ConversionAlert& alert) {
+void WaitReporter::request_round(MonotonicTime now, bool is_conversion_only) {
+  context_.outbox.send(resolver_, RoundRequest{{context_.term, 0, is_conversion_only}});
+  context_.election.monitor_resolver(now);
+}
+
+void WaitReporter::receive_message(MonotonicTime now, const ConversionAlert& /*alert*/) {
   if (context_.source.get_oldest_wait_time() != kNever) {
-    context_.outbox.send(context_.resolver, RoundRequest{alert.round});
+    request_round(now, true);
   }
 }
 
 void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
+  context_.election.monitor_resolver(now);
+  context_.confirmations.expire_queries(query.oldest_round_number, query.nodes_in_term);
   if (query.is_complete) {
     covered_change_count_ = context_.source.get_edge_change_count();
     has_cluster_waits_ = false;
   }
-  SliceRunner& runner = add_job(now, query.round);
+  SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_waits(runner, query.round));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, OmittedWaitQuery query) {
   has_cluster_waits_ = true;
-  SliceRunner& runner = add_job(now, query.round);
+  SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_omitted_waits(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, HoldQuery query) {
   has_cluster_waits_ = has_cluster_waits_ || !query.round.is_conversion_only;
-  SliceRunner& runner = add_job(now, query.round);
+  SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_holds(runner, std::move(query)));
 }
 
-void WaitReporter::receive_message(MonotonicTime /*now*/, const ConfirmationQuery& query) {
-  if (query.checks.size() > kMaxChunkSize) {
-    throw ProtocolError(fmt::format("a confirmation query has {} locks, and the limit is {}",
-                                    query.checks.size(), kMaxChunkSize));
-  }
-  ConfirmationReport report{query.round, query.cycle_index};
-  for (const LockCheck& check : query.checks) {
-    if (check.must_be_queued) {
-      append_if_unchanged(context_.source.find_wait(check.lock.lock), check,
-                          report.unchanged_locks);
-    } else {
-      append_if_unchanged(context_.source.find_hold(check.lock.lock), check,
-                          report.unchanged_locks);
-    }
-  }
-  context_.outbox.send(context_.resolver, report);
+void WaitReporter::receive_message(MonotonicTime now, ConfirmationQuery query) {
+  validate_chunk_size(ConfirmationQuery::kType, query.checks.size());
+  SliceRunner& runner = add_task(now, query.round);
+  runner.start_task(confirm_locks(runner, std::move(query)));
 }
 
-void WaitReporter::receive_message(MonotonicTime /*now*/, const CancelCommand& command) {
-  const bool is_cancelled = context_.source.cancel_victim(command.victim);
-  context_.outbox.send(context_.resolver,
-                       CancelReport{command.round, command.cycle_index, is_cancelled});
+void WaitReporter::receive_message(MonotonicTime now, CancelCommand command) {
+  validate_chunk_size(CancelCommand::kType, command.victims.size());
+  SliceRunner& runner = add_task(now, command.round);
+  runner.start_task(cancel_victims(runner, std::move(command)));
 }
 
-SliceRunner& WaitReporter::add_job(MonotonicTime now, RoundId round) {
+SliceRunner& WaitReporter::add_task(MonotonicTime now, RoundId round) {
   work_time_ = now;
-  return job_queues_[round.is_conversion_only ? 0 : 1].emplace_back();
+  return task_queues_[round.is_conversion_only ? 0 : 1].emplace_back();
 }
 
 template <typename Record>
@@ -137,7 +137,7 @@ template <typename Report>
 void WaitReporter::send_chunk(Report& report, bool is_last) {
   if (is_last || report.entries.size() == kMaxChunkSize) {
     report.is_last = is_last;
-    context_.outbox.send(context_.resolver, report);
+    context_.outbox.send(resolver_, report);
     report.entries.clear();
   }
 }
@@ -215,6 +215,35 @@ Task WaitReporter::report_holds(SliceRunner& runner, HoldQuery query) {
     co_await runner.count_steps(kRecordStepCount);
   }
   send_chunk(report, true);
+}
+
+Task WaitReporter::confirm_locks(SliceRunner& runner, ConfirmationQuery query) {
+  ConfirmationReport report{query.round};
+  for (const LockCheck& check : query.checks) {
+    if (check.must_be_queued) {
+      append_text(context_.source.find_wait(check.lock.lock), check, report);
+    } else {
+      append_text(context_.source.find_hold(check.lock.lock), check, report);
+    }
+    co_await runner.count_steps(kRecordStepCount);
+  }
+  context_.confirmations.add_query(std::move(query));
+  context_.outbox.send(resolver_, report);
+}
+
+Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
+  while (context_.confirmations.index_earlier_query()) {
+    co_await runner.count_steps(kMaxChunkSize * kRecordStepCount);
+  }
+  CancelReport report{command.round};
+  for (const LockVersion victim : command.victims) {
+    if (context_.confirmations.is_needed_by_earlier_term(victim, command.nodes_in_term) ||
+        !context_.source.cancel_victim(victim)) {
+      report.uncancelled_victims.push_back(victim);
+    }
+    co_await runner.count_steps(kCancelStepCount);
+  }
+  context_.outbox.send(resolver_, report);
 }
 
 }  // namespace interlock::deadlock

@@ -1,4 +1,4 @@
-// One member's side of deadlock detection, for one epoch: it requests rounds and answers queries.
+// One member's side of deadlock detection, for one term: it requests rounds and answers queries.
 //
 // No cycle is missed, because a change of the local edges causes a request unless a complete round
 // has covered it. The request is deferred while no local wait is older than kWaitThreshold and the
@@ -9,7 +9,8 @@
 #include <array>
 #include <deque>
 
-#include "deadlock/messages.hpp"
+#include "deadlock/confirmation_log.hpp"
+#include "deadlock/resolver_election.hpp"
 #include "deadlock/sliced_task.hpp"
 #include "protocol/outbox.hpp"
 
@@ -21,11 +22,11 @@ inline constexpr Duration kWaitThreshold = std::chrono::milliseconds(5);
 struct ReporterContext {
   Outbox& outbox;
   WaitSource& source;
+  ResolverElection& election;
+  ConfirmationLog& confirmations;
   Duration wall_clock_offset{};
   std::uint32_t max_unfiltered_wait_count = 0;
-  std::uint32_t epoch = 0;
-  NodeMask members = 0;
-  NodeId resolver = 0;
+  Term term;
 };
 
 class WaitReporter {
@@ -33,43 +34,47 @@ class WaitReporter {
   WaitReporter(const ReporterContext& context, MonotonicTime now)
       : context_(context), earliest_request_time_(now), work_time_(now) {}
 
-  // The alert is sent by the next advance_time(), after the master's own messages.
-  void schedule_conversion_alert(MonotonicTime now);
+  const Term& get_term() const { return context_.term; }
+  // Requests a general round even if no local edge has changed.
+  void schedule_round_request() { covered_change_count_.reset(); }
 
   void receive_message(MonotonicTime now, const ConversionAlert& alert);
   void receive_message(MonotonicTime now, const WaitQuery& query);
   void receive_message(MonotonicTime now, OmittedWaitQuery query);
   void receive_message(MonotonicTime now, HoldQuery query);
-  void receive_message(MonotonicTime now, const ConfirmationQuery& query);
-  void receive_message(MonotonicTime now, const CancelCommand& command);
+  void receive_message(MonotonicTime now, ConfirmationQuery query);
+  void receive_message(MonotonicTime now, CancelCommand command);
 
   void advance_time(MonotonicTime now);
   MonotonicTime get_next_deadline() const;
 
  private:
-  using JobQueue = std::deque<SliceRunner>;
+  using TaskQueue = std::deque<SliceRunner>;
 
   MonotonicTime get_request_time() const;
-  SliceRunner& add_job(MonotonicTime now, RoundId round);
+  void request_round(MonotonicTime now, bool is_conversion_only);
+  SliceRunner& add_task(MonotonicTime now, RoundId round);
   Task report_waits(SliceRunner& runner, RoundId round);
   Task report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query);
   void append_wait(WaitReport& report, const WaitRecord& wait);
   Task report_holds(SliceRunner& runner, HoldQuery query);
+  Task confirm_locks(SliceRunner& runner, ConfirmationQuery query);
+  Task cancel_victims(SliceRunner& runner, CancelCommand command);
   template <typename Record>
   LockEntry make_entry(RoundId round, const Record& record) const;
   template <typename Report>
   void send_chunk(Report& report, bool is_last);
 
   ReporterContext context_;
-  // The edge change count that a round is certain to cover. Empty until the epoch's first request.
+  const NodeId resolver_ = get_node(context_.term.resolver);
+  // The edge change count that a round is certain to cover. Empty if a request is due.
   std::optional<std::uint64_t> covered_change_count_;
   bool has_cluster_waits_ = false;
   MonotonicTime earliest_request_time_;
   MonotonicTime work_time_;  // A time that has come, for get_next_deadline().
-  bool is_alert_scheduled_ = false;
   // Queries in progress: those of conversion-only rounds, then the others. The resolver's limit on
   // concurrent rounds bounds them.
-  std::array<JobQueue, 2> job_queues_;
+  std::array<TaskQueue, 2> task_queues_;
 };
 
 }  // namespace interlock::deadlock

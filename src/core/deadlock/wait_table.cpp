@@ -5,17 +5,14 @@
 namespace interlock::deadlock {
 
 void WaitTable::reserve_waits(std::size_t wait_count) {
-  const std::size_t lock_count = 2 * wait_count;
-  locks_.reserve(lock_count);
-  known_locks_.reserve(lock_count);
+  locks_.reserve(2 * wait_count);
+  lock_indexes_.reserve(wait_count);
   transactions_.reserve(wait_count);
-  transaction_indexes_.reserve(wait_count);
   resources_.reserve(wait_count);
-  resource_indexes_.reserve(wait_count);
 }
 
 void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
-  if (!known_locks_.emplace(node, entry.lock.lock.lock).second) {
+  if (!lock_indexes_.try_emplace({node, entry.lock.lock.lock}, locks_.size()).second) {
     return;
   }
   const TransactionId id = entry.lock.transaction.id;
@@ -33,7 +30,6 @@ void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   lock.requested_mode = entry.requested_mode;
   lock.sequence = entry.sequence;
   ++wait_count_;
-  ++transactions_[lock.transaction_index].wait_count;
   if (lock.held_mode) {
     std::uint64_t& sequence = resources_[lock.resource_index].first_waiter_sequence;
     sequence = std::max(sequence, entry.first_waiter_sequence);
@@ -48,9 +44,16 @@ void WaitTable::add_hold(NodeId node, const LockEntry& entry) {
   const TransactionId id = entry.transaction.id;
   const auto transaction = transaction_indexes_.find({id.origin, id.sequence});
   if (transaction != transaction_indexes_.end() &&
-      known_locks_.emplace(node, entry.lock.lock).second) {
+      lock_indexes_.try_emplace({node, entry.lock.lock}, locks_.size()).second) {
     append_lock(node, entry, transaction->second, resource->second);
   }
+}
+
+std::uint32_t WaitTable::find_lock(const ReportedLock& lock) const {
+  const auto found = lock_indexes_.find({lock.node, lock.lock.lock});
+  return found != lock_indexes_.end() && locks_[found->second].lock.version == lock.lock.version
+             ? found->second
+             : kNoIndex;
 }
 
 ReportedLock& WaitTable::append_lock(NodeId node, const LockEntry& entry,
@@ -65,10 +68,8 @@ ReportedLock& WaitTable::append_lock(NodeId node, const LockEntry& entry,
     summary.first_request_time =
         std::min(summary.first_request_time, entry.transaction.first_request_time);
   }
-  const std::uint32_t next_index =
-      std::exchange(resources_[resource_index].first_lock_index, locks_.size());
-  locks_.push_back(
-      {node, entry.lock, transaction_index, resource_index, next_index, entry.held_mode});
+  ++resources_[resource_index].lock_count;
+  locks_.push_back({entry.lock, node, transaction_index, resource_index, false, entry.held_mode});
   return locks_.back();
 }
 

@@ -13,11 +13,11 @@ namespace interlock::deadlock {
 inline constexpr std::uint32_t kNoIndex = UINT32_MAX;
 
 struct ReportedLock {
-  NodeId node = 0;
   LockVersion lock;
+  NodeId node = 0;
   std::uint32_t transaction_index = 0;
   std::uint32_t resource_index = 0;
-  std::uint32_t next_index = kNoIndex;  // The next lock of the same resource.
+  bool is_excluded = false;  // It has no part in the wait-for graph.
   std::optional<Mode> held_mode;
   Mode requested_mode = Mode::NL;  // Only for a wait.
   std::uint64_t sequence = 0;      // Only for a wait.
@@ -27,23 +27,24 @@ struct ReportedLock {
 struct ReportedTransaction {
   TransactionEntry summary;
   NodeMask reporting_nodes = 0;
-  std::uint32_t wait_count = 0;
 };
 
 struct ReportedResource {
-  std::uint32_t first_lock_index = kNoIndex;
+  std::uint32_t lock_count = 0;
   // The highest value among its conversions. A new request with a lower sequence has been granted.
   std::uint64_t first_waiter_sequence = 0;
 };
 
 class WaitTable {
  public:
-  // Avoids growth, which would take longer than a slice in a large table.
   void reserve_waits(std::size_t wait_count);
   void add_wait(NodeId node, const WaitEntry& entry);
   // Ignores a lock whose resource has no wait, or whose transaction has none.
   void add_hold(NodeId node, const LockEntry& entry);
+  void exclude_lock(std::uint32_t index) { locks_[index].is_excluded = true; }
 
+  // Returns the index of the lock with the node, ID and version of `lock`, or kNoIndex.
+  std::uint32_t find_lock(const ReportedLock& lock) const;
   // The first get_wait_count() locks are the waits.
   const PageVector<ReportedLock>& get_locks() const { return locks_; }
   std::uint32_t get_wait_count() const { return wait_count_; }
@@ -58,7 +59,7 @@ class WaitTable {
   std::uint32_t wait_count_ = 0;
   PageVector<ReportedTransaction> transactions_;
   PageVector<ReportedResource> resources_;
-  PageHashSet<std::pair<NodeId, LockId>> known_locks_;
+  PageHashMap<std::pair<NodeId, LockId>, std::uint32_t> lock_indexes_;
   PageHashMap<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> transaction_indexes_;
   PageHashMap<std::uint64_t, std::uint32_t> resource_indexes_;
 };

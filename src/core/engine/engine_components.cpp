@@ -7,6 +7,8 @@ namespace {
 
 // 64 waits by default, and none with the small slices of most simulations.
 constexpr std::uint32_t kSliceSizePerUnfilteredWait = 16;
+// 256 locks by default.
+constexpr std::uint32_t kSliceSizePerInlineLock = 4;
 
 constexpr std::size_t kMaxIdleEventCount = 8192;
 
@@ -33,8 +35,11 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
       requester(context, config.limits, config.policy, router, config.membership.random_seed),
       locator(context, directory.get_shard_map()),
       wait_source(requester),
-      detector(context.view, outbox, wait_source, config.membership.wall_clock_offset,
-               config.slice_size / kSliceSizePerUnfilteredWait),
+      detector(context.view, outbox, wait_source,
+               {.wall_clock_offset = config.membership.wall_clock_offset,
+                .max_unfiltered_wait_count = config.slice_size / kSliceSizePerUnfilteredWait,
+                .max_inline_lock_count = config.slice_size / kSliceSizePerInlineLock,
+                .job_executor = config.job_executor}),
       rebuild(context, membership, {requester, locator, directory, master}),
       stall_monitor(context, membership, rebuild, {requester, locator, directory, master}) {
   outbox.set_local_node(config.membership.node);

@@ -69,8 +69,8 @@ std::string format_message(std::string_view bytes) {
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       PrepareReleaseMessage, ReleasePreparedMessage, ConversionAlert, RoundRequest, WaitQuery,
       WaitReport, HoldQuery, HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand,
-      CancelReport, OmittedWaitQuery>(static_cast<MessageType>(bytes.front()),
-                                      bytes.substr(kMessageHeaderSize));
+      CancelReport, OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest,
+      Vote>(static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
 }
 
 std::string format_view(const View& view) {

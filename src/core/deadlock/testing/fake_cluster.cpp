@@ -4,12 +4,14 @@
 
 namespace interlock::deadlock {
 
-FakeCluster::FakeCluster() {
+FakeCluster::FakeCluster(NodeMask members) {
+  const DetectorConfig config{
+      .max_inline_lock_count = kMaxInlineLockCount,
+      .job_executor = [this](Job job) { jobs_.emplace_back(now_ + job_duration, std::move(job)); }};
   for (NodeId id = 0; id < kScenarioNodeCount; ++id) {
     Node& node = nodes_[id];
     node.outbox.set_local_node(id);
-    node.detector =
-        std::make_unique<DeadlockDetector>(view_, node.outbox, node.source, Duration(), 0);
+    node.detector = std::make_unique<DeadlockDetector>(view_, node.outbox, node.source, config);
     node.source.victim_handler = [this](LockId lock) {
       const std::size_t index = get_scenario_index(lock);
       if (victim_observer) {
@@ -19,7 +21,7 @@ FakeCluster::FakeCluster() {
       scenario_[index].requested_mode.reset();
     };
   }
-  change_epoch(get_node_bit(kScenarioNodeCount) - 1);
+  change_epoch(members);
   run_for(std::chrono::milliseconds(100));
 }
 
@@ -58,11 +60,14 @@ FakeWaitSource::Lock& FakeCluster::get_lock(std::size_t index) {
   return get_source(scenario_[index].node).get_lock(make_lock_id(index));
 }
 
-void FakeCluster::change_epoch(NodeMask members) {
+void FakeCluster::change_epoch(NodeMask members, NodeMask demoted_nodes) {
   ++view_.epoch;
+  visit_nodes(members ^ view_.nodes, [this](NodeId node) {
+    const bool has_departed = view_.members[node] != MemberId::none;
+    view_.members[node] = has_departed ? MemberId::none : make_member_id(node, view_.epoch);
+  });
   view_.nodes = members;
-  view_.members.fill(MemberId::none);
-  visit_nodes(members, [this](NodeId node) { view_.members[node] = make_member_id(node, 1); });
+  view_.demoted_nodes = demoted_nodes;
   visit_nodes(members, [this](NodeId node) {
     nodes_[node].detector->handle_epoch_change(now_, view_.members[node]);
   });
@@ -110,6 +115,9 @@ MonotonicTime FakeCluster::get_event_time(NodeId id) const {
 }
 
 void FakeCluster::process_events(NodeId id) {
+  for (; !jobs_.empty() && jobs_.front().first <= now_; jobs_.pop_front()) {
+    jobs_.front().second();
+  }
   Node& node = nodes_[id];
   visit_nodes(view_.nodes, [&](NodeId sender) {
     std::deque<Packet>& packets = node.inbound_packets[sender];
@@ -123,11 +131,18 @@ void FakeCluster::process_events(NodeId id) {
     ++node.slice_count;
   }
   visit_nodes(node.outbox.get_pending_nodes(), [&](NodeId recipient) {
-    const Duration delay =
-        recipient == id ? Duration() : kLinkDelay + node.delay + nodes_[recipient].delay;
-    nodes_[recipient].inbound_packets[id].push_back(
-        {now_ + delay, std::string(node.outbox.take_bytes(recipient))});
+    std::string bytes(node.outbox.take_bytes(recipient));
+    const MonotonicTime time = recipient == id ? now_ : transmit_bytes(id, recipient, bytes.size());
+    nodes_[recipient].inbound_packets[id].push_back({time, std::move(bytes)});
   });
+}
+
+MonotonicTime FakeCluster::transmit_bytes(NodeId sender, NodeId recipient, std::size_t size) {
+  Node& node = nodes_[sender];
+  node.send_end_time =
+      std::max(node.send_end_time, now_) + node.time_per_byte * static_cast<Duration::rep>(size);
+  return std::max({node.send_end_time, node.reconnect_time, nodes_[recipient].reconnect_time}) +
+         kLinkDelay + node.delay + nodes_[recipient].delay;
 }
 
 void FakeCluster::deliver_packet(NodeId node, NodeId sender, std::string_view bytes) {

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "deadlock/deadlock_detector.hpp"
+#include "deadlock/messages.hpp"
 #include "deadlock/testing/fake_wait_source.hpp"
 
 namespace interlock::deadlock {
@@ -17,7 +18,10 @@ class FakeCluster {
   // The simulated time that one call of advance_time() takes.
   static constexpr Duration kSliceDuration = std::chrono::microseconds(100);
 
-  FakeCluster();
+  static constexpr NodeMask kAllNodes = get_node_bit(kScenarioNodeCount) - 1;
+  static constexpr std::uint32_t kMaxInlineLockCount = 8;
+
+  explicit FakeCluster(NodeMask members = kAllNodes);
 
   // Returns the index of the lock. Sends no blocking notice.
   std::size_t add_lock(const LockSpec& spec);
@@ -31,9 +35,15 @@ class FakeCluster {
 
   // Adds `delay` to each message that the node sends to or receives from another.
   void set_node_delay(NodeId node, Duration delay) { nodes_[node].delay = delay; }
+  void set_time_per_sent_byte(NodeId node, Duration time) { nodes_[node].time_per_byte = time; }
+  // The node runs on, but what it and the others send to each other arrives after `duration`.
+  void disconnect_node(NodeId node, Duration duration) {
+    nodes_[node].reconnect_time = now_ + duration;
+  }
   void pause_node(NodeId node, Duration duration) { nodes_[node].resume_time = now_ + duration; }
   // Starts a new epoch with `members`. Messages in flight between them are still delivered.
-  void change_epoch(NodeMask members);
+  // A node joins at most once.
+  void change_epoch(NodeMask members, NodeMask demoted_nodes = 0);
 
   void run_for(Duration duration);
   // Stops right after the first event at which `condition` holds, and returns whether it did.
@@ -43,15 +53,22 @@ class FakeCluster {
 
   MonotonicTime get_time() const { return now_; }
   DeadlockDetector& get_detector(NodeId node) { return *nodes_[node].detector; }
+  // The resolver that `node` follows.
+  NodeId get_resolver(NodeId node) { return get_node(get_detector(node).get_term().resolver); }
   FakeWaitSource& get_source(NodeId node) { return nodes_[node].source; }
   const IndexSet& get_victims() const { return victims_; }
   std::size_t get_delivered_byte_count() const { return delivered_byte_count_; }
+  std::size_t get_delivery_count(MessageType type, NodeId recipient) const {
+    return nodes_[recipient].delivery_counts[type];
+  }
   std::size_t get_slice_count(NodeId node) const { return nodes_[node].slice_count; }
   // The real time of each call into a detector.
   const std::vector<Duration>& get_call_durations() const { return call_durations_; }
 
   // Called just before get_scenario() shows the cancel.
   std::function<void(std::size_t index)> victim_observer;
+  // The simulated time from the submission of a job to its end.
+  Duration job_duration = std::chrono::microseconds(100);
 
  private:
   struct Packet {
@@ -65,6 +82,9 @@ class FakeCluster {
     std::unique_ptr<DeadlockDetector> detector;
     std::array<std::deque<Packet>, kScenarioNodeCount> inbound_packets;  // By sender.
     Duration delay{};
+    Duration time_per_byte{};
+    MonotonicTime send_end_time;
+    MonotonicTime reconnect_time;
     MonotonicTime resume_time;
     MonotonicTime slice_end_time;
     std::size_t slice_count = 0;
@@ -73,12 +93,15 @@ class FakeCluster {
 
   MonotonicTime get_event_time(NodeId node) const;
   void process_events(NodeId node);
+  // Returns the time at which `size` bytes arrive.
+  MonotonicTime transmit_bytes(NodeId sender, NodeId recipient, std::size_t size);
   void deliver_packet(NodeId node, NodeId sender, std::string_view bytes);
   void measure_call(const std::function<void()>& call);
 
   View view_;
   MonotonicTime now_{std::chrono::seconds(1)};
   std::array<Node, kScenarioNodeCount> nodes_;
+  std::deque<std::pair<MonotonicTime, Job>> jobs_;
   Scenario scenario_;
   IndexSet victims_;
   std::size_t delivered_byte_count_ = 0;

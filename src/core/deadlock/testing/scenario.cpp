@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <boost/dynamic_bitset.hpp>
 #include <random>
 
 #include "lock/mode.hpp"
@@ -111,6 +113,23 @@ Scenario make_random_waits(std::size_t transaction_count) {
   return scenario;
 }
 
+Scenario make_dense_waits(const DenseShape& shape) {
+  Scenario scenario;
+  std::mt19937_64 generator(shape.seed);
+  for (std::uint64_t transaction = 1; transaction <= shape.transaction_count; ++transaction) {
+    const std::uint32_t cost = generator() % shape.cost_count;
+    for (std::size_t index = 0; index < shape.request_count; ++index) {
+      const std::size_t offset = generator() % (shape.row_count / shape.request_count);
+      scenario.push_back(
+          make_wait(transaction, make_row_name(offset * shape.request_count + index)));
+      scenario.back().requested_mode = shape.modes[generator() % shape.modes.size()];
+      scenario.back().victim_cost = cost;
+    }
+  }
+  std::shuffle(scenario.begin(), scenario.end(), generator);
+  return scenario;
+}
+
 Scenario make_self_blocked_group(std::size_t group_size) {
   Scenario scenario;
   for (std::uint64_t transaction = 1; transaction <= group_size; ++transaction) {
@@ -151,24 +170,25 @@ IndexSet list_awaited_requests(const Scenario& scenario, std::size_t index) {
 }
 
 IndexSet list_requests_on_cycles(const Scenario& scenario, const IndexSet& excluded_requests) {
-  std::vector<IndexSet> reachable(scenario.size());
+  std::vector reachable(scenario.size(), boost::dynamic_bitset<>(scenario.size()));
   for (std::size_t index = 0; index < scenario.size(); ++index) {
     if (!excluded_requests.contains(index)) {
-      reachable[index] = list_awaited_requests(scenario, index);
+      for (const std::size_t target : list_awaited_requests(scenario, index)) {
+        reachable[index].set(target);
+      }
     }
   }
   // Warshall's transitive closure.
   for (std::size_t middle = 0; middle < scenario.size(); ++middle) {
-    const IndexSet successors = reachable[middle];
-    for (IndexSet& targets : reachable) {
-      if (targets.contains(middle)) {
-        targets.insert(successors.begin(), successors.end());
+    for (boost::dynamic_bitset<>& targets : reachable) {
+      if (targets[middle]) {
+        targets |= reachable[middle];
       }
     }
   }
   IndexSet requests;
   for (std::size_t index = 0; index < scenario.size(); ++index) {
-    if (reachable[index].contains(index)) {
+    if (reachable[index][index]) {
       requests.insert(index);
     }
   }

@@ -45,6 +45,17 @@ Scenario make_cycle_through_large_transaction(std::size_t lock_count);
 Scenario make_ring_of_groups(std::size_t group_count, std::size_t group_size);
 // Each transaction holds 3 rows in PR and waits for one in EX, all drawn from `transaction_count`.
 Scenario make_random_waits(std::size_t transaction_count);
+// Each transaction requests `request_count` of `row_count` rows at once, in one of `modes`, and the
+// requests arrive in a random order. Victim costs are drawn from `cost_count` values.
+struct DenseShape {
+  std::size_t transaction_count = 0;
+  std::size_t request_count = 0;
+  std::size_t row_count = 0;
+  std::vector<Mode> modes{Mode::EX};
+  std::uint32_t cost_count = 1;
+  std::uint64_t seed = 0;
+};
+Scenario make_dense_waits(const DenseShape& shape);
 // Transactions that each hold one table in PR, and request a second lock on it in EX.
 Scenario make_self_blocked_group(std::size_t group_size);
 Scenario concatenate_scenarios(Scenario first, const Scenario& second);

@@ -1,0 +1,39 @@
+#include "deadlock/confirmation_log.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+namespace interlock::deadlock {
+
+void ConfirmationLog::begin_term() {
+  std::move(current_queries_.begin(), current_queries_.end(), std::back_inserter(earlier_queries_));
+  current_queries_.clear();
+}
+
+void ConfirmationLog::expire_queries(std::uint32_t oldest_round_number, NodeMask nodes_in_term) {
+  std::erase_if(current_queries_, [oldest_round_number](const ConfirmationQuery& query) {
+    return query.round.number < oldest_round_number;
+  });
+  if ((view_.nodes & ~nodes_in_term) == 0) {
+    earlier_queries_.clear();
+    victim_nodes_ = decltype(victim_nodes_)();
+  }
+}
+
+bool ConfirmationLog::index_earlier_query() {
+  if (earlier_queries_.empty()) {
+    return false;
+  }
+  for (const LockCheck& check : earlier_queries_.front().checks) {
+    victim_nodes_[{check.lock.lock, check.lock.version}] |= check.victim_nodes;
+  }
+  earlier_queries_.pop_front();
+  return true;
+}
+
+bool ConfirmationLog::is_needed_by_earlier_term(LockVersion request, NodeMask nodes_in_term) const {
+  const auto found = victim_nodes_.find({request.lock, request.version});
+  return found != victim_nodes_.end() && (found->second & view_.nodes & ~nodes_in_term) != 0;
+}
+
+}  // namespace interlock::deadlock

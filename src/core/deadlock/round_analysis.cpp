@@ -1,0 +1,141 @@
+#include "deadlock/round_analysis.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "deadlock/victim_selector.hpp"
+
+namespace interlock::deadlock {
+
+void RoundAnalysis::add_waits(NodeId node, PageVector<WaitEntry> entries) {
+  entry_count_ += entries.size();
+  wait_chunks_.emplace_back(node, std::move(entries));
+}
+
+void RoundAnalysis::index_waits() {
+  table_.reserve_waits(entry_count_);
+  for (auto& [node, entries] : std::exchange(wait_chunks_, {})) {
+    for (const WaitEntry& entry : std::exchange(entries, {})) {
+      table_.add_wait(node, entry);
+    }
+  }
+}
+
+void RoundAnalysis::add_holds(NodeId node, PageVector<LockEntry> entries) {
+  entry_count_ += entries.size();
+  hold_chunks_.emplace_back(node, std::move(entries));
+}
+
+void RoundAnalysis::find_locks_on_cycles() {
+  for (const auto& [node, entries] : std::exchange(hold_chunks_, {})) {
+    for (const LockEntry& entry : entries) {
+      table_.add_hold(node, entry);
+    }
+  }
+  find_components();
+  const auto& [graph, search] = *graph_state_;
+  std::vector<bool> is_listed(table_.get_locks().size());
+  for (const VertexList& component : components_) {
+    for (const Vertex vertex : component) {
+      const std::uint32_t index = graph[vertex].lock_index;
+      if (!is_listed[index] && (graph.is_request(vertex) ||
+                                (graph[vertex].is_blocker() && search.is_edge_on_cycle(vertex)))) {
+        is_listed[index] = true;
+        locks_on_cycles_[graph.get_lock(vertex).node].push_back(index);
+        if (graph.is_request(index)) {
+          requests_on_cycles_.push_back(index);
+        }
+      }
+    }
+  }
+}
+
+void RoundAnalysis::find_components() {
+  graph_state_.reset();
+  graph_state_ = std::make_unique<GraphState>(table_);
+  components_ = graph_state_->search.find_all_components();
+  plan_ = CancelPlan(graph_state_->graph, graph_state_->search, components_);
+}
+
+LockCheck RoundAnalysis::make_check(std::uint32_t lock_index) const {
+  const bool is_request = lock_index < table_.get_wait_count();
+  return {table_.get_locks()[lock_index].lock, is_request,
+          is_request ? plan_.get_possible_victim_nodes(lock_index) : 0};
+}
+
+void RoundAnalysis::add_confirmation(NodeId node, ConfirmationReport report) {
+  confirmations_[node].push_back(std::move(report));
+}
+
+void RoundAnalysis::select_victims() {
+  const PageVector<LockText> texts = read_confirmations();
+  if (exclude_unconfirmed_locks(texts)) {
+    find_components();
+  }
+  const Selection selection = VictimSelector(graph_state_->graph, graph_state_->search)
+                                  .select_victims(std::move(components_));
+  for (const Vertex victim : selection.victims) {
+    const NodeId node = table_.get_locks()[victim].node;
+    plan_.add_victim(victim, node);
+    victims_[node].push_back(victim);
+  }
+  const std::span cycles = selection.cycles;
+  for (const Cycle& cycle : cycles.last(std::min(cycles.size(), kMaxRecentDeadlockCount))) {
+    victim_cycles_.push_back(describe_cycle(cycle, texts));
+  }
+}
+
+PageVector<RoundAnalysis::LockText> RoundAnalysis::read_confirmations() const {
+  PageVector<LockText> texts(table_.get_locks().size());
+  for (NodeId node = 0; node < kMaxNodeCount; ++node) {
+    auto lock_index = locks_on_cycles_[node].begin();
+    for (const ConfirmationReport& report : confirmations_[node]) {
+      std::string_view text = report.text;
+      const auto take_text = [&text](std::size_t size) {
+        const std::string_view taken = text.substr(0, size);
+        text.remove_prefix(taken.size());
+        return taken;
+      };
+      for (const LockTextSize size : report.sizes) {
+        if (lock_index != locks_on_cycles_[node].end()) {
+          texts[*lock_index++] = {take_text(size.name_size), take_text(size.label_size)};
+        }
+      }
+    }
+  }
+  return texts;
+}
+
+// Where two names had one hash, only the locks with the first name remain.
+bool RoundAnalysis::exclude_unconfirmed_locks(const PageVector<LockText>& texts) {
+  PageVector<std::string_view> resource_names(table_.get_resources().size());
+  bool has_excluded_lock = false;
+  for (const auto& lock_indexes : locks_on_cycles_) {
+    for (const std::uint32_t index : lock_indexes) {
+      std::string_view& name = resource_names[table_.get_locks()[index].resource_index];
+      name = name.empty() ? texts[index].name : name;
+      if (name.empty() || name != texts[index].name) {
+        table_.exclude_lock(index);
+      }
+      has_excluded_lock |= table_.get_locks()[index].is_excluded;
+    }
+  }
+  return has_excluded_lock;
+}
+
+VictimCycle RoundAnalysis::describe_cycle(const Cycle& cycle,
+                                          const PageVector<LockText>& texts) const {
+  const WaitForGraph& graph = graph_state_->graph;
+  VictimCycle description{cycle.front()};
+  for (const Vertex vertex : cycle) {
+    if (graph.is_request(vertex)) {
+      const ReportedLock& lock = graph.get_lock(vertex);
+      description.participants.push_back(
+          {lock.node, graph.get_transaction(vertex).id, std::string(texts[vertex].label),
+           std::string(texts[vertex].name), lock.held_mode, lock.requested_mode});
+    }
+  }
+  return description;
+}
+
+}  // namespace interlock::deadlock

@@ -1,0 +1,99 @@
+// The data of one round, and the three computations on it that can be long.
+//
+// It refers to nothing else in the engine, so those three can run as jobs on another thread. The
+// round calls nothing while a job is running. Not thread-safe.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "deadlock/cancel_plan.hpp"
+#include "deadlock/deadlock_report.hpp"
+
+namespace interlock::deadlock {
+
+// Indexes in WaitTable::get_locks(), by node.
+using LocksByNode = std::array<PageVector<std::uint32_t>, kMaxNodeCount>;
+
+struct VictimCycle {
+  std::uint32_t victim_index = 0;
+  std::vector<DeadlockParticipant> participants;
+};
+
+// The methods are in the order of their use.
+class RoundAnalysis {
+ public:
+  template <typename Entry>
+  using Chunks = std::vector<std::pair<NodeId, PageVector<Entry>>>;
+
+  RoundAnalysis() = default;
+  RoundAnalysis(const RoundAnalysis&) = delete;
+  RoundAnalysis& operator=(const RoundAnalysis&) = delete;
+
+  void add_waits(NodeId node, PageVector<WaitEntry> entries);
+  const Chunks<WaitEntry>& get_wait_chunks() const { return wait_chunks_; }
+  std::size_t get_entry_count() const { return entry_count_; }
+
+  // Job: moves the waits to the table.
+  void index_waits();
+  const WaitTable& get_table() const { return table_; }
+  void add_holds(NodeId node, PageVector<LockEntry> entries);
+
+  // Job: finds the locks that any cycle needs.
+  void find_locks_on_cycles();
+  bool has_cycle() const { return !components_.empty(); }
+  const LocksByNode& get_locks_on_cycles() const { return locks_on_cycles_; }
+  // Those of them that are queued requests.
+  const VertexList& get_requests_on_cycles() const { return requests_on_cycles_; }
+  LockCheck make_check(std::uint32_t lock_index) const;
+  // The reports of `node` follow the order of get_locks_on_cycles()[node].
+  void add_confirmation(NodeId node, ConfirmationReport report);
+  void discard_confirmations(NodeId node) { confirmations_[node].clear(); }
+  void exclude_lock(std::uint32_t lock_index) { table_.exclude_lock(lock_index); }
+
+  // Job: selects the victims among the locks that are confirmed and not excluded.
+  void select_victims();
+  // Includes the victims that the plan has dropped since.
+  const LocksByNode& get_victims() const { return victims_; }
+  CancelPlan& get_plan() { return plan_; }
+  // The cycles of up to kMaxRecentDeadlockCount victims.
+  std::vector<VictimCycle>& get_victim_cycles() { return victim_cycles_; }
+
+ private:
+  struct LockText {
+    std::string_view name;  // Empty unless the lock is confirmed.
+    std::string_view label;
+  };
+
+  struct GraphState {
+    explicit GraphState(const WaitTable& table) : graph(table), search(graph) {}
+
+    WaitForGraph graph;
+    CycleSearch search;
+  };
+
+  void find_components();
+  PageVector<LockText> read_confirmations() const;
+  // Returns whether any lock on a cycle is excluded.
+  bool exclude_unconfirmed_locks(const PageVector<LockText>& texts);
+  VictimCycle describe_cycle(const Cycle& cycle, const PageVector<LockText>& texts) const;
+
+  Chunks<WaitEntry> wait_chunks_;
+  Chunks<LockEntry> hold_chunks_;
+  std::size_t entry_count_ = 0;
+  WaitTable table_;
+  std::unique_ptr<GraphState> graph_state_;
+  std::vector<VertexList> components_;
+  LocksByNode locks_on_cycles_;
+  VertexList requests_on_cycles_;
+  std::array<std::vector<ConfirmationReport>, kMaxNodeCount> confirmations_;
+  CancelPlan plan_;
+  LocksByNode victims_;
+  std::vector<VictimCycle> victim_cycles_;
+};
+
+// A job that is running keeps its analysis alive, also after the end of its round or its engine.
+using SharedAnalysis = std::shared_ptr<RoundAnalysis>;
+
+}  // namespace interlock::deadlock
