@@ -165,6 +165,7 @@ struct RegisterMessage {
   static constexpr MessageType kType = 17;
   std::uint32_t epoch = 0;
   std::string_view name;
+  bool is_assigned = false;  // Otherwise the receiver becomes the sender's witness for `name`.
 };
 
 // Follows every answer that the sender gave in earlier epochs.

@@ -37,6 +37,14 @@ struct NodeContext {
     const NodeId node = get_node(master_id);
     return (view.get_serving_nodes() & get_node_bit(node)) != 0 && get_master_id(node) == master_id;
   }
+  // The nodes whose master ID has begun or ended since `previous_view`.
+  NodeMask get_changed_masters(const View& previous_view) const {
+    NodeMask nodes = view.get_serving_nodes() ^ previous_view.get_serving_nodes();
+    visit_nodes(view.get_serving_nodes(), [&](NodeId node) {
+      nodes |= view.role_epochs[node] != previous_view.role_epochs[node] ? get_node_bit(node) : 0;
+    });
+    return nodes;
+  }
   bool is_demoted() const { return view.is_demoted(get_local_node()); }
 
   // Drops the message if `member` has departed: its node's buffer may belong to a successor.

@@ -1,0 +1,55 @@
+// Messages that let the other members take over a master's resources without its help.
+// docs/takeover.md explains them.
+#pragma once
+
+#include "protocol/lock_messages.hpp"
+
+namespace interlock {
+
+// An upper bound on one lock that a master holds itself.
+struct LockBound {
+  Mode mode = Mode::NL;
+  bool is_revocable = false;
+  bool is_persistent = false;
+  bool is_queued = false;  // Its request has a position.
+
+  bool is_empty() const { return mode == Mode::NL && !is_queued; }
+};
+
+// Replaces the witness's record of the sender's lock `handle`. An empty bound erases it.
+struct WitnessRecordMessage {
+  static constexpr MessageType kType = 32;
+  MasterHandle handle = 0;
+  LockBound bound;
+  bool acknowledge = false;
+  std::string_view name;
+};
+
+// Answers the next `count` witness records that asked for an acknowledgement.
+struct WitnessAcknowledgementMessage {
+  static constexpr MessageType kType = 33;
+  std::uint32_t count = 0;
+};
+
+// The receiver has had every record of the current epoch for which it is the sender's witness.
+struct WitnessCompleteMessage {
+  static constexpr MessageType kType = 34;
+  std::uint32_t epoch = 0;
+};
+
+// Like RestorationDoneMessage, except for NL locks without a request.
+struct BlockingLocksRestoredMessage {
+  static constexpr MessageType kType = 35;
+  std::uint32_t epoch = 0;
+};
+
+// Adds or removes a mark that keeps a value block invalid while its resource has no lock.
+struct InvalidationMarkMessage {
+  static constexpr MessageType kType = 36;
+  std::uint16_t shard = 0;
+  std::uint64_t name_hash = 0;
+  std::uint64_t mark_id = 0;  // 0 marks every name of the shard, permanently.
+  bool is_removal = false;
+};
+
+}  // namespace interlock
