@@ -65,7 +65,9 @@ def create_empty_image(cluster):
 
 
 def replace_image(cluster, image):
-    image.replace(cluster.directory / "disk.img")
+    """Leaves the service no evidence of the replacement, so that only the nodes can notice it."""
+    shutil.copyfile(image, cluster.directory / "disk.img")
+    (cluster.directory / "disk.state").unlink()
     cluster.start_disk()
 
 

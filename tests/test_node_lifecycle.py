@@ -76,7 +76,8 @@ def test_empty_disk_stops_the_node(create_cluster):
     client = cluster.connect(0, protocol=3)
     cluster.disk.kill()
     cluster.disk.wait()
-    (cluster.directory / "disk.img").unlink()
+    for name in ("disk.img", "disk.state"):
+        (cluster.directory / name).unlink()
     cluster.start_disk()
     assert cluster.nodes[0].wait(TIMEOUT) == 1
     assert "node 0 stopped" in cluster.read_log("node-0")

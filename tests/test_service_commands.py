@@ -14,6 +14,7 @@ import pytest
 import redis
 
 from support.cluster import BINARY, run_interlock
+from support.disk_access import get_disk_uri
 from support.namespaces import Namespace
 from support.waiting import TIMEOUT, wait_until
 
@@ -55,13 +56,6 @@ def run_cluster(directory, node_count):
 
 def connect_to_node(directory, node):
     return redis.Redis(unix_socket_path=str(directory / f"node-{node}.sock"))
-
-
-def get_disk_uri(cluster):
-    """Returns the URI that docs/disk-format.md gives."""
-    key_file = cluster.directory / "cluster.key"
-    identity = key_file.read_text().split(":")[0]
-    return f"nbds://{identity}@{cluster.addresses[0]}/?tls-psk-file={key_file}"
 
 
 @pytest.mark.parametrize(
@@ -111,7 +105,7 @@ def test_second_disk_service_is_refused(create_cluster):
     cluster = create_cluster(1)
     cluster.start_disk()
     result = run_interlock("disk", "--config", cluster.config_file)
-    assert result.returncode == 2
+    assert result.returncode == 1
     assert "another disk service is using it" in result.stderr
     assert read_pids(cluster.directory) == {"disk": cluster.disk.pid}
     assert run_nbdinfo(get_disk_uri(cluster)).returncode == 0

@@ -2,13 +2,11 @@
 
 namespace interlock::detail {
 
-void DiskOperations::open(const ClusterConfig& config) {
+void DiskOperations::open(const ClusterConfig& config,
+                          const std::shared_ptr<disk::PositionTracker>& positions) {
   const std::lock_guard lock(client_mutex_);
   if (!host_.is_stopped()) {
-    client_ = std::make_unique<DiskDataClient>(config, host_.get_self(), [this] {
-      const EngineHost::Guard guard(host_);
-      return host_.get_engine().get_membership().get_record_revision();
-    });
+    client_ = std::make_unique<DiskDataClient>(config, host_.get_self(), positions);
   }
 }
 

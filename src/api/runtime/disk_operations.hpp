@@ -20,7 +20,7 @@ class DiskOperations {
   DiskOperations(EngineHost& host, NodeLog& log) : host_(host), log_(log) {}
 
   // Connects as this incarnation, unless it has stopped. Throws std::system_error.
-  void open(const ClusterConfig& config);
+  void open(const ClusterConfig& config, const std::shared_ptr<disk::PositionTracker>& positions);
   // Completes what is outstanding with `fenced`. Needs EngineHost::is_stopped().
   void close();
 

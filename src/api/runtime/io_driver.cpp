@@ -9,16 +9,20 @@ constexpr int kMaxSendRoundCount = 4;
 }  // namespace
 
 IoDriver::IoDriver(const ClusterConfig& config, std::vector<PresharedKey> keys,
-                   posix::FileDescriptor listening_socket, EngineHost& host, spdlog::logger& logger)
+                   posix::FileDescriptor listening_socket, EngineHost& host, spdlog::logger& logger,
+                   const std::shared_ptr<disk::PositionTracker>& positions)
     : host_(host),
       send_thread_(send_queue_, config.policy.send_thread_threshold_percent),
       transport_(std::make_unique<transport::Transport>(
           transport::TransportConfig{
-              config.cluster_id, config.key_file, std::move(keys),
-              transport::make_transport_timing(config.timing.suspicion_timeout)},
+              .cluster_id = config.cluster_id,
+              .key_file = config.key_file,
+              .keys = std::move(keys),
+              .timing = transport::make_transport_timing(config.timing.suspicion_timeout),
+              .get_disk_run_id = [positions] { return positions->get_connected_run_id(); }},
           std::move(listening_socket), poller_, send_queue_, *this, logger)),
       control_client_(std::make_unique<DiskControlClient>(
-          config, [this](const ControlReply& reply) { receive_control_reply(reply); })) {
+          config, [this](const ControlReply& reply) { receive_control_reply(reply); }, positions)) {
   poller_.add(timer_.get_descriptor(), EPOLLIN, *this);
   timer_.set_deadline(read_clock());
 }

@@ -18,7 +18,8 @@ class IoDriver final : public transport::TransportListener, public transport::Po
  public:
   // Throws std::system_error.
   IoDriver(const ClusterConfig& config, std::vector<PresharedKey> keys,
-           posix::FileDescriptor listening_socket, EngineHost& host, spdlog::logger& logger);
+           posix::FileDescriptor listening_socket, EngineHost& host, spdlog::logger& logger,
+           const std::shared_ptr<disk::PositionTracker>& positions);
   IoDriver(const IoDriver&) = delete;
   IoDriver& operator=(const IoDriver&) = delete;
   ~IoDriver() { close(); }

@@ -178,6 +178,7 @@ TEST_F(NodeTest, EmptyDiskStopsNodesAndRefusesRejoin) {
   open_nodes();
   disk_.reset();
   std::filesystem::remove(config_.disk.image_file);
+  std::filesystem::remove(disk::get_state_file(config_.disk.pid_file));
   start_disk_service();
   for (const Node& node : nodes_) {
     EXPECT_TRUE(wait_until([&node] { return node.get_status().state == NodeState::failed; }));

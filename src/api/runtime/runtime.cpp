@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/text.hpp"
+#include "config/key_file.hpp"
 #include "posix/job_thread.hpp"
 #include "posix/signals.hpp"
 #include "transport/socket.hpp"
@@ -55,16 +56,17 @@ Result<std::shared_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
         StatusCode::invalid_argument,
         fmt::format("{} has no node with id = {}", escape_bytes(config_path.native()), id));
   }
-  Result<std::vector<PresharedKey>> keys = load_keys(config->key_file);
-  if (!keys.is_ok()) {
-    return keys.get_status();
+  CurrentKeys current_keys = load_current_keys(config->key_file);
+  if (current_keys.keys.empty()) {
+    return current_keys.file_status;
   }
+  start_resolutions(*config);
   Result<posix::FileDescriptor> listener = transport::open_listener(node->address);
   if (!listener.is_ok()) {
     return listener.get_status();
   }
   auto runtime = std::make_shared<Runtime>(*config, make_engine_config(*config, *node, options),
-                                           *std::move(keys), *std::move(listener));
+                                           std::move(current_keys.keys), *std::move(listener));
   if (Status status = runtime->join(options); !status.is_ok()) {
     return status;
   }
@@ -79,8 +81,17 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
                  std::vector<PresharedKey> keys, posix::FileDescriptor listening_socket)
     : config_(std::move(config)),
       log_(engine_config.membership.node),
+      disk_positions_(std::make_shared<disk::PositionTracker>(
+          disk::StateFile(
+              disk::get_state_file(config_.find_node(engine_config.membership.node)->pid_file),
+              config_.cluster_id),
+          [this](const Status& error) {
+            log_.get_logger().warn("a restart of this node will not notice an older disk image: {}",
+                                   error.get_message());
+          })),
       host_(engine_config, log_, [this] { loop_.request_stop(); }),
-      driver_(config_, keys, std::move(listening_socket), host_, log_.get_logger()),
+      driver_(config_, keys, std::move(listening_socket), host_, log_.get_logger(),
+              disk_positions_),
       loop_(host_, driver_),
       disk_(host_, log_),
       inspector_{config_, engine_config.membership.node,
@@ -103,7 +114,7 @@ Status Runtime::join(const NodeOptions& options) {
                         options.join_timeout / std::chrono::milliseconds(1),
                         host_.get_engine().get_membership().get_state_reason())};
   }
-  disk_.open(config_);
+  disk_.open(config_, disk_positions_);
   const NodeStatus status = host_.get_status();
   if (status.state == NodeState::member) {
     return {};

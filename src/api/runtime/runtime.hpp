@@ -71,6 +71,7 @@ class Runtime {
 
   const ClusterConfig config_;
   NodeLog log_;
+  const std::shared_ptr<disk::PositionTracker> disk_positions_;
   EngineHost host_;
   IoDriver driver_;
   EventLoop loop_;

@@ -30,7 +30,8 @@ struct PresharedKey {
 };
 
 // A connection is opened with the first key, and accepted with any of them. The file has one
-// "identity:hexadecimal secret" line per key, and only its owner may have access to it.
+// "identity:hexadecimal secret" line per key, and only its owner may have access to it. The code
+// of an error is io_error if a retry may succeed, and otherwise invalid_argument.
 Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_file);
 
 inline constexpr std::uint64_t kMinDiskSize = std::uint64_t{1} << 20;
@@ -68,6 +69,7 @@ struct ClusterConfig {
 };
 
 // An error is invalid_argument, and names the file, key and value. Unknown keys are refused.
+// A failed read that a retry may cure is io_error.
 Result<ClusterConfig> load_config(const std::filesystem::path& config_file);
 
 // Returns a configuration with a new cluster ID, one node per address, and every path in

@@ -137,13 +137,17 @@ TEST_F(ClusterConfigTest, LoadsKeysInOrderAndRefusesBadKeyFiles) {
   EXPECT_EQ(keys[0].identity, "first");
   EXPECT_EQ(keys[0].secret, std::string(32, 'f'));
 
+  const std::string edited_text =
+      "\xEF\xBB\xBF# a: b\r\n \r\n\t" + boost::replace_all_copy(line, "\n", " # c\r\n");
+  EXPECT_EQ(format_key_line(load_key_text(edited_text)->at(0)), line);
+
   EXPECT_THAT(load_key_text(line, 0640).get_status().get_message(), HasSubstr("mode 640"));
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "no key"},
       {line + line, "line 2: duplicate identity"},
       {"first:6666\n", "64 hexadecimal digits"},
       {std::string(64, '6'), "expected IDENTITY:SECRET"},
-      {boost::replace_all_copy(line, "\n", "\r\n"), "CRLF"},
+      {"# " + line, "no key"},
   };
   for (const auto& [text, expected_message] : cases) {
     const std::string message = load_key_text(text).get_status().get_message();

@@ -191,9 +191,10 @@ ClusterConfig read_config(const toml::table& root, const std::filesystem::path& 
 }  // namespace
 
 Result<ClusterConfig> load_config(const std::filesystem::path& config_file) {
-  const Result<std::string> content = posix::read_file(config_file, kMaxConfigFileSize);
+  const Result<std::string> content =
+      posix::read_configuration_file(config_file, kMaxConfigFileSize);
   if (!content.is_ok()) {
-    return Status(StatusCode::invalid_argument, content.get_status().get_message());
+    return content.get_status();
   }
   std::string cause;
   try {

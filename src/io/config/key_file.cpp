@@ -1,4 +1,4 @@
-// The key file. Its format is GnuTLS's, because nbdkit and libnbd read the same file directly.
+// The key file. It has GnuTLS's format, so that NBD tools can read it, and may also have comments.
 #include "config/key_file.hpp"
 
 #include <fmt/core.h>
@@ -6,6 +6,9 @@
 #include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <map>
+#include <mutex>
 #include <sstream>
 
 #include "base/check.hpp"
@@ -19,6 +22,7 @@ namespace {
 
 constexpr std::size_t kMaxKeyFileSize = 4096;
 constexpr std::size_t kSecretSize = 32;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 Status make_error(std::string message) {
   return {StatusCode::invalid_argument, std::move(message)};
@@ -26,9 +30,6 @@ Status make_error(std::string message) {
 
 // An error never quotes `line`, which may hold a secret.
 Result<PresharedKey> parse_key_line(std::string_view line) {
-  if (line.ends_with('\r') || line.starts_with("\xEF\xBB\xBF")) {
-    return make_error("GnuTLS cannot read CRLF or a byte-order mark; save the file without them");
-  }
   const std::size_t separator_index = line.find(':');
   PresharedKey key{std::string(line.substr(0, separator_index)), {}};
   if (separator_index == std::string_view::npos || !is_identifier(key.identity)) {
@@ -45,9 +46,11 @@ Result<PresharedKey> parse_key_line(std::string_view line) {
 
 Result<std::vector<PresharedKey>> parse_keys(const std::string& content) {
   std::vector<PresharedKey> keys;
-  std::istringstream lines(content);
+  std::istringstream lines(
+      content.substr(content.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
   std::string line;
   for (int line_number = 1; std::getline(lines, line); ++line_number) {
+    line = boost::algorithm::trim_copy(line.substr(0, line.find('#')), std::locale::classic());
     if (line.empty()) {
       continue;
     }
@@ -67,18 +70,20 @@ Result<std::vector<PresharedKey>> parse_keys(const std::string& content) {
   return keys;
 }
 
-}  // namespace
-
-Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_file) {
+Result<std::vector<PresharedKey>> read_keys(const std::filesystem::path& key_file) {
   const auto make_key_error = [&key_file](std::string_view cause) {
     return make_error(fmt::format("key file {}: {}", escape_bytes(key_file.native()), cause));
   };
-  const Result<std::string> content = posix::read_file(key_file, kMaxKeyFileSize);
+  const Result<std::string> content = posix::read_configuration_file(key_file, kMaxKeyFileSize);
   if (!content.is_ok()) {
-    return make_error("key file: " + content.get_status().get_message());
+    return Status(content.get_status().get_code(),
+                  "key file: " + content.get_status().get_message());
   }
   struct stat attributes {};
-  if (::stat(key_file.c_str(), &attributes) != 0 || (attributes.st_mode & 077) != 0) {
+  if (::stat(key_file.c_str(), &attributes) != 0) {
+    return posix::make_file_error("read the attributes of", key_file);
+  }
+  if ((attributes.st_mode & 077) != 0) {
     return make_key_error(fmt::format("mode {:03o} gives access to other users; run chmod 600",
                                       attributes.st_mode & 0777));
   }
@@ -87,6 +92,37 @@ Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_fil
     return make_key_error(keys.get_status().get_message());
   }
   return keys;
+}
+
+struct KeyCache {
+  std::mutex mutex;
+  std::map<std::filesystem::path, std::vector<PresharedKey>> keys_by_file;
+};
+
+}  // namespace
+
+CurrentKeys load_current_keys(const std::filesystem::path& key_file) {
+  // Never destroyed, because a node may outlive static destruction.
+  static auto& cache = *new KeyCache;
+  Result<std::vector<PresharedKey>> keys = read_keys(key_file);
+  const std::lock_guard lock(cache.mutex);
+  std::vector<PresharedKey>& cached_keys = cache.keys_by_file[key_file];
+  if (keys.is_ok()) {
+    cached_keys.swap(*keys);
+  }
+  return {cached_keys, keys.get_status()};
+}
+
+Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_file) {
+  CurrentKeys current = load_current_keys(key_file);
+  if (!current.file_status.is_ok()) {
+    return current.file_status;
+  }
+  return std::move(current.keys);
+}
+
+std::string format_key_line(const PresharedKey& key) {
+  return fmt::format("{}:{}\n", key.identity, boost::algorithm::hex_lower(key.secret));
 }
 
 std::string generate_random_hexadecimal(std::size_t byte_count) {

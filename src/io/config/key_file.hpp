@@ -1,10 +1,24 @@
-// Generation of keys and IDs. load_keys() is declared in cluster_config.hpp.
+// Reloading and generation of keys. load_keys() is declared in cluster_config.hpp.
 #pragma once
 
 #include <cstddef>
 #include <string>
 
+#include "config/cluster_config.hpp"
+
 namespace interlock {
+
+struct CurrentKeys {
+  std::vector<PresharedKey> keys;  // Empty only if this process has never loaded the file.
+  Status file_status;
+};
+
+// Calls load_keys(). After an error, returns the keys that this process last loaded from
+// `key_file`. Thread-safe.
+CurrentKeys load_current_keys(const std::filesystem::path& key_file);
+
+// Returns the line of `key` in the format that GnuTLS and libnbd read.
+std::string format_key_line(const PresharedKey& key);
 
 // Returns byte_count cryptographically random bytes as lower-case hexadecimal digits.
 std::string generate_random_hexadecimal(std::size_t byte_count);

@@ -1,8 +1,9 @@
 set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_service.cpp
-                    image_metadata.cpp)
+                    host_identity.cpp image_file.cpp image_history.cpp image_metadata.cpp
+                    image_position.cpp image_snapshot.cpp state_file.cpp)
 interlock_add_component(disk
-  SOURCES client_thread.cpp control_client.cpp data_client.cpp nbd_channel.cpp
-          service_launcher.cpp ${service_sources}
+  SOURCES client_thread.cpp control_client.cpp data_client.cpp image_backup.cpp nbd_channel.cpp
+          position_tracker.cpp service_launcher.cpp ${service_sources}
   LIBRARIES interlock_config interlock_transport PkgConfig::libnbd Threads::Threads)
 
 if(NOT INTERLOCK_BUILD_PROGRAM)
@@ -12,11 +13,12 @@ endif()
 # Defines the plugin `target` below `prefix`, where prefix/bin/interlock finds it. nbdkit has no
 # sanitizer runtime, so the plugin compiles its own uninstrumented copy of the sources.
 function(add_disk_plugin target prefix)
-  add_library(${target} MODULE nbdkit_plugin.cpp ${service_sources} ../../core/base/check.cpp
-                               ../../core/base/text.cpp ../posix/files.cpp)
+  add_library(${target} MODULE nbdkit_plugin.cpp tls_overrides.cpp ${service_sources}
+                               ../../core/base/check.cpp ../../core/base/text.cpp
+                               ../config/key_file.cpp ../posix/files.cpp)
   target_include_directories(${target} PRIVATE .. ../../core ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${target} PRIVATE Boost::headers fmt::fmt PkgConfig::nbdkit
-                                          PkgConfig::xxhash Threads::Threads)
+                                          PkgConfig::gnutls PkgConfig::xxhash Threads::Threads)
   target_compile_options(${target} PRIVATE -fno-sanitize=all)
   target_link_options(${target} PRIVATE -fno-sanitize=all)
   set_target_properties(${target} PROPERTIES PREFIX "" OUTPUT_NAME nbdkit-interlock-plugin
@@ -37,8 +39,6 @@ if(INTERLOCK_BUILD_TESTS)
   add_dependencies(interlock_unfenced interlock_unfenced_plugin)
 
   interlock_add_test(disk_service LIBRARIES interlock_disk
-                     SOURCES access_gate_test.cpp disk_image_test.cpp group_flusher_test.cpp)
-  interlock_add_test(disk_client LIBRARIES interlock_disk interlock_cluster
-                     SOURCES control_client_test.cpp data_client_test.cpp)
-  add_dependencies(disk_client_test interlock_unfenced)
+                     SOURCES access_gate_test.cpp disk_image_test.cpp group_flusher_test.cpp
+                             image_history_test.cpp)
 endif()

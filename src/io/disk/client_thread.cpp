@@ -38,13 +38,12 @@ void ClientThread::post(Task task) {
   }
 }
 
-void ClientThread::stop(Task last_task) {
+void ClientThread::stop() {
   if (!thread_.joinable()) {
     return;
   }
   {
     const std::lock_guard lock(mutex_);
-    tasks_.push_back(std::move(last_task));
     is_stopping_ = true;
   }
   wake_event_.set_readable();
@@ -78,7 +77,7 @@ void ClientThread::poll_channels() {
     wake_event_.clear_readable();
   }
   for (std::size_t index = 0; index < channels.size(); ++index) {
-    channels[index]->advance(now, requests[index].revents);
+    channels[index]->run_iteration(now, requests[index].revents);
   }
 }
 

@@ -19,15 +19,14 @@ class ClientThread {
   using ChannelSource = std::function<std::vector<NbdChannel*>()>;
 
   explicit ClientThread(ChannelSource get_channels);
-  ~ClientThread() {
-    stop([] {});
-  }
+  ~ClientThread() { stop(); }
 
   // Thread-safe.
   void post(Task task);
-  // Runs the tasks that were posted before this call, then `last_task`, and joins the thread. The
-  // channels are not used after `last_task` starts.
-  void stop(Task last_task);
+  // Makes the thread call get_channels() soon. Thread-safe.
+  void wake_thread() { wake_event_.set_readable(); }
+  // Joins the thread, which an exception may have ended already. Allocates nothing.
+  void stop();
 
  private:
   // Returns false once the thread must stop.

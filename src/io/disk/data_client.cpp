@@ -9,12 +9,13 @@
 #include <fmt/core.h>
 
 #include <atomic>
-#include <future>
 #include <list>
+#include <mutex>
 #include <system_error>
 
 #include "disk/client_thread.hpp"
 #include "disk/disk_client.hpp"
+#include "protocol/codec.hpp"
 
 namespace interlock {
 namespace {
@@ -26,8 +27,10 @@ constexpr std::size_t kMaxCommandSize = 1 << 20;
 constexpr std::size_t kMaxConcurrentFlushCount = 4;
 constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
 
+enum class OperationType : std::uint8_t { read, write, flush };
+
 struct Operation {
-  NbdCommand::Type type = NbdCommand::Type::read;
+  OperationType type = OperationType::read;
   std::uint64_t offset = 0;
   std::span<std::byte> buffer;
   bool is_durable = false;
@@ -59,11 +62,12 @@ bool must_retry(int error) {
 // Every member except submit() and stop() is used on thread_ only.
 class DiskDataClient::Implementation {
  public:
-  Implementation(const ClusterConfig& config, MemberId member, RevisionSource get_seen_revision)
+  Implementation(const ClusterConfig& config, MemberId member,
+                 std::shared_ptr<disk::PositionTracker> positions)
       : disk_size_(config.disk.size),
         is_read_only_(disk::is_observer(member)),
-        channel_(config, disk::ExportKind::data, member, kSilenceTimeout,
-                 std::move(get_seen_revision)),
+        positions_(std::move(positions)),
+        channel_(config, disk::ExportKind::data, member, kSilenceTimeout, *positions_),
         thread_([this] { return fill_channel(); }) {}
 
   Status submit(Operation operation) {
@@ -72,42 +76,53 @@ class DiskDataClient::Implementation {
               fmt::format("{} bytes at offset {} are outside the disk, which has {} bytes",
                           operation.buffer.size(), operation.offset, disk_size_)};
     }
-    if (is_read_only_ && operation.type != NbdCommand::Type::read) {
+    if (is_read_only_ && operation.type != OperationType::read) {
       return {StatusCode::invalid_argument, "an observer can only read the disk"};
     }
     if (is_stopping_) {  // Only a callback can submit during the destructor.
       return make_status(disk::kFencedError);
     }
+    std::list<Operation> entry;
+    entry.push_back(std::move(operation));
     if (operation_count_.fetch_add(1) >= kMaxOperationCount) {
       --operation_count_;
       return {StatusCode::retryable,
               fmt::format("{} disk operations are outstanding", kMaxOperationCount)};
     }
-    thread_.post([this, operation = std::move(operation)]() mutable {
-      enqueue_operation(operations_.insert(operations_.end(), std::move(operation)));
-    });
+    std::unique_lock lock(submission_mutex_);
+    const bool was_empty = submitted_operations_.empty();
+    submitted_operations_.splice(submitted_operations_.end(), entry);
+    lock.unlock();
+    if (was_empty) {
+      thread_.wake_thread();
+    }
     return {};
   }
 
   void stop() {
-    // The first task stops callbacks from submitting, so the last one finds every operation.
-    std::promise<void> submission_closed;
-    const std::future<void> closure = submission_closed.get_future();
-    thread_.post([&] {
-      is_stopping_ = true;
-      submission_closed.set_value();
-    });
-    closure.wait();
-    thread_.stop([this] {
-      while (!operations_.empty()) {
-        complete_operation(operations_.begin(), make_status(disk::kFencedError));
-      }
-    });
+    is_stopping_ = true;
+    thread_.stop();
+    operations_.splice(operations_.end(), submitted_operations_);
+    while (!operations_.empty()) {
+      // A std::string stores a message of this size without an allocation.
+      complete_operation(operations_.begin(), {StatusCode::fenced, "node stopped"});
+    }
   }
 
  private:
+  void take_submitted_operations() {
+    std::unique_lock lock(submission_mutex_);
+    auto operation =
+        submitted_operations_.empty() ? operations_.end() : submitted_operations_.begin();
+    operations_.splice(operations_.end(), submitted_operations_);
+    lock.unlock();
+    while (operation != operations_.end()) {
+      enqueue_operation(operation++);
+    }
+  }
+
   void enqueue_operation(OperationHandle operation) {
-    if (operation->type == NbdCommand::Type::flush) {
+    if (operation->type == OperationType::flush) {
       flush_waiters_.push_back(operation);
     } else if (operation->buffer.empty()) {
       complete_operation(operation, {});
@@ -118,6 +133,7 @@ class DiskDataClient::Implementation {
 
   // The channel gets only what it can send, so a failed connection attempt costs O(1).
   std::vector<NbdChannel*> fill_channel() {
+    take_submitted_operations();
     if (!flush_waiters_.empty() && flush_count_ < kMaxConcurrentFlushCount) {
       start_flush();
     }
@@ -133,7 +149,8 @@ class DiskDataClient::Implementation {
     const std::span<std::byte> remainder = operation->buffer.subspan(operation->transferred_size);
     const std::size_t size = std::min(remainder.size(), kMaxCommandSize);
     channel_.submit(
-        {operation->type, operation->offset + operation->transferred_size, remainder.first(size),
+        {operation->type == OperationType::read ? NbdCommand::Type::read : NbdCommand::Type::write,
+         operation->offset + operation->transferred_size, remainder.first(size),
          [this, operation, size](int error) { finish_transfer(operation, size, error); }});
   }
 
@@ -151,7 +168,7 @@ class DiskDataClient::Implementation {
     } else if (operation->is_durable) {
       flush_waiters_.push_back(operation);
     } else {
-      if (operation->type == NbdCommand::Type::write) {
+      if (operation->type == OperationType::write) {
         detect_lost_writes();
         ++cached_write_count_;
       }
@@ -170,11 +187,16 @@ class DiskDataClient::Implementation {
 
   void start_flush() {
     ++flush_count_;
-    channel_.submit({.type = NbdCommand::Type::flush,
-                     .complete = [this, waiters = std::exchange(flush_waiters_, {}),
-                                  write_count = cached_write_count_](int error) {
-                       finish_flush(waiters, write_count, error);
-                     }});
+    const auto reply = std::make_shared<std::string>(sizeof(disk::ImagePosition), '\0');
+    const auto complete = [this, reply, waiters = std::exchange(flush_waiters_, {}),
+                           write_count = cached_write_count_](int error) {
+      if (error == 0) {
+        positions_->record_position(decode<disk::ImagePosition>(*reply));
+      }
+      finish_flush(waiters, write_count, error);
+    };
+    channel_.submit({NbdCommand::Type::read, disk::kFlushOffset,
+                     std::as_writable_bytes(std::span(*reply)), complete});
   }
 
   // The flush covers the first `write_count` of the writes that completed without durability.
@@ -186,15 +208,16 @@ class DiskDataClient::Implementation {
       flushed_write_count_ = std::max(flushed_write_count_, write_count);
     }
     for (const OperationHandle& operation : waiters) {
-      const bool is_write = operation->type == NbdCommand::Type::write;
+      const bool is_write = operation->type == OperationType::write;
       if (is_write && (must_retry(error) || has_reconnected(operation))) {
         restart_transfer(operation);
       } else if (must_retry(error)) {
         flush_waiters_.push_back(operation);
       } else if (!is_write && error == 0 && has_lost_writes_) {
-        complete_operation(operation,
-                           {StatusCode::io_error,
-                            "the disk's host restarted, and may have lost unflushed writes"});
+        complete_operation(
+            operation,
+            {StatusCode::io_error,
+             "the disk may have lost unflushed writes in a power loss or a writeback error"});
       } else {
         complete_operation(operation, make_status(error));
       }
@@ -219,6 +242,8 @@ class DiskDataClient::Implementation {
   const bool is_read_only_;
   std::atomic<std::size_t> operation_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
+  std::mutex submission_mutex_;
+  std::list<Operation> submitted_operations_;
 
   std::list<Operation> operations_;
   std::deque<OperationHandle> transfer_queue_;
@@ -230,32 +255,31 @@ class DiskDataClient::Implementation {
   std::uint64_t flushed_write_count_ = 0;
   bool has_lost_writes_ = false;
 
+  std::shared_ptr<disk::PositionTracker> positions_;
   NbdChannel channel_;
   disk::ClientThread thread_;
 };
 
 DiskDataClient::DiskDataClient(const ClusterConfig& config, MemberId member,
-                               RevisionSource get_seen_revision)
-    : implementation_(
-          std::make_unique<Implementation>(config, member, std::move(get_seen_revision))) {}
+                               std::shared_ptr<disk::PositionTracker> positions)
+    : implementation_(std::make_unique<Implementation>(config, member, std::move(positions))) {}
 
 DiskDataClient::~DiskDataClient() { implementation_->stop(); }
 
 Status DiskDataClient::read(std::uint64_t offset, std::span<std::byte> buffer,
                             CompletionCallback callback) {
-  return implementation_->submit(
-      {NbdCommand::Type::read, offset, buffer, false, std::move(callback)});
+  return implementation_->submit({OperationType::read, offset, buffer, false, std::move(callback)});
 }
 
 Status DiskDataClient::write(std::uint64_t offset, std::span<const std::byte> bytes,
                              bool is_durable, CompletionCallback callback) {
   const std::span buffer(const_cast<std::byte*>(bytes.data()), bytes.size());
   return implementation_->submit(
-      {NbdCommand::Type::write, offset, buffer, is_durable, std::move(callback)});
+      {OperationType::write, offset, buffer, is_durable, std::move(callback)});
 }
 
 Status DiskDataClient::flush(CompletionCallback callback) {
-  return implementation_->submit({NbdCommand::Type::flush, 0, {}, false, std::move(callback)});
+  return implementation_->submit({OperationType::flush, 0, {}, false, std::move(callback)});
 }
 
 }  // namespace interlock

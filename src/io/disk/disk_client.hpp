@@ -7,6 +7,7 @@
 #include <span>
 
 #include "config/cluster_config.hpp"
+#include "disk/position_tracker.hpp"
 #include "protocol/disk_control.hpp"
 
 namespace interlock {
@@ -14,12 +15,15 @@ namespace interlock {
 // Both clients are thread-safe and never block the caller. Each has its own thread and connections,
 // so lease renewals do not queue behind data I/O. They reconnect by themselves, and reread the key
 // file when they do. Callbacks run on the client's thread, and never after its destructor returns.
+// The clients of one node share `positions`, so neither uses an image that lacks what one has seen.
 
 class DiskControlClient {
  public:
   using ReplyCallback = std::function<void(ControlReply)>;
 
-  DiskControlClient(const ClusterConfig& config, ReplyCallback callback);
+  DiskControlClient(
+      const ClusterConfig& config, ReplyCallback callback,
+      std::shared_ptr<disk::PositionTracker> positions = std::make_shared<disk::PositionTracker>());
   ~DiskControlClient();
 
   // Heartbeat operations do not wait for a slow swap_record or fence. An `unavailable` reply gives
@@ -38,14 +42,13 @@ class DiskControlClient {
 class DiskDataClient {
  public:
   using CompletionCallback = std::function<void(Status)>;
-  // Returns the newest record revision that the node has seen. Runs on the client's thread.
-  using RevisionSource = std::function<std::uint64_t()>;
 
-  // Operations also wait while the service has an image that is older than get_seen_revision().
-  DiskDataClient(const ClusterConfig& config, MemberId member,
-                 RevisionSource get_seen_revision = {});
-  // Completes what is outstanding with `fenced`. Those writes alone may still reach the disk, until
-  // the incarnation's fence returns.
+  // Operations also wait while the service has an image that is older than `positions`.
+  DiskDataClient(
+      const ClusterConfig& config, MemberId member,
+      std::shared_ptr<disk::PositionTracker> positions = std::make_shared<disk::PositionTracker>());
+  // Completes what is outstanding with `fenced`, on the calling thread, and allocates nothing.
+  // Those writes alone may still reach the disk, until the incarnation's fence returns.
   ~DiskDataClient();
 
   static constexpr std::size_t kMaxOperationCount = 65536;
@@ -55,7 +58,7 @@ class DiskDataClient {
   Status read(std::uint64_t offset, std::span<std::byte> buffer, CompletionCallback callback);
   Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
                CompletionCallback callback);
-  // Once the service's host has restarted with completed writes unflushed, every flush fails.
+  // Once the service may have lost a completed write that was not flushed, every flush fails.
   Status flush(CompletionCallback callback);
 
  private:

@@ -1,13 +1,16 @@
-// The image file: two copies of the metadata, then the user data.
+// An image that is verified to be current, and its position.
 #pragma once
 
-#include <filesystem>
+#include <atomic>
 #include <memory>
-#include <span>
+#include <mutex>
+#include <shared_mutex>
 
 #include "disk/group_flusher.hpp"
-#include "disk/image_metadata.hpp"
-#include "posix/file_descriptor.hpp"
+#include "disk/host_identity.hpp"
+#include "disk/image_file.hpp"
+#include "disk/image_snapshot.hpp"
+#include "disk/state_file.hpp"
 
 namespace interlock::disk {
 
@@ -15,44 +18,86 @@ struct ImageOptions {
   std::filesystem::path file;
   std::string cluster_id;
   std::uint64_t data_size = 0;
+  std::filesystem::path state_file;
+  std::string address;                // At which the image is served.
+  std::filesystem::path config_file;  // Named in refusals.
 };
 
-// Holds an exclusive lock on the file for its lifetime. Methods that return int return 0 or an
-// error number. The data methods are thread-safe; the caller serializes the metadata methods.
+// Methods that return int return 0 or an error number. The caller serializes get_metadata(),
+// store_metadata(), create_snapshot() and close(). The other methods are thread-safe.
 //
-// Invariant: at least one copy of the metadata is intact on the device at every moment.
+// Invariant: the position, and so the state file, is never ahead of what is durable in the image.
 class DiskImage {
  public:
-  // Formats a missing or empty file, and grows the data area to options.data_size. Refuses an image
-  // that is in use, damaged, larger than options.data_size, or another cluster's.
-  static Result<std::unique_ptr<DiskImage>> open(const ImageOptions& options);
+  // Edits the record and the fences of an image that lacks up to `lost_update_count` updates.
+  using MetadataEditor = std::function<Status(ImageMetadata&, std::uint64_t lost_update_count)>;
 
-  const ImageMetadata& get_metadata() const { return metadata_; }
-  // Durably writes both copies, without waiting for the writeback of user data. After an error
-  // get_metadata() is unchanged, and a restart finds either value.
+  // Formats a missing or empty file unless the state file has a position, and grows the data area
+  // to options.data_size. Refuses an image that is larger than that, another cluster's, a copy, or
+  // older than the state file. The code is invalid_argument unless a later attempt may succeed.
+  static Result<std::unique_ptr<DiskImage>> open(const ImageOptions& options);
+  // Makes a copied or older image the current one, with a new image ID. With `should_format` the
+  // image must instead be missing or empty.
+  static Status accept(const ImageOptions& options, bool should_format,
+                       const MetadataEditor& edit_metadata);
+
+  const ImageMetadata& get_metadata() const { return file_.get_metadata(); }
   int store_metadata(ImageMetadata metadata);
 
-  // Identifies the page cache that holds unflushed writes: the host's boot and the file's mount.
-  std::uint64_t get_cache_id() const;
+  ImagePosition get_position() const;
+  // Changes when completed writes that were not flushed may have been lost.
+  std::uint64_t get_cache_id() const { return cache_id_; }
 
-  int read_data(std::uint64_t offset, std::span<char> buffer) const;
-  // Changes nothing if the file system is full.
+  // Returns why a client that has seen `seen` is refused, or an empty string. If `seen` proves that
+  // this is an older copy, the image is invalid from then on, also after a restart.
+  std::string verify_client_position(const ImagePosition& seen);
+  // An invalid image must serve nobody. The I/O methods also invalidate an image that another
+  // program has overwritten or deleted.
+  bool is_invalid() const { return is_invalid_; }
+
+  int read_data(std::uint64_t offset, std::span<char> buffer);
   int write_data(std::uint64_t offset, std::string_view bytes);
   int flush_data() { return flusher_.flush(); }
 
+  // The snapshot has every write that completed before this call, and none that started after it.
+  // It must not outlive this object.
+  Result<std::shared_ptr<ImageSnapshot>> create_snapshot();
+
+  // Blocks writes for ever, flushes, and records that the page cache holds no unflushed write.
+  int close();
+
  private:
-  DiskImage();
+  explicit DiskImage(const ImageOptions& options);
 
-  Status lock_file(const std::filesystem::path& path);
-  Status load_or_format(const ImageOptions& options);
-  Status select_metadata(std::string_view copies, const std::filesystem::path& path);
-  Status verify_options(const ImageOptions& options, std::uint64_t file_size) const;
+  Status open_file(bool may_format);
+  Status verify_history() const;
+  Status start_run(ImageMetadata metadata);
+  Status make_refusal(StatusCode code, std::string_view cause, std::string_view options = "") const;
+  int synchronize_data();
+  int verify_file();
+  void advance_position(std::uint64_t ImagePosition::*counter, std::uint64_t value);
+  void invalidate_image(std::string_view cause, const ImagePosition& required_position);
 
-  posix::FileDescriptor file_;
-  posix::FileDescriptor synchronous_file_;  // The same file, with O_DSYNC.
-  ImageMetadata metadata_;
-  std::uint64_t intact_copy_index_ = 0;
+  // Constant once open() has returned.
+  const ImageOptions options_;
+  ImagePosition recorded_position_;  // Of the state file, before this run.
+  HostIdentity host_;
+  ImageHistory history_;
+  std::uint64_t cache_id_ = 0;
+  bool was_linked_ = false;
+
+  ImageFile file_;
   GroupFlusher flusher_;
+  std::shared_mutex stamp_mutex_;
+  std::shared_mutex write_mutex_;  // Shared by writes. Guards snapshots_.
+  std::vector<std::weak_ptr<ImageSnapshot>> snapshots_;
+
+  std::mutex state_file_mutex_;  // Taken before position_mutex_.
+  StateFile state_file_;
+  mutable std::mutex position_mutex_;  // Never held across I/O.
+  ImagePosition position_;
+  std::string invalidity_cause_;  // Constant once is_invalid_ is set.
+  std::atomic<bool> is_invalid_ = false;
 };
 
 }  // namespace interlock::disk

@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <fstream>
+#include <random>
 
+#include "posix/files.hpp"
 #include "posix/temporary_directory.hpp"
 
 namespace interlock::disk {
@@ -32,7 +35,8 @@ class DiskImageTest : public testing::Test {
   }
 
   posix::TemporaryDirectory directory_;
-  ImageOptions options_{directory_.get_path() / "disk.img", "cluster-a", 1 << 20};
+  ImageOptions options_{directory_.get_path() / "disk.img", "cluster-a", 1 << 20,
+                        directory_.get_path() / "disk.state"};
 };
 
 TEST_F(DiskImageTest, FindsOldOrNewRecordAfterTornWriteOfEitherCopy) {
@@ -46,6 +50,7 @@ TEST_F(DiskImageTest, FindsOldOrNewRecordAfterTornWriteOfEitherCopy) {
       overwrite_bytes(offset, bytes.substr(0, torn_size));
       EXPECT_EQ(load_record(), old_record) << "torn_size=" << torn_size;
     }
+    std::filesystem::remove(options_.state_file);  // It has the runs that began after `update`.
     overwrite_bytes(offset, bytes);
     EXPECT_EQ(load_record(), update.record.bytes);
   }
@@ -60,6 +65,42 @@ TEST_F(DiskImageTest, RepairsOneDamagedCopyAndRefusesTwo) {
   overwrite_bytes(100, "damage");
   overwrite_bytes(kMetadataCopySize + 100, "damage");
   EXPECT_THAT(load_record(), HasSubstr("copy 1: the checksum does not match"));
+}
+
+TEST_F(DiskImageTest, RepairsDamagedStamp) {
+  ASSERT_EQ((*DiskImage::open(options_))->flush_data(), 0);
+  overwrite_bytes(kStampOffset, "damage");
+  EXPECT_EQ((*DiskImage::open(options_))->get_position().flush_count, 1);
+}
+
+TEST_F(DiskImageTest, AcceptsStateFileThatPowerLossLeftBehindOrEmpty) {
+  store_record("first");
+  const std::string earlier_state = *posix::read_file(options_.state_file, 4096);
+  for (const std::string& state : {earlier_state, std::string(), std::string(90, '\0')}) {
+    store_record("second");
+    std::ofstream(options_.state_file) << state;
+    EXPECT_EQ(load_record(), "second");
+  }
+}
+
+TEST_F(DiskImageTest, SnapshotHasNoLaterWrite) {
+  const std::unique_ptr<DiskImage> image = *DiskImage::open(options_);
+  std::string expected(options_.data_size, '\0');
+  std::generate(expected.begin(), expected.end(), std::minstd_rand());
+  ASSERT_EQ(image->write_data(0, expected), 0);
+  const std::shared_ptr<ImageSnapshot> snapshot = *image->create_snapshot();
+  std::string actual(kDataOffset + expected.size(), '?');
+  std::minstd_rand random;
+  constexpr std::size_t kRangeSize = 50'001;
+  for (std::size_t offset = 0; offset < actual.size(); offset += kRangeSize) {
+    ASSERT_EQ(
+        image->write_data(random() % (expected.size() - kRangeSize), std::string(kRangeSize, 'n')),
+        0);
+    const std::size_t size = std::min(kRangeSize, actual.size() - offset);
+    ASSERT_EQ(snapshot->read_range(offset, std::span(actual).subspan(offset, size)), 0);
+  }
+  EXPECT_TRUE(actual.substr(kDataOffset) == expected);
+  EXPECT_EQ(snapshot->read_range(0, actual), ESPIPE);
 }
 
 TEST_F(DiskImageTest, RefusesImageOfAnotherCluster) {

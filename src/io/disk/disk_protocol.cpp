@@ -3,16 +3,23 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <sstream>
 
 namespace interlock::disk {
+namespace {
+
+constexpr std::array<std::string_view, 3> kExportKindNames = {"data", "control", "snapshot"};
+
+}  // namespace
 
 // Each parser reads leniently, then accepts only text that equals the formatted result.
 
 std::string format_export_name(const ExportName& name) {
-  return fmt::format("{}/{}/{}/{}/{}", name.kind == ExportKind::data ? "data" : "control",
-                     name.cluster_id, get_node(name.member), get_incarnation_number(name.member),
-                     name.generation);
+  return fmt::format(
+      "{}/{}/{}/{}/{}{}", kExportKindNames.at(static_cast<std::size_t>(name.kind)), name.cluster_id,
+      get_node(name.member), get_incarnation_number(name.member), name.generation,
+      name.seen_position.image_id != 0 ? "/" + format_position(name.seen_position) : "");
 }
 
 std::optional<ExportName> parse_export_name(std::string_view text) {
@@ -20,24 +27,29 @@ std::optional<ExportName> parse_export_name(std::string_view text) {
   std::replace(words.begin(), words.end(), '/', ' ');
   ExportName name;
   std::string kind;
+  std::string position;
   Incarnation incarnation;
   std::istringstream(words) >> kind >> name.cluster_id >> incarnation.node >> incarnation.number >>
-      name.generation;
-  name.kind = kind == "data" ? ExportKind::data : ExportKind::control;
+      name.generation >> position;
+  name.kind = static_cast<ExportKind>(
+      std::find(kExportKindNames.begin(), kExportKindNames.end() - 1, kind) -
+      kExportKindNames.begin());
+  name.seen_position = parse_position(position).value_or(ImagePosition{});
   name.member = make_member_id(incarnation.node, incarnation.number);
   return format_export_name(name) == text ? std::optional(name) : std::nullopt;
 }
 
 std::string format_identity(const ServiceIdentity& identity) {
-  return fmt::format("interlock-disk-1 image {:016x} cache {:016x} revision {:016x}",
-                     identity.image_id, identity.cache_id, identity.revision);
+  return fmt::format("interlock-disk-2 position {} cache {:016x}",
+                     format_position(identity.position), identity.cache_id);
 }
 
 std::optional<ServiceIdentity> parse_identity(const std::string& text) {
   ServiceIdentity identity;
   std::string label;
-  std::istringstream(text) >> std::hex >> label >> label >> identity.image_id >> label >>
-      identity.cache_id >> label >> identity.revision;
+  std::string position;
+  std::istringstream(text) >> std::hex >> label >> label >> position >> label >> identity.cache_id;
+  identity.position = parse_position(position).value_or(ImagePosition{});
   return format_identity(identity) == text ? std::optional(identity) : std::nullopt;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/member_id.hpp"
+#include "disk/image_position.hpp"
 
 namespace interlock::disk {
 
@@ -16,7 +17,7 @@ namespace interlock::disk {
 // is always free to answer a liveness probe.
 inline constexpr std::size_t kWorkerCount = 16;
 
-enum class ExportKind : std::uint8_t { data, control };
+enum class ExportKind : std::uint8_t { data, control, snapshot };
 
 // Binds a connection to a cluster and an incarnation.
 struct ExportName {
@@ -25,22 +26,22 @@ struct ExportName {
   MemberId member = MemberId::none;
   // A data connection supersedes its incarnation's connections of lower generations.
   std::uint64_t generation = 0;
+  // The service refuses the connection unless its image contains this position.
+  ImagePosition seen_position;
 };
 
 constexpr bool is_observer(MemberId member) { return get_incarnation_number(member) == 0; }
 
-// The text form is KIND/CLUSTER_ID/NODE/INCARNATION/GENERATION.
+// The text form is KIND/CLUSTER_ID/NODE/INCARNATION/GENERATION, and then /POSITION unless it is
+// empty.
 std::string format_export_name(const ExportName& name);
 std::optional<ExportName> parse_export_name(std::string_view text);
 
 // The NBD export description of an accepted connection.
 struct ServiceIdentity {
-  // Chosen when the image is formatted.
-  std::uint64_t image_id = 0;
+  ImagePosition position;  // When the connection opened.
   // Changes when writes that were not flushed may have been lost.
   std::uint64_t cache_id = 0;
-  // Of the membership record, when the connection opened.
-  std::uint64_t revision = 0;
 };
 
 std::string format_identity(const ServiceIdentity& identity);
@@ -54,6 +55,11 @@ inline constexpr std::uint64_t kHeartbeatOffset = 1 * kMaxControlMessageSize;  /
 inline constexpr std::uint64_t kFenceOffset = 2 * kMaxControlMessageSize;      // MemberId
 inline constexpr std::uint64_t kControlExportSize = 3 * kMaxControlMessageSize;
 
+// On a member's data export, a read at this offset flushes, and returns the encoded ImagePosition.
+// NBD_CMD_FLUSH cannot return a value. The offset is beyond the largest disk.
+inline constexpr std::uint64_t kFlushOffset = std::uint64_t{1} << 60;
+inline constexpr std::uint64_t kMemberExportSize = kFlushOffset + sizeof(ImagePosition);
+
 // In a write, `revision` is the expected revision.
 struct Record {
   std::uint64_t revision = 0;
@@ -64,6 +70,7 @@ struct Record {
 struct HeartbeatTable {
   std::uint64_t revision = 0;
   std::vector<std::string> slots;
+  ImagePosition position;
 };
 
 // NBD transmits only a few error numbers.

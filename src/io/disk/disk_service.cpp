@@ -24,30 +24,60 @@ int translate_file_error(int error) {
 
 DiskService::DiskService(std::unique_ptr<DiskImage> image)
     : image_(std::move(image)),
-      identity_{image_->get_metadata().image_id, image_->get_cache_id()},
+      data_size_(image_->get_metadata().data_size),
       gate_(image_->get_metadata().fences),
       record_(image_->get_metadata().record),
       heartbeats_{record_.revision, std::vector<std::string>(kMaxNodeCount)} {}
 
-ServiceIdentity DiskService::get_identity() {
-  const std::lock_guard lock(memory_mutex_);
-  return {identity_.image_id, identity_.cache_id, record_.revision};
+std::uint64_t DiskService::get_export_size(const ExportName& connection) const {
+  if (connection.kind == ExportKind::data) {
+    return is_observer(connection.member) ? data_size_ : kMemberExportSize;
+  }
+  return connection.kind == ExportKind::control ? kControlExportSize : kDataOffset + data_size_;
 }
 
-void DiskService::open_connection(const ExportName& connection) {
+Status DiskService::open_connection(const ExportName& connection) {
+  if (std::string cause = image_->verify_client_position(connection.seen_position);
+      !cause.empty()) {
+    return {StatusCode::invalid_argument, std::move(cause)};
+  }
   if (connection.kind == ExportKind::data && !is_observer(connection.member)) {
     gate_.open_connection(connection.member, connection.generation);
   }
+  return {};
+}
+
+Result<std::shared_ptr<ImageSnapshot>> DiskService::create_snapshot() {
+  const std::lock_guard lock(metadata_mutex_);
+  return image_->create_snapshot();
+}
+
+int DiskService::close_image() {
+  metadata_mutex_.lock();
+  return image_->close();
 }
 
 int DiskService::read(const ExportName& connection, std::uint64_t offset, std::span<char> buffer) {
   if (connection.kind == ExportKind::control) {
     return gate_.is_fenced(connection.member) ? kFencedError : read_control(offset, buffer);
   }
-  const auto read_data = [&] { return translate_file_error(image_->read_data(offset, buffer)); };
+  if (offset != kFlushOffset) {
+    return read_data(connection, offset, buffer);
+  }
+  const int error = flush(connection);
+  encode(image_->get_position()).copy(buffer.data(), buffer.size());
+  return error;
+}
+
+int DiskService::read_data(const ExportName& connection, std::uint64_t offset,
+                           std::span<char> buffer) {
+  if (offset + buffer.size() > data_size_) {
+    return EINVAL;
+  }
+  const auto read_range = [&] { return translate_file_error(image_->read_data(offset, buffer)); };
   return is_observer(connection.member)
-             ? read_data()
-             : gate_.run_operation(connection.member, connection.generation, read_data);
+             ? read_range()
+             : gate_.run_operation(connection.member, connection.generation, read_range);
 }
 
 int DiskService::write(const ExportName& connection, std::uint64_t offset, std::string_view bytes) {
@@ -56,6 +86,9 @@ int DiskService::write(const ExportName& connection, std::uint64_t offset, std::
   }
   if (is_observer(connection.member)) {
     return kFencedError;
+  }
+  if (offset + bytes.size() > data_size_) {
+    return EINVAL;
   }
   return gate_.run_operation(connection.member, connection.generation, [&] {
     return translate_file_error(image_->write_data(offset, bytes));
@@ -73,6 +106,7 @@ int DiskService::read_control(std::uint64_t offset, std::span<char> buffer) {
     return kMalformedRequestError;
   }
   std::unique_lock lock(memory_mutex_);
+  heartbeats_.position = image_->get_position();
   const std::string value = offset == kRecordOffset ? encode(record_) : encode(heartbeats_);
   lock.unlock();
   std::string message = encode(static_cast<std::uint32_t>(value.size())) + value;

@@ -19,16 +19,24 @@ class DiskService {
  public:
   explicit DiskService(std::unique_ptr<DiskImage> image);
 
-  ServiceIdentity get_identity();
+  ServiceIdentity get_identity() const { return {image_->get_position(), image_->get_cache_id()}; }
+  std::uint64_t get_export_size(const ExportName& connection) const;
+  // While this holds, the caller ends every connection, and reports no command as successful.
+  bool is_image_invalid() const { return image_->is_invalid(); }
 
-  // For a member's data connection, returns when its earlier connections have drained.
-  void open_connection(const ExportName& connection);
+  // An error refuses the connection. For a member's data connection, returns when its earlier
+  // connections have drained.
+  Status open_connection(const ExportName& connection);
+  Result<std::shared_ptr<ImageSnapshot>> create_snapshot();
+  // Flushes, and blocks every later change of the image. The process must end afterwards.
+  int close_image();
 
   int read(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
   int write(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
   int flush(const ExportName& connection);
 
  private:
+  int read_data(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
   int read_control(std::uint64_t offset, std::span<char> buffer);
   int write_control(MemberId issuer, std::uint64_t offset, std::string_view bytes);
   int swap_record(MemberId issuer, Record record);
@@ -36,7 +44,7 @@ class DiskService {
   int fence_member(MemberId issuer, MemberId target);
 
   std::unique_ptr<DiskImage> image_;
-  ServiceIdentity identity_;
+  const std::uint64_t data_size_;
   AccessGate gate_;
   std::mutex metadata_mutex_;  // Serializes the metadata methods of image_.
   std::mutex memory_mutex_;    // Guards record_ and heartbeats_.

@@ -9,7 +9,7 @@ namespace interlock::disk {
 namespace {
 
 constexpr std::string_view kMagic = "INTERLCK";
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 
 // Follows kMagic in every format version.
 struct Envelope {
@@ -23,6 +23,17 @@ std::uint64_t compute_checksum(std::uint32_t version, std::string_view payload) 
 }
 
 }  // namespace
+
+std::string encode_stamp(const FlushStamp& stamp) {
+  const std::string payload = encode(stamp);
+  return payload + encode(compute_checksum(0, payload));
+}
+
+FlushStamp decode_stamp(std::string_view bytes) {
+  FlushStamp stamp;
+  Decoder(bytes).read(stamp);
+  return encode_stamp(stamp) == bytes ? stamp : FlushStamp{};
+}
 
 std::string encode_metadata(const ImageMetadata& metadata) {
   const std::string payload = encode(metadata);
@@ -40,12 +51,17 @@ Result<ImageMetadata> decode_metadata(std::string_view bytes) {
     if (envelope.checksum != compute_checksum(envelope.version, envelope.payload)) {
       return Status(StatusCode::io_error, "the checksum does not match");
     }
-    if (envelope.version != kFormatVersion) {
-      return Status(StatusCode::invalid_argument,
-                    fmt::format("its format version is {}, and this program reads version {}",
-                                envelope.version, kFormatVersion));
+    if (envelope.version > kFormatVersion) {
+      return Status(
+          StatusCode::invalid_argument,
+          fmt::format("its format version is {}, and this program reads versions up to {}",
+                      envelope.version, kFormatVersion));
     }
-    auto metadata = decode<ImageMetadata>(envelope.payload);
+    std::string payload(envelope.payload);
+    if (envelope.version == 1) {
+      payload += encode(ImageHistory{}) + encode(CacheState{});
+    }
+    auto metadata = decode<ImageMetadata>(payload);
     if (metadata.fences.size() != kMaxNodeCount) {
       return Status(StatusCode::io_error, "the fence table has the wrong size");
     }

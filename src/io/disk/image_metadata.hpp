@@ -7,15 +7,27 @@
 #include <vector>
 
 #include "disk/disk_protocol.hpp"
+#include "disk/image_history.hpp"
 
 namespace interlock::disk {
 
 inline constexpr std::uint64_t kMetadataCopySize = 64 * 1024;
 inline constexpr std::uint64_t kMetadataCopyCount = 2;
 inline constexpr std::uint64_t kDataOffset = kMetadataCopyCount * kMetadataCopySize;
+// The stamp has the last sector before the user data to itself.
+inline constexpr std::uint64_t kMaxMetadataSize = kMetadataCopySize - 512;
+inline constexpr std::uint64_t kStampOffset = kDataOffset - 512;
+inline constexpr std::size_t kStampSize = 24;
 
 // For each node, the highest fenced incarnation number, or 0.
 using FenceTable = std::vector<std::uint32_t>;
+
+// Describes the page cache that held the unflushed writes of the latest run.
+struct CacheState {
+  std::uint64_t id = 0;           // Changes when such writes may have been lost.
+  std::uint64_t fingerprint = 0;  // See HostIdentity.
+  bool is_flushed = false;        // The run ended with a successful flush.
+};
 
 struct ImageMetadata {
   std::uint64_t sequence = 0;  // Increases with every update.
@@ -24,11 +36,24 @@ struct ImageMetadata {
   std::string cluster_id;
   FenceTable fences = FenceTable(kMaxNodeCount);
   Record record;
+  // Format version 1 ends here.
+  ImageHistory history;
+  CacheState cache;
 };
+
+// Each flush writes the stamp, and makes it durable together with the user data.
+struct FlushStamp {
+  std::uint64_t run_id = 0;
+  std::uint64_t flush_count = 0;
+};
+
+std::string encode_stamp(const FlushStamp& stamp);
+// Takes kStampSize bytes. Returns zeros unless their checksum matches.
+FlushStamp decode_stamp(std::string_view bytes);
 
 std::string encode_metadata(const ImageMetadata& metadata);
 
-// `bytes` may extend past the encoding. The code of an error is invalid_argument for another format
+// `bytes` may extend past the encoding. The code of an error is invalid_argument for a later format
 // version, and io_error for damage.
 Result<ImageMetadata> decode_metadata(std::string_view bytes);
 

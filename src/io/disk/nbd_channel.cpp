@@ -2,16 +2,20 @@
 
 #include <fmt/core.h>
 #include <libnbd.h>
+#include <sys/mman.h>
 
 #include <utility>
 
 #include "base/check.hpp"
 #include "base/text.hpp"
+#include "config/key_file.hpp"
+#include "posix/files.hpp"
 
 namespace interlock::disk {
 namespace {
 
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
+constexpr Duration kResolutionPollInterval = std::chrono::milliseconds(2);
 // A refused key looks like a service that died during the TLS handshake, or like a key file that is
 // being rewritten. Only this many consecutive failures, about a second of them, are a refusal.
 constexpr std::size_t kMaxKeyFailureCount = 50;
@@ -30,12 +34,12 @@ std::string get_export_description(nbd_handle* handle) {
 }  // namespace
 
 NbdChannel::NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId member,
-                       Duration silence_timeout, std::function<std::uint64_t()> get_seen_revision)
+                       Duration silence_timeout, PositionTracker& positions)
     : address_(config.disk.address),
       key_file_(config.key_file),
       export_name_{kind, config.cluster_id, member},
       silence_timeout_(silence_timeout),
-      get_seen_revision_(std::move(get_seen_revision)),
+      positions_(positions),
       handle_(nullptr, nbd_close) {}
 
 NbdChannel::~NbdChannel() {
@@ -69,7 +73,7 @@ MonotonicTime NbdChannel::get_next_deadline() const {
   return last_activity_time_ + (is_open_ && !is_probing_ ? silence_timeout_ / 2 : silence_timeout_);
 }
 
-void NbdChannel::advance(MonotonicTime now, int poll_events) {
+void NbdChannel::run_iteration(MonotonicTime now, int poll_events) {
   if (handle_ && poll_events != 0) {
     process_events(now, poll_events);
   }
@@ -91,31 +95,59 @@ void NbdChannel::advance(MonotonicTime now, int poll_events) {
 }
 
 void NbdChannel::start_connection(MonotonicTime now) {
-  const Result<std::vector<PresharedKey>> keys = load_keys(key_file_);
-  if (!keys.is_ok()) {
-    handle_key_failure(now, keys.get_status().get_message());
+  if (untried_addresses_.empty()) {
+    const std::optional<Resolution> resolution = poll_resolution(address_);
+    if (!resolution) {
+      next_connection_time_ = now + kResolutionPollInterval;
+      return;
+    }
+    if (!resolution->is_ok()) {
+      fail_commands(now, kDisconnectedError, resolution->get_status().get_message());
+      return;
+    }
+    untried_addresses_ = **resolution;
+  }
+  const auto [keys, key_file_status] = load_current_keys(key_file_);
+  if (keys.empty()) {
+    fail_commands(now, kDisconnectedError, key_file_status.get_message());
     return;
   }
   // Trying every key in turn tolerates a rotation that reaches the hosts in any order.
-  const PresharedKey& key = (*keys)[key_failure_count_ % keys->size()];
+  const PresharedKey& key = keys[key_failure_count_ % keys.size()];
+  // libnbd takes a key only from a file, which it reads in the middle of the handshake.
+  key_line_file_ = posix::FileDescriptor(::memfd_create("interlock-key", MFD_CLOEXEC));
+  if (const int error = key_line_file_.is_open()
+                            ? posix::write_range(key_line_file_.get(), 0, format_key_line(key))
+                            : errno) {
+    fail_commands(now, kDisconnectedError,
+                  posix::make_file_error("copy a key of", key_file_, error).get_message());
+    return;
+  }
   // The clock orders the connections of successive channels of one incarnation too.
   export_name_.generation =
       std::max<std::uint64_t>(export_name_.generation + 1, now.time_since_epoch().count());
-  minimum_revision_ = get_seen_revision_ ? get_seen_revision_() : 0;
+  export_name_.seen_position = positions_.get_position();
+  last_activity_time_ = now;
+  const SocketAddress& target = untried_addresses_.front();
+  if (!create_handle(key) ||
+      nbd_aio_connect(handle_.get(), target.get_native_address(), target.size) != 0) {
+    // With a fast service, the whole handshake runs and fails inside nbd_aio_connect().
+    handle_connection_error(now, get_library_error());
+    return;
+  }
+  posix::ForkHandler::register_socket(nbd_aio_get_fd(handle_.get()));
+}
+
+bool NbdChannel::create_handle(const PresharedKey& key) {
   handle_.reset(nbd_create());
   nbd_handle* handle = handle_.get();
-  last_activity_time_ = now;
-  if (handle == nullptr || nbd_set_tls(handle, LIBNBD_TLS_REQUIRE) != 0 ||
-      nbd_set_tls_username(handle, key.identity.c_str()) != 0 ||
-      nbd_set_tls_psk_file(handle, key_file_.c_str()) != 0 ||
-      nbd_set_export_name(handle, format_export_name(export_name_).c_str()) != 0 ||
-      nbd_set_full_info(handle, true) != 0 ||
-      nbd_set_request_structured_replies(handle, false) != 0 ||
-      nbd_aio_connect_tcp(handle, address_.host.c_str(), std::to_string(address_.port).c_str()) !=
-          0) {
-    // With a fast service, the whole handshake runs and fails inside nbd_aio_connect_tcp().
-    handle_connection_error(now, get_library_error());
-  }
+  const std::string key_path = fmt::format("/proc/thread-self/fd/{}", key_line_file_.get());
+  return handle != nullptr && nbd_set_tls(handle, LIBNBD_TLS_REQUIRE) == 0 &&
+         nbd_set_tls_username(handle, key.identity.c_str()) == 0 &&
+         nbd_set_tls_psk_file(handle, key_path.c_str()) == 0 &&
+         nbd_set_export_name(handle, format_export_name(export_name_).c_str()) == 0 &&
+         nbd_set_full_info(handle, true) == 0 &&
+         nbd_set_request_structured_replies(handle, false) == 0;
 }
 
 void NbdChannel::finish_handshake(MonotonicTime now) {
@@ -123,17 +155,24 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   const std::optional<ServiceIdentity> identity = parse_identity(description);
   if (!identity) {
     fail_commands(now, kRefusedError, description);
-  } else if (export_name_.kind == ExportKind::data && connection_count_ != 0 &&
-             identity->image_id != identity_.image_id) {
-    fail_commands(now, kRefusedError, "the disk image was replaced");
-  } else if (identity->revision < minimum_revision_) {
-    fail_commands(now, kRefusedError, "the disk image is older than this node's view");
-  } else {
-    identity_ = *identity;
-    ++connection_count_;
-    key_failure_count_ = 0;
-    is_open_ = true;
+    return;
   }
+  // An incarnation ends with its image, even if an accepted one has no fence for its number.
+  const std::uint64_t seen_image_id = export_name_.seen_position.image_id;
+  if (!is_observer(export_name_.member) && seen_image_id != 0 &&
+      seen_image_id != identity->position.image_id) {
+    fail_commands(now, kFencedError, "an operator has accepted another image");
+    return;
+  }
+  identity_ = *identity;
+  export_size_ = nbd_get_size(handle_.get());
+  positions_.record_position(identity_.position);
+  prefer_socket_address(address_, untried_addresses_.front());
+  untried_addresses_.clear();
+  key_line_file_ = {};
+  ++connection_count_;
+  key_failure_count_ = 0;
+  is_open_ = true;
 }
 
 void NbdChannel::process_events(MonotonicTime now, int poll_events) {
@@ -156,6 +195,16 @@ void NbdChannel::handle_connection_error(MonotonicTime now, const std::string& c
   if (!is_open_ && cause.find("gnutls_handshake") != std::string::npos) {
     handle_key_failure(
         now, fmt::format("the service refuses every key in {} ({})", key_file_.native(), cause));
+  } else {
+    handle_connection_failure(now, cause);
+  }
+}
+
+void NbdChannel::handle_connection_failure(MonotonicTime now, std::string_view cause) {
+  if (untried_addresses_.size() > 1) {
+    untried_addresses_.erase(untried_addresses_.begin());
+    close_connection(now);
+    next_connection_time_ = now;
   } else {
     fail_commands(now, kDisconnectedError, cause);
   }
@@ -208,8 +257,6 @@ std::int64_t NbdChannel::send_command(const NbdCommand& command) {
       return nbd_aio_pread(handle_.get(), buffer.data(), buffer.size(), command.offset, {}, 0);
     case NbdCommand::Type::write:
       return nbd_aio_pwrite(handle_.get(), buffer.data(), buffer.size(), command.offset, {}, 0);
-    case NbdCommand::Type::flush:
-      return nbd_aio_flush(handle_.get(), {}, 0);
     case NbdCommand::Type::probe:
       break;
   }
@@ -218,9 +265,8 @@ std::int64_t NbdChannel::send_command(const NbdCommand& command) {
 
 void NbdChannel::detect_silence(MonotonicTime now) {
   if (!is_open_ || is_probing_) {
-    fail_commands(
-        now, kDisconnectedError,
-        fmt::format("no answer for {} ms", silence_timeout_ / std::chrono::milliseconds(1)));
+    handle_connection_failure(
+        now, fmt::format("no answer for {} ms", silence_timeout_ / std::chrono::milliseconds(1)));
     return;
   }
   NbdCommand probe{.complete = [](int /*error*/) {}};
@@ -244,13 +290,16 @@ void NbdChannel::handle_key_failure(MonotonicTime now, std::string_view cause) {
   if (++key_failure_count_ < kMaxKeyFailureCount) {
     close_connection(now);
   } else {
-    fail_commands(now, kRefusedError, cause);
+    // A node that has connected waits until the key files agree again.
+    fail_commands(now, positions_.get_connected_run_id() == 0 ? kRefusedError : kDisconnectedError,
+                  cause);
   }
 }
 
 void NbdChannel::close_connection(MonotonicTime now) {
   next_connection_time_ = is_open_ ? now : now + kReconnectInterval;
   handle_.reset();
+  key_line_file_ = {};
   is_open_ = false;
   is_probing_ = false;
 }
@@ -258,6 +307,7 @@ void NbdChannel::close_connection(MonotonicTime now) {
 void NbdChannel::fail_commands(MonotonicTime now, int error, std::string_view cause) {
   failure_cause_ = fmt::format("disk {}: {}", format_address(address_), escape_bytes(cause));
   key_failure_count_ = 0;
+  untried_addresses_.clear();
   close_connection(now);
   const auto in_flight = std::exchange(in_flight_, {});
   const auto queued = std::exchange(queued_, {});

@@ -11,7 +11,9 @@
 
 #include "base/time.hpp"
 #include "config/cluster_config.hpp"
+#include "config/resolver.hpp"
 #include "disk/disk_protocol.hpp"
+#include "disk/position_tracker.hpp"
 
 struct nbd_handle;
 
@@ -19,11 +21,12 @@ namespace interlock::disk {
 
 // The connection failed. The command may have run, or may run until the next connection opens.
 inline constexpr int kDisconnectedError = ENOTCONN;
-// The service is not this cluster's disk, or refuses every key. The command was not sent.
+// The service does not have this cluster's current image, or refuses every key of a client that has
+// never connected. The command was not sent.
 inline constexpr int kRefusedError = EKEYREJECTED;
 
 struct NbdCommand {
-  enum class Type : std::uint8_t { read, write, flush, probe };
+  enum class Type : std::uint8_t { read, write, probe };
 
   Type type = Type::probe;
   std::uint64_t offset = 0;
@@ -34,8 +37,8 @@ struct NbdCommand {
 
 // Connects when it has commands. A connection that stays silent for silence_timeout while a reply
 // is due has failed; a probe at half that time tells a slow command from a silent connection.
-// A data channel refuses an image other than the first one that it saw, and one whose record is
-// older than get_seen_revision() was when the connection attempt began.
+// Each connection presents the position of `positions`, which outlives the channel. Commands fail
+// only after every address of the disk's host has been tried.
 //
 // Not thread-safe. The owner bounds the number of commands. Destruction drops them uncompleted.
 class NbdChannel {
@@ -43,25 +46,29 @@ class NbdChannel {
   static constexpr std::size_t kMaxInFlightCount = kWorkerCount - 1;
 
   NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId member,
-             Duration silence_timeout, std::function<std::uint64_t()> get_seen_revision = {});
+             Duration silence_timeout, PositionTracker& positions);
   ~NbdChannel();
 
   void submit(NbdCommand command) { queued_.push_back(std::move(command)); }
   std::size_t get_command_count() const { return queued_.size() + in_flight_.size(); }
 
-  // The owner polls for get_poll_request() until get_next_deadline(), and then calls advance().
+  // The owner polls for get_poll_request() until get_next_deadline(), and then calls
+  // run_iteration().
   pollfd get_poll_request() const;
   MonotonicTime get_next_deadline() const;
-  void advance(MonotonicTime now, int poll_events);
+  void run_iteration(MonotonicTime now, int poll_events);
 
   // Of the latest connection that opened.
   const ServiceIdentity& get_identity() const { return identity_; }
+  std::uint64_t get_export_size() const { return export_size_; }
   std::uint64_t get_connection_count() const { return connection_count_; }
   // Explains the latest kDisconnectedError or kRefusedError.
   const std::string& get_failure_cause() const { return failure_cause_; }
 
  private:
   void start_connection(MonotonicTime now);
+  bool create_handle(const PresharedKey& key);
+  void handle_connection_failure(MonotonicTime now, std::string_view cause);
   void finish_handshake(MonotonicTime now);
   void process_events(MonotonicTime now, int poll_events);
   void collect_completions(MonotonicTime now);
@@ -78,9 +85,10 @@ class NbdChannel {
   std::filesystem::path key_file_;
   ExportName export_name_;
   Duration silence_timeout_;
-  std::function<std::uint64_t()> get_seen_revision_;
-  std::uint64_t minimum_revision_ = 0;
+  PositionTracker& positions_;
 
+  std::vector<SocketAddress> untried_addresses_;  // The first is the current one.
+  posix::FileDescriptor key_line_file_;           // Open during a handshake.
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
   bool is_open_ = false;  // The handshake is complete.
   bool is_probing_ = false;
@@ -88,6 +96,7 @@ class NbdChannel {
   MonotonicTime next_connection_time_;
   std::size_t key_failure_count_ = 0;  // Consecutive.
   ServiceIdentity identity_;
+  std::uint64_t export_size_ = 0;
   std::uint64_t connection_count_ = 0;
   std::string failure_cause_;
 

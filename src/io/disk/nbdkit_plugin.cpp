@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <system_error>
+#include <thread>
 
 #include "base/text.hpp"
 #include "disk/disk_service.hpp"
@@ -26,6 +27,7 @@ DiskService* service = nullptr;  // Lives until the process ends.
 struct Connection {
   std::optional<ExportName> name;  // Empty if refused.
   std::string description;
+  std::shared_ptr<ImageSnapshot> snapshot;  // Of a snapshot export.
 };
 
 const Connection& get_connection(void* handle) { return *static_cast<Connection*>(handle); }
@@ -54,6 +56,11 @@ int set_parameter(const char* key, const char* value) {
     image_options.cluster_id = value;
   } else if (name == "pid-file") {
     pid_file = value;
+    image_options.state_file = get_state_file(pid_file);
+  } else if (name == "address") {
+    image_options.address = value;
+  } else if (name == "config-file") {
+    image_options.config_file = value;
   } else {
     return report_status({StatusCode::invalid_argument, "unknown parameter " + escape_bytes(name)});
   }
@@ -71,7 +78,6 @@ void restore_parent_death_signal() {
     const timespec no_wait{};
     ::sigtimedwait(&signals, nullptr, &no_wait);
   }
-  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
 int open_image() {
@@ -84,12 +90,26 @@ int open_image() {
   return 0;
 }
 
-// nbdkit's own handlers wait until every client disconnects, which an idle node never does. Exiting
-// at once is safe: the service holds no acknowledged write in its own memory.
-int start_serving() {
-  for (const int signal_number : {SIGTERM, SIGINT, SIGQUIT, SIGHUP}) {
-    std::signal(signal_number, [](int) { ::_exit(0); });
+void close_on_signal(const sigset_t& signals) {
+  int signal_number = 0;
+  ::sigwait(&signals, &signal_number);
+  const int error = service->close_image();
+  if (error != 0) {
+    report_status(posix::make_file_error("flush", image_options.file, error));
   }
+  ::_exit(error == 0 ? 0 : 1);
+}
+
+// nbdkit's own handlers wait until every client disconnects, which an idle node never does. Its
+// threads inherit the signal mask of this one.
+int start_serving() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGQUIT, SIGHUP}) {
+    ::sigaddset(&signals, signal_number);
+  }
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::thread(close_on_signal, signals).detach();
   std::signal(SIGXFSZ, SIG_IGN);
   return report_status(posix::write_pid_file(pid_file, ::getpid()));
 }
@@ -108,28 +128,39 @@ void* open_connection(int /*is_read_only*/) {
   if (name->cluster_id != image_options.cluster_id) {
     return new Connection{{}, "the disk belongs to another cluster, " + image_options.cluster_id};
   }
-  service->open_connection(*name);
-  return new Connection{name, format_identity(service->get_identity())};
+  if (const Status status = service->open_connection(*name); !status.is_ok()) {
+    report_status(status);
+    return new Connection{{}, status.get_message()};
+  }
+  const Result<std::shared_ptr<ImageSnapshot>> snapshot = name->kind == ExportKind::snapshot
+                                                              ? service->create_snapshot()
+                                                              : std::shared_ptr<ImageSnapshot>();
+  if (!snapshot.is_ok()) {
+    return new Connection{{}, snapshot.get_status().get_message()};
+  }
+  return new Connection{name, format_identity(service->get_identity()), *snapshot};
 }
 
 std::int64_t get_export_size(void* handle) {
   const std::optional<ExportName>& name = get_connection(handle).name;
-  if (!name) {
-    return 0;
-  }
-  return static_cast<std::int64_t>(name->kind == ExportKind::control ? kControlExportSize
-                                                                     : image_options.data_size);
+  return name ? static_cast<std::int64_t>(service->get_export_size(*name)) : 0;
 }
 
 int is_writable(void* handle) {
   const std::optional<ExportName>& name = get_connection(handle).name;
-  return name && (name->kind == ExportKind::control || !is_observer(name->member)) ? 1 : 0;
+  return name && (name->kind == ExportKind::control ||
+                  (name->kind == ExportKind::data && !is_observer(name->member)))
+             ? 1
+             : 0;
 }
 
 // Runs operation(export name), and passes its error number to nbdkit.
 int run_command(void* handle, const char* command_name, auto operation) {
   const std::optional<ExportName>& name = get_connection(handle).name;
-  const int error = name ? operation(*name) : EPERM;
+  int error = name && !service->is_image_invalid() ? operation(*name) : EPERM;
+  if (service->is_image_invalid()) {
+    error = kSupersededError;  // The client reconnects, and the refusal gives it the cause.
+  }
   if (error == 0) {
     return 0;
   }
@@ -143,7 +174,9 @@ int run_command(void* handle, const char* command_name, auto operation) {
 int read_range(void* handle, void* buffer, std::uint32_t size, std::uint64_t offset,
                std::uint32_t /*flags*/) {
   return run_command(handle, "read", [=](const ExportName& name) {
-    return service->read(name, offset, {static_cast<char*>(buffer), size});
+    const std::span bytes(static_cast<char*>(buffer), size);
+    const std::shared_ptr<ImageSnapshot>& snapshot = get_connection(handle).snapshot;
+    return snapshot ? snapshot->read_range(offset, bytes) : service->read(name, offset, bytes);
   });
 }
 
@@ -162,7 +195,8 @@ nbdkit_plugin make_plugin() {
   nbdkit_plugin plugin{};
   plugin.name = "interlock";
   plugin.longname = "Interlock block-file service";
-  plugin.config_help = "image=FILE cluster-id=ID size=BYTES pid-file=FILE";
+  plugin.config_help =
+      "image=FILE cluster-id=ID size=BYTES pid-file=FILE address=HOST:PORT config-file=FILE";
   plugin.config = set_parameter;
   plugin.get_ready = open_image;
   plugin.after_fork = start_serving;

@@ -10,7 +10,6 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "disk/disk_image.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/files.hpp"
 #include "transport/socket.hpp"
@@ -42,16 +41,26 @@ void activate_socket(const posix::FileDescriptor& listener) {
   ::setenv("LISTEN_PID", std::to_string(::getpid()).c_str(), 1);
 }
 
-Status execute_nbdkit(const ClusterConfig& config, const posix::FileDescriptor& listener) {
+Status execute_nbdkit(const ClusterConfig& config, const ImageOptions& image,
+                      const posix::FileDescriptor& listener) {
   const std::filesystem::path plugin =
       posix::get_executable_directory().parent_path() / "lib/interlock/nbdkit-interlock-plugin.so";
-  if (::access(plugin.c_str(), R_OK) != 0) {
-    return posix::make_file_error("read the nbdkit plugin", plugin);
-  }
   // nbdkit uses three descriptors per connection, which 64 joining nodes take past 1024.
   posix::raise_descriptor_limit();
   enable_keepalive(listener.get());
   activate_socket(listener);
+  // See tls_overrides.cpp. LD_PRELOAD cannot hold a path with a space or a colon.
+  const posix::FileDescriptor plugin_file(::open(plugin.c_str(), O_RDONLY));
+  if (!plugin_file.is_open()) {
+    return posix::make_file_error("read the nbdkit plugin", plugin);
+  }
+  const char* preloaded = std::getenv("LD_PRELOAD");
+  ::setenv(
+      "LD_PRELOAD",
+      fmt::format("/proc/self/fd/{} {}", plugin_file.get(), preloaded != nullptr ? preloaded : "")
+          .c_str(),
+      1);
+  ::setenv(kKeyFileVariable, config.key_file.c_str(), 1);
   // See restore_parent_death_signal() in the plugin.
   int parent_death_signal = 0;
   ::prctl(PR_GET_PDEATHSIG, &parent_death_signal);
@@ -65,6 +74,8 @@ Status execute_nbdkit(const ClusterConfig& config, const posix::FileDescriptor& 
            fmt::format("image={}", config.disk.image_file.native()).c_str(),
            fmt::format("cluster-id={}", config.cluster_id).c_str(),
            fmt::format("size={}", config.disk.size).c_str(),
+           fmt::format("address={}", image.address).c_str(),
+           fmt::format("config-file={}", image.config_file.native()).c_str(),
            fmt::format("parent={}", ::getppid()).c_str(),
            fmt::format("parent-death-signal={}", parent_death_signal).c_str(),
            fmt::format("pid-file={}", config.disk.pid_file.native()).c_str(), nullptr);
@@ -73,21 +84,30 @@ Status execute_nbdkit(const ClusterConfig& config, const posix::FileDescriptor& 
 
 }  // namespace
 
-Status execute_service(const ClusterConfig& config) {
+ImageOptions make_image_options(const ClusterConfig& config,
+                                const std::filesystem::path& config_file) {
+  return {config.disk.image_file,
+          config.cluster_id,
+          config.disk.size,
+          get_state_file(config.disk.pid_file),
+          format_address(config.disk.address),
+          std::filesystem::absolute(config_file)};
+}
+
+Status execute_service(const ClusterConfig& config, const std::filesystem::path& config_file) {
   if (const auto keys = load_keys(config.key_file); !keys.is_ok()) {
     return keys.get_status();
   }
   // The plugin opens the image again. Opening it here gives a refusal the right exit status.
-  if (const auto image =
-          DiskImage::open({config.disk.image_file, config.cluster_id, config.disk.size});
-      !image.is_ok()) {
+  const ImageOptions options = make_image_options(config, config_file);
+  if (const auto image = DiskImage::open(options); !image.is_ok()) {
     return image.get_status();
   }
   const Result<posix::FileDescriptor> listener = transport::open_listener(config.disk.address);
   if (!listener.is_ok()) {
-    return {StatusCode::invalid_argument, "disk.address: " + listener.get_status().get_message()};
+    return {StatusCode::io_error, "disk.address: " + listener.get_status().get_message()};
   }
-  return execute_nbdkit(config, *listener);
+  return execute_nbdkit(config, options, *listener);
 }
 
 }  // namespace interlock::disk

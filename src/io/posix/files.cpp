@@ -24,6 +24,29 @@ bool write_content(const FileDescriptor& file, std::string_view content) {
   return true;
 }
 
+// Repeats `transfer`, which is pread or pwrite, until all of `bytes` is transferred.
+template <typename Byte>
+int transfer_range(auto transfer, int descriptor, std::uint64_t offset, std::span<Byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size =
+        transfer(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (size <= 0) {
+      return size == 0 ? ENODATA : errno;
+    }
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+  return 0;
+}
+
+Status classify_file_error(std::string_view action, const std::filesystem::path& path) {
+  const int error = errno;
+  const bool is_permanent = error == ENOENT || error == EACCES || error == ENOTDIR ||
+                            error == EISDIR || error == ELOOP || error == ENAMETOOLONG;
+  return {is_permanent ? StatusCode::invalid_argument : StatusCode::io_error,
+          make_file_error(action, path, error).get_message()};
+}
+
 }  // namespace
 
 Status make_file_error(std::string_view action, const std::filesystem::path& path,
@@ -33,24 +56,39 @@ Status make_file_error(std::string_view action, const std::filesystem::path& pat
 }
 
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size) {
+  Result<std::string> content = read_configuration_file(path, max_size);
+  return content.is_ok() ? content
+                         : Status(StatusCode::io_error, content.get_status().get_message());
+}
+
+Result<std::string> read_configuration_file(const std::filesystem::path& path,
+                                            std::size_t max_size) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) {
-    return make_file_error("open", path);
+    return classify_file_error("open", path);
   }
   std::string content;
   std::array<char, 4096> buffer{};
   while (content.size() <= max_size) {
     const ssize_t read_size = ::read(file.get(), buffer.data(), buffer.size());
     if (read_size < 0) {
-      return make_file_error("read", path);
+      return classify_file_error("read", path);
     }
     if (read_size == 0) {
       return content;
     }
     content.append(buffer.data(), read_size);
   }
-  return Status(StatusCode::io_error, fmt::format("{} is larger than the limit of {} bytes",
-                                                  escape_bytes(path.native()), max_size));
+  return Status(StatusCode::invalid_argument, fmt::format("{} is larger than the limit of {} bytes",
+                                                          escape_bytes(path.native()), max_size));
+}
+
+int read_range(int descriptor, std::uint64_t offset, std::span<char> buffer) {
+  return transfer_range(::pread, descriptor, offset, buffer);
+}
+
+int write_range(int descriptor, std::uint64_t offset, std::string_view bytes) {
+  return transfer_range(::pwrite, descriptor, offset, std::span(bytes));
 }
 
 Status create_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {

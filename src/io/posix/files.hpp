@@ -1,4 +1,4 @@
-// Whole-file operations. Every error names the path and the cause.
+// File operations. Every Status names the path and the cause.
 #pragma once
 
 #include <sys/types.h>
@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <interlock/types.hpp>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,15 @@ Status make_file_error(std::string_view action, const std::filesystem::path& pat
 
 // Refuses a file that is larger than max_size bytes.
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size);
+
+// As read_file(). If the path or its permissions are wrong, which no retry cures, the code is
+// invalid_argument.
+Result<std::string> read_configuration_file(const std::filesystem::path& path,
+                                            std::size_t max_size);
+
+// Each transfers the whole range, and returns 0 or an error number: ENODATA at the end of the file.
+int read_range(int descriptor, std::uint64_t offset, std::span<char> buffer);
+int write_range(int descriptor, std::uint64_t offset, std::string_view bytes);
 
 // Durably creates `path`. Fails if it exists.
 Status create_file(const std::filesystem::path& path, std::string_view content, mode_t mode);

@@ -29,6 +29,7 @@ struct Environment {
   void write_hello(Connection& connection, Hello hello, std::uint64_t received_offset) const {
     hello.cluster_id = config.cluster_id;
     hello.sender = self;
+    hello.disk_run_id = config.get_disk_run_id();
     connection.write_segment({received_offset, encode(hello)});
   }
 };

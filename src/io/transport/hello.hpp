@@ -20,6 +20,8 @@ struct Hello {
   std::uint64_t connection_number = 0;
   // In a server's Hello: why it refuses the connection. Empty if it accepts.
   std::string refusal;
+  // Identifies the start of the disk service that the sender last reached.
+  std::uint64_t disk_run_id = 0;
 };
 
 // Decodes `payload`, and checks it against this node's versions, `cluster_id` and `self`. Ignores

@@ -162,35 +162,22 @@ void Peer::end_session(const Status& cause) {
   close_connections();
 }
 
-bool Peer::resolve_address(MonotonicTime now) {
-  if (!resolution_.valid()) {
-    resolution_ = begin_resolution(address_.value());
-  }
-  if (resolution_.wait_for(Duration::zero()) != std::future_status::ready) {
-    schedule_retry(now, {}, false);
-    return false;
-  }
-  const Result<SocketAddress> result = resolution_.get();
-  if (!result.is_ok()) {
-    schedule_retry(now, result.get_status().get_message(), false);
-    return false;
-  }
-  socket_address_ = *result;
-  return true;
-}
-
 void Peer::start_attempt(MonotonicTime now) {
   next_attempt_time_ = now + environment_.config.timing.max_retry_interval;
   if (attempts_.size() == kMaxAttemptCount) {
     // The oldest attempt stays until its timeout, so that a slow handshake can complete.
     remove_attempt(*attempts_[1]);
   }
+  const std::optional<Resolution> resolution = poll_resolution(address_.value());
+  if (!resolution || !resolution->is_ok()) {
+    schedule_retry(now, resolution ? resolution->get_status().get_message() : "", false);
+    return;
+  }
+  const std::vector<SocketAddress>& addresses = **resolution;
   try {
-    if (socket_address_ || resolve_address(now)) {
-      attempts_.push_back(std::make_unique<Connection>(begin_connect(socket_address_.value()),
-                                                       ConnectionRole::client, environment_.poller,
-                                                       *this, now));
-    }
+    attempts_.push_back(
+        std::make_unique<Connection>(begin_connect(addresses[attempt_count_++ % addresses.size()]),
+                                     ConnectionRole::client, environment_.poller, *this, now));
   } catch (const std::system_error& error) {
     schedule_retry(now, error.what(), error.code() == std::errc::connection_refused);
   }

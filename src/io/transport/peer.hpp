@@ -53,7 +53,6 @@ class Peer final : public ConnectionOwner {
   void resume_session(MonotonicTime now, std::uint64_t peer_received_offset);
   void end_session(const Status& cause);
 
-  bool resolve_address(MonotonicTime now);
   void start_attempt(MonotonicTime now);
   void advance_attempt(MonotonicTime now, Connection& attempt);
   void send_client_hello(Connection& attempt);
@@ -74,8 +73,7 @@ class Peer final : public ConnectionOwner {
   bool has_ended_ = false;  // Bytes were lost or malformed, so the session can never resume.
 
   std::optional<Address> address_;
-  std::future<Result<SocketAddress>> resolution_;
-  std::optional<SocketAddress> socket_address_;
+  std::size_t attempt_count_ = 0;  // Selects among the addresses of the peer's host name.
   std::vector<std::unique_ptr<Connection>> attempts_;  // Oldest first.
   const Connection* hello_attempt_ = nullptr;          // The attempt that has sent the last Hello.
   MonotonicTime next_attempt_time_;

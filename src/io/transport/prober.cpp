@@ -26,24 +26,20 @@ void Prober::advance_time(MonotonicTime now, bool is_blocked) {
 }
 
 void Prober::start_attempt(MonotonicTime now) {
-  if (!resolution_.valid()) {
-    const Result<Address> address = parse_address(address_);
-    if (!address.is_ok()) {
-      finish_attempt(now, false);
-      return;
-    }
-    resolution_ = begin_resolution(*address);
-  }
-  if (resolution_.wait_for(Duration::zero()) != std::future_status::ready) {
+  const Result<Address> address = parse_address(address_);
+  const std::optional<Resolution> resolution =
+      address.is_ok() ? poll_resolution(*address) : Resolution(address.get_status());
+  if (!resolution) {
     return;
   }
-  const Result<SocketAddress> address = resolution_.get();
-  if (!address.is_ok()) {
+  if (!resolution->is_ok()) {
     finish_attempt(now, false);
     return;
   }
-  connection_ = std::make_unique<Connection>(begin_connect(*address), ConnectionRole::client,
-                                             environment_.poller, *this, now);
+  const std::vector<SocketAddress>& addresses = **resolution;
+  connection_ =
+      std::make_unique<Connection>(begin_connect(addresses[attempt_count_++ % addresses.size()]),
+                                   ConnectionRole::client, environment_.poller, *this, now);
   next_attempt_time_ = now + kAttemptTimeoutFactor * environment_.config.timing.stall_timeout;
 }
 

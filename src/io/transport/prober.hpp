@@ -28,7 +28,7 @@ class Prober final : public ConnectionOwner {
   Environment& environment_;
   const MemberId member_;
   const std::string address_;
-  std::future<Result<SocketAddress>> resolution_;
+  std::size_t attempt_count_ = 0;  // Selects among the addresses of the member's host name.
   std::unique_ptr<Connection> connection_;
   MonotonicTime next_attempt_time_;
 };

@@ -84,6 +84,9 @@ Status Transport::receive_hello(MonotonicTime now, std::unique_ptr<Connection>& 
     return Status(StatusCode::invalid_argument,
                   fmt::format("{} {}", format_member(hello.sender), cause));
   };
+  if (hello.disk_run_id != environment_.config.get_disk_run_id()) {
+    return refuse("uses another copy of the disk image, or another start of the disk service");
+  }
   if (hello.sender <= environment_.self) {
     return refuse("is not newer than the receiver");
   }

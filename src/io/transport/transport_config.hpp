@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,8 @@ struct TransportConfig {
   TransportTiming timing;
   // Unacknowledged bytes for one peer. Beyond this the session ends, and membership sees silence.
   std::size_t max_retained_size = std::size_t{256} << 20;
+  // A peer with another value is refused, because it may use another copy of the disk image.
+  std::function<std::uint64_t()> get_disk_run_id = [] { return std::uint64_t{0}; };
 };
 
 // Called from inside Poller::dispatch() and the methods of Transport, and must call neither.

@@ -10,7 +10,8 @@ CommandRunner define_disk_command(CLI::App& command) {
   add_config_option(command, *config_file);
   return [config_file] {
     const Result<ClusterConfig> config = load_config(*config_file);
-    return report_status(config.is_ok() ? disk::execute_service(*config) : config.get_status());
+    return report_status(config.is_ok() ? disk::execute_service(*config, *config_file)
+                                        : config.get_status());
   };
 }
 

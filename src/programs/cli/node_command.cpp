@@ -30,6 +30,9 @@ Status run_node(server::NodeServerOptions options) {
             fmt::format("{} has no node with id {}", escape_bytes(options.config_file.native()),
                         options.node_id)};
   }
+  if (const auto keys = load_keys(config->key_file); !keys.is_ok()) {
+    return keys.get_status();
+  }
   options.socket_file = node->socket_file;
   options.pid_file = node->pid_file;
   options.stop_descriptor = termination.get();

@@ -21,13 +21,13 @@ std::string select_interface(const std::string& host) {
 
 struct ResolvedSocket {
   explicit ResolvedSocket(const Address& name)
-      : address(take_value(transport::begin_resolution(name).get())),
+      : address(take_value(wait_for_resolution(name)).front()),
         socket(posix::check_result(
             ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")) {}
 
   sockaddr* get_address() { return reinterpret_cast<sockaddr*>(&address.storage); }
 
-  transport::SocketAddress address;
+  SocketAddress address;
   posix::FileDescriptor socket;
 };
 

@@ -17,10 +17,7 @@ constexpr Duration kPollInterval = 10ms;
 class NodeExchange final : private transport::ConnectionOwner {
  public:
   NodeExchange(const NodeRequest& request, transport::Poller& poller, transport::TlsContext& tls)
-      : request_(request),
-        poller_(poller),
-        tls_(tls),
-        resolution_(transport::begin_resolution(request.address)) {}
+      : request_(request), poller_(poller), tls_(tls) {}
 
   std::optional<Result<std::string>>& get_result() { return result_; }
 
@@ -28,20 +25,34 @@ class NodeExchange final : private transport::ConnectionOwner {
     if (result_) {
       return;
     }
-    if (resolution_.valid() && resolution_.wait_for(0s) == std::future_status::ready) {
-      connect(now, resolution_.get());
-    } else if (now - last_progress_time_ >= timeout) {
-      fail(fmt::format("timed out after {} ms", timeout / 1ms));
+    if (addresses_.empty()) {
+      resolve_address();
+    }
+    if (has_untried_address() && (!connection_ || now >= next_attempt_time_)) {
+      next_attempt_time_ = now + timeout / (2 * addresses_.size());
+      connect_to_next_address(now);
+    } else if (!result_ && now - last_progress_time_ >= timeout) {
+      result_ = Status(StatusCode::io_error, fmt::format("timed out after {} ms", timeout / 1ms));
+      connection_.reset();
     }
   }
 
  private:
-  void connect(MonotonicTime now, const Result<transport::SocketAddress>& address) try {
-    if (!address.is_ok()) {
-      fail(address.get_status().get_message());
-      return;
+  void resolve_address() {
+    if (const auto resolution = poll_resolution(request_.address)) {
+      if (resolution->is_ok()) {
+        addresses_ = **resolution;
+      } else {
+        fail(resolution->get_status().get_message());
+      }
     }
-    posix::FileDescriptor socket = transport::begin_connect(*address);
+  }
+
+  // An address that has accepted the connection is final, because a query may have side effects.
+  bool has_untried_address() const { return !has_connected_ && attempt_count_ < addresses_.size(); }
+
+  void connect_to_next_address(MonotonicTime now) try {
+    posix::FileDescriptor socket = transport::begin_connect(addresses_[attempt_count_++]);
     descriptor_ = socket.get();
     ConnectionOwner& owner = *this;
     connection_.emplace(std::move(socket), transport::ConnectionRole::client, poller_, owner, now);
@@ -55,7 +66,7 @@ class NodeExchange final : private transport::ConnectionOwner {
       fail(connection.get_error());
       return;
     }
-    if (!connection.has_tls()) {
+    if (!std::exchange(has_connected_, true)) {
       send(descriptor_, &transport::kOperatorPreamble, 1, MSG_NOSIGNAL);
       connection.start_tls(tls_);
     }
@@ -72,14 +83,19 @@ class NodeExchange final : private transport::ConnectionOwner {
   }
 
   void fail(const std::string& cause) {
-    result_ = Status(StatusCode::io_error, cause);
+    if (!has_untried_address()) {
+      result_ = Status(StatusCode::io_error, cause);
+    }
     connection_.reset();
   }
 
   const NodeRequest& request_;
   transport::Poller& poller_;
   transport::TlsContext& tls_;
-  std::future<Result<transport::SocketAddress>> resolution_;
+  std::vector<SocketAddress> addresses_;
+  std::size_t attempt_count_ = 0;
+  MonotonicTime next_attempt_time_;
+  bool has_connected_ = false;
   std::optional<transport::Connection> connection_;
   int descriptor_ = -1;  // Owned by connection_.
   bool has_sent_ = false;

@@ -22,7 +22,7 @@ inline Address get_local_address(const posix::FileDescriptor& socket) {
 inline posix::FileDescriptor open_test_listener() { return *open_listener({"127.0.0.1", 0}); }
 
 inline posix::FileDescriptor connect_to(const Address& address) {
-  return begin_connect(*begin_resolution(address).get());
+  return begin_connect(wait_for_resolution(address)->front());
 }
 
 // Has no thread: the test calls forward_bytes().

@@ -133,6 +133,11 @@ class ServiceFixture : public testing::Test {
   }
 
   void kill_service() { service_.reset(); }
+  // The next start is a first start.
+  void remove_service_files() const {
+    std::filesystem::remove(config_.disk.image_file);
+    std::filesystem::remove(get_state_file(config_.disk.pid_file));
+  }
   ChildProcess& get_service() { return service_.value(); }
 
   // Returns when every thread of the service has stopped.

@@ -5,9 +5,9 @@
 
 #include <random>
 
-#include "disk/holding_proxy.hpp"
 #include "disk/image_metadata.hpp"
-#include "disk/service_fixture.hpp"
+#include "testing/holding_proxy.hpp"
+#include "testing/service_fixture.hpp"
 
 namespace interlock::disk {
 namespace {
@@ -44,7 +44,7 @@ TEST_F(DataClientTest, TransfersUnalignedRangeLargerThanNbdLimit) {
 TEST_F(DataClientTest, ReportsReadOnlyImageAsIoErrorAndNotAsFence) {
   kill_service();
   const posix::FileDescriptor image(::memfd_create("image", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  std::filesystem::remove(config_.disk.image_file);
+  remove_service_files();
   std::filesystem::create_symlink(fmt::format("/proc/{}/fd/{}", ::getpid(), image.get()),
                                   config_.disk.image_file);
   start_service();
@@ -112,28 +112,6 @@ TEST_F(DataClientTest, FlushesWritesFromBeforeRestart) {
   EXPECT_EQ(client_.flush_writes(), StatusCode::ok);
 }
 
-// In a new mount namespace the image has a new mount ID, as it has after a power loss.
-TEST_F(DataClientTest, FailsFlushOfWritesFromBeforeRemount) {
-  std::vector<std::string> arguments{"/usr/bin/unshare", "--map-root-user", "--mount"};
-  if (ChildProcess::spawn({{arguments[0], arguments[1], arguments[2], "true"}})
-          ->wait_for_exit(60s) != 0) {
-    GTEST_SKIP() << "this user cannot create a mount namespace";
-  }
-  TestDataClient flushed_client(config_, kSurvivor);
-  ASSERT_EQ(flushed_client.write_text(0, "flushed", false), StatusCode::ok);
-  ASSERT_EQ(flushed_client.flush_writes(), StatusCode::ok);
-  ASSERT_EQ(client_.write_text(0, "cached", false), StatusCode::ok);
-  kill_service();
-  arguments.insert(arguments.end(), {get_interlock_program(), "disk", "--config",
-                                     get_config_file(directory_.get_path())});
-  service_ = *ChildProcess::spawn({arguments});
-
-  EXPECT_EQ(client_.flush_writes(), StatusCode::io_error);
-  EXPECT_EQ(client_.write_text(0, "durable"), StatusCode::ok);
-  EXPECT_EQ(client_.flush_writes(), StatusCode::io_error);
-  EXPECT_EQ(flushed_client.flush_writes(), StatusCode::ok);
-}
-
 TEST_F(DataClientTest, ExcludesWriteThatArrivesAfterItsRetry) {
   HoldingProxy proxy(config_.disk.address.port);
   ClusterConfig proxied_config = config_;
@@ -172,7 +150,7 @@ TEST_F(DataClientTest, NeverWritesToReplacedImage) {
     TestDataClient client(config_, kSurvivor);
     ASSERT_EQ(client.write_text(0, "old"), StatusCode::ok);
     kill_service();
-    std::filesystem::remove(config_.disk.image_file);
+    remove_service_files();
     start_service();
     result = client.start_write(0, "new");
     EXPECT_EQ(result.wait_for(300ms), std::future_status::timeout);

@@ -1,5 +1,5 @@
 #include "config/key_file.hpp"
-#include "disk/service_fixture.hpp"
+#include "testing/service_fixture.hpp"
 
 namespace interlock::disk {
 namespace {

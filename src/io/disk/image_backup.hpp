@@ -1,0 +1,20 @@
+// Copies of whole images: from the service to a backup file, and from that to the image's path.
+#pragma once
+
+#include "config/cluster_config.hpp"
+#include "disk/disk_image.hpp"
+
+namespace interlock::disk {
+
+// Durably stores a snapshot of the served image as `backup_file`, which must not exist. After an
+// error it does not exist either. Returns the size of the user data.
+Result<std::uint64_t> create_backup(const ClusterConfig& config,
+                                    const std::filesystem::path& backup_file);
+
+// Makes a copy of `backup_file` the accepted image. The service must not run. An existing image is
+// renamed. Returns its new path, or an empty one.
+Result<std::filesystem::path> restore_backup(const ImageOptions& options,
+                                             const std::filesystem::path& backup_file,
+                                             const DiskImage::MetadataEditor& edit_metadata);
+
+}  // namespace interlock::disk

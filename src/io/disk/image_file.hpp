@@ -1,0 +1,54 @@
+// The layout of the image file: two copies of the metadata, the flush stamp, then the user data.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "disk/image_metadata.hpp"
+#include "posix/file_descriptor.hpp"
+
+namespace interlock::disk {
+
+// Returns an error with the message "disk image PATH: CAUSE".
+Status make_image_error(StatusCode code, const std::filesystem::path& path, std::string_view cause);
+
+// Holds an exclusive lock on the file from open() on. Methods that return int return 0 or an error
+// number. The data methods are thread-safe; the caller serializes the metadata methods, and the
+// stamp methods.
+//
+// Invariant: at least one copy of the metadata is intact on the device at every moment.
+class ImageFile {
+ public:
+  // Creates a missing file. Refuses an image that is in use, damaged or truncated.
+  Status open(const std::filesystem::path& path);
+  // The first step of open(): creates and locks the file, whatever its content.
+  Status lock_file(const std::filesystem::path& path);
+  int get_descriptor() const { return file_.get(); }
+
+  // False if the file is new, or its formatting was interrupted.
+  bool is_formatted() const { return metadata_.sequence != 0; }
+  int format_image(const std::string& cluster_id);
+
+  const ImageMetadata& get_metadata() const { return metadata_; }
+  // Durably writes both copies, with a sequence above metadata.sequence and every earlier one. Does
+  // not wait for the writeback of user data. After an error a restart finds either value.
+  int store_metadata(ImageMetadata metadata);
+
+  // Sets `stamp` to zeros if the file has no valid one.
+  int read_stamp(FlushStamp& stamp) const;
+  int write_stamp(const FlushStamp& stamp);
+
+  int read_data(std::uint64_t offset, std::span<char> buffer) const;
+  // Changes nothing if the file system is full.
+  int write_data(std::uint64_t offset, std::string_view bytes);
+
+ private:
+  Status select_metadata(std::string_view copies, const std::filesystem::path& path);
+
+  posix::FileDescriptor file_;
+  posix::FileDescriptor synchronous_file_;  // The same file, with O_DSYNC.
+  ImageMetadata metadata_;
+  std::uint64_t intact_copy_index_ = 0;
+};
+
+}  // namespace interlock::disk

@@ -1,0 +1,22 @@
+#include "disk/image_position.hpp"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+namespace interlock::disk {
+
+std::string format_position(const ImagePosition& position) {
+  return fmt::format("{:016x}.{:016x}.{:016x}.{:016x}", position.image_id, position.run_id,
+                     position.sequence, position.flush_count);
+}
+
+std::optional<ImagePosition> parse_position(const std::string& text) {
+  ImagePosition position;
+  char separator = 0;
+  std::istringstream(text) >> std::hex >> position.image_id >> separator >> position.run_id >>
+      separator >> position.sequence >> separator >> position.flush_count;
+  return format_position(position) == text ? std::optional(position) : std::nullopt;
+}
+
+}  // namespace interlock::disk

@@ -1,0 +1,46 @@
+// The newest image position that the disk clients of one node have seen.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "disk/state_file.hpp"
+
+namespace interlock::disk {
+
+// Each connection presents the position, and the service refuses it unless its image contains the
+// position. Thread-safe. No method waits for a file.
+class PositionTracker {
+ public:
+  using ErrorHandler = std::function<void(const Status&)>;
+
+  // Starts with the empty position, and stores nothing.
+  PositionTracker() = default;
+  // Starts with the position in `file`, which a thread keeps current within 50 ms. An unusable file
+  // is reported to `handle_error`. Throws std::system_error.
+  PositionTracker(StateFile file, ErrorHandler handle_error);
+  ~PositionTracker();
+
+  ImagePosition get_position() const;
+  // Returns 0 until the first call of record_position().
+  std::uint64_t get_connected_run_id() const { return connected_run_id_; }
+  // Calls may come out of order, since they report the replies of several connections.
+  void record_position(const ImagePosition& position);
+
+ private:
+  void store_positions(StateFile& file, ImagePosition stored_position,
+                       const ErrorHandler& handle_error);
+
+  mutable std::mutex mutex_;
+  std::condition_variable state_changed_;
+  ImagePosition position_;
+  std::atomic<std::uint64_t> connected_run_id_ = 0;
+  bool is_thread_idle_ = false;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace interlock::disk

@@ -1,0 +1,42 @@
+// `interlock backup`: copies the disk of a running cluster to a file.
+#include <fmt/core.h>
+
+#include "base/text.hpp"
+#include "cli/command.hpp"
+#include "disk/image_backup.hpp"
+
+namespace interlock::cli {
+namespace {
+
+struct BackupOptions {
+  std::filesystem::path config_file;
+  std::string backup_file;
+};
+
+Status run_backup(const BackupOptions& options) {
+  const Result<ClusterConfig> config = load_config(options.config_file);
+  const Result<std::vector<PresharedKey>> keys =
+      config.is_ok() ? load_keys(config->key_file) : config.get_status();
+  const Result<std::uint64_t> data_size =
+      keys.is_ok() ? disk::create_backup(*config, options.backup_file) : keys.get_status();
+  if (data_size.is_ok()) {
+    fmt::print("Wrote a snapshot of {} bytes of data to {}.\n", *data_size,
+               escape_bytes(options.backup_file));
+  }
+  return data_size.get_status();
+}
+
+CommandRunner define_backup_command(CLI::App& command) {
+  auto options = std::make_shared<BackupOptions>();
+  add_config_option(command, options->config_file);
+  command.add_option("file,--output", options->backup_file, "The backup file to create")
+      ->type_name("FILE")
+      ->required();
+  return [options] { return report_status(run_backup(*options)); };
+}
+
+const CommandRegistration kRegistration("backup", "Copy the disk, as of one instant, to a file",
+                                        define_backup_command);
+
+}  // namespace
+}  // namespace interlock::cli

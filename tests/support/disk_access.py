@@ -1,0 +1,74 @@
+"""Reads and writes of the shared disk, and a volume for its image that a test can fail."""
+
+import contextlib
+import os
+
+import pytest
+
+from support.namespaces import Namespace
+
+
+def get_disk_uri(cluster):
+    """Returns the URI that docs/disk-format.md gives."""
+    key_file = cluster.directory / "cluster.key"
+    identity = key_file.read_text().split(":")[0]
+    return f"nbds://{identity}@{cluster.addresses[0]}/?tls-psk-file={key_file}"
+
+
+def write_bytes(cluster, node_id, value, offset=0):
+    client = cluster.connect(node_id).allow_unguarded_writes()
+    assert client.run_command("DISK.WRITE", offset, value) == "OK"
+
+
+def read_bytes(cluster, node_id, offset=0, size=4):
+    return cluster.connect(node_id).run_command("DISK.READ", offset, size)
+
+
+class Volume:
+    """ext4 on a thinly provisioned loop device, which only `namespace` has mounted."""
+
+    def __init__(self, namespace, directory):
+        self.namespace = namespace
+        self.mount_point = directory / "volume"
+        self._pool = directory / "pool"
+        self._device_file = self._pool / "device"
+        self.mount_point.mkdir()
+        self._pool.mkdir()
+        namespace.run_command("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", self._pool)
+        # Without a journal, a failed write leaves the file system writable.
+        namespace.run_command("mkfs.ext4", "-q", "-b", 4096, "-I", 256, "-O", "^has_journal",
+                              self._device_file, "24m")
+        self._mount_device()
+
+    def copy_device(self, path):
+        """The copy lacks what is only in the page cache."""
+        self.namespace.run_command("cp", self._device_file, path)
+        return path
+
+    def mount_again(self, device_copy=None):
+        """Unmounts and mounts. With the result of copy_device(), this simulates a power loss."""
+        self.namespace.run_command("umount", self.mount_point)
+        if device_copy:
+            self.namespace.run_command("mv", device_copy, self._device_file)
+        self._mount_device()
+
+    @contextlib.contextmanager
+    def fail_writeback(self):
+        """Meanwhile the device fails each write to a block that has never been written."""
+        self.namespace.run_command("sh", "-c", 'cat /dev/zero > "$0" || true', self._pool / "zeros")
+        yield
+        self.namespace.run_command("rm", self._pool / "zeros")
+
+    def _mount_device(self):
+        self.namespace.run_command("mount", "-o", "loop", self._device_file, self.mount_point)
+
+
+@contextlib.contextmanager
+def create_volume(cluster):
+    """Yields a Volume that holds the image. Start the disk service in its namespace."""
+    if not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("a volume needs a loop device")
+    with contextlib.closing(Namespace("mount")) as namespace:
+        volume = Volume(namespace, cluster.directory)
+        (cluster.directory / "disk.img").symlink_to(volume.mount_point / "disk.img")
+        yield volume

@@ -1,0 +1,272 @@
+"""Missing, older and copied images, their acceptance, and backups."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import re
+import shlex
+import shutil
+import signal
+import threading
+
+import pytest
+
+from support.cluster import TOLERANT_TIMING, run_interlock
+from support.disk_access import create_volume, read_bytes, write_bytes
+from support.fault_cluster import FAULT_TIMING
+from support.namespaces import Namespace
+from support.operator_commands import get_report
+from support.resp import get_error_code
+from support.waiting import TIMEOUT, wait_until
+
+DATA_SIZE = 16 << 20
+ACCEPT_COMMAND = re.compile(r"`interlock (accept-image [^`]+)`")
+
+
+@pytest.fixture
+def start_cluster(create_cluster):
+    return lambda node_count, settings=FAULT_TIMING: set_small_disk(
+        create_cluster(node_count, settings)).start()
+
+
+def set_small_disk(cluster):
+    cluster.write_settings(f'[disk]\naddress = "{cluster.addresses[0]}"\nsize = {DATA_SIZE}\n')
+    cluster.image_file = cluster.directory / "disk.img"
+    return cluster
+
+
+def create_staging_cluster(create_cluster, production):
+    """Returns a cluster with the ID and key of `production`, and its own directory and ports."""
+    staging = set_small_disk(create_cluster(production.node_count + 1, FAULT_TIMING))
+    pattern = re.compile(r"(?m)^cluster_id = .*$")
+    line = pattern.search(production.config_file.read_text())[0]
+    staging.config_file.write_text(pattern.sub(line, staging.config_file.read_text()))
+    shutil.copy(production.directory / "cluster.key", staging.directory)
+    return staging
+
+
+def stop_processes(*processes, signal_number=signal.SIGKILL):
+    for process in processes:
+        process.send_signal(signal_number)
+        process.wait(TIMEOUT)
+
+
+def verify_refusal(cluster, cause, status=2):
+    """Returns the arguments of the command that the refusal names."""
+    result = run_interlock("disk", "--config", cluster.config_file, timeout=20)
+    assert result.returncode == status and cause in result.stderr, result
+    return shlex.split(ACCEPT_COMMAND.search(result.stderr)[1])
+
+
+def run_successfully(*arguments):
+    result = run_interlock(*arguments)
+    assert result.returncode == 0, result
+
+
+def verify_node_stops(cluster, node_id, cause):
+    assert cluster.nodes[node_id].wait(20) == 1
+    last_line = cluster.read_log(f"node-{node_id}").splitlines()[-1]
+    assert cause in last_line and ACCEPT_COMMAND.search(last_line), last_line
+
+
+def save_disk_files(cluster):
+    """Returns a function that reverts the disk's host in place, as a snapshot of it would."""
+    contents = {path: path.read_bytes() for path in cluster.directory.glob("disk.[is]*")}
+    return lambda: [path.write_bytes(content) for path, content in contents.items()]
+
+
+def get_transaction_id(cluster):
+    return cluster.connect(0).run_command("TXN.ID")
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_missing_image_is_refused_until_it_is_formatted_explicitly(start_cluster, is_empty):
+    cluster = start_cluster(1)
+    write_bytes(cluster, 0, "sold")
+    first_id = get_transaction_id(cluster)
+    stop_processes(cluster.nodes[0], cluster.disk)
+    result = run_interlock("accept-image", "--format", "--config", cluster.config_file)
+    assert result.returncode == 2
+    cluster.image_file.unlink()
+    if is_empty:
+        cluster.image_file.touch()
+    arguments = verify_refusal(cluster, "missing or empty", status=1)
+    assert cluster.image_file.exists() == is_empty
+    run_successfully(*arguments)
+    cluster.start()
+    assert read_bytes(cluster, 0) == bytes(4)
+    assert get_transaction_id(cluster) > first_id
+
+
+def test_older_copy_is_refused_after_every_process_was_killed(start_cluster):
+    cluster = start_cluster(1)
+    write_bytes(cluster, 0, "free")
+    older_content = cluster.image_file.read_bytes()
+    write_bytes(cluster, 0, "sold")
+    stop_processes(cluster.nodes[0], cluster.disk)
+    current_content = cluster.image_file.read_bytes()
+    cluster.image_file.write_bytes(older_content)
+    verify_refusal(cluster, "older")
+    cluster.image_file.write_bytes(current_content)
+    assert read_bytes(cluster.start(), 0) == b"sold"
+
+
+def test_running_nodes_notice_a_reverted_host_that_lacks_one_write(start_cluster):
+    cluster = start_cluster(2)
+    write_bytes(cluster, 0, "free")
+    revert_host = save_disk_files(cluster)
+    write_bytes(cluster, 0, "sold")
+    stop_processes(cluster.disk)
+    revert_host()
+    cluster.start_disk()
+    for node_id in cluster.nodes:
+        verify_node_stops(cluster, node_id, "older")
+    stop_processes(cluster.disk)
+    run_successfully(*verify_refusal(cluster, "older"))
+    assert read_bytes(cluster.start(), 1) == b"free"
+
+
+@pytest.mark.parametrize("cause", ["older", "empty"])
+def test_restarted_node_notices_a_reverted_or_empty_host(start_cluster, cause):
+    cluster = start_cluster(1)
+    revert_host = save_disk_files(cluster)
+    write_bytes(cluster, 0, "sold")
+    stop_processes(cluster.nodes[0], cluster.disk, signal_number=signal.SIGTERM)
+    revert_host()
+    if cause == "empty":
+        for path in cluster.directory.glob("disk.[is]*"):
+            path.unlink()
+    cluster.start_disk()
+    cluster.spawn_node(0)
+    verify_node_stops(cluster, 0, cause)
+
+
+@pytest.mark.parametrize("replace_file, cause",
+                         [(shutil.copyfile, "overwritten"), (shutil.move, "replaced")])
+def test_image_that_is_replaced_while_served_answers_nobody(start_cluster, replace_file, cause):
+    cluster = start_cluster(1)
+    write_bytes(cluster, 0, "free")
+    older_file = shutil.copyfile(cluster.image_file, cluster.directory / "older.img")
+    write_bytes(cluster, 0, "sold")
+    replace_file(older_file, cluster.image_file)
+    assert get_error_code(read_bytes(cluster, 0)) == "FENCED"
+    verify_node_stops(cluster, 0, cause)
+
+
+def test_restarts_renaming_and_a_new_address_are_not_refused(start_cluster):
+    cluster = start_cluster(1, TOLERANT_TIMING)
+    write_bytes(cluster, 0, "sold")
+    cluster.pause_node(0)
+    # More starts than the image remembers.
+    for signal_number in [signal.SIGKILL, signal.SIGTERM] * 18:
+        stop_processes(cluster.disk, signal_number=signal_number)
+        cluster.start_disk()
+    cluster.resume_node(0)
+    assert read_bytes(cluster, 0) == b"sold"
+    for address in (cluster.addresses[0], cluster.addresses[0].replace("127.0.0.1", "localhost")):
+        stop_processes(cluster.disk)
+        cluster.image_file = cluster.image_file.rename(cluster.directory / "moved.img")
+        cluster.write_settings(f'[disk]\naddress = "{address}"\nimage_file = "moved.img"\n')
+        cluster.start_disk()
+        assert read_bytes(cluster, 0) == b"sold"
+
+
+def test_copy_is_refused_and_forms_a_separate_cluster_once_accepted(start_cluster, create_cluster):
+    production = start_cluster(2)
+    write_bytes(production, 0, "sold")
+    staging = create_staging_cluster(create_cluster, production)
+    shutil.copy2(production.image_file, staging.image_file)
+    events = get_report(production, "events")["events"]
+    run_successfully(*verify_refusal(staging, "copy"))
+    assert read_bytes(staging.start(), 2) == b"sold"
+    write_bytes(staging, 0, "test")
+    assert read_bytes(production, 1) == b"sold"
+    assert get_report(production, "events")["events"] == events
+
+
+def test_clone_of_the_volume_is_refused_or_harms_no_member(create_cluster):
+    production = set_small_disk(create_cluster(2, FAULT_TIMING))
+    staging = create_staging_cluster(create_cluster, production)
+    with create_volume(production) as volume, contextlib.closing(Namespace("mount")) as host:
+        production.start_disk(volume.namespace.prefix)
+        for node_id in range(2):
+            production.start_node(node_id)
+        production.wait_for_members([0, 1])
+        production.connect(0).acquire_lock("seat", "EX")
+        events = get_report(production, "events")["events"]
+        clone_file = volume.copy_device(staging.directory / "clone")
+
+        (staging.directory / "volume").mkdir()
+        host.run_command("mount", "-o", "loop", clone_file, staging.directory / "volume")
+        staging.image_file.symlink_to(staging.directory / "volume/disk.img")
+        assert staging.spawn_process("refused", "disk", prefix=host.prefix).wait(20) == 2
+        assert "it is a copy" in staging.read_log("refused")
+
+        # With the same host name and path, the clone looks like the original at a new address.
+        host.run_command("mount", "--bind", staging.directory / "volume", volume.mount_point)
+        staging.image_file.unlink()
+        staging.image_file.symlink_to(volume.mount_point / "disk.img")
+        staging.start_disk(host.prefix)
+        staging.spawn_node(2)
+        staging.wait_for_members([2])
+        production.wait_for_members([0, 1])
+        assert not production.connect(1).can_lock("seat")
+        assert get_report(production, "events")["events"] == events
+        assert "another copy of the disk image" in production.read_log("node-0")
+
+
+def write_counters(cluster, node_id, offsets, stop_event):
+    """Writes each value to `offsets` in order, so at every instant the values descend by 0 or 1."""
+    client = cluster.connect(node_id).allow_unguarded_writes()
+    for value in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count(1)):
+        for offset in offsets:
+            assert client.run_command("DISK.WRITE", offset, value.to_bytes(8, "big")) == "OK"
+
+
+def test_backup_during_writes_restores_to_one_instant(start_cluster):
+    cluster = start_cluster(1)
+    offsets = [DATA_SIZE - 8, 0, (9 << 20) - 4, (5 << 20) - (128 << 10) - 4]
+    backup_files = [cluster.directory / f"backup-{index}" for index in range(3)]
+    stop_event = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_counters, cluster, 0, offsets, stop_event)
+        try:
+            wait_until(lambda: read_bytes(cluster, 0, size=8) != bytes(8), "the writer runs")
+            for backup_file in backup_files:
+                run_successfully("backup", "--config", cluster.config_file, backup_file)
+        finally:
+            stop_event.set()
+        writer.result()
+    for backup_file in backup_files:
+        incarnation = cluster.get_info(0)["incarnation"]
+        stop_processes(cluster.disk)
+        run_successfully("restore", "--config", cluster.config_file, backup_file)
+        cluster.start_disk()
+        wait_until(lambda: cluster.get_info(0).get("incarnation", 0) > incarnation,
+                   "the running node has rejoined")
+        values = [int.from_bytes(read_bytes(cluster, 0, offset, 8), "big") for offset in offsets]
+        assert values == sorted(values, reverse=True) and 0 < values[0] <= values[-1] + 1
+
+
+def test_failed_backup_or_restore_changes_no_file(start_cluster):
+    cluster = start_cluster(1)
+    backup_file, damaged_file = cluster.directory / "backup", cluster.directory / "damaged"
+
+    def verify_failure(command, path, cause):
+        names = set(cluster.directory.iterdir())
+        result = run_interlock(command, "--config", cluster.config_file, path)
+        assert result.returncode != 0 and cause in result.stderr, result
+        assert set(cluster.directory.iterdir()) == names
+
+    run_successfully("backup", "--config", cluster.config_file, backup_file)
+    write_bytes(cluster, 0, "sold")
+    verify_failure("backup", backup_file, "already exists")
+    verify_failure("restore", backup_file, "another disk service is using it")
+    stop_processes(cluster.disk)
+    verify_failure("backup", cluster.directory / "new", "refused")
+    for content, cause in ((b"", "too short"), (bytes(1 << 20), "signature"),
+                           (backup_file.read_bytes()[:-1], "truncated")):
+        damaged_file.write_bytes(content)
+        verify_failure("restore", damaged_file, cause)
+    cluster.start_disk()
+    assert read_bytes(cluster, 0) == b"sold"
