@@ -69,3 +69,31 @@ def test_trace_fault_hands_the_lock_to_the_waiter_and_the_node_returns(tmp_path,
     report = run_checked_bench("--trace", trace)
     assert (report["committed_count"], report["failed_node_transaction_count"]) == (4, 1)
     assert report["eviction_count"] == 1
+
+
+def test_stall_sums_the_survivors_lock_times_through_the_recovery_handler(tmp_path):
+    trace = tmp_path / "handler.trace"
+    trace.write_text("""nodes 3
+        txn 0 2 0 L:EX:first L:EX:second W:600000000
+        txn 500000 0 0 L:EX:first
+        fault 1000000 kill 2
+        txn 1000000 1 0 L:EX:second W:1000000
+        """)
+    report = run_checked_bench("--trace", trace, "--recovery-handler-ms", 2000)
+    assert report["survivor_lock_time_us"]["count"] == 1
+    assert report["stall_seconds"] >= 2
+    assert report["stall_seconds"] == pytest.approx(
+        report["survivor_lock_time_us"]["max"] / 1e6, abs=0.001)
+
+
+@pytest.mark.release_only
+def test_periodic_and_slowing_faults_keep_every_promise():
+    report = run_checked_bench(
+        "--workload", "ticketing", *LOAD, "--duration", 2, "--resident-mode", "EX",
+        faults=["pause:master@0/0.5", "resume:master@0.1/0.5", "drop:master@1", "heal:master@1.5"])
+    pauses = [fault for fault in report["faults"] if fault["action"] == "pause"]
+    assert [fault["time_s"] for fault in pauses] == [0, 0.5, 1, 1.5]
+    assert report["conflict_free_request_latency_us"]["count"] > 0
+    assert len(report["timeline"]) == 20
+    assert report["stall_seconds"] == pytest.approx(
+        sum(interval["lock_seconds"] for interval in report["timeline"]), abs=0.02)

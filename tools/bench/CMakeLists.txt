@@ -5,13 +5,12 @@ interlock_add_component(bench_input
 
 interlock_add_component(bench
   SOURCES backends/connection_set.cpp backends/echo_backend.cpp backends/interlock_backend.cpp
-          backends/sockets.cpp backends/valkey_backend.cpp backends/valkey_server.cpp
-          benchmark.cpp config_settings.cpp exchange.cpp executor.cpp executor_steps.cpp
-          history_check.cpp host_run.cpp interruption.cpp local_run.cpp plan.cpp plan_file.cpp
-          process_usage.cpp recovery_tracker.cpp report.cpp run_state.cpp text_report.cpp
-          usage_sampler.cpp worker.cpp worker_load.cpp
-          workloads/arrivals.cpp workloads/deadlocks.cpp workloads/hot_table.cpp
-          workloads/large_deadlocks.cpp
+          backends/sockets.cpp backends/valkey_backend.cpp backends/valkey_server.cpp benchmark.cpp
+          config_settings.cpp exchange.cpp executor.cpp history_check.cpp host_run.cpp
+          interruption.cpp load_run.cpp local_run.cpp meter.cpp plan.cpp plan_file.cpp
+          process_usage.cpp recovery_tracker.cpp report.cpp run_state.cpp slow_faults.cpp
+          text_report.cpp usage_sampler.cpp worker.cpp workloads/arrivals.cpp
+          workloads/deadlocks.cpp workloads/hot_table.cpp workloads/large_deadlocks.cpp
           workloads/probes.cpp workloads/resident_locks.cpp workloads/ticketing.cpp
           workloads/trace_replay.cpp workloads/workloads.cpp
   LIBRARIES interlock_bench_input interlock_checker interlock_cluster interlock_history

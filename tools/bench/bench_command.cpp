@@ -2,10 +2,13 @@
 #include <fmt/format.h>
 
 #include "bench/benchmark.hpp"
+#include "bench/fault.hpp"
 #include "cli/command.hpp"
 
 namespace interlock::cli {
 namespace {
+
+constexpr std::array<std::string_view, 6> kModeNames{"NL", "CR", "CW", "PR", "PW", "EX"};
 
 // Maps each of `names` to its index, which is the value of an enumerator.
 CLI::Validator make_name_validator(std::span<const std::string_view> names) {
@@ -57,7 +60,12 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   add_number(command, "--sessions", options.session_count, 1, 4e6,
              "Sessions in the cluster (40000; rows: 128 per node; hot-row: 64)");
   add_number(command, "--resources", options.resource_count, 1, 1e9,
-             "Seats, or the names of rows (2000000)");
+             "Seats, or the names of rows (2000000; thrashing: 30000)");
+  command
+      .add_option("--resident-mode", options.resident_mode,
+                  "The mode of the locks that are taken before the run (NL)")
+      ->type_name("MODE")
+      ->transform(make_name_validator(kModeNames));
   add_number(command, "--holders", options.holder_count, 1, 4e6, "Holders of hot-table (5000)");
   add_number(command, "--deadlock-size", options.deadlock_size, 2, 4e6,
              "Transactions of long-cycle (1000), cycles of many-cycles (5000), waiters of "
@@ -67,11 +75,19 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   add_number(command, "--warmup", options.warmup_seconds, 0, bench::kMaxWarmupSeconds,
              "Seconds of load before the measured window (1)");
   add_number(command, "--seed", options.seed, 0, 1e19, "Decides the names and arrivals (1)");
+}
+
+void add_fault_options(CLI::App& command, bench::Options& options) {
   command
-      .add_option("--fault", options.faults,
-                  "ACTION is kill, restart, pause, resume, isolate, heal or leave; SECONDS count "
-                  "from the start of the measured window")
-      ->type_name("ACTION:NODES@SECONDS");
+      .add_option(
+          "--fault", options.faults,
+          fmt::format("ACTION is one of {}; NODES is a list of IDs, or `master` for that of "
+                      "the hot table; SECONDS count from the start of the measured window; "
+                      "the fault repeats every PERIOD seconds",
+                      fmt::join(bench::kFaultActionNames, ", ")))
+      ->type_name("ACTION:NODES@SECONDS[/PERIOD]");
+  add_number(command, "--recovery-handler-ms", options.recovery_handler_ms, 0, 6e5,
+             "Give every node a recovery handler that takes this long, and adopts nothing");
 }
 
 void add_backend_options(CLI::App& command, bench::Options& options) {
@@ -136,6 +152,7 @@ CommandRunner define_bench_command(CLI::App& command) {
   auto options = std::make_shared<bench::Options>();
   auto is_json = std::make_shared<bool>();
   add_load_options(command, *options);
+  add_fault_options(command, *options);
   add_backend_options(command, *options);
   add_run_options(command, *options);
   add_json_flag(command, *is_json);

@@ -1,4 +1,3 @@
-// The executor's loop, and the pool of sessions. executor_steps.cpp runs one session's steps.
 #include "bench/executor.hpp"
 
 #include "bench/clock.hpp"
@@ -12,24 +11,23 @@ constexpr int kMaxBatchSize = 256;
 constexpr std::uint64_t kMaxRetainedBufferSize = 4096;
 // Leaves room for a suffix of "#" and a 64-bit number.
 constexpr std::size_t kMaxUniquePrefixSize = kMaxNameSize - 21;
+constexpr Duration kLeaseRetryInterval = 1ms;
 
 }  // namespace
 
 Executor::Executor(const SourceContext& context, SourceList sources, Backend& backend,
-                   Results& results, Window window, history::HistoryWriter* history)
+                   Results& results, history::HistoryWriter* history)
     : plan_(context.plan),
-      origin_(context.origin),
       sources_(std::move(sources)),
       backend_(backend),
       node_(backend.get_node()),
-      results_(results),
-      window_(window),
+      meter_(context, results),
       history_(history),
       now_(read_clock()),
       unique_number_(context.get_first_unique_number()) {}
 
 void Executor::update_cluster_state(const ClusterState& state) {
-  recovery_end_time_ = state.is_recovering ? kNever : state.recovery_end_time;
+  meter_.update_cluster_state(state);
   for (const std::unique_ptr<Source>& source : sources_) {
     source->update_cluster_state(state, now_);
   }
@@ -96,8 +94,8 @@ void Executor::expire_timers() {
       ++session.step_index;
       session.think_time += now_ - session.step_start_time;
       // A pause that outlasts the lease is a fault, not the load generator's error.
-      if (session.is_measured && (node_ == nullptr || node_->is_lease_valid())) {
-        results_.think_overshoot.record_duration(now_ - timer.deadline);
+      if (node_ == nullptr || node_->is_lease_valid()) {
+        meter_.record_think(session.script, now_ - timer.deadline);
       }
     }
     run_steps(session);
@@ -120,7 +118,6 @@ Executor::Session* Executor::fill_session(Source& source) {
   if (free_sessions_.empty()) {
     free_sessions_.push_back(&sessions_.emplace_back());
     memory_size_ += sizeof(Session);
-    results_.peak_session_count = std::max(results_.peak_session_count, sessions_.size());
   }
   Session& session = *free_sessions_.back();
   Script& script = session.script;
@@ -137,8 +134,7 @@ Executor::Session* Executor::fill_session(Source& source) {
   session.step_index = 0;
   session.think_time = {};
   session.locks.assign(script.steps.size(), LockId::none);
-  session.is_measured = !is_load(script.category) || window_.contains(script.start_time);
-  results_.get_category(script.category).started_count += session.is_measured ? 1 : 0;
+  meter_.record_arrival(script, sessions_.size());
 
   const std::uint64_t size =
       script.steps.size() * (sizeof(Step) + sizeof(LockId)) + script.names.size();
@@ -161,6 +157,150 @@ void Executor::assign_unique_names(Script& script) {
     step = script.make_step(StepKind::lock, Mode::EX, std::string_view(prefix.data(), size), "#",
                             unique_number_ += kMaxNodeCount);
   }
+}
+
+// This function and those below expect now_ to be a reading from just before the call.
+void Executor::begin_transaction(Session& session) {
+  meter_.record_start(session.script, now_);
+  session.transaction_id = {};
+  if (node_ != nullptr && session.script.ownership == Ownership::transaction) {
+    Result<Transaction> transaction = node_->begin_transaction();
+    if (!transaction.is_ok()) {
+      return end_transaction(session, transaction.get_status().get_code());
+    }
+    session.transaction = *std::move(transaction);
+    session.transaction_id = session.transaction.get_id();
+    session.has_transaction = true;
+  }
+  run_steps(session);
+}
+
+// Runs steps until one has to wait.
+void Executor::run_steps(Session& session) {
+  session.step_start_time = now_;
+  for (; session.step_index < session.script.steps.size(); ++session.step_index) {
+    const Step& step = session.script.steps[session.step_index];
+    if (step.kind == StepKind::think) {
+      return start_think(session, now_ + Duration(step.argument));
+    }
+    if (step.kind == StepKind::think_until) {
+      return start_think(session, std::max(now_, MonotonicTime(Duration(step.argument))));
+    }
+    if (step.kind == StepKind::prefetch) {
+      backend_.prefetch_lock(session.script.get_name(step), step.mode);
+      continue;
+    }
+    const bool is_new_lock = step.kind <= StepKind::try_lock;
+    if (!is_new_lock && session.locks[step.lock_step_index] == LockId::none) {
+      continue;  // Its try-lock was refused.
+    }
+    if (step.kind == StepKind::release) {
+      release_lock(session, step.lock_step_index);
+      continue;
+    }
+    const StatusCode status =
+        is_new_lock ? request_lock(session, step) : request_conversion(session, step);
+    if (status != StatusCode::ok) {
+      complete_request(session, status);
+    }
+    return;
+  }
+  commit_transaction(session);
+}
+
+StatusCode Executor::request_lock(Session& session, const Step& step) {
+  const std::string_view name = session.script.get_name(step);
+  const Result<LockId> lock =
+      backend_.request_lock(session.has_transaction ? &session.transaction : nullptr, name,
+                            step.mode, step.kind == StepKind::try_lock, &session);
+  if (lock.is_ok()) {
+    session.locks[session.step_index] = *lock;
+    if (history_ != nullptr) {
+      history_->record_request(now_, *lock, session.transaction_id, name, step.mode);
+    }
+  }
+  return lock.get_status().get_code();
+}
+
+StatusCode Executor::request_conversion(Session& session, const Step& step) {
+  const LockId lock = session.locks[step.lock_step_index];
+  if (history_ != nullptr) {
+    history_->record_conversion(now_, lock, step.mode);
+  }
+  const StatusCode status = backend_.request_conversion(lock, step.mode, &session).get_code();
+  if (status != StatusCode::ok && history_ != nullptr) {
+    history_->record_failed(now_, lock, status);
+  }
+  return status;
+}
+
+void Executor::release_lock(Session& session, std::uint32_t lock_step_index) {
+  const LockId lock = std::exchange(session.locks[lock_step_index], LockId::none);
+  if (history_ != nullptr) {
+    history_->record_release(now_, lock);
+  }
+  const std::string_view name = session.script.get_name(session.script.steps[lock_step_index]);
+  is_fenced_ |= backend_.release_lock(lock, name).get_code() == StatusCode::fenced;
+}
+
+void Executor::start_think(Session& session, MonotonicTime deadline) {
+  timers_.push({deadline, &session});
+  progress_time_ = std::max(progress_time_, deadline);
+}
+
+void Executor::complete_request(Session& session, StatusCode status) {
+  progress_time_ = std::max(progress_time_, now_);
+  if (status != StatusCode::ok) {
+    session.locks[session.step_index] = LockId::none;
+  }
+  if (meter_.record_request(session.script, session.step_index, session.step_start_time, now_,
+                            status)) {
+    return end_transaction(session, status);
+  }
+  ++session.step_index;
+  run_steps(session);
+}
+
+// A database commits only under a valid lease. So a node that resumes after its eviction commits
+// nothing before it learns of the fence.
+void Executor::commit_transaction(Session& session) {
+  if (session.has_transaction && !node_->is_lease_valid()) {
+    timers_.push({now_ + kLeaseRetryInterval, &session});
+  } else {
+    end_transaction(session, StatusCode::ok);
+  }
+}
+
+StatusCode Executor::release_locks(Session& session) {
+  if (session.script.ownership == Ownership::resident) {
+    return StatusCode::ok;
+  }
+  for (std::uint32_t index = 0; index < session.locks.size(); ++index) {
+    if (session.locks[index] == LockId::none) {
+      continue;
+    }
+    if (!session.has_transaction) {
+      release_lock(session, index);
+    } else if (history_ != nullptr) {
+      history_->record_release(now_, session.locks[index]);
+    }
+  }
+  return std::exchange(session.has_transaction, false)
+             ? backend_.end_transaction(session.transaction).get_code()
+             : StatusCode::ok;
+}
+
+// `status` is ok for a commit, and timeout for a transaction that the run abandons.
+void Executor::end_transaction(Session& session, StatusCode status) {
+  if (const StatusCode end_status = release_locks(session); end_status != StatusCode::ok) {
+    status = end_status;
+  }
+  is_fenced_ |= status == StatusCode::fenced;
+  if (status == StatusCode::ok) {
+    now_ = read_clock();
+  }
+  meter_.record_end(session.script, session.think_time, now_, status);
+  free_session(session, status == StatusCode::ok);
 }
 
 void Executor::free_session(Session& session, bool is_committed) {

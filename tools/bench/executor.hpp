@@ -4,19 +4,10 @@
 #include <queue>
 
 #include "bench/backends/backend.hpp"
-#include "bench/results.hpp"
-#include "bench/workloads/source.hpp"
+#include "bench/meter.hpp"
 #include "history/history_writer.hpp"
 
 namespace interlock::bench {
-
-// The transactions whose intended start is in [start, end) are measured.
-struct Window {
-  MonotonicTime start = kNever;
-  MonotonicTime end = kNever;
-
-  bool contains(MonotonicTime time) const { return time >= start && time < end; }
-};
 
 // Runs all of a node's sessions as state machines on one thread, measures them, and records their
 // history. The caller alternates poll_events() and run_sessions(). Not thread-safe.
@@ -27,7 +18,7 @@ class Executor {
  public:
   // `history` may be null. The references must outlive the executor.
   Executor(const SourceContext& context, SourceList sources, Backend& backend, Results& results,
-           Window window, history::HistoryWriter* history);
+           history::HistoryWriter* history);
 
   void update_cluster_state(const ClusterState& state);
 
@@ -46,8 +37,7 @@ class Executor {
   bool has_running_transaction() const { return free_sessions_.size() < sessions_.size(); }
   bool is_drained() const { return !has_running_transaction() && get_next_start() == kNever; }
   bool is_fenced() const { return is_fenced_; }
-  // Completed requests of every category, measured or not, without refused standalone try-locks.
-  std::uint64_t get_request_count() const { return request_count_; }
+  std::uint64_t get_request_count() const { return meter_.get_request_count(); }
   // A lower bound on the resident bytes of the sessions.
   std::uint64_t get_memory_size() const { return memory_size_; }
 
@@ -58,7 +48,6 @@ class Executor {
     Transaction transaction;
     TransactionId transaction_id;
     bool has_transaction = false;
-    bool is_measured = false;
     std::uint32_t step_index = 0;
     std::vector<LockId> locks;  // By the index of the requesting step; none unless held or pending.
     MonotonicTime step_start_time;
@@ -86,23 +75,16 @@ class Executor {
   void release_lock(Session& session, std::uint32_t lock_step_index);
   void start_think(Session& session, MonotonicTime deadline);
   void complete_request(Session& session, StatusCode status);
-  void measure_request(const Session& session, bool is_aborted);
   void commit_transaction(Session& session);
   StatusCode release_locks(Session& session);
   void end_transaction(Session& session, StatusCode status);
-  void measure_transaction(const Session& session, StatusCode status);
-  PhaseResults& get_phase_results(MonotonicTime time);
-  // Returns null unless the session's transaction counts in a phase.
-  PhaseResults* find_phase_results(const Session& session);
   void free_session(Session& session, bool is_committed);
 
   const Plan& plan_;
-  const MonotonicTime origin_;
   SourceList sources_;
   Backend& backend_;
   Node* const node_;
-  Results& results_;
-  const Window window_;
+  Meter meter_;
   history::HistoryWriter* const history_;
 
   std::deque<Session> sessions_;
@@ -113,9 +95,7 @@ class Executor {
 
   MonotonicTime now_;
   MonotonicTime progress_time_;
-  MonotonicTime recovery_end_time_ = kNever;
   std::uint64_t unique_number_;
-  std::uint64_t request_count_ = 0;
   std::uint64_t memory_size_ = 0;
   bool is_fenced_ = false;
 };

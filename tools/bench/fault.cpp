@@ -29,14 +29,28 @@ Result<Fault> parse_fault(std::string_view action, std::string_view nodes, Durat
   return fault;
 }
 
-Result<Fault> parse_fault_option(std::string_view text, std::size_t node_count) {
+Result<FaultOption> parse_fault_option(std::string_view text, std::size_t node_count) {
+  constexpr double kMinPeriodSeconds = 0.01;
   const std::string_view action = take_prefix(text, ':');
   const std::string_view nodes = take_prefix(text, '@');
-  const std::optional<double> seconds = parse_number(text, 1e6);
+  const bool is_periodic = text.find('/') != std::string_view::npos;
+  const std::optional<double> seconds = parse_number(take_prefix(text, '/'), 1e6);
   if (!seconds) {
     return make_usage_error("expected ACTION:NODES@SECONDS, such as kill:3@2.5");
   }
-  return parse_fault(action, nodes, make_duration(*seconds), node_count);
+  const double period_seconds = parse_number(text, 1e6).value_or(0);
+  if (is_periodic && period_seconds < kMinPeriodSeconds) {
+    return make_usage_error("PERIOD {} is not a number of seconds from {}", quote_text(text),
+                            kMinPeriodSeconds);
+  }
+  const bool is_on_master = matches_keyword(nodes, "master");
+  Result<Fault> fault =
+      parse_fault(action, is_on_master ? "0" : nodes, make_duration(*seconds), node_count);
+  if (!fault.is_ok()) {
+    return fault.get_status();
+  }
+  fault->is_on_master = is_on_master;
+  return FaultOption{*fault, make_duration(period_seconds)};
 }
 
 }  // namespace interlock::bench

@@ -1,4 +1,3 @@
-#include "bench/executor.hpp"
 #include "bench/failure.hpp"
 #include "bench/outcome.hpp"
 #include "bench/workloads/workloads.hpp"
@@ -10,8 +9,7 @@ std::unique_ptr<HistoryFindings> check_run_history(const Plan& plan, MonotonicTi
     return nullptr;
   }
   auto findings = std::make_unique<HistoryFindings>();
-  const Window window{origin + plan.window_start,
-                      plan.has_window_end ? origin + plan.window_end : kNever};
+  const Window window = make_measured_window(plan, origin);
   const auto record_handoff = [&](const checker::HandoffSample& sample) {
     if (window.contains(sample.request_time)) {
       findings->handoff.record_duration(sample.delay);

@@ -1,6 +1,7 @@
 // The coordinator of a run on one host: it starts the processes, injects the faults, and decides
 // when the run ends.
 #include <csignal>
+#include <map>
 #include <thread>
 
 #include "bench/clock.hpp"
@@ -8,6 +9,7 @@
 #include "bench/failure.hpp"
 #include "bench/interruption.hpp"
 #include "bench/outcome.hpp"
+#include "bench/slow_faults.hpp"
 #include "cluster/local_cluster.hpp"
 #include "history/history_writer.hpp"
 #include "posix/files.hpp"
@@ -21,7 +23,19 @@ constexpr Duration kIdlePollInterval = 10ms;
 constexpr Duration kRecoveryTimeout = 20s;
 constexpr Duration kFinishTimeout = 60s;
 
-static_assert(static_cast<int>(FaultAction::heal) == static_cast<int>(history::FaultAction::heal));
+// The history has no action that slows a node, so it gets the one whose eviction is as legitimate.
+std::optional<history::FaultAction> get_recorded_action(FaultAction action) {
+  static_assert(static_cast<int>(FaultAction::heal) ==
+                static_cast<int>(history::FaultAction::heal));
+  if (action == FaultAction::starve) {
+    return history::FaultAction::pause;
+  }
+  if (action == FaultAction::drop) {
+    return history::FaultAction::isolate;
+  }
+  return action <= FaultAction::heal ? std::optional(static_cast<history::FaultAction>(action))
+                                     : std::nullopt;
+}
 
 class Coordinator {
  public:
@@ -39,19 +53,22 @@ class Coordinator {
     }
     poll_until([this] { return state_->origin.load() != MonotonicTime(); });
     const MonotonicTime origin = state_->origin;
-    for (const Fault& fault : plan_.faults) {
+    for (Fault fault : plan_.faults) {
+      fault.nodes = fault.resolve_nodes(state_->hot_master);
       poll_until([&] { return read_clock() + 2 * kFaultPollInterval >= origin + fault.offset; });
       std::this_thread::sleep_until(origin + fault.offset);
       inject_fault(fault);
     }
-    const MonotonicTime recovery_deadline = read_clock() + kRecoveryTimeout;
+    await_operator_command();
+    const MonotonicTime recovery_deadline =
+        read_clock() + kRecoveryTimeout + plan_.get_recovery_handler_time();
     poll_until(
         [&] { return !tracker_.has_pending_recovery() || read_clock() > recovery_deadline; });
     state_->is_recovering = false;
     ++state_->version;
-    poll_until([&] {
-      return read_clock() > origin + plan_.load_end && are_active_nodes(&NodeControl::is_drained);
-    });
+    poll_until([&] { return read_clock() > origin + plan_.load_end; });
+    starvations_.clear();
+    poll_until([&] { return are_active_nodes(&NodeControl::is_drained); });
     stop_workers();
 
     Outcome outcome{.faults = tracker_.get_outcomes()};
@@ -75,8 +92,8 @@ class Coordinator {
     control.has_finished = false;
     const int descriptor = state_.get_descriptor();
     workers_[node] = take_value(ChildProcess::spawn(
-        {{posix::get_executable_directory() / "interlock-bench", "bench-worker",
-          plan_.work_directory, std::to_string(node), std::to_string(descriptor)},
+        {{std::filesystem::read_symlink("/proc/self/exe"), "bench-worker", plan_.work_directory,
+          std::to_string(node), std::to_string(descriptor)},
          get_log_file(node),
          {descriptor}}));
   }
@@ -100,6 +117,7 @@ class Coordinator {
       }
       if (exit_status) {
         worker.reset();
+        starvations_.erase(node);
         killed_nodes_ &= ~get_node_bit(node);
         state_->controls[node].incarnation_number = 0;
         ++state_->version;
@@ -144,8 +162,8 @@ class Coordinator {
     if (fault.action == FaultAction::restart && workers_[node] && !control.should_leave) {
       inject_node_fault({FaultAction::kill}, node, now);
     }
-    if (fault.action != FaultAction::leave) {
-      fault_history_.record_fault(now, static_cast<history::FaultAction>(fault.action), node);
+    if (const std::optional<history::FaultAction> action = get_recorded_action(fault.action)) {
+      fault_history_.record_fault(now, *action, node);
     }
     switch (fault.action) {
       case FaultAction::kill:
@@ -164,7 +182,40 @@ class Coordinator {
       case FaultAction::isolate:
         return set_links_blocked(node, get_all_nodes(plan_.node_count) & ~fault.nodes, true);
       case FaultAction::heal:
+        control.should_drop_packets = false;
+        if (starvations_.erase(node) != 0) {
+          fault_history_.record_fault(now, history::FaultAction::resume, node);
+        }
         return set_links_blocked(node, get_all_nodes(plan_.node_count), false);
+      case FaultAction::starve:
+        if (const std::optional<ChildProcess>& worker = workers_[node]) {
+          starvations_.try_emplace(node, worker->get_pid(), node);
+        }
+        return;
+      case FaultAction::drop:
+        control.should_drop_packets = true;
+        return;
+      case FaultAction::drain:
+      case FaultAction::undrain:
+        return start_operator_command(fault.action, node);
+    }
+  }
+
+  // Waits for the previous command first, so that they take effect in order.
+  void start_operator_command(FaultAction action, NodeId node) {
+    await_operator_command();
+    operator_command_ = take_value(
+        ChildProcess::spawn({{posix::get_executable_directory() / "interlock",
+                              std::string(kFaultActionNames.at(static_cast<std::size_t>(action))),
+                              std::to_string(node), "--config", plan_.config_file},
+                             plan_.get_log_file("operator")}));
+  }
+
+  void await_operator_command() {
+    poll_until([this] { return !operator_command_ || !operator_command_->is_running(); });
+    if (operator_command_ && operator_command_->wait_for_exit(0s) != 0) {
+      throw Failure("a drain or undrain failed; its log ends with:\n" +
+                    read_log_tail(plan_.get_log_file("operator")));
     }
   }
 
@@ -213,6 +264,8 @@ class Coordinator {
   std::vector<std::optional<ChildProcess>> workers_;
   NodeMask killed_nodes_ = 0;      // Signalled, and not yet reaped.
   NodeMask restarting_nodes_ = 0;  // To start once their previous process has ended.
+  std::map<NodeId, CpuStarvation> starvations_;
+  std::optional<ChildProcess> operator_command_;
   RecoveryTracker tracker_;
   history::HistoryWriter fault_history_;
 };

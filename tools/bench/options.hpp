@@ -20,11 +20,12 @@ enum class WorkloadKind : std::uint8_t {
   many_cycles,
   long_queue,
   large_transaction,
+  thrashing,
   trace,
 };
-inline constexpr std::array<std::string_view, 11> kWorkloadNames{
+inline constexpr std::array<std::string_view, 12> kWorkloadNames{
     "ticketing",  "affinity",    "rows",       "hot-row",           "hot-table", "deadlocks",
-    "long-cycle", "many-cycles", "long-queue", "large-transaction", "trace"};
+    "long-cycle", "many-cycles", "long-queue", "large-transaction", "thrashing", "trace"};
 
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
@@ -44,13 +45,15 @@ struct Options {
   double request_rate = 300'000;
   std::vector<std::string> rate_changes;  // RATE@SECONDS.
   std::optional<std::uint32_t> session_count;
-  std::uint32_t resource_count = 2'000'000;
+  std::optional<std::uint32_t> resource_count;
+  Mode resident_mode = Mode::NL;
   std::uint32_t holder_count = 5000;
   std::optional<std::uint32_t> deadlock_size;
   double duration_seconds = 10;
   double warmup_seconds = 1;
   std::uint64_t seed = 1;
-  std::vector<std::string> faults;  // ACTION:NODES@SECONDS.
+  std::vector<std::string> faults;  // ACTION:NODES@SECONDS[/PERIOD].
+  std::optional<double> recovery_handler_ms;
 
   std::filesystem::path history_directory;
   std::optional<double> check_fraction;

@@ -11,6 +11,7 @@
 #include "bench/trace/spool.hpp"
 #include "bench/trace/trace_parser.hpp"
 #include "bench/workloads/large_deadlocks.hpp"
+#include "bench/workloads/workloads.hpp"
 #include "config/cluster_config.hpp"
 #include "posix/files.hpp"
 
@@ -21,6 +22,10 @@ constexpr std::uint32_t kDefaultNodeCount = 8;
 constexpr std::uint32_t kDefaultOpenLoopSessionCount = 40'000;
 constexpr std::uint32_t kDefaultRowsSessionsPerNode = 128;
 constexpr std::uint32_t kDefaultHotRowSessionCount = 64;
+constexpr std::uint32_t kDefaultResourceCount = 2'000'000;
+constexpr std::uint32_t kDefaultThrashingResourceCount = 30'000;
+constexpr std::size_t kMaxFaultCount = 20'000;
+constexpr Duration kMinTimelineInterval = 100ms;
 constexpr double kMinCheckFraction = 0.05;
 constexpr double kSampledRequestRate = 300'000;
 
@@ -63,6 +68,12 @@ void plan_workload(Plan& plan, std::uint32_t default_node_count) {
     plan.session_count = options.session_count.value_or(kDefaultOpenLoopSessionCount);
     plan.offered_rate = options.request_rate;
   }
+  const bool is_thrashing = options.workload == WorkloadKind::thrashing;
+  plan.resource_count = options.resource_count.value_or(
+      is_thrashing ? kDefaultThrashingResourceCount : kDefaultResourceCount);
+  require_usage(!is_thrashing || plan.resource_count >= kThrashingRowCount,
+                "--resources {} is below the {} rows of one transaction", plan.resource_count,
+                kThrashingRowCount);
   plan.window_start = make_duration(options.warmup_seconds);
   plan.window_end = plan.window_start + make_duration(options.duration_seconds);
   plan.load_end = plan.window_end;
@@ -156,15 +167,24 @@ void plan_phases(Plan& plan) {
 void plan_faults(Plan& plan) {
   for (const std::string& text : plan.options.faults) {
     const std::string context = "--fault " + quote_text(text);
-    Fault fault = take_input(parse_fault_option(text, plan.node_count), context);
+    auto [fault, period] = take_input(parse_fault_option(text, plan.node_count), context);
     fault.offset += plan.window_start;
     require_usage(fault.offset <= plan.window_end, "{}: the measured window ends after {} s",
                   context, get_seconds(plan.window_end - plan.window_start));
-    plan.faults.push_back(fault);
+    require_usage(!fault.is_on_master || !get_hot_name(plan.options.workload).empty(),
+                  "{}: `master` needs a workload with a hot table or row", context);
+    do {
+      require_usage(plan.faults.size() < kMaxFaultCount, "{}: a run has at most {} faults", context,
+                    kMaxFaultCount);
+      plan.faults.push_back(fault);
+      fault.offset += period;
+    } while (period > Duration() && fault.offset < plan.window_end);
   }
   std::stable_sort(
       plan.faults.begin(), plan.faults.end(),
       [](const Fault& left, const Fault& right) { return left.offset < right.offset; });
+  require_usage(!plan.options.recovery_handler_ms || !plan.is_across_hosts(),
+                "--recovery-handler-ms needs a local cluster, without --config");
   if (!plan.faults.empty()) {
     require_usage(
         plan.options.backend == BackendKind::interlock && plan.options.compared_backends.empty(),
@@ -190,6 +210,15 @@ double Plan::get_max_offered_rate() const {
     rate = std::max(rate, phase.request_rate);
   }
   return rate;
+}
+
+Duration Plan::get_timeline_interval() const {
+  constexpr Duration kMaxLength = kMinTimelineInterval * Duration::rep{kMaxIntervalCount};
+  return kMinTimelineInterval * ((window_end - window_start - 1ns) / kMaxLength + 1);
+}
+
+Duration Plan::get_recovery_handler_time() const {
+  return make_duration(options.recovery_handler_ms.value_or(0) / 1000);
 }
 
 std::filesystem::path Plan::get_spool_file(NodeId node) const {

@@ -10,6 +10,7 @@ namespace interlock::bench {
 inline constexpr double kMaxFullyCheckedRate = 1e6;
 
 inline constexpr std::size_t kMaxPhaseCount = 8;
+inline constexpr std::size_t kMaxIntervalCount = 200;
 
 // A part of an open loop's measured window, with a constant rate.
 struct Phase {
@@ -27,6 +28,7 @@ struct Plan {
 
   std::uint32_t node_count = 0;
   std::uint32_t session_count = 0;
+  std::uint32_t resource_count = 0;
   std::uint32_t deadlock_size = 0;  // 0 unless the workload has a large deadlock.
   double offered_rate = 0;  // Requests per second; 0 for a closed loop, or a trace with no window.
   Duration window_start{};
@@ -53,6 +55,9 @@ struct Plan {
     return phases.empty() ? offered_rate : phases[get_phase_index(offset)].request_rate;
   }
   double get_max_offered_rate() const;
+  // At most kMaxIntervalCount of these cover the window.
+  Duration get_timeline_interval() const;
+  Duration get_recovery_handler_time() const;
   std::filesystem::path get_spool_file(NodeId node) const;
   std::filesystem::path get_log_file(std::string_view process_name) const;
 };

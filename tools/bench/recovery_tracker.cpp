@@ -21,6 +21,9 @@ RecoveryTracker::RecoveryTracker(std::size_t node_count, RunState& state)
 
 void RecoveryTracker::add_fault(const Fault& fault, MonotonicTime now) {
   outcomes_.push_back({fault});
+  if (fault.action > FaultAction::leave) {
+    return;  // The node keeps running.
+  }
   if (fault.action == FaultAction::resume || fault.action == FaultAction::heal) {
     const auto undone =
         fault.action == FaultAction::heal ? FaultAction::isolate : FaultAction::pause;

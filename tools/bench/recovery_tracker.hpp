@@ -9,8 +9,8 @@ namespace interlock::bench {
 
 struct FaultOutcome {
   Fault fault;
-  // From the injection until every survivor grants on all resources again. Empty for restart,
-  // resume and heal, for a fault that hit no member or left no survivor, and until is_complete.
+  // From the injection until every survivor grants on all resources again. Empty for an action
+  // that stops no node, for a fault that hit no member or left no survivor, and until is_complete.
   std::optional<Duration> recovery_time;
   bool is_complete = true;
 };

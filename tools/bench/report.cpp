@@ -161,6 +161,25 @@ void add_phases(json& report, const Plan& plan, const Results& results) {
   }
 }
 
+void add_timeline(json& report, const Plan& plan, const Results& results) {
+  json& timeline = report["timeline"] = json::array();
+  const Duration length = plan.window_end - plan.window_start;
+  const Duration interval = plan.get_timeline_interval();
+  std::uint64_t commit_count = 0;
+  for (Duration start{}; start < length; start += interval) {
+    const IntervalResults& each = results.intervals.at(timeline.size());
+    commit_count += each.commit_count;
+    timeline.push_back({
+        {"time_s", express_duration(start, 1s)},
+        {"commits_per_s",
+         divide_or_null(each.commit_count, get_seconds(std::min(interval, length - start)))},
+        {"lock_time_p99_us", express_duration(each.lock_time.get_quantile(0.99), 1us)},
+        {"lock_seconds", express_duration(each.total_lock_time, 1s)},
+    });
+  }
+  report["commits_per_s"] = divide_or_null(commit_count, get_seconds(length));
+}
+
 void add_check(json& report, const Plan& plan, const HistoryFindings& findings, bool is_checked) {
   const checker::CheckReport& check = findings.report;
   report["violation_count"] = is_checked ? json(check.violation_count) : json();
@@ -193,6 +212,10 @@ void add_faults(json& report, const Plan& plan, const Outcome& outcome) {
     is_complete = is_complete && each.is_complete;
   }
   report["recovery_ms"] = is_complete ? express_duration(worst_time, 1ms) : json();
+  report["stall_seconds"] = express_duration(results.stall_time, 1s);
+  report["survivor_lock_time_us"] = summarize_histogram(results.survivor_lock_time, 1us);
+  report["conflict_free_request_latency_us"] =
+      summarize_histogram(results.conflict_free_request_latency, 1us);
   report["rebuilt_resource_count"] = results.rebuilt_resource_count;
   report["unaffected_request_latency_us"] =
       summarize_histogram(results.get_category(Category::rebuild_probe).request_latency, 1us);
@@ -273,6 +296,7 @@ json make_report(const Plan& plan, const Outcome& outcome) {
   add_load(report, plan, results);
   add_usage(report, plan, results);
   add_phases(report, plan, results);
+  add_timeline(report, plan, results);
   add_check(report, plan, findings, outcome.findings != nullptr);
   add_faults(report, plan, outcome);
   if (plan.options.workload == WorkloadKind::hot_table) {

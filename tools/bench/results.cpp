@@ -37,7 +37,16 @@ void PhaseResults::merge_results(const PhaseResults& other) {
   start_delay.merge_samples(other.start_delay);
 }
 
+void IntervalResults::merge_results(const IntervalResults& other) {
+  commit_count += other.commit_count;
+  total_lock_time += other.total_lock_time;
+  lock_time.merge_samples(other.lock_time);
+}
+
 void Results::merge_results(const Results& other) {
+  for (std::size_t index = 0; index < kMaxIntervalCount; ++index) {
+    intervals[index].merge_results(other.intervals[index]);
+  }
   for (std::size_t index = 0; index < kMaxPhaseCount; ++index) {
     phases[index].merge_results(other.phases[index]);
   }
@@ -47,7 +56,10 @@ void Results::merge_results(const Results& other) {
   think_overshoot.merge_samples(other.think_overshoot);
   lock_time_after_recovery.merge_samples(other.lock_time_after_recovery);
   lock_time_after_closing.merge_samples(other.lock_time_after_closing);
+  survivor_lock_time.merge_samples(other.survivor_lock_time);
+  conflict_free_request_latency.merge_samples(other.conflict_free_request_latency);
   achieved_request_count += other.achieved_request_count;
+  stall_time += other.stall_time;
   last_completion_offset = std::max(last_completion_offset, other.last_completion_offset);
   max_request_delay = std::max(max_request_delay, other.max_request_delay);
   peak_session_count += other.peak_session_count;

@@ -37,6 +37,16 @@ struct PhaseResults {
   void merge_results(const PhaseResults& other);
 };
 
+// One interval of the report's timeline, for the main transactions.
+struct IntervalResults {
+  std::uint64_t commit_count = 0;  // By the time of the commit, on every node.
+  // By intended start, on the survivors.
+  Duration total_lock_time{};
+  CoarseHistogram lock_time;
+
+  void merge_results(const IntervalResults& other);
+};
+
 struct UsageSample {
   std::uint64_t resident_size = 0;
   std::uint64_t generator_size = 0;  // The part of resident_size that is the load generator's.
@@ -51,10 +61,14 @@ inline constexpr std::size_t kMaxGroupCount = std::size_t{1} << 20;
 struct Results {
   std::array<CategoryResults, kCategoryCount> categories;
   std::array<PhaseResults, kMaxPhaseCount> phases;
+  std::array<IntervalResults, kMaxIntervalCount> intervals;
   Histogram think_overshoot;
+  Histogram conflict_free_request_latency;
+  Histogram survivor_lock_time;  // Its sum is stall_time.
   Histogram lock_time_after_recovery;
   Histogram lock_time_after_closing;         // See LargeDeadlock::is_after_closing().
   std::uint64_t achieved_request_count = 0;  // Completed in the window.
+  Duration stall_time{};
   Duration last_completion_offset{};
   Duration max_request_delay{};
   std::uint64_t peak_session_count = 0;

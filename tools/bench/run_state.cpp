@@ -21,6 +21,19 @@ NodeMask RunState::get_active_nodes(std::size_t node_count) const {
   return nodes;
 }
 
+void RunState::mirror_membership(const Node& local_node, std::size_t node_count) {
+  std::array<std::uint32_t, kMaxNodeCount> numbers{};
+  for (const Incarnation& member : local_node.get_membership().members) {
+    numbers.at(member.node) = member.number;
+  }
+  for (NodeId node = 0; node < node_count; ++node) {
+    if (node != local_node.get_incarnation().node) {
+      controls[node].incarnation_number = numbers.at(node);
+    }
+  }
+  ++version;
+}
+
 SharedRunState::SharedRunState()
     : SharedRunState(
           posix::check_result(::memfd_create("interlock-bench", MFD_CLOEXEC), "memfd_create")) {

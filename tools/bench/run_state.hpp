@@ -37,6 +37,7 @@ struct NodeControl {
   // Written by the coordinator.
   std::atomic<bool> is_suspended;  // Paused or leaving, so its load goes to the others.
   std::atomic<bool> should_leave;
+  std::atomic<bool> should_drop_packets;
   std::atomic<NodeMask> blocked_peers;
   std::atomic<MonotonicTime> resume_time;
 };
@@ -47,6 +48,7 @@ struct RunState {
   std::atomic<std::uint32_t> version;
   std::atomic<MonotonicTime> origin;  // The start of the load.
   std::atomic<double> check_fraction;
+  std::atomic<NodeId> hot_master;  // Of the workload's hot name.
   std::atomic<bool> is_recovering;
   std::atomic<MonotonicTime> recovery_end_time;
   std::atomic<bool> should_stop;
@@ -56,6 +58,9 @@ struct RunState {
   NodeMask get_member_nodes(std::size_t node_count) const;
   // The members that are not suspended.
   NodeMask get_active_nodes(std::size_t node_count) const;
+  // Across hosts there is no coordinator, so the load follows the membership that `local_node`
+  // sees.
+  void mirror_membership(const Node& local_node, std::size_t node_count);
 };
 
 // Owns a mapping of a RunState. Only the pages that are used take memory. Constructors throw.

@@ -57,18 +57,27 @@ enum class Ownership : std::uint8_t {
   resident,     // No transaction, and the locks are never released.
 };
 
+// Whether a request that ends with `status` is the last step of its script.
+constexpr bool does_end_script(StatusCode status, Ownership ownership) {
+  return status == StatusCode::conflict ? ownership == Ownership::standalone
+                                        : status != StatusCode::ok;
+}
+
 // Once its buffers have grown, filling a script again allocates nothing.
 struct Script {
   MonotonicTime start_time;  // The intended start.
   Category category = Category::main;
   Ownership ownership = Ownership::transaction;
   std::uint64_t tag = 0;  // The workload's own: a group index, a session key or a seat index.
+  // This many leading steps conflict with no request that the workload ever makes.
+  std::uint32_t conflict_free_step_count = 0;
   std::vector<Step> steps;
   fmt::basic_memory_buffer<char, 128> names;
 
   void clear_steps() {
     category = Category::main;
     ownership = Ownership::transaction;
+    conflict_free_step_count = 0;
     steps.clear();
     names.clear();
   }

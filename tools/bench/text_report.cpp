@@ -9,6 +9,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxViolationLineCount = 10;
+constexpr std::size_t kMaxFaultLineCount = 20;
 
 struct Row {
   const char* pointer;
@@ -19,6 +20,7 @@ struct Row {
 constexpr std::array kLoadRows{
     Row{"/offered_requests_per_s", "offered requests/s"},
     Row{"/requests_per_s", "achieved requests/s"},
+    Row{"/commits_per_s", "commits/s"},
     Row{"/live_resources", "live resources"},
     Row{"/transaction_lock_time_us", "lock time per transaction (us)"},
     Row{"/request_latency_us", "request latency (us)"},
@@ -44,7 +46,10 @@ constexpr std::array kLoadRows{
 
 constexpr std::array kFaultRows{
     Row{"/rebuilt_resource_count", "rebuilt resources"},
-    Row{"/unaffected_request_latency_us", "unaffected requests (us)"},
+    Row{"/stall_seconds", "stall (transaction-seconds)"},
+    Row{"/survivor_lock_time_us", "lock time of survivors (us)"},
+    Row{"/conflict_free_request_latency_us", "conflict-free requests (us)"},
+    Row{"/unaffected_request_latency_us", "probes among survivors (us)"},
     Row{"/lock_time_after_recovery_us", "lock time after recovery (us)"},
     Row{"/max_request_delay_ms", "worst request delay (ms)"},
 };
@@ -137,12 +142,17 @@ std::string format_phases(const json& report) {
 
 std::string format_faults(const json& report) {
   std::string text;
-  for (const json& fault : report.at("faults")) {
+  const json& faults = report.at("faults");
+  for (std::size_t index = 0; index < std::min(faults.size(), kMaxFaultLineCount); ++index) {
+    const json& fault = faults[index];
     const json& recovery = fault.at("recovery_ms");
     text +=
         format_line(fmt::format("{} {} at {} s", fault.at("action").get<std::string>(),
                                 fault.at("nodes").dump(), format_number(fault.at("time_s"))),
                     recovery.is_null() ? "-" : "recovered in " + format_number(recovery) + " ms");
+  }
+  if (faults.size() > kMaxFaultLineCount) {
+    text += format_line("later faults", std::to_string(faults.size() - kMaxFaultLineCount));
   }
   if (report.at("recovery_ms").is_null()) {
     text += format_line("recovery", "did not complete");

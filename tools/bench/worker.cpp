@@ -1,4 +1,3 @@
-// A worker's life cycle and the phases before the load. worker_load.cpp runs the load.
 #include "bench/worker.hpp"
 
 #include <sys/prctl.h>
@@ -25,11 +24,12 @@ constexpr Duration kStartDelay = 200ms;
 
 std::string describe_parameters(const Plan& plan) {
   const Options& options = plan.options;
-  return fmt::format(
-      "{} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results), static_cast<int>(options.workload),
-      static_cast<int>(options.backend), plan.node_count, plan.session_count, plan.offered_rate,
-      options.resource_count, options.holder_count, plan.deadlock_size, options.seed,
-      plan.window_start / 1ms, plan.window_end / 1ms, fmt::join(options.rate_changes, " "));
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
+                     static_cast<int>(options.workload), static_cast<int>(options.backend),
+                     plan.node_count, plan.session_count, plan.offered_rate, plan.resource_count,
+                     get_mode_name(options.resident_mode), options.holder_count, plan.deadlock_size,
+                     options.seed, plan.window_start / 1ms, plan.window_end / 1ms,
+                     fmt::join(options.rate_changes, " "));
 }
 
 std::unique_ptr<Backend> make_backend(const Plan& plan, NodeId node_id, std::optional<Node>& node) {
@@ -86,8 +86,11 @@ bool Worker::join_cluster() {
   }
   if (plan_.options.backend == BackendKind::interlock || plan_.is_across_hosts()) {
     const InterruptionWatcher watcher;
-    node_ = take_value(Node::open(plan_.config_file, node_id_,
-                                  {.join_timeout = 2min, .stop_token = watcher.get_token()}));
+    node_ = take_value(
+        Node::open(plan_.config_file, node_id_,
+                   {.join_timeout = 2min,
+                    .has_recovery_handler = plan_.options.recovery_handler_ms.has_value(),
+                    .stop_token = watcher.get_token()}));
   }
   exchange_ = plan_.is_across_hosts() ? make_cluster_exchange(plan_, node_.value())
                                       : make_memory_exchange(plan_, node_id_, state_);
@@ -142,6 +145,10 @@ void Worker::prepare_load() {
                     make_source_list(make_resident_source(context, ResidentRole::preload)));
   exchange_values(ExchangeStep::preloaded);
   run_until_drained(context, make_source_list(make_idle_probe_source(context)));
+  if (std::any_of(plan_.faults.begin(), plan_.faults.end(), std::mem_fn(&Fault::is_on_master))) {
+    state_.hot_master =
+        take_value(node_.value().locate(get_hot_name(plan_.options.workload))).directory;
+  }
   exchange_values(ExchangeStep::probed);
 
   const double own_rate = calibrate_closed_loop();
@@ -175,7 +182,9 @@ void Worker::wait_for_members() {
     }
     std::this_thread::sleep_for(kPollInterval);
   }
-  mirror_membership();
+  if (plan_.is_across_hosts()) {
+    state_.mirror_membership(node_.value(), plan_.node_count);
+  }
 }
 
 // The rate of `rows` decides which fraction of its names is recorded, and is not known in advance.
@@ -193,8 +202,24 @@ SourceContext Worker::make_context(MonotonicTime origin, Duration length) {
   return {plan_, node_id_, control_.run_count++, origin, origin, origin + length};
 }
 
+LoadEnding Worker::run_load() {
+  const MonotonicTime origin = state_.origin;
+  SourceContext context = make_context(origin, plan_.load_end);
+  if (std::exchange(control_.has_run_load, true)) {
+    context.start_time = std::max(origin + 1ns, read_clock());
+  }
+  context.window = make_measured_window(plan_, origin);
+  for (const Fault& fault : plan_.faults) {
+    context.survival.start = std::min(context.survival.start, origin + fault.offset);
+    if ((fault.resolve_nodes(state_.hot_master) & get_node_bit(node_id_)) != 0) {
+      context.survival.end = std::min(context.survival.end, origin + fault.offset);
+    }
+  }
+  return LoadRun(context, state_, node_ ? &*node_ : nullptr, *backend_, *exchange_).run_load();
+}
+
 std::uint64_t Worker::run_until_drained(const SourceContext& context, SourceList sources) {
-  Executor executor(context, std::move(sources), *backend_, results_, Window(), nullptr);
+  Executor executor(context, std::move(sources), *backend_, results_, nullptr);
   executor.update_cluster_state({.active_nodes = get_all_nodes(plan_.node_count)});
   while (!executor.is_drained()) {
     require_no_interruption();

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "bench/exchange.hpp"
-#include "bench/usage_sampler.hpp"
+#include "bench/load_run.hpp"
 
 namespace interlock::bench {
 
@@ -19,8 +18,6 @@ class Worker {
   std::vector<std::string> exchange_values(ExchangeStep step, const std::string& value = {});
 
  private:
-  enum class LoadEnding : std::uint8_t { completed, fenced, leaving };
-
   // Returns false if the run ended first.
   bool join_cluster();
   void destroy_node();
@@ -31,14 +28,7 @@ class Worker {
   // Returns the number of requests.
   std::uint64_t run_until_drained(const SourceContext& context, SourceList sources);
   SourceContext make_context(MonotonicTime origin, Duration length);
-
   LoadEnding run_load();
-  LoadEnding drive_executor(Executor& executor, UsageSampler& sampler);
-  void run_iteration(Executor& executor, UsageSampler& sampler);
-  void apply_cluster_state(Executor& executor);
-  void publish_events(std::span<const Event> events, MonotonicTime now);
-  void mirror_membership();
-  MonotonicTime get_drain_deadline() const;
 
   const Plan& plan_;
   const NodeId node_id_;
@@ -48,9 +38,6 @@ class Worker {
   std::optional<Node> node_;  // For the interlock backend, and for every run across hosts.
   std::unique_ptr<Exchange> exchange_;
   std::unique_ptr<Backend> backend_;
-  std::uint32_t applied_version_ = 0;
-  MonotonicTime drain_deadline_ = kNever;
-  bool has_abandoned_ = false;
 };
 
 }  // namespace interlock::bench

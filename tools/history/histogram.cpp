@@ -4,7 +4,8 @@
 
 namespace interlock {
 
-void Histogram::merge_samples(const Histogram& other) {
+template <unsigned kPrecisionBits>
+void BasicHistogram<kPrecisionBits>::merge_samples(const BasicHistogram& other) {
   for (std::size_t index = 0; index < bucket_counts_.size(); ++index) {
     bucket_counts_[index] += other.bucket_counts_[index];
   }
@@ -13,7 +14,8 @@ void Histogram::merge_samples(const Histogram& other) {
   max_value_ = std::max(max_value_, other.max_value_);
 }
 
-std::optional<Duration> Histogram::get_quantile(double quantile) const {
+template <unsigned kPrecisionBits>
+std::optional<Duration> BasicHistogram<kPrecisionBits>::get_quantile(double quantile) const {
   // The epsilon keeps a product such as 0.07 * 100 from rounding up to the next rank.
   const auto rank = static_cast<std::uint64_t>(
       std::max(1.0, std::ceil(quantile * static_cast<double>(get_sample_count()) - 1e-6)));
@@ -30,9 +32,13 @@ std::optional<Duration> Histogram::get_quantile(double quantile) const {
   return Duration(max_value_);
 }
 
-std::uint64_t Histogram::get_bucket_maximum(std::size_t index) {
+template <unsigned kPrecisionBits>
+std::uint64_t BasicHistogram<kPrecisionBits>::get_bucket_maximum(std::size_t index) {
   const std::size_t shift = std::max<std::size_t>(index >> kPrecisionBits, 1) - 1;
   return ((index - (shift << kPrecisionBits) + 1) << shift) - 1;
 }
+
+template class BasicHistogram<7>;
+template class BasicHistogram<4>;
 
 }  // namespace interlock

@@ -10,9 +10,10 @@
 
 namespace interlock {
 
-// Counts durations in log-linear buckets with a relative width under 1%. Recording is O(1).
-// Trivially copyable, and empty when all its bytes are zero. Not thread-safe.
-class Histogram {
+// Counts durations in log-linear buckets with a relative width of at most 2^-kPrecisionBits.
+// Recording is O(1). Trivially copyable, and empty when all its bytes are zero. Not thread-safe.
+template <unsigned kPrecisionBits>
+class BasicHistogram {
  public:
   void record_duration(Duration duration) {
     const auto value = static_cast<std::uint64_t>(std::max<Duration::rep>(duration.count(), 0));
@@ -22,7 +23,7 @@ class Histogram {
   }
   // Records samples that rank above every duration.
   void record_aborts(std::uint64_t count) { abort_count_ += count; }
-  void merge_samples(const Histogram& other);
+  void merge_samples(const BasicHistogram& other);
 
   std::uint64_t get_sample_count() const { return finite_count_ + abort_count_; }
   // Returns the upper end of the bucket that holds the nearest-rank `quantile`, and the exact
@@ -30,7 +31,6 @@ class Histogram {
   std::optional<Duration> get_quantile(double quantile) const;
 
  private:
-  static constexpr unsigned kPrecisionBits = 7;
   static constexpr unsigned kValueBits = 42;  // 73 minutes.
   static constexpr std::uint64_t kMaxValue = (std::uint64_t{1} << kValueBits) - 1;
 
@@ -45,5 +45,8 @@ class Histogram {
   std::uint64_t max_value_ = 0;
   std::array<std::uint64_t, (kValueBits - kPrecisionBits + 1) << kPrecisionBits> bucket_counts_{};
 };
+
+using Histogram = BasicHistogram<7>;        // Within 1%, in 36 KiB.
+using CoarseHistogram = BasicHistogram<4>;  // Within 7%, in 5 KiB.
 
 }  // namespace interlock

@@ -10,8 +10,9 @@ from .figures import Figures
 TICKETING = "--workload ticketing"
 MEMORY = "bytes_per_lock live_resources"
 OUTCOMES = "retryable_count error_count unfinished_count eviction_count"
-RECOVERY = f"""recovery_ms rebuilt_resource_count unaffected_request_latency_us.p99
-    max_request_delay_ms {OUTCOMES}"""
+RECOVERY = f"""stall_seconds conflict_free_request_latency_us.max survivor_lock_time_us.p99
+    peak_busy_session_count deadlock_count recovery_ms rebuilt_resource_count max_request_delay_ms
+    {OUTCOMES}"""
 RESOLUTION = "deadlock_resolution_ms.p50 deadlock_resolution_ms.p99 deadlock_resolution_ms.max"
 HOT_TABLE = " ".join(f"hot_table.{key}" for key in """ddl_grant_delay_ms.max min_victims_per_group
     max_victims_per_group other_victim_count upgrade_resolution_ms.max
@@ -95,9 +96,6 @@ def create_fault_cases() -> list[Case]:
     cases = []
     for action in ("kill", "pause", "isolate"):
         cases += create_bench_cases(
-            f"faults/{action}", f"{TICKETING} --duration 2.5 --fault {action}:3@0.5", RECOVERY,
-            "interlock baseline")
-        cases += create_bench_cases(
             f"faults/deadlocks-{action}",
             f"--workload deadlocks --duration 3 --fault {action}:0@0.5", f"{RECOVERY} {RESOLUTION}")
     cases += create_bench_cases(
@@ -106,6 +104,50 @@ def create_fault_cases() -> list[Case]:
     return cases + create_bench_cases(
         "faults/overlapping", "--workload deadlocks --rate 60000 --resources 300000 --duration 11 "
         f"--seed 12 {OVERLAPPING_FAULTS}", f"{RECOVERY} {RESOLUTION}")
+
+
+def list_timeline_figures(duration_s: int) -> str:
+    return " ".join(f"timeline.{index}.{figure}" for figure in ("lock_time_p99_us", "commits_per_s")
+                    for index in range(10 * duration_s))
+
+
+def create_stall_cases() -> list[Case]:
+    """What a failed or slow node costs the other nodes' transactions at peak."""
+    scenarios = {
+        "kill": (3, "--fault kill:3@0.5"),
+        "pause": (3, "--fault pause:3@0.5"),
+        "isolate": (3, "--fault isolate:3@0.5"),
+        "kill-handler": (8, "--fault kill:3@0.5 --recovery-handler-ms 5000"),
+        "kill-master": (3, "--fault kill:master@0.5"),
+        "pause-master": (3, "--fault pause:master@0.5"),
+        "kill-resident-pr": (3, "--fault kill:3@0.5 --resident-mode PR"),
+        "kill-resident-ex": (3, "--fault kill:3@0.5 --resident-mode EX"),
+        "flapping": (8, "--fault pause:3@0/1 --fault resume:3@0.6/1"),
+        "flapping-link": (8, "--fault isolate:3@0/0.5 --fault heal:3@0.2/0.5"),
+        "starve": (5, "--fault starve:3@0.5"),
+        "drop": (5, "--fault drop:3@0.5"),
+        "crash-loop": (8, "--fault restart:3@0.5/0.7"),
+        "drain-loop": (8, "--fault drain:3@0/0.2 --fault undrain:3@0.1/0.2"),
+    }
+    return [case for name, (duration_s, options) in scenarios.items()
+            for case in create_bench_cases(
+                f"stall/{name}", f"{TICKETING} --duration {duration_s} {options}",
+                f"{RECOVERY} {list_timeline_figures(duration_s)}",
+                "interlock" if "drain" in name else "interlock baseline")]
+
+
+def create_thrashing_cases() -> list[Case]:
+    """A name gives the offered transactions per second, each of 3 requests."""
+    figures = f"commits_per_s deadlock_count {OUTCOMES}"
+    cases = create_bench_cases(
+        "thrashing/pause",
+        "--workload thrashing --rate 225000 --duration 5 --fault pause:3@0.5 --fault resume:3@1.2",
+        f"{figures} {list_timeline_figures(5)}", "interlock baseline")
+    for rate in (50, 100, 150, 200, 300, 400, 600, 1000, 1500, 2000):
+        cases += create_bench_cases(
+            f"thrashing/{rate}k", f"--workload thrashing --duration 2 --rate {3000 * rate}",
+            figures, "interlock baseline")
+    return cases
 
 
 def create_load_cases() -> list[Case]:
@@ -193,7 +235,7 @@ def create_cases() -> list[Case]:
     operator_options = f"{TICKETING} --duration 5"
     return [
         *create_target_cases(), *create_fault_cases(), *create_load_cases(),
-        *create_overload_cases(),
+        *create_overload_cases(), *create_stall_cases(), *create_thrashing_cases(),
         *create_mechanism_cases(), *create_interface_cases(),
         *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
                (workload, f"--backend {backend}"))

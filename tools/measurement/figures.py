@@ -7,8 +7,8 @@ from collections.abc import Iterator
 # A percentile that aborts decide, or a recovery that did not end, is infinite.
 Figures = dict[str, float]
 
-HIGHER_IS_BETTER = ("requests_per_s", "live_resources", "rebuilt_resource_count", "min_",
-                    "command_count", "checked_fraction")
+HIGHER_IS_BETTER = ("requests_per_s", "commits_per_s", "live_resources", "rebuilt_resource_count",
+                    "min_", "command_count", "checked_fraction")
 
 
 def get_figure(report: object, path: str) -> float:

@@ -104,13 +104,19 @@ TEST(TraceParserTest, RefusesAFileWithoutAValidNodeCount) {
   EXPECT_THAT(describe_trace("\xff\xfen"), HasSubstr("UTF-16"));
 }
 
+TEST(FaultTest, ParsesPeriodAndMaster) {
+  const FaultOption option = *parse_fault_option("drain:master@1/0.25", 8);
+  EXPECT_EQ(option.fault.resolve_nodes(5), get_node_bit(5));
+  EXPECT_EQ(option.period, 250ms);
+}
+
 TEST(FaultTest, ParsesTheOptionForm) {
-  const Fault fault = *parse_fault_option("Pause:0,63@2.5", 64);
+  const Fault fault = parse_fault_option("Pause:0,63@2.5", 64)->fault;
   EXPECT_EQ(fault.action, FaultAction::pause);
   EXPECT_EQ(fault.nodes, get_node_bit(0) | get_node_bit(63));
   EXPECT_EQ(fault.offset, 2500ms);
-  for (const char* text :
-       {"", "kill", "kill:1", "kill:@1", "kill:8@1", "kill:1@-1", "kill:1@nan"}) {
+  for (const char* text : {"", "kill", "kill:1", "kill:@1", "kill:8@1", "kill:1@-1", "kill:1@nan",
+                           "kill:1@1/", "kill:1@1/0"}) {
     EXPECT_FALSE(parse_fault_option(text, 8).is_ok()) << text;
   }
 }

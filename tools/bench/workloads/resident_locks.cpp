@@ -1,8 +1,9 @@
-// The NL locks that keep the seats live. The seed assigns each seat to one node.
+// The NL locks that keep the seats live. The seed assigns each seat to one node. In another
+// mode they would block the load, so they are then on one page per seat, which nobody else
+// requests.
 #include <deque>
 
 #include "bench/clock.hpp"
-#include "bench/workloads/large_deadlocks.hpp"
 #include "bench/workloads/workloads.hpp"
 
 namespace interlock::bench {
@@ -16,18 +17,13 @@ constexpr Duration kTakeoverDelay = 2s;
 // Between two requests of a node, by ResidentRole.
 constexpr std::array<Duration, 3> kRequestIntervals{0us, 10us, 50us};
 
-bool has_seats(WorkloadKind workload) {
-  return workload == WorkloadKind::ticketing || workload == WorkloadKind::hot_table ||
-         workload == WorkloadKind::deadlocks || is_large_deadlock(workload);
-}
-
 // Sweeps the seats, and requests those that this node should hold and does not.
 class ResidentSource final : public Source {
  public:
   ResidentSource(const SourceContext& context, ResidentRole role)
       : context_(context),
         role_(role),
-        layout_(context.plan.options.resource_count),
+        layout_(context.plan.resource_count),
         seat_count_(has_seats(context.plan.options.workload)
                         ? layout_.seats_per_train * layout_.train_count
                         : 0),
@@ -55,8 +51,9 @@ class ResidentSource final : public Source {
     script.category = Category::setup;
     script.ownership = Ownership::resident;
     script.tag = *seat;
-    script.add_lock(Mode::NL, "seat/", *seat / layout_.seats_per_train, "/",
-                    *seat % layout_.seats_per_train);
+    const Mode mode = context_.plan.options.resident_mode;
+    script.add_lock(mode, mode == Mode::NL ? "seat/" : "page/", *seat / layout_.seats_per_train,
+                    "/", *seat % layout_.seats_per_train);
     return true;
   }
 

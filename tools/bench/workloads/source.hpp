@@ -37,6 +37,19 @@ class Source {
 
 using SourceList = std::vector<std::unique_ptr<Source>>;
 
+// The times from `start` to just before `end`.
+struct Window {
+  MonotonicTime start = kNever;
+  MonotonicTime end = kNever;
+
+  bool contains(MonotonicTime time) const { return time >= start && time < end; }
+};
+
+// `origin` is the start of the load.
+inline Window make_measured_window(const Plan& plan, MonotonicTime origin) {
+  return {origin + plan.window_start, plan.has_window_end ? origin + plan.window_end : kNever};
+}
+
 struct SourceContext {
   const Plan& plan;
   NodeId node = 0;
@@ -45,6 +58,10 @@ struct SourceContext {
   MonotonicTime origin;      // The plan's offsets count from here.
   MonotonicTime start_time;  // Later than `origin` after a rejoin.
   MonotonicTime end_time;    // Every intended start is earlier.
+  Window window;             // The transactions whose intended start is in it are measured.
+  // From the first fault of the run to the first fault of this node, which is a survivor until
+  // then.
+  Window survival;
 
   Random make_random(std::uint64_t stream) const {
     return {plan.options.seed, node, run_index, stream};

@@ -24,7 +24,7 @@ class TicketingGenerator {
  public:
   explicit TicketingGenerator(const SourceContext& context)
       : context_(context),
-        layout_(context.plan.options.resource_count),
+        layout_(context.plan.resource_count),
         trains_(layout_.train_count, kTrainZipfExponent),
         booking_id_(context.get_first_unique_number()) {}
 
@@ -48,8 +48,9 @@ class TicketingGenerator {
 
   void add_booking(Script& script, std::uint64_t train, const IndexSet& seats) {
     script.add_lock(Mode::EX, "tx/", booking_id_ += kMaxNodeCount);
-    script.add_lock(Mode::CW, "table/seat");
+    script.add_lock(Mode::CW, kSeatTableName);
     script.add_lock(Mode::CW, "table/ticket");
+    script.conflict_free_step_count = script.steps.size();
     script.add_lock(Mode::PR, "fare/", train);
     for (const std::uint64_t seat : seats) {
       script.add_conversion(script.add_lock(Mode::PR, "seat/", train, "/", seat), Mode::EX);
@@ -58,7 +59,8 @@ class TicketingGenerator {
   }
 
   static void add_query(Script& script, std::uint64_t train, const IndexSet& seats) {
-    script.add_lock(Mode::CR, "table/seat");
+    script.add_lock(Mode::CR, kSeatTableName);
+    script.conflict_free_step_count = script.steps.size();
     script.add_lock(Mode::PR, "fare/", train);
     for (const std::uint64_t seat : seats) {
       script.add_lock(Mode::PR, "seat/", train, "/", seat);

@@ -1,4 +1,4 @@
-// The three row workloads, and the composition of all.
+// The row workloads, and the composition of all.
 #include "bench/workloads/workloads.hpp"
 
 #include "bench/clock.hpp"
@@ -12,6 +12,7 @@ constexpr std::uint64_t kWorkingSetSize = 5000;
 constexpr std::size_t kAffinityRowCount = 4;
 constexpr double kAffinityFraction = 0.9;
 constexpr double kRowsZipfExponent = 0.99;
+constexpr std::string_view kHotRowName = "row/hot";
 
 std::unique_ptr<Source> make_affinity_source(const SourceContext& context) {
   const Plan& plan = context.plan;
@@ -34,8 +35,22 @@ std::unique_ptr<Source> make_affinity_source(const SourceContext& context) {
       plan.session_count, generate);
 }
 
+std::unique_ptr<Source> make_thrashing_source(const SourceContext& context) {
+  const auto generate = [row_count = context.plan.resource_count](Script& script, Random& random) {
+    for (IndexSet rows; rows.size() < kThrashingRowCount;) {
+      if (const std::uint64_t row = random.draw_index(row_count); rows.insert(row).second) {
+        script.add_lock(Mode::EX, "row/", row);
+      }
+    }
+    script.add_think(1ms);
+  };
+  return make_open_loop(
+      context, [](double request_rate) { return request_rate / kThrashingRowCount; },
+      context.plan.session_count, generate);
+}
+
 std::unique_ptr<Source> make_rows_source(const SourceContext& context) {
-  const ZipfDistribution rows(context.plan.options.resource_count, kRowsZipfExponent);
+  const ZipfDistribution rows(context.plan.resource_count, kRowsZipfExponent);
   return make_closed_loop(
       context, context.plan.session_count, [rows](Script& script, Random& random) {
         script.ownership = Ownership::standalone;
@@ -45,7 +60,7 @@ std::unique_ptr<Source> make_rows_source(const SourceContext& context) {
 
 std::unique_ptr<Source> make_hot_row_source(const SourceContext& context) {
   return make_closed_loop(context, context.plan.session_count,
-                          [](Script& script, Random&) { script.add_lock(Mode::EX, "row/hot"); });
+                          [](Script& script, Random&) { script.add_lock(Mode::EX, kHotRowName); });
 }
 
 std::unique_ptr<Source> make_main_source(const SourceContext& context) {
@@ -56,6 +71,8 @@ std::unique_ptr<Source> make_main_source(const SourceContext& context) {
       return make_rows_source(context);
     case WorkloadKind::hot_row:
       return make_hot_row_source(context);
+    case WorkloadKind::thrashing:
+      return make_thrashing_source(context);
     case WorkloadKind::trace:
       return make_trace_source(context);
     default:
@@ -64,6 +81,21 @@ std::unique_ptr<Source> make_main_source(const SourceContext& context) {
 }
 
 }  // namespace
+
+bool has_seats(WorkloadKind workload) {
+  return workload == WorkloadKind::ticketing || workload == WorkloadKind::hot_table ||
+         workload == WorkloadKind::deadlocks || is_large_deadlock(workload);
+}
+
+std::string_view get_hot_name(WorkloadKind workload) {
+  if (workload == WorkloadKind::hot_row) {
+    return kHotRowName;
+  }
+  if (workload == WorkloadKind::hot_table) {
+    return kHotTableName;
+  }
+  return has_seats(workload) ? kSeatTableName : "";
+}
 
 SourceList make_load_sources(const SourceContext& context) {
   const Plan& plan = context.plan;
@@ -81,7 +113,9 @@ SourceList make_load_sources(const SourceContext& context) {
   if (is_large_deadlock(plan.options.workload)) {
     sources.push_back(make_group_source(context, make_large_deadlock_schedule(plan, context.node)));
   }
-  sources.push_back(make_resident_source(context, ResidentRole::takeover));
+  if (plan.options.resident_mode == Mode::NL) {  // Otherwise the owner could not take them back.
+    sources.push_back(make_resident_source(context, ResidentRole::takeover));
+  }
   if (context.start_time > context.origin) {
     sources.push_back(make_resident_source(context, ResidentRole::rejoin));
   }

@@ -5,9 +5,16 @@
 
 namespace interlock::bench {
 
+inline constexpr std::string_view kSeatTableName = "table/seat";
 inline constexpr std::string_view kHotTableName = "table/hot";
 inline constexpr std::string_view kHotRowPrefix = "row/hot/";
 inline constexpr std::string_view kCyclePrefix = "cycle/";
+inline constexpr std::uint32_t kThrashingRowCount = 3;
+
+// Whether `workload` includes the transactions of `ticketing`.
+bool has_seats(WorkloadKind workload);
+// The name that `workload` requests most often, or an empty one if it has no hot table or row.
+std::string_view get_hot_name(WorkloadKind workload);
 
 // Returns every source of the plan's workload or trace, except the preload.
 SourceList make_load_sources(const SourceContext& context);
@@ -24,7 +31,7 @@ struct SeatLayout {
   std::uint64_t train_count;
 };
 
-// Which of the NL locks on the seats a node takes.
+// Which of the resident locks a node takes.
 enum class ResidentRole : std::uint8_t {
   preload,   // Its own share, as fast as it can.
   rejoin,    // Its own share, at a limited rate.

@@ -16,9 +16,10 @@ constexpr MonotonicTime kOrigin{1h};
 constexpr NodeMask kFourNodes = 0b1111;
 
 Plan make_test_plan(WorkloadKind workload) {
-  return {.options = {.workload = workload, .resource_count = 20'000},
+  return {.options = {.workload = workload},
           .node_count = 4,
           .session_count = 100,
+          .resource_count = 20'000,
           .offered_rate = 60'000,
           .window_end = 2s,
           .load_end = 2s};
@@ -52,6 +53,17 @@ double count_requests(const std::vector<Script>& scripts) {
     count += static_cast<double>(script.steps.size() - 1);
   }
   return count;
+}
+
+TEST(ThrashingTest, LocksDistinctRowsInEveryOrder) {
+  Plan plan = make_test_plan(WorkloadKind::thrashing);
+  plan.resource_count = kThrashingRowCount;
+  std::set<std::string> texts;
+  for (const Script& script : collect_main_scripts(plan, 0, kFourNodes)) {
+    texts.insert(format_steps(script));
+  }
+  EXPECT_EQ(texts.size(), 6);
+  EXPECT_THAT(texts, testing::Contains("L:EX:row/2 L:EX:row/0 L:EX:row/1 W:1000"));
 }
 
 TEST(TicketingTest, GeneratesTheSpecifiedMix) {

@@ -1,0 +1,164 @@
+#include "bench/load_run.hpp"
+
+#include "bench/clock.hpp"
+#include "bench/failure.hpp"
+#include "bench/interruption.hpp"
+#include "bench/slow_faults.hpp"
+#include "bench/workloads/workloads.hpp"
+#include "runtime/fault_injection.hpp"
+
+namespace interlock::bench {
+namespace {
+
+// How soon an idle worker notices a fault, or without faults, the end of the run.
+constexpr Duration kFaultPollInterval = 1ms;
+constexpr Duration kIdlePollInterval = 10ms;
+// Twice the longest delay that Interlock permits itself.
+constexpr Duration kDrainTimeout = 20s;
+// How long a leaving node waits for its running transactions.
+constexpr Duration kLeaveTimeout = 5s;
+constexpr Duration kLossUpdateInterval = 50ms;
+
+}  // namespace
+
+LoadRun::LoadRun(const SourceContext& context, RunState& state, Node* node, Backend& backend,
+                 Exchange& exchange)
+    : plan_(context.plan),
+      node_id_(context.node),
+      state_(state),
+      control_(state.controls.at(context.node)),
+      node_(node),
+      exchange_(exchange),
+      history_(take_value(history::HistoryWriter::create(
+          plan_.history_directory, {node_id_, control_.incarnation_number},
+          {.sampled_fraction = state.check_fraction}))),
+      executor_(context, make_load_sources(context), backend, state.results.at(node_id_),
+                &history_),
+      sampler_(plan_, context.window, backend, executor_, state.results.at(node_id_)) {}
+
+LoadEnding LoadRun::run_load() {
+  const LoadEnding ending = drive_sessions();
+  const bool has_all_outcomes = !executor_.has_running_transaction() && !has_abandoned_;
+  if (ending == LoadEnding::leaving) {
+    executor_.abandon_transactions();
+  } else if (ending == LoadEnding::fenced) {
+    history_.record_fence(read_clock(), {node_id_, control_.incarnation_number});
+  }
+  if (ending != LoadEnding::fenced) {
+    sampler_.take_sample(read_clock());
+  }
+  require_ok(history_.close(read_clock(), has_all_outcomes ? history::Ending::outcomes_received
+                                                           : history::Ending::abandoned));
+  return ending;
+}
+
+LoadEnding LoadRun::drive_sessions() {
+  apply_cluster_state();
+  const MonotonicTime end_time = state_.origin.load() + plan_.load_end;
+  MonotonicTime leave_deadline = kNever;
+  while (!executor_.is_fenced()) {
+    run_iteration();
+    const MonotonicTime now = executor_.get_time();
+    if (control_.should_leave.load(std::memory_order_relaxed)) {
+      leave_deadline = std::min(leave_deadline, now + kLeaveTimeout);
+      if (executor_.is_drained() || now > leave_deadline) {
+        return LoadEnding::leaving;
+      }
+    }
+    if (now < end_time) {
+      continue;
+    }
+    if (now > drain_deadline_ && !executor_.is_drained()) {
+      executor_.abandon_transactions();
+      has_abandoned_ = true;
+    }
+    control_.is_drained = executor_.is_drained();
+    if (control_.is_drained && plan_.is_across_hosts()) {
+      exchange_.exchange_values(ExchangeStep::drained, {}, [&](Duration timeout) {
+        const MonotonicTime deadline = read_clock() + timeout;
+        while (executor_.get_time() < deadline) {
+          run_iteration();
+        }
+      });
+      return LoadEnding::completed;
+    }
+    if (state_.should_stop) {
+      return LoadEnding::completed;
+    }
+  }
+  return LoadEnding::fenced;
+}
+
+void LoadRun::run_iteration() {
+  require_no_interruption();
+  const Duration timeout = std::min(plan_.faults.empty() ? kIdlePollInterval : kFaultPollInterval,
+                                    sampler_.get_next_sample_time() - executor_.get_time());
+  const std::span<const Event> events = executor_.poll_events(timeout);
+  const MonotonicTime now = executor_.get_time();
+  handle_events(events, now);
+  update_packet_loss(now);
+  if (state_.version.load(std::memory_order_relaxed) != applied_version_) {
+    apply_cluster_state();
+  }
+  if (now >= sampler_.get_next_sample_time()) {
+    sampler_.take_sample(now);
+    control_.progress_time = executor_.get_progress_time();
+    drain_deadline_ = get_drain_deadline();
+  }
+  executor_.run_sessions();
+}
+
+// A trace may keep a transaction waiting for as long as another, on any node, thinks.
+MonotonicTime LoadRun::get_drain_deadline() const {
+  MonotonicTime time = state_.origin.load() + std::max(plan_.load_end, plan_.min_duration);
+  if (plan_.is_trace()) {
+    for (NodeId node = 0; node < plan_.node_count; ++node) {
+      time = std::max(time, state_.controls[node].progress_time.load());
+    }
+  }
+  return time + kDrainTimeout + plan_.get_recovery_handler_time();
+}
+
+void LoadRun::apply_cluster_state() {
+  applied_version_ = state_.version;
+  const MonotonicTime recovery_end_time = state_.recovery_end_time;
+  const ClusterState state{state_.get_active_nodes(plan_.node_count), control_.blocked_peers,
+                           control_.resume_time, state_.is_recovering,
+                           recovery_end_time == MonotonicTime() ? kNever : recovery_end_time};
+  if (node_ != nullptr && !plan_.faults.empty()) {
+    set_blocked_peers(*node_, state.blocked_peers);
+  }
+  executor_.update_cluster_state(state);
+}
+
+void LoadRun::handle_events(std::span<const Event> events, MonotonicTime now) {
+  for (const Event& event : events) {
+    if (event.type == EventType::member_fenced || event.type == EventType::member_left ||
+        event.type == EventType::rebuild_completed) {
+      control_.events[control_.event_count % control_.events.size()] = {now, event.type,
+                                                                        event.incarnation};
+      ++control_.event_count;
+      if (plan_.is_across_hosts()) {
+        state_.mirror_membership(*node_, plan_.node_count);
+      }
+    } else if (event.type == EventType::recovery_requested) {
+      pending_recoveries_.push_back({now + plan_.get_recovery_handler_time(), event.incarnation});
+    }
+  }
+  for (; !pending_recoveries_.empty() && pending_recoveries_.front().end_time <= now;
+       pending_recoveries_.pop_front()) {
+    // Fails if this node is fenced, or if another has taken over the recovery.
+    std::ignore = node_->complete_recovery(pending_recoveries_.front().incarnation);
+  }
+}
+
+// Repeats while the fault lasts, to cover new connections.
+void LoadRun::update_packet_loss(MonotonicTime now) {
+  const bool is_enabled = control_.should_drop_packets.load(std::memory_order_relaxed);
+  if (next_loss_update_time_ == kNever ? is_enabled : now >= next_loss_update_time_) {
+    set_packet_loss(is_enabled);
+    next_loss_update_time_ = is_enabled ? now + kLossUpdateInterval : kNever;
+  }
+}
+
+}  // namespace interlock::bench

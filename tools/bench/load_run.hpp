@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "bench/exchange.hpp"
+#include "bench/usage_sampler.hpp"
+
+namespace interlock::bench {
+
+enum class LoadEnding : std::uint8_t { completed, fenced, leaving };
+
+// One incarnation's part of the load: it drives the sessions, applies the coordinator's faults, and
+// publishes membership events. The references must outlive it. Methods throw if the run cannot
+// continue.
+class LoadRun {
+ public:
+  // `node` is null if this process is no member.
+  LoadRun(const SourceContext& context, RunState& state, Node* node, Backend& backend,
+          Exchange& exchange);
+
+  // Runs until the load ends for this incarnation, and closes its history.
+  LoadEnding run_load();
+
+ private:
+  struct PendingRecovery {
+    MonotonicTime end_time;
+    Incarnation incarnation;
+  };
+
+  LoadEnding drive_sessions();
+  void run_iteration();
+  void apply_cluster_state();
+  void handle_events(std::span<const Event> events, MonotonicTime now);
+  void update_packet_loss(MonotonicTime now);
+  MonotonicTime get_drain_deadline() const;
+
+  const Plan& plan_;
+  const NodeId node_id_;
+  RunState& state_;
+  NodeControl& control_;
+  Node* const node_;
+  Exchange& exchange_;
+  history::HistoryWriter history_;
+  Executor executor_;
+  UsageSampler sampler_;
+  std::deque<PendingRecovery> pending_recoveries_;
+  std::uint32_t applied_version_ = 0;
+  MonotonicTime drain_deadline_ = kNever;
+  MonotonicTime next_loss_update_time_ = kNever;  // kNever while no packet is dropped.
+  bool has_abandoned_ = false;
+};
+
+}  // namespace interlock::bench

@@ -1,0 +1,80 @@
+"""Plots the medians in the output of scripts/benchmark."""
+
+import argparse
+import csv
+import re
+
+from matplotlib import pyplot  # type: ignore[import]
+
+Rows = list[dict[str, str]]
+Curves = dict[str, list[tuple[float, float]]]
+
+COLORS = {"interlock": "tab:blue", "baseline": "tab:orange", "valkey": "tab:red",
+          "none": "tab:gray"}
+TIMELINE_INTERVAL_S = 0.1
+
+
+def select_curves(rows: Rows, pattern: str, x_scale: float, y_scale: float) -> Curves:
+    """`pattern` matches `CASE FIGURE`, and has the groups `variant` and `x`."""
+    curves: Curves = {}
+    for row in rows:
+        if match := re.fullmatch(pattern, f"{row['case']} {row['figure']}"):
+            curves.setdefault(match["variant"], []).append(
+                (int(match["x"]) * x_scale, float(row["median"]) * y_scale))
+    return curves
+
+
+def draw_curves(axes: pyplot.Axes, curves: Curves, style: str, label_suffix: str = "") -> None:
+    for variant, points in curves.items():
+        axes.plot(*zip(*sorted(points)), style, color=COLORS[variant], label=variant + label_suffix)
+    axes.yaxis.set_major_formatter("{x:g}")
+    axes.grid(alpha=0.3)
+    axes.legend()
+
+
+def plot_latency(rows: Rows) -> None:
+    """Lock time against offered load, from the cases load/*."""
+    _, axes = pyplot.subplots(figsize=(7, 4), layout="constrained")
+    axes.set(xlabel="Offered load (million requests/s)", ylabel="Lock time per transaction (ms)",
+             yscale="log", title="ticketing, 8 nodes on one host")
+    for percentile, style in (("p99", "o-"), ("p50", ".--")):
+        pattern = rf"load/(?P<x>\d+)k/(?P<variant>\w+) transaction_lock_time_us\.{percentile}"
+        draw_curves(axes, select_curves(rows, pattern, 1e-3, 1e-3), style, f" {percentile}")
+
+
+def plot_thrashing(rows: Rows) -> None:
+    """Commits against offered load, from the cases thrashing/*k."""
+    _, axes = pyplot.subplots(figsize=(7, 4), layout="constrained")
+    axes.set(xlabel="Offered load (thousand transactions/s)", ylabel="Thousand commits/s",
+             title="thrashing, 8 nodes on one host")
+    pattern = r"thrashing/(?P<x>\d+)k/(?P<variant>\w+) commits_per_s"
+    draw_curves(axes, select_curves(rows, pattern, 1, 1e-3), "o-")
+
+
+def plot_timeline(rows: Rows) -> None:
+    """One column for each case that has a timeline."""
+    cases = dict.fromkeys(row["case"].rpartition("/")[0] for row in rows
+                          if row["figure"].startswith("timeline."))
+    _, grid = pyplot.subplots(2, len(cases), figsize=(4 * len(cases), 5), layout="constrained",
+                              sharex="col", squeeze=False)
+    for case, latency_axes, rate_axes in zip(cases, *grid):
+        latency_axes.set(title=case, ylabel="p99 lock time (ms)", yscale="log")
+        rate_axes.set(xlabel="Time (s)", ylabel="Thousand commits/s")
+        for axes, figure in ((latency_axes, "lock_time_p99_us"), (rate_axes, "commits_per_s")):
+            pattern = rf"{case}/(?P<variant>\w+) timeline\.(?P<x>\d+)\.{figure}"
+            draw_curves(axes, select_curves(rows, pattern, TIMELINE_INTERVAL_S, 1e-3), "-")
+
+
+def main() -> None:
+    plots = {"latency": plot_latency, "thrashing": plot_thrashing, "timeline": plot_timeline}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plot", choices=plots)
+    parser.add_argument("results_file", type=argparse.FileType())
+    parser.add_argument("image_file")
+    options = parser.parse_args()
+    plots[options.plot](list(csv.DictReader(options.results_file, delimiter="\t")))
+    pyplot.savefig(options.image_file, dpi=100)
+
+
+if __name__ == "__main__":
+    main()
