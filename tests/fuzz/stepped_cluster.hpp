@@ -10,7 +10,7 @@
 
 #include "engine/engine.hpp"
 #include "framing.hpp"
-#include "membership/memory_control_disk.hpp"
+#include "membership/testing/memory_control_disk.hpp"
 
 namespace interlock::fuzz {
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "protocol/unknown_fields.hpp"
 
 namespace interlock {
 
@@ -19,12 +20,14 @@ struct DeadlockParticipant {
   std::string name;
   std::optional<Mode> held_mode;
   Mode requested_mode = Mode::NL;
+  UnknownFields unknown_fields;
 };
 
 // A cycle that was broken. Each participant waits for the next, and the first is the victim.
 struct DeadlockReport {
   WallTime time;
   std::vector<DeadlockParticipant> cycle;
+  UnknownFields unknown_fields;
 };
 
 }  // namespace interlock

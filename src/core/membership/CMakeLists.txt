@@ -1,10 +1,12 @@
 interlock_add_component(membership
-  SOURCES connected_group.cpp departure_fencer.cpp event_text.cpp eviction_policy.cpp
-          heartbeat_monitor.cpp join_policy.cpp membership.cpp membership_record.cpp
-          membership_record_sync.cpp record_changes.cpp
-  LIBRARIES interlock_base)
+  SOURCES connected_group.cpp demotion_policy.cpp departure_fencer.cpp event_text.cpp
+          eviction_policy.cpp heartbeat_monitor.cpp join_policy.cpp membership.cpp
+          membership_record.cpp node_history.cpp record_changes.cpp record_migration.cpp
+          record_replica.cpp response_monitor.cpp
+  LIBRARIES interlock_base interlock_protocol)
 
 interlock_add_test(membership SHARDS 6
   SOURCES connected_group_test.cpp failure_detection_test.cpp join_leave_test.cpp
-          membership_record_test.cpp random_fault_test.cpp test_cluster.cpp
+          lease_lapse_test.cpp membership_record_test.cpp random_fault_test.cpp
+          testing/test_cluster.cpp
   LIBRARIES interlock_membership)

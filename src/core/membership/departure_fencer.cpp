@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace interlock {
+namespace {
+
+// Covers the lease on another node if both clock rates are within 1.5% of real time.
+Duration get_lease_wait(const Departure& departure) {
+  return departure.lease_period + departure.lease_period / 32;
+}
+
+}  // namespace
 
 void DepartureFencer::set_departures(MonotonicTime now, std::span<const Departure> departures) {
   for (Entry& entry : entries_) {
@@ -34,7 +42,8 @@ void DepartureFencer::send_fences(MonotonicTime now) {
   }
 }
 
-std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId target) {
+std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId target,
+                                                    std::uint64_t disk_revision) {
   std::vector<MemberId> evicted_members;
   for (Entry& entry : entries_) {
     const MemberId member = entry.departure.member;
@@ -44,7 +53,7 @@ std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId 
     entry.fence_time = now;
     entry.expiry_time = now;
     if (!entry.departure.is_graceful) {
-      entry.expiry_time += timing_.get_lease_wait();
+      entry.expiry_time += get_lease_wait(entry.departure);
       evicted_members.push_back(member);
     }
   }
@@ -57,6 +66,46 @@ void DepartureFencer::record_fence_failure(MonotonicTime now, MemberId target) {
     if (entry.departure.member == target) {
       entry.next_send_time = std::min(entry.next_send_time, now + timing_.renewal_interval);
     }
+  }
+}
+
+void DepartureFencer::record_read(MonotonicTime now, const ControlReply& reply) {
+  for (Entry& entry : entries_) {
+    const MemberId member = entry.departure.member;
+    if (entry.read_request_id != reply.id || get_node(member) >= reply.heartbeats.size()) {
+      continue;
+    }
+    const auto slot = decode_heartbeat_slot(reply.heartbeats[get_node(member)]);
+    const ObservedRenewal& renewal = heartbeats_.get_last_renewal(get_node(member));
+    if (slot && slot->member == member && renewal.member == member &&
+        slot->sequence == renewal.sequence) {
+      entry.expiry_time = std::clamp(renewal.first_read_time + get_lease_wait(entry.departure),
+                                     std::min(now, entry.expiry_time), entry.expiry_time);
+    }
+  }
+  update_entries();
+}
+
+MonotonicTime DepartureFencer::get_expiry_time(MemberId member) const {
+  for (const Entry& entry : entries_) {
+    if (entry.departure.member == member) {
+      return entry.expiry_time;
+    }
+  }
+  return kNever;
+}
+
+MonotonicTime DepartureFencer::get_next_deadline() const {
+  MonotonicTime deadline = kNever;
+  for (const Entry& entry : entries_) {
+    deadline = entry.is_expiry_acknowledged ? deadline : std::min(deadline, entry.expiry_time);
+  }
+  return deadline;
+}
+
+void DepartureFencer::acknowledge_expiries(MonotonicTime now) {
+  for (Entry& entry : entries_) {
+    entry.is_expiry_acknowledged = now >= entry.expiry_time;
   }
 }
 

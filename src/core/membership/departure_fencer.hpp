@@ -5,40 +5,59 @@
 #include <vector>
 
 #include "membership/control_channel.hpp"
+#include "membership/heartbeat_monitor.hpp"
 #include "membership/membership_record.hpp"
 
 namespace interlock {
 
 // Every member runs one, since the member that proposed an eviction may die before its fence.
+//
+// A lease counts from the sending of a renewal, which precedes every read that returns it. So if a
+// read that is sent after the fence's reply finds a renewal that an earlier read had returned, that
+// renewal is the last, and the lease wait counts from the reply to the earlier read. Otherwise it
+// counts from the fence's reply.
 class DepartureFencer {
  public:
-  DepartureFencer(const MembershipTiming& timing, ControlChannel& channel)
-      : timing_(timing), channel_(channel) {}
+  DepartureFencer(const MembershipTiming& timing, const HeartbeatMonitor& heartbeats,
+                  ControlChannel& channel)
+      : timing_(timing), heartbeats_(heartbeats), channel_(channel) {}
 
   void set_departures(MonotonicTime now, std::span<const Departure> departures);
   // Sends the fences that are new, failed or overdue.
   void send_fences(MonotonicTime now);
   // Returns the departures that are fenced only now, and are not graceful.
-  std::vector<MemberId> record_fence(MonotonicTime now, MemberId target);
+  // `disk_revision` is the revision that the disk is known to have reached.
+  std::vector<MemberId> record_fence(MonotonicTime now, MemberId target,
+                                     std::uint64_t disk_revision);
   void record_fence_failure(MonotonicTime now, MemberId target);
+  // Takes each reply to read_heartbeats.
+  void record_read(MonotonicTime now, const ControlReply& reply);
 
   // When the last lease of the current departures ends. kNever while one is not fenced.
   MonotonicTime get_expiry_time() const { return expiry_time_; }
+  // The same for `member` alone. kNever if it is no departure.
+  MonotonicTime get_expiry_time(MemberId member) const;
+  // The first expiry that acknowledge_expiries() has not seen.
+  MonotonicTime get_next_deadline() const;
+  void acknowledge_expiries(MonotonicTime now);
   DeparturePhases get_phases(MonotonicTime now, MemberId member) const;
 
  private:
   struct Entry {
     Departure departure;
     bool is_listed = true;  // An entry that left the record stays until its fence is reported.
+    bool is_expiry_acknowledged = false;
     MonotonicTime install_time;
     MonotonicTime next_send_time;
     MonotonicTime fence_time = kNever;
     MonotonicTime expiry_time = kNever;
+    std::uint64_t read_request_id = 0;  // Of the read that follows the fence.
   };
 
   void update_entries();
 
   MembershipTiming timing_;
+  const HeartbeatMonitor& heartbeats_;
   ControlChannel& channel_;
   std::vector<Entry> entries_;  // Oldest first.
   MonotonicTime expiry_time_;

@@ -8,10 +8,13 @@
 
 namespace interlock {
 
-// Both return the enumerator's name.
+// Each returns the name that operators see, or "unknown" for a value of a later version.
 std::string_view get_membership_event_type_name(MembershipEventType type);
 std::string_view get_eviction_cause_name(EvictionCause cause);
+std::string_view get_demotion_cause_name(DemotionCause cause);
 
+// Returns text such as "[0,2]".
+std::string format_node_list(NodeMask nodes);
 // Returns one line, without the time of `event`.
 std::string describe_membership_event(const MembershipEvent& event);
 

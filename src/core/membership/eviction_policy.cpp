@@ -32,6 +32,9 @@ class EvictionDecider {
     if (stale_nodes != 0) {
       return plan_victims(stale_nodes, EvictionCause::heartbeat_stale);
     }
+    if (const NodeMask lapsed_nodes = find_lapsed_nodes(); lapsed_nodes != 0) {
+      return plan_victims(lapsed_nodes, EvictionCause::lease_lapsed);
+    }
     if (!has_timed_out_link_ || !is_link_graph_reliable()) {
       return {};
     }
@@ -83,16 +86,29 @@ class EvictionDecider {
         (established_nodes_ & ~stopped_nodes & ~refused_nodes_[node]) == 0) {
       return true;
     }
-    // A newcomer that this node has heard from may be established before its slot says so.
+    // A member that this node has heard from may be established before its slot says so.
     const NodeMask voters = established_nodes_ | (input_.own_slot.contacted_nodes & nodes_);
     return 2 * std::popcount(refused_nodes_[node] & established_nodes_) > std::popcount(voters);
+  }
+
+  // A score rises only while this node keeps its own lease. On a disk that is slow for everybody
+  // that may be chance, so this node also needs a clear margin, or most members must keep theirs.
+  NodeMask find_lapsed_nodes() const {
+    const auto select_scores = [&](Duration minimum) {
+      return select_peers(
+          [&](NodeId node) { return input_.heartbeats.get_lapse_score(node) >= minimum; });
+    };
+    const bool is_disk_healthy =
+        input_.renewal_latency <= input_.timing.lease_period / 2 ||
+        2 * std::popcount(select_scores(Duration(1))) <= std::popcount(nodes_);
+    return is_disk_healthy ? select_scores(input_.timing.suspicion_timeout * 3 / 2) : 0;
   }
 
   // The links of a paused member look broken until some time after it resumes. While a partition
   // heals, only some slots show it, and the graph can then exclude a node of the winning side.
   bool is_link_graph_reliable() const {
     const Duration timeout = input_.timing.suspicion_timeout;
-    const NodeMask unsettled_nodes = select_peers([&](NodeId node) {
+    const NodeMask unstable_nodes = select_peers([&](NodeId node) {
       const HeartbeatMonitor& heartbeats = input_.heartbeats;
       return heartbeats.get_running_duration(node).value_or(Duration::zero()) < timeout / 2 ||
              (heartbeats.get_recovering_links(node) & nodes_) != 0;
@@ -102,15 +118,15 @@ class EvictionDecider {
       failure_duration =
           std::max(failure_duration, input_.heartbeats.get_link_failure_duration(node));
     });
-    return unsettled_nodes == 0 || failure_duration >= kMaxDeferralTimeoutCount * timeout;
+    return unstable_nodes == 0 || failure_duration >= kMaxDeferralTimeoutCount * timeout;
   }
 
-  // The established members decide among themselves, so no number of newcomers displaces one.
+  // The established members decide among themselves, so no number of others displaces one.
   NodeMask find_winning_group() const {
     const NodeMask core = find_largest_connected_group(broken_links_, established_nodes_);
-    NodeMask newcomers = nodes_ & ~established_nodes_;
-    visit_nodes(core, [&](NodeId node) { newcomers &= ~broken_links_[node]; });
-    return core | find_largest_connected_group(broken_links_, newcomers);
+    NodeMask unestablished_nodes = nodes_ & ~established_nodes_;
+    visit_nodes(core, [&](NodeId node) { unestablished_nodes &= ~broken_links_[node]; });
+    return core | find_largest_connected_group(broken_links_, unestablished_nodes);
   }
 
   EvictionPlan plan_victims(NodeMask victims, EvictionCause cause) const {

@@ -1,5 +1,5 @@
 // Crashes, pauses, partitions and disk faults. Every time limit is in simulated time.
-#include "membership/test_fixture.hpp"
+#include "membership/testing/test_fixture.hpp"
 
 namespace interlock {
 namespace {
@@ -20,7 +20,39 @@ TEST_P(FailureDetectionTest, EvictsCrashedNodeWithFewSwaps) {
   EXPECT_THAT(cluster_.get_process((victim + 1) % 8).fenced_members, testing::ElementsAre(member));
   const MembershipEvent event = cluster_.get_evictions().at(0);
   EXPECT_EQ(event.evidence.cause, EvictionCause::connection_refused);
-  EXPECT_GE(event.phases.until_lease_expired - event.phases.until_fenced, 300ms);
+  // The wait counts from the last renewal, which is at most one interval before the crash.
+  EXPECT_GE(event.phases.until_lease_expired, 245ms);
+}
+
+TEST_P(FailureDetectionTest, WaitsOutWholeLeaseWhenDiskRestartHidesLastRenewal) {
+  form_cluster(0x03);
+  cluster_.set_paused(0x01, true);
+  cluster_.run_for(200ms + cluster_.draw_duration(200ms));
+  cluster_.set_paused(0x02, true);
+  cluster_.run_for(2ms);
+  cluster_.disk.restart();
+  cluster_.change_record([](MembershipRecord& record) { evict_node(record, 1, {}); });
+  cluster_.set_paused(0x01, false);
+  expect_stable_members(0x01, 1);
+  const DeparturePhases phases = cluster_.get_evictions().at(0).phases;
+  EXPECT_GE(phases.until_lease_expired - phases.until_fenced, 300ms);
+}
+
+// The fixture fails if the departure expires while node 1 has its lease.
+TEST_P(FailureDetectionTest, CountsRenewalBetweenLastReadAndFence) {
+  form_cluster(0x03);
+  cluster_.set_paused(0x02, true);
+  cluster_.run_for(500ms);
+  cluster_.disk_delays[0] = 100ms;
+  cluster_.change_record([](MembershipRecord& record) { evict_node(record, 1, {}); });
+  cluster_.run_until([&] { return !get_agent(0).get_view().departures.empty(); });
+  cluster_.run_for(cluster_.draw_duration(90ms));
+  cluster_.set_paused(0x02, false);
+  while (!cluster_.has_lease(cluster_.get_process(1)) && cluster_.get_process(1).is_alive) {
+    cluster_.run_for(10us);
+  }
+  cluster_.set_paused(0x02, true);
+  expect_members_within(0x01, 1s);
 }
 
 TEST_P(FailureDetectionTest, SingleSurvivorContinues) {

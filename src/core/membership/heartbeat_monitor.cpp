@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace interlock {
+namespace {
+
+// A lapse score rises while the member has a lease for less than this many times its lapses.
+constexpr int kLapseDecayDivisor = 20;
+
+}  // namespace
 
 void HeartbeatMonitor::track_member(NodeId node, MemberId member) {
   if (entries_[node].slot.member != member) {
@@ -18,6 +24,13 @@ void HeartbeatMonitor::restart_observation() {
     entry.change_clock = clock_;
     entry.link_failure_clock = clock_;
     entry.running_since_clock.reset();
+  }
+  reset_lapse_scores();
+}
+
+void HeartbeatMonitor::reset_lapse_scores() {
+  for (Entry& entry : entries_) {
+    entry.lapse_score = {};
   }
 }
 
@@ -37,29 +50,37 @@ void HeartbeatMonitor::record_read(MonotonicTime now, MonotonicTime send_time,
   last_send_time_ = send_time;
   last_reply_time_ = now;
   for (NodeId node = 0; node < std::min(slots.size(), kMaxNodeCount); ++node) {
-    record_slot(entries_[node], slots[node]);
+    const HeartbeatSlot slot = decode_heartbeat_slot(slots[node]).value_or(HeartbeatSlot{});
+    ObservedRenewal& renewal = last_renewals_[node];
+    if (renewal.member != slot.member || renewal.sequence != slot.sequence) {
+      renewal = {slot.member, slot.sequence, now};
+    }
+    record_slot(entries_[node], slot);
   }
 }
 
-void HeartbeatMonitor::record_slot(Entry& entry, std::string_view bytes) const {
-  if (entry.slot.member == MemberId::none) {
+void HeartbeatMonitor::record_slot(Entry& entry, const HeartbeatSlot& slot) const {
+  if (slot.member == MemberId::none || slot.member != entry.slot.member ||
+      slot.sequence <= entry.slot.sequence) {
     return;
   }
-  const std::optional<HeartbeatSlot> slot = decode_heartbeat_slot(bytes);
-  if (!slot || slot->member != entry.slot.member || slot->sequence <= entry.slot.sequence) {
-    return;
-  }
+  // A lapse from before the observation, as in an outage of the disk, does not count.
+  const Duration elapsed = std::max(Duration::zero(), clock_ - entry.change_clock);
+  const Duration lapse =
+      std::clamp(slot.lapsed_duration - entry.slot.lapsed_duration, Duration::zero(), elapsed);
+  entry.lapse_score = std::max(Duration::zero(),
+                               entry.lapse_score + lapse - (elapsed - lapse) / kLapseDecayDivisor);
   if (!entry.running_since_clock || clock_ - entry.change_clock > timing_.get_pause_threshold()) {
     entry.running_since_clock = clock_;
   }
   if (entry.slot.timed_out_nodes == 0) {
     entry.link_failure_clock = clock_;
   }
-  if (const NodeMask nodes = entry.slot.silent_nodes & ~slot->silent_nodes; nodes != 0) {
+  if (const NodeMask nodes = entry.slot.silent_nodes & ~slot.silent_nodes; nodes != 0) {
     entry.recovered_nodes = nodes;
     entry.recovery_clock = clock_;
   }
-  entry.slot = *slot;
+  entry.slot = slot;
   entry.change_clock = clock_;
 }
 

@@ -11,16 +11,26 @@
 
 namespace interlock {
 
+// The content of a slot, and when the first of the consecutive reads that returned it was answered.
+struct ObservedRenewal {
+  MemberId member = MemberId::none;  // MemberId::none for an empty slot.
+  std::uint64_t sequence = 0;
+  MonotonicTime first_read_time;
+};
+
 // Ages run on an observation clock, which advances only between reads that follow each other
 // closely. A disk outage or a pause of this node therefore makes no other node look stale.
 class HeartbeatMonitor {
  public:
+  // `timing` must outlive the monitor.
   explicit HeartbeatMonitor(const MembershipTiming& timing) : timing_(timing) {}
 
   // Tracks `member` in the slot of `node`. A different incarnation starts at age zero.
   void track_member(NodeId node, MemberId member);
   // Sets every age to zero, and treats every member as not yet seen running.
   void restart_observation();
+  // Sets every lapse score to zero.
+  void reset_lapse_scores();
   // Takes the reply to a read_heartbeats request. Ignores one that a later request has overtaken.
   void record_read(MonotonicTime now, MonotonicTime send_time, std::span<const std::string> slots);
 
@@ -34,6 +44,10 @@ class HeartbeatMonitor {
   Duration get_link_failure_duration(NodeId node) const;
   // The nodes that the member last stopped reporting as silent, for a pause threshold after that.
   NodeMask get_recovering_links(NodeId node) const;
+  // The time for which the member has run without a lease, less a twentieth of its time with one.
+  Duration get_lapse_score(NodeId node) const { return entries_[node].lapse_score; }
+  // The slot of `node` in the newest read, whichever incarnation wrote it.
+  const ObservedRenewal& get_last_renewal(NodeId node) const { return last_renewals_[node]; }
   // The member's newest slot. Its sequence is 0 if none has been read.
   const HeartbeatSlot& get_slot(NodeId node) const { return entries_[node].slot; }
 
@@ -45,12 +59,14 @@ class HeartbeatMonitor {
     Duration link_failure_clock{};
     NodeMask recovered_nodes = 0;
     Duration recovery_clock{};
+    Duration lapse_score{};
   };
 
-  void record_slot(Entry& entry, std::string_view bytes) const;
+  void record_slot(Entry& entry, const HeartbeatSlot& slot) const;
 
-  MembershipTiming timing_;
+  const MembershipTiming& timing_;
   std::array<Entry, kMaxNodeCount> entries_;
+  std::array<ObservedRenewal, kMaxNodeCount> last_renewals_;
   Duration clock_{};
   bool has_read_ = false;  // Since the last restart.
   MonotonicTime last_send_time_;

@@ -1,7 +1,7 @@
 // Joins, restarts, leaves, operator changes, and disks or configurations that must be refused.
 #include "membership/membership_messages.hpp"
 #include "membership/record_changes.hpp"
-#include "membership/test_fixture.hpp"
+#include "membership/testing/test_fixture.hpp"
 
 namespace interlock {
 namespace {
@@ -20,7 +20,7 @@ TEST_P(JoinLeaveTest, JoinsEightNodesAtOnceAndThenANinth) {
   EXPECT_EQ(get_agent(40).get_self(), make_member_id(40, 9));
 }
 
-TEST_P(JoinLeaveTest, DefersJoinsWhileEightNewcomersAreUnconnected) {
+TEST_P(JoinLeaveTest, DefersJoinsWhileEightMembersAreUnestablished) {
   const NodeMask nodes = get_first_nodes(16);
   cluster_.set_links(nodes, nodes, LinkState::blocked);
   cluster_.start_nodes(nodes);
@@ -86,6 +86,44 @@ TEST_P(JoinLeaveTest, AllNodesLeaveAtOnceAndRestartWithNewTiming) {
   expect_stable_members(0x01, 0);
 }
 
+TEST_P(JoinLeaveTest, RollingRestartChangesTiming) {
+  form_cluster(0x07);
+  for (const MembershipTiming timing : {MembershipTiming{6s, 1s, 20s}, {100ms, 20ms, 400ms}}) {
+    visit_nodes(0x07, [&](NodeId node) {
+      cluster_.leave_nodes(get_node_bit(node));
+      expect_state(node, MemberState::left, "left the cluster");
+      MembershipConfig config = cluster_.make_config(node);
+      config.timing = timing;
+      cluster_.start_process(config);
+      expect_stable_members(0x07, 0);
+    });
+    EXPECT_EQ(cluster_.get_record().timing, timing);
+  }
+}
+
+TEST_P(JoinLeaveTest, WaitsOutLeasePeriodOfDepartedMember) {
+  form_cluster(0x01);
+  MembershipConfig config = cluster_.make_config(1);
+  config.timing = {3s, 50ms, 10s};
+  cluster_.start_process(config);
+  cluster_.run_for(1s);
+  cluster_.set_paused(0x02, true);
+  cluster_.change_record([](MembershipRecord& record) { evict_node(record, 1, {}); });
+  EXPECT_THAT(cluster_.run_until_members(0x01),
+              testing::AllOf(testing::Gt(2900ms), testing::Lt(4s)));
+}
+
+TEST_P(JoinLeaveTest, ReplacesStoppedMembersOfIncompatibleVersion) {
+  form_cluster(0x07);
+  cluster_.set_paused(0x07, true);
+  MembershipConfig config = cluster_.make_config(2 + GetParam() % 2);
+  config.protocol_range = {kMaxProtocolVersion + 1, kMaxProtocolVersion + 1};
+  cluster_.start_process(config);
+  expect_members_within(get_node_bit(config.node), 1600ms);
+  EXPECT_EQ(cluster_.get_evictions().at(0).evidence.cause, EvictionCause::incompatible_version);
+  EXPECT_EQ(cluster_.get_record().epoch, 4);
+}
+
 TEST_P(JoinLeaveTest, LeaveDuringJoinAddsNoMember) {
   form_cluster(0x01);
   cluster_.start_nodes(0x02);
@@ -108,7 +146,7 @@ TEST_P(JoinLeaveTest, OperatorKeepsNodeOutUntilAdmit) {
   form_cluster();
   cluster_.change_record([](MembershipRecord& record) {
     evict_node(record, 2, {});
-    keep_node_out(record, 2, {});
+    exclude_node(record, 2, {});
   });
   expect_members_within(0xfb, 400ms);
   expect_stable_members(0xfb, 1);
@@ -120,10 +158,6 @@ TEST_P(JoinLeaveTest, OperatorKeepsNodeOutUntilAdmit) {
 TEST_P(JoinLeaveTest, RefusesMismatchedConfiguration) {
   form_cluster(0x01);
   MembershipConfig config = cluster_.make_config(1);
-  config.timing.lease_period = 200ms;
-  cluster_.start_process(config);
-  expect_state(1, MemberState::failed, "lease_period=200");
-  config = cluster_.make_config(1);
   config.protocol_range = {kMaxProtocolVersion + 1, kMaxProtocolVersion + 2};
   cluster_.start_process(config);
   expect_state(1, MemberState::failed, "protocol versions");

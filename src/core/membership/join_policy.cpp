@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/text.hpp"
+#include "membership/event_text.hpp"
+#include "membership/node_history.hpp"
 #include "membership/record_changes.hpp"
 
 namespace interlock {
@@ -10,7 +12,7 @@ namespace {
 
 // Each join costs a handshake with every member, and a rebuild. Without this limit a mass start
 // overloads the members until their links time out.
-constexpr int kMaxNewcomerCount = 8;
+constexpr int kMaxUnestablishedCount = 8;
 
 }  // namespace
 
@@ -21,7 +23,11 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
   if (std::optional<std::string> conflict = find_join_conflict(record, config_)) {
     return {JoinAction::fail, std::move(*conflict)};
   }
-  if ((record.kept_out_nodes & get_node_bit(config_.node)) != 0) {
+  if (JoinDecision decision = decide_version_change(now, record);
+      decision.action != JoinAction::join) {
+    return decision;
+  }
+  if ((record.excluded_nodes & get_node_bit(config_.node)) != 0) {
     return {JoinAction::wait,
             fmt::format("an operator keeps node {} out until `interlock admit`", config_.node)};
   }
@@ -32,12 +38,14 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
     }
   } else if (const Duration delay = get_rejoin_delay(record, config_.node);
              delay != Duration::zero()) {
-    if (JoinDecision decision = decide_rejoin(now, record, delay);
+    if (JoinDecision decision = needs_disk_check(record, config_.node)
+                                    ? decide_disk_check(now, delay)
+                                    : decide_rejoin(now, record, delay);
         decision.action != JoinAction::join) {
       return decision;
     }
   }
-  if (count_running_newcomers(record) >= kMaxNewcomerCount) {
+  if (count_unestablished_members(record) >= kMaxUnestablishedCount) {
     return {JoinAction::wait, "waiting for the nodes that joined last to reach the other members"};
   }
   return {};
@@ -67,8 +75,8 @@ JoinDecision JoinPolicy::decide_rejoin(MonotonicTime now, const MembershipRecord
   request_probes(record);
   NodeMask unreached_nodes = 0;  // Running members only.
   visit_nodes(record.get_member_nodes() & ~reached_nodes_, [&](NodeId node) {
-    const bool is_running = heartbeats_.get_age(node) < config_.timing.suspicion_timeout;
-    unreached_nodes |= is_running ? get_node_bit(node) : 0;
+    const bool may_run = heartbeats_.get_age(node) < timing_.suspicion_timeout;
+    unreached_nodes |= may_run ? get_node_bit(node) : 0;
   });
   if (const NodeMask unreachable_nodes = unreached_nodes & failed_nodes_; unreachable_nodes != 0) {
     return {JoinAction::wait,
@@ -86,11 +94,56 @@ JoinDecision JoinPolicy::decide_rejoin(MonotonicTime now, const MembershipRecord
                       config_.node, delay / std::chrono::milliseconds(1))};
 }
 
-int JoinPolicy::count_running_newcomers(const MembershipRecord& record) const {
+JoinDecision JoinPolicy::decide_disk_check(MonotonicTime now, Duration delay) const {
+  if (trial_lease_.get_valid_duration(now) >= delay) {
+    return {};
+  }
+  return {JoinAction::wait,
+          fmt::format("node {} could not keep its lease, so it rejoins once the disk has answered "
+                      "it in time for {} ms; `interlock admit` ends the wait",
+                      config_.node, delay / std::chrono::milliseconds(1))};
+}
+
+// A full stop may leave members of an incompatible version in the record. The join evicts them.
+JoinDecision JoinPolicy::decide_version_change(MonotonicTime now,
+                                               const MembershipRecord& record) const {
+  NodeMask running_nodes = 0;
+  NodeMask awaited_nodes = 0;
+  visit_nodes(find_incompatible_nodes(record, config_.protocol_range), [&](NodeId node) {
+    running_nodes |= is_running(node) ? get_node_bit(node) : 0;
+    awaited_nodes |= has_stopped(now, node, timing_.suspicion_timeout) ? 0 : get_node_bit(node);
+  });
+  if (running_nodes != 0) {
+    return {JoinAction::fail,
+            fmt::format("this node supports protocol versions {} to {}, and the running nodes {} "
+                        "support none of them; the cluster uses version {}. Stop those nodes "
+                        "before you start this one",
+                        config_.protocol_range.minimum, config_.protocol_range.maximum,
+                        format_node_list(running_nodes), record.protocol_version)};
+  }
+  if (awaited_nodes != 0) {
+    return {JoinAction::wait,
+            fmt::format("waiting for the disk heartbeats of nodes {} to stop, since they have an "
+                        "incompatible protocol version",
+                        format_node_list(awaited_nodes))};
+  }
+  return {};
+}
+
+// Delayed writes of a dead process also advance the slot, but they do not keep arriving.
+bool JoinPolicy::is_running(NodeId node) const {
+  return heartbeats_.get_running_duration(node) >= timing_.suspicion_timeout;
+}
+
+bool JoinPolicy::has_stopped(MonotonicTime now, NodeId node, Duration required_age) const {
+  return heartbeats_.is_current(now) && heartbeats_.get_age(node) >= required_age;
+}
+
+int JoinPolicy::count_unestablished_members(const MembershipRecord& record) const {
   int count = 0;
   visit_nodes(record.get_member_nodes(), [&](NodeId node) {
     count += !heartbeats_.get_slot(node).is_established &&
-                     heartbeats_.get_age(node) < config_.timing.lease_period
+                     heartbeats_.get_age(node) < timing_.lease_period
                  ? 1
                  : 0;
   });
@@ -98,12 +151,7 @@ int JoinPolicy::count_running_newcomers(const MembershipRecord& record) const {
 }
 
 JoinDecision JoinPolicy::decide_replacement(MonotonicTime now, const MemberEntry& previous) const {
-  const MembershipTiming& timing = config_.timing;
-  // Delayed writes of a dead process also advance the slot, but they do not keep arriving.
-  const bool is_running =
-      heartbeats_.get_running_duration(config_.node).value_or(Duration::zero()) >=
-      timing.suspicion_timeout;
-  if (is_running) {
+  if (is_running(config_.node)) {
     return {
         JoinAction::fail,
         fmt::format("another process is running as node {} at {} (incarnation {})", config_.node,
@@ -111,8 +159,8 @@ JoinDecision JoinPolicy::decide_replacement(MonotonicTime now, const MemberEntry
   }
   // Two processes cannot listen at one address, so the same address already suggests a crash.
   const Duration required_age =
-      previous.address == config_.address ? timing.lease_period : timing.suspicion_timeout;
-  if (heartbeats_.is_current(now) && heartbeats_.get_age(config_.node) >= required_age) {
+      previous.address == config_.address ? timing_.lease_period : timing_.suspicion_timeout;
+  if (has_stopped(now, config_.node, required_age)) {
     return {};
   }
   return {JoinAction::wait,

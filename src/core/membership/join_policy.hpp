@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "membership/heartbeat_monitor.hpp"
+#include "membership/lease.hpp"
 #include "membership/membership_record.hpp"
 
 namespace interlock {
@@ -27,24 +28,38 @@ struct ProbeRequest {
 
 class JoinPolicy {
  public:
-  // Both arguments must outlive the policy.
-  JoinPolicy(const MembershipConfig& config, const HeartbeatMonitor& heartbeats)
-      : config_(config), heartbeats_(heartbeats) {}
+  // The arguments must outlive the policy.
+  JoinPolicy(const MembershipConfig& config, const MembershipTiming& timing,
+             const HeartbeatMonitor& heartbeats)
+      : config_(config),
+        timing_(timing),
+        heartbeats_(heartbeats),
+        trial_lease_(config.timing.lease_period) {}
 
   // `heartbeats` must track the members of `record`.
   JoinDecision decide_join(MonotonicTime now, const MembershipRecord& record);
   // At most one request for each member, and only after an eviction in a partition.
   std::vector<ProbeRequest> take_probe_requests() { return std::exchange(probe_requests_, {}); }
   void record_probe_result(MemberId member, bool is_reachable);
+  // The disk has answered the periodic read that was sent at `send_time`.
+  void record_disk_read(MonotonicTime now, MonotonicTime send_time) {
+    trial_lease_.record_renewal(now, send_time);
+  }
 
  private:
   void request_probes(const MembershipRecord& record);
   JoinDecision decide_rejoin(MonotonicTime now, const MembershipRecord& record, Duration delay);
+  JoinDecision decide_disk_check(MonotonicTime now, Duration delay) const;
+  JoinDecision decide_version_change(MonotonicTime now, const MembershipRecord& record) const;
   JoinDecision decide_replacement(MonotonicTime now, const MemberEntry& previous) const;
-  int count_running_newcomers(const MembershipRecord& record) const;
+  bool is_running(NodeId node) const;
+  bool has_stopped(MonotonicTime now, NodeId node, Duration required_age) const;
+  int count_unestablished_members(const MembershipRecord& record) const;
 
   const MembershipConfig& config_;
+  const MembershipTiming& timing_;
   const HeartbeatMonitor& heartbeats_;
+  Lease trial_lease_;  // The lease that this node would have if its reads were renewals.
   std::optional<MonotonicTime> start_time_;
   std::vector<ProbeRequest> probe_requests_;
   std::array<MemberId, kMaxNodeCount> probed_members_{};

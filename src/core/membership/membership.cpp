@@ -1,4 +1,3 @@
-// The inputs, timers and heartbeats of MembershipAgent.
 #include "membership/membership.hpp"
 
 #include <fmt/core.h>
@@ -6,7 +5,9 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "membership/event_text.hpp"
 #include "membership/membership_messages.hpp"
+#include "membership/record_changes.hpp"
 
 namespace interlock {
 namespace {
@@ -28,13 +29,17 @@ MembershipAgent::MembershipAgent(const MembershipConfig& config, Outbox& outbox,
                                  std::vector<ControlRequest>& control_requests,
                                  MembershipListener& listener)
     : config_(config),
+      timing_(config.timing),
       outbox_(outbox),
       listener_(listener),
       channel_(control_requests, config.node, config.random_seed),
-      heartbeats_(config.timing),
-      join_policy_(config_, heartbeats_),
-      fencer_(config.timing, channel_),
-      disk_revision_(config.minimum_revision) {
+      replica_(config_, channel_),
+      lease_(config.timing.lease_period),
+      heartbeats_(timing_),
+      responses_(config_, view_, peers_, outbox),
+      join_policy_(config_, timing_, heartbeats_),
+      demotion_policy_(config_, view_, heartbeats_, responses_, outbox),
+      fencer_(config.timing, heartbeats_, channel_) {
   INTERLOCK_CHECK(config.node < kMaxNodeCount && config.timing.renewal_interval.count() > 0,
                   "node={} renewal_interval_ns={}", config.node,
                   config.timing.renewal_interval.count());
@@ -46,6 +51,7 @@ void MembershipAgent::advance_time(MonotonicTime now) {
   }
   observe_time(now);
   last_advance_time_ = now;
+  fencer_.acknowledge_expiries(now);
   if (now >= leave_deadline_) {
     stop(MemberState::left, "the disk did not confirm the leave; the members will evict this node");
     return;
@@ -60,6 +66,7 @@ void MembershipAgent::advance_time(MonotonicTime now) {
   if (now >= next_tick_time_) {
     run_tick(now);
   }
+  responses_.check_peers(now);
   run_pending_work(now);
 }
 
@@ -74,16 +81,17 @@ void MembershipAgent::receive_control_reply(MonotonicTime now, const ControlRepl
   if (has_failed && state_ == MemberState::joining && !reply.bytes.empty()) {
     state_reason_ = "waiting for the disk service: " + reply.bytes;
   }
-  if (reply.id == awaited_record_request_id_) {
-    awaited_record_request_id_ = 0;
-    next_record_request_time_ = has_failed ? now + config_.timing.renewal_interval / 2 : now;
-  }
+  replica_.record_reply(now, reply);
   if (reply.outcome == ControlOutcome::fenced) {
     stop_after_removal();
   } else if (reply.outcome == ControlOutcome::wrong_disk) {
     stop(MemberState::failed, fmt::format("the shared disk cannot be used: {}", reply.bytes));
   } else if (!has_failed) {
-    dispatch_reply(now, *request, reply);
+    try {
+      dispatch_reply(now, *request, reply);
+    } catch (const WrongDiskError& error) {
+      stop(MemberState::failed, error.what());
+    }
   } else if (request->operation == ControlOperation::fence) {
     fencer_.record_fence_failure(now, request->target);
   }
@@ -94,12 +102,41 @@ void MembershipAgent::receive_message(MonotonicTime now, MemberId sender, Messag
                                       std::string_view payload) {
   if (type == PeerHeartbeatMessage::kType) {
     decode<PeerHeartbeatMessage>(payload);
-  } else if (type != RecordAnnouncementMessage::kType) {
+  } else if (type > ResponseReportMessage::kType) {
     throw ProtocolError(fmt::format("unknown membership message type {}", type));
-  } else if (!is_stopped()) {
+  } else if (is_stopped()) {
+    return;
+  } else if (type == RecordAnnouncementMessage::kType) {
     receive_announcement(now, payload);
+  } else if (view_.contains(sender) && sender != self_) {
+    receive_member_message(now, get_node(sender), type, payload);
   }
   record_peer_activity(now, sender);
+}
+
+void MembershipAgent::receive_announcement(MonotonicTime now, std::string_view payload) try {
+  if (replica_.receive_announcement(payload)) {
+    observe_time(now);
+    apply_record(now);
+    run_pending_work(now);
+  }
+} catch (const WrongDiskError& error) {
+  stop(MemberState::failed, error.what());
+}
+
+void MembershipAgent::receive_member_message(MonotonicTime now, NodeId sender, MessageType type,
+                                             std::string_view payload) {
+  if (type == PingMessage::kType) {
+    outbox_.send(sender, PongMessage{});
+    return;
+  }
+  observe_time(now);
+  if (type == PongMessage::kType) {
+    responses_.receive_pong(now, sender);
+  } else {
+    demotion_policy_.receive_report(now, sender, decode<ResponseReportMessage>(payload));
+  }
+  run_pending_work(now);
 }
 
 void MembershipAgent::record_connection_refused(MonotonicTime now, MemberId peer) {
@@ -159,17 +196,21 @@ std::vector<MemberHealth> MembershipAgent::get_member_health(MonotonicTime now) 
                       .heartbeat_age = heartbeats_.get_age(node),
                       .is_established = slot.is_established,
                       .refuses_connections = (peers_.get_refusing_nodes() >> node & 1) != 0,
-                      .unreachable_nodes = slot.silent_nodes & view_.nodes});
+                      .unreachable_nodes = slot.silent_nodes & view_.nodes,
+                      .response_time = responses_.get_response_time(node),
+                      .demotion_threshold = responses_.get_threshold(node)});
   });
   return health;
 }
 
 // Discards the evidence from before a pause of this node.
 void MembershipAgent::observe_time(MonotonicTime now) {
-  if (last_input_time_ != kNever && now - last_input_time_ > config_.timing.get_pause_threshold()) {
+  if (last_input_time_ != kNever && now - last_input_time_ > timing_.get_pause_threshold()) {
     peers_.exclude_pause(now, now - last_input_time_);
     heartbeats_.restart_observation();
     plan_evictions(now);
+  } else if (has_joined()) {
+    lease_.record_running_time(last_input_time_, now);
   }
   last_input_time_ = now;
 }
@@ -182,7 +223,9 @@ void MembershipAgent::run_tick(MonotonicTime now) {
   if (is_peer_heartbeat_due) {
     next_peer_heartbeat_time_ =
         get_next_aligned_time(now, wall_time, timing.get_peer_heartbeat_interval());
-    outbox_.broadcast(view_.nodes & ~get_node_bit(config_.node), PeerHeartbeatMessage{view_.epoch});
+    const NodeMask peer_nodes = view_.nodes & ~get_node_bit(config_.node);
+    const NodeMask pinged_nodes = responses_.send_pings(now, peer_nodes);
+    outbox_.broadcast(peer_nodes & ~pinged_nodes, PeerHeartbeatMessage{view_.epoch});
   }
   // A disk that has stopped answering gets requests at the lower rate of the peer heartbeats.
   if (is_peer_heartbeat_due || now - last_disk_reply_time_ < timing.suspicion_timeout) {
@@ -196,7 +239,8 @@ void MembershipAgent::exchange_disk_heartbeats(MonotonicTime now) {
     channel_.send_request(
         now, {.operation = ControlOperation::write_heartbeat, .bytes = encode(make_own_slot(now))});
   }
-  channel_.send_request(now, {.operation = ControlOperation::read_heartbeats}, disk_revision_);
+  channel_.send_request(now, {.operation = ControlOperation::read_heartbeats},
+                        replica_.get_disk_revision());
 }
 
 HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
@@ -205,41 +249,42 @@ HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
           .sequence = heartbeat_sequence_,
           .is_established = is_established_,
           .contacted_nodes = peers_.get_contacted_nodes(),
-          .silent_nodes = get_silent_nodes(now, config_.timing.suspicion_timeout / 2),
-          .timed_out_nodes = get_silent_nodes(now, config_.timing.suspicion_timeout),
-          .refusing_nodes = peers_.get_refusing_nodes()};
+          .silent_nodes = get_silent_nodes(now, timing_.suspicion_timeout / 2),
+          .timed_out_nodes = get_silent_nodes(now, timing_.suspicion_timeout),
+          .refusing_nodes = peers_.get_refusing_nodes(),
+          .lapsed_duration = lease_.get_lapsed_duration()};
 }
 
 void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& request,
                                      const ControlReply& reply) {
   if (request.operation == ControlOperation::write_heartbeat) {
-    renewal_expiry_ = std::max(renewal_expiry_, request.send_time + config_.timing.lease_period);
+    if (!lease_.is_valid(now)) {
+      heartbeats_.reset_lapse_scores();
+    }
+    lease_.record_renewal(now, request.send_time);
   } else if (request.operation == ControlOperation::fence) {
-    for (const MemberId member : fencer_.record_fence(now, request.target)) {
+    for (const MemberId member :
+         fencer_.record_fence(now, request.target, replica_.get_disk_revision())) {
       listener_.handle_member_fenced(member);
     }
-  } else if (reply.revision < request.minimum_revision) {
-    stop(MemberState::failed,
-         fmt::format("the shared disk {}: its membership record has revision {}, but this node has "
-                     "seen revision {}",
-                     reply.revision == 0 ? "is empty" : "is older than this node's view",
-                     reply.revision, request.minimum_revision));
   } else {
-    disk_revision_ = std::max(disk_revision_, reply.revision);
+    replica_.observe_disk_revision(request, reply.revision);
     if (request.operation == ControlOperation::read_heartbeats) {
       receive_heartbeats(now, request.send_time, reply);
-    } else {
-      receive_stored_record(now, reply);
+    } else if (replica_.receive_stored_record(reply)) {
+      apply_record(now);
     }
   }
 }
 
 void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_time,
                                          const ControlReply& reply) {
-  if (has_joined() && now >= renewal_expiry_) {
+  if (has_joined() && !lease_.is_valid(now)) {
     heartbeats_.restart_observation();  // What stops this node's renewals may stop the others'.
   }
   heartbeats_.record_read(now, send_time, reply.heartbeats);
+  fencer_.record_read(now, reply);
+  join_policy_.record_disk_read(now, send_time);
   if (has_joined()) {
     is_established_ = is_established_ || has_contacted_older_members();
     plan_evictions(now);
@@ -259,8 +304,8 @@ bool MembershipAgent::has_contacted_older_members() const {
 }
 
 void MembershipAgent::plan_evictions(MonotonicTime now) {
-  eviction_plan_ =
-      decide_evictions({now, config_.timing, view_, make_own_slot(now), heartbeats_, peers_});
+  eviction_plan_ = decide_evictions(
+      {now, timing_, view_, make_own_slot(now), heartbeats_, peers_, lease_.get_renewal_latency()});
   if (eviction_plan_.evictions.empty()) {
     eviction_time_ = kNever;
     return;
@@ -274,18 +319,17 @@ void MembershipAgent::plan_evictions(MonotonicTime now) {
 void MembershipAgent::run_pending_work(MonotonicTime now) {
   if (!is_stopped()) {
     fencer_.send_fences(now);
-    synchronize_record(now);
+    demotion_policy_.update_reports(now);
+    propose_change(now);
   }
   if (is_stopped()) {
     return;
   }
   // An expiry that has come stays due until advance_time() has seen it, since the caller looks at
   // are_departures_expired() only then.
-  const auto get_future_time = [&](MonotonicTime time) {
-    return time > last_advance_time_ ? time : kNever;
-  };
-  next_deadline_ = std::min({next_tick_time_, next_poll_time_, get_future_time(eviction_time_),
-                             get_future_time(fencer_.get_expiry_time())});
+  next_deadline_ = std::min({next_tick_time_, next_poll_time_,
+                             eviction_time_ > last_advance_time_ ? eviction_time_ : kNever,
+                             fencer_.get_next_deadline()});
 }
 
 void MembershipAgent::stop(MemberState state, std::string reason) {
@@ -293,6 +337,139 @@ void MembershipAgent::stop(MemberState state, std::string reason) {
   state_reason_ = std::move(reason);
   next_deadline_ = kNever;
   listener_.handle_stop();
+}
+
+void MembershipAgent::apply_record(MonotonicTime now) {
+  const MembershipRecord& record = get_record();
+  timing_ = get_highest_timing(config_.timing, record.timing);
+  const MemberEntry* entry = record.find_member(config_.node);
+  const bool is_own_entry = entry != nullptr && has_proposed_join_ &&
+                            entry->join_token == config_.random_seed &&
+                            (!has_joined() || entry->id == self_);
+  if (is_own_entry) {
+    is_provisional_ = entry->is_provisional;
+    install_view(now);
+  } else if (has_joined()) {
+    stop_after_removal();
+  } else {
+    for (const MemberEntry& member : record.members) {
+      heartbeats_.track_member(get_node(member.id), member.id);
+    }
+  }
+}
+
+void MembershipAgent::install_view(MonotonicTime now) {
+  const View previous_view = std::exchange(view_, get_record().make_view());
+  visit_nodes(previous_view.nodes | view_.nodes, [&](NodeId node) {
+    if (view_.members[node] != previous_view.members[node]) {
+      outbox_.discard_bytes(node);
+      peers_.reset_node(now, node);
+      heartbeats_.track_member(node, view_.members[node]);
+    }
+  });
+  responses_.install_view(now, previous_view);
+  demotion_policy_.install_view(now, previous_view);
+  replica_.announce_record(outbox_, view_.nodes);
+  if (!has_joined()) {
+    self_ = view_.members[config_.node];
+    channel_.set_issuer(self_);
+    state_ = state_ == MemberState::joining ? MemberState::member : state_;
+    state_reason_.clear();
+    is_established_ = has_contacted_older_members();
+    heartbeats_.restart_observation();  // Ages from before the join rest on no renewals.
+    exchange_disk_heartbeats(now);
+  }
+  fencer_.set_departures(now, view_.departures);
+  std::erase_if(finished_departures_, [&](MemberId member) { return !is_departure(member); });
+  if (view_.epoch != previous_view.epoch) {
+    eviction_time_ = kNever;
+    plan_evictions(now);
+  }
+  // Within an epoch the view changes only by losing departures.
+  if (view_.epoch != previous_view.epoch ||
+      view_.departures.size() != previous_view.departures.size()) {
+    listener_.handle_view_change(previous_view);
+  }
+}
+
+void MembershipAgent::stop_after_removal() {
+  if (state_ == MemberState::leaving) {
+    replica_.announce_record(outbox_, view_.nodes & get_record().get_member_nodes());
+    stop(MemberState::left, "this node left the cluster");
+    return;
+  }
+  const std::vector<MembershipEvent>& events = get_record().events;
+  const auto event = std::find_if(events.begin(), events.end(), [&](auto& entry) {
+    return entry.member == self_ && entry.type == MembershipEventType::evicted;
+  });
+  stop(MemberState::fenced,
+       event != get_record().events.end()
+           ? describe_membership_event(*event)
+           : fmt::format("node {} (incarnation {}) was evicted; `interlock events` shows the cause",
+                         config_.node, get_incarnation_number(self_)));
+}
+
+void MembershipAgent::propose_change(MonotonicTime now) {
+  if (state_ == MemberState::leaving && !has_proposed_join_) {
+    stop(MemberState::left, "this node stopped before it joined");
+    return;
+  }
+  if (!replica_.synchronize_record(now)) {
+    return;
+  }
+  if (const auto proposal = has_joined() ? propose_member_change(now) : propose_join(now)) {
+    replica_.swap_record(now, *proposal);
+  }
+}
+
+// A node that is told to leave while its swap is undecided completes the join and then leaves, so
+// that the swap cannot add it after it has stopped.
+std::optional<MembershipRecord> MembershipAgent::propose_join(MonotonicTime now) {
+  JoinDecision decision = join_policy_.decide_join(now, get_record());
+  if (decision.action == JoinAction::fail) {
+    stop(MemberState::failed, std::move(decision.reason));
+    return std::nullopt;
+  }
+  if (decision.action == JoinAction::wait) {
+    state_reason_ = std::move(decision.reason);
+    return std::nullopt;
+  }
+  state_reason_ = "waiting for the disk service to commit the join";
+  has_proposed_join_ = true;
+  MembershipRecord proposal = get_record();
+  add_member(proposal, config_, heartbeats_.get_age(config_.node), get_wall_time(now));
+  return proposal;
+}
+
+std::optional<MembershipRecord> MembershipAgent::propose_member_change(MonotonicTime now) const {
+  const bool is_leaving = state_ == MemberState::leaving;
+  const bool is_eviction_due = now >= eviction_time_ && heartbeats_.is_current(now);
+  const std::optional<Demotion> demotion = demotion_policy_.decide_demotion(get_record());
+  const NodeMask promoted_nodes = demotion_policy_.decide_promotions(now, get_record());
+  // Without a lease the swap could take effect long after its reason has ended.
+  const bool is_role_change_due = (demotion || promoted_nodes != 0) && lease_.is_valid(now);
+  if (!is_leaving && !is_eviction_due && !is_role_change_due && finished_departures_.empty()) {
+    return std::nullopt;
+  }
+  MembershipRecord proposal = get_record();
+  for (const MemberId member : finished_departures_) {
+    remove_departure(proposal, member, self_, fencer_.get_phases(now, member));
+  }
+  if (is_leaving) {
+    remove_leaving_member(proposal, self_, leave_needs_recovery_, get_wall_time(now));
+  } else if (is_eviction_due) {
+    evict_members(proposal, eviction_plan_.evictions, self_, get_wall_time(now));
+  } else if (is_role_change_due && demotion) {
+    demote_member(proposal, *demotion, self_, get_wall_time(now));
+  } else if (is_role_change_due) {
+    promote_members(proposal, promoted_nodes, self_, get_wall_time(now));
+  }
+  return proposal;
+}
+
+bool MembershipAgent::is_departure(MemberId member) const {
+  return std::any_of(view_.departures.begin(), view_.departures.end(),
+                     [member](const Departure& departure) { return departure.member == member; });
 }
 
 }  // namespace interlock

@@ -1,5 +1,5 @@
-// One incarnation's membership: joining, the lease, failure detection, eviction and leaving.
-// Deterministic and free of I/O.
+// One incarnation's membership: joining, the lease, failure detection, demotion, eviction and
+// leaving. Deterministic and free of I/O.
 #pragma once
 
 #include <optional>
@@ -8,13 +8,17 @@
 #include <vector>
 
 #include "membership/control_channel.hpp"
+#include "membership/demotion_policy.hpp"
 #include "membership/departure_fencer.hpp"
 #include "membership/eviction_policy.hpp"
 #include "membership/heartbeat_monitor.hpp"
 #include "membership/join_policy.hpp"
+#include "membership/lease.hpp"
 #include "membership/membership_config.hpp"
 #include "membership/membership_record.hpp"
 #include "membership/peer_monitor.hpp"
+#include "membership/record_replica.hpp"
+#include "membership/response_monitor.hpp"
 #include "protocol/disk_control.hpp"
 #include "protocol/outbox.hpp"
 #include "protocol/view.hpp"
@@ -53,11 +57,14 @@ struct MemberHealth {
   bool is_established = false;  // It has exchanged messages with every older member.
   bool refuses_connections = false;
   NodeMask unreachable_nodes = 0;  // Those that it reports silent for half of suspicion_timeout.
+  Duration response_time{};        // See ResponseMonitor.
+  Duration demotion_threshold{};
+  UnknownFields unknown_fields;
 };
 
 // Renewals and peer heartbeats leave only from advance_time(), so they stop when the engine hangs.
-// At most one operation on the record is awaited at a time. Each change is recomputed from the
-// newest record until a record shows it, so a swap whose outcome is unknown is simply repeated.
+// Each change is recomputed from the newest record until a record shows it, so a swap whose outcome
+// is unknown is simply repeated.
 // Not thread-safe. The argument `now` must not decrease between calls.
 class MembershipAgent {
  public:
@@ -68,7 +75,9 @@ class MembershipAgent {
   MembershipAgent& operator=(const MembershipAgent&) = delete;
 
   void advance_time(MonotonicTime now);
-  MonotonicTime get_next_deadline() const { return next_deadline_; }
+  MonotonicTime get_next_deadline() const {
+    return is_stopped() ? kNever : std::min(next_deadline_, responses_.get_next_deadline());
+  }
   void receive_control_reply(MonotonicTime now, const ControlReply& reply);
   // Takes the membership message types, from any sender, member or not. Throws ProtocolError.
   void receive_message(MonotonicTime now, MemberId sender, MessageType type,
@@ -104,45 +113,48 @@ class MembershipAgent {
   // The reference stays valid for the agent's lifetime.
   const View& get_view() const { return view_; }
   std::uint64_t get_record_revision() const {
-    return std::max(revision_, config_.minimum_revision);
+    return std::max(replica_.get_revision(), config_.minimum_revision);
   }
   // Grants may be handed over strictly before this time.
   MonotonicTime get_lease_expiry() const {
-    return state_ == MemberState::member && !is_provisional_ ? renewal_expiry_ : MonotonicTime{};
+    return state_ == MemberState::member && !is_provisional_ ? lease_.get_expiry()
+                                                             : MonotonicTime{};
   }
   // Whether this node has fenced every departure of the view, and has since waited out the lease
   // of each one that is not graceful. get_next_deadline() covers the moment when that becomes true.
   bool are_departures_expired(MonotonicTime now) const;
+  // The same for the one departure `member`.
+  bool is_departure_expired(MonotonicTime now, MemberId member) const {
+    return now >= fencer_.get_expiry_time(member);
+  }
   // The members from which nothing has arrived for at least `duration`.
   NodeMask get_silent_nodes(MonotonicTime now, Duration duration) const;
   // The newest record. Its events may lag by one renewal_interval.
-  const MembershipRecord& get_record() const { return record_; }
+  const MembershipRecord& get_record() const { return replica_.get_record(); }
   // One entry for each member of the view, this one included, in node order.
   std::vector<MemberHealth> get_member_health(MonotonicTime now) const;
 
  private:
-  // membership.cpp: timers, heartbeats and stopping.
   bool is_stopped() const { return state_ >= MemberState::left; }
   bool has_joined() const { return self_ != MemberId::none; }
   void observe_time(MonotonicTime now);
   void run_tick(MonotonicTime now);
   void exchange_disk_heartbeats(MonotonicTime now);
   HeartbeatSlot make_own_slot(MonotonicTime now) const;
+  void receive_announcement(MonotonicTime now, std::string_view payload);
+  void receive_member_message(MonotonicTime now, NodeId sender, MessageType type,
+                              std::string_view payload);
+  // Throws WrongDiskError.
   void dispatch_reply(MonotonicTime now, const PendingControl& request, const ControlReply& reply);
   void receive_heartbeats(MonotonicTime now, MonotonicTime send_time, const ControlReply& reply);
   bool has_contacted_older_members() const;
   void plan_evictions(MonotonicTime now);
   void run_pending_work(MonotonicTime now);
   void stop(MemberState state, std::string reason);
-
-  // membership_record_sync.cpp: reading, installing and changing the record.
-  void receive_stored_record(MonotonicTime now, const ControlReply& reply);
-  void receive_announcement(MonotonicTime now, std::string_view payload);
-  void install_record(MonotonicTime now, std::uint64_t revision, MembershipRecord record);
+  void apply_record(MonotonicTime now);
   void install_view(MonotonicTime now);
-  void announce_record(NodeMask nodes);
   void stop_after_removal();
-  void synchronize_record(MonotonicTime now);
+  void propose_change(MonotonicTime now);
   std::optional<MembershipRecord> propose_join(MonotonicTime now);
   std::optional<MembershipRecord> propose_member_change(MonotonicTime now) const;
   bool is_departure(MemberId member) const;
@@ -151,12 +163,17 @@ class MembershipAgent {
   }
 
   const MembershipConfig config_;
+  MembershipTiming timing_;  // The highest values of this node and the members.
   Outbox& outbox_;
   MembershipListener& listener_;
   ControlChannel channel_;
+  RecordReplica replica_;
+  Lease lease_;
   PeerMonitor peers_;
   HeartbeatMonitor heartbeats_;
+  ResponseMonitor responses_;
   JoinPolicy join_policy_;
+  DemotionPolicy demotion_policy_;
   DepartureFencer fencer_;
 
   MemberState state_ = MemberState::joining;
@@ -167,13 +184,6 @@ class MembershipAgent {
   bool has_proposed_join_ = false;
   View view_;
 
-  MembershipRecord record_;
-  std::uint64_t revision_ = 0;       // Of record_.
-  std::uint64_t disk_revision_ = 0;  // The disk is known to have reached it. At least revision_.
-  bool is_record_complete_ = false;  // record_ came from the disk, so it has its events.
-  std::uint64_t awaited_record_request_id_ = 0;
-  MonotonicTime next_record_request_time_;
-
   EvictionPlan eviction_plan_;
   MonotonicTime eviction_time_ = kNever;  // When this node's turn to propose the plan comes.
   std::vector<MemberId> finished_departures_;
@@ -181,7 +191,6 @@ class MembershipAgent {
   MonotonicTime leave_deadline_ = kNever;
 
   std::uint64_t heartbeat_sequence_ = 0;
-  MonotonicTime renewal_expiry_;
   MonotonicTime last_input_time_ = kNever;
   MonotonicTime last_advance_time_;
   MonotonicTime last_disk_reply_time_;

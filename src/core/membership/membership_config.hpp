@@ -10,7 +10,8 @@
 
 namespace interlock {
 
-// Every member must use the same values.
+// A member renews and sends heartbeats by its own values, and judges the others by the highest
+// values of all members. So a rolling restart can change them.
 struct MembershipTiming {
   Duration lease_period = std::chrono::milliseconds(300);
   Duration renewal_interval = std::chrono::milliseconds(50);
@@ -27,9 +28,14 @@ struct MembershipTiming {
   }
   // A member that refuses connections has crashed if its disk heartbeat is this old.
   Duration get_crash_threshold() const { return renewal_interval * 5 / 2; }
-  // Covers lease_period on another node if both clock rates are within 1.5% of real time.
-  Duration get_lease_wait() const { return lease_period + lease_period / 32; }
 };
+
+inline MembershipTiming get_highest_timing(const MembershipTiming& first,
+                                           const MembershipTiming& second) {
+  return {std::max(first.lease_period, second.lease_period),
+          std::max(first.renewal_interval, second.renewal_interval),
+          std::max(first.suspicion_timeout, second.suspicion_timeout)};
+}
 
 struct ProtocolRange {
   std::uint32_t minimum = kMinProtocolVersion;
@@ -42,6 +48,9 @@ struct MembershipConfig {
   std::string address;  // "host:port" at which peers reach this node.
   bool has_recovery_handler = false;
   MembershipTiming timing;
+  // Whether this node measures response times, proposes demotions, and joins demoted after a
+  // failure.
+  bool demotes_automatically = false;
   ProtocolRange protocol_range;
   // Wall time minus monotonic time. Dates events, aligns the heartbeat timers of the members and
   // ranks deadlock victims. Safety never depends on it.

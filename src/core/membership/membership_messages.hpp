@@ -21,8 +21,27 @@ struct RecordAnnouncementMessage {
   MembershipRecord record;  // Without events.
 };
 
+// The receiver answers at once with a PongMessage.
+struct PingMessage {
+  static constexpr MessageType kType = kFirstMembershipMessageType + 2;
+};
+
+struct PongMessage {
+  static constexpr MessageType kType = kFirstMembershipMessageType + 3;
+};
+
+// Replaces the sender's previous report. The masks refer to the members of `epoch`.
+struct ResponseReportMessage {
+  static constexpr MessageType kType = kFirstMembershipMessageType + 4;
+  std::uint32_t epoch = 0;
+  NodeMask late_nodes = 0;
+  NodeMask slow_nodes = 0;
+};
+
 // The masks refer to the members of `epoch`.
 struct HeartbeatSlot {
+  // A joining node reads these from members of any version, to learn whether they still run.
+  static constexpr std::size_t kRequiredFieldCount = 8;
   MemberId member = MemberId::none;
   std::uint32_t epoch = 0;
   std::uint64_t sequence = 0;    // Rises with each renewal, from 1.
@@ -31,6 +50,7 @@ struct HeartbeatSlot {
   NodeMask silent_nodes = 0;     // No message for half of suspicion_timeout.
   NodeMask timed_out_nodes = 0;  // No message for suspicion_timeout.
   NodeMask refusing_nodes = 0;   // A connection was refused, and no message has arrived since.
+  Duration lapsed_duration{};    // The total time for which it has run without a lease.
 };
 
 // Returns nothing for an empty or malformed slot. Ignores bytes that a later version appends.
@@ -41,7 +61,7 @@ inline std::optional<HeartbeatSlot> decode_heartbeat_slot(std::string_view bytes
   try {
     HeartbeatSlot slot;
     Decoder(bytes).read(slot);
-    return slot;
+    return slot.lapsed_duration >= Duration::zero() ? std::optional(slot) : std::nullopt;
   } catch (const ProtocolError&) {
     return std::nullopt;
   }

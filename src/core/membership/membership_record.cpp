@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "membership/record_migration.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/disk_control.hpp"
 
@@ -26,6 +27,17 @@ void require(bool condition, std::string_view violation) {
   }
 }
 
+void validate_duration(Duration duration) {
+  require(duration > Duration::zero() && duration <= std::chrono::hours(24),
+          "a timing value is not positive, or exceeds 24 hours");
+}
+
+void validate_timing(const MembershipTiming& timing) {
+  validate_duration(timing.lease_period);
+  validate_duration(timing.renewal_interval);
+  validate_duration(timing.suspicion_timeout);
+}
+
 void validate_incarnations(const MembershipRecord& record) {
   std::set<std::uint32_t> numbers;
   const auto validate_id = [&](MemberId id) {
@@ -42,9 +54,13 @@ void validate_incarnations(const MembershipRecord& record) {
     require(member.protocol_range.minimum <= record.protocol_version &&
                 record.protocol_version <= member.protocol_range.maximum,
             "a member does not support protocol_version");
+    require(member.role_epoch <= record.epoch, "a role_epoch exceeds epoch");
+    validate_timing(member.timing);
   }
+  require(nodes == 0 || record.get_serving_nodes() != 0, "every member is demoted");
   for (const Departure& departure : record.departures) {
     validate_id(departure.member);
+    validate_duration(departure.lease_period);
     // A fence covers every earlier incarnation of its node, so it would hit the member.
     const MemberEntry* member = record.find_member(get_node(departure.member));
     require(member == nullptr || departure.member < member->id,
@@ -69,13 +85,38 @@ NodeMask MembershipRecord::get_member_nodes() const {
   return nodes;
 }
 
+NodeMask MembershipRecord::get_demoted_nodes(DemotionCause cause) const {
+  NodeMask nodes = 0;
+  for (const MemberEntry& member : members) {
+    nodes |= member.demotion_cause == cause ? get_node_bit(get_node(member.id)) : 0;
+  }
+  return nodes;
+}
+
+bool MembershipRecord::needs_recovery() const {
+  return std::any_of(departures.begin(), departures.end(),
+                     [](const Departure& departure) { return departure.needs_recovery; });
+}
+
+MembershipRecord MembershipRecord::copy_without_events() const {
+  MembershipRecord copy = *this;
+  copy.events.clear();
+  return copy;
+}
+
 View MembershipRecord::make_view() const {
-  View view{.epoch = epoch, .nodes = get_member_nodes(), .departures = departures};
+  View view{.epoch = epoch,
+            .protocol_version = protocol_version,
+            .nodes = get_member_nodes(),
+            .demoted_nodes = get_member_nodes() & ~get_serving_nodes(),
+            .departures = departures};
   for (const MemberEntry& member : members) {
     const NodeId node = get_node(member.id);
     view.nodes_with_recovery_handler |= member.has_recovery_handler ? get_node_bit(node) : 0;
     view.members[node] = member.id;
     view.addresses[node] = member.address;
+    view.role_epochs[node] = member.role_epoch;
+    view.join_tokens[node] = member.join_token;
   }
   return view;
 }
@@ -84,26 +125,27 @@ void validate_record(const MembershipRecord& record) {
   require(record.cluster_id.size() <= kMaxRecordTextSize, "cluster_id is too long");
   require(record.epoch <= kMaxEpoch, "epoch is too high");
   require(record.departures.size() <= kMaxDepartureCount, "too many departures");
-  require(record.rejoin_backoffs.size() <= kMaxNodeCount, "too many rejoin backoffs");
+  require(record.node_histories.size() <= kMaxNodeCount, "too many node histories");
   require(record.events.size() <= kMaxEventCount, "too many events");
-  for (const Duration duration : {record.timing.lease_period, record.timing.renewal_interval,
-                                  record.timing.suspicion_timeout}) {
-    require(duration > Duration::zero() && duration <= std::chrono::hours(24),
-            "a timing value is not positive, or exceeds 24 hours");
-  }
+  validate_timing(record.timing);
   validate_incarnations(record);
-  for (const RejoinBackoff& backoff : record.rejoin_backoffs) {
-    require(backoff.node < kMaxNodeCount, "the node of a rejoin backoff is out of range");
-  }
-  for (const MembershipEvent& event : record.events) {
-    require(event.type <= MembershipEventType::admitted &&
-                event.evidence.cause <= EvictionCause::operator_request,
-            "an event has an unknown type or cause");
+  for (const NodeHistory& history : record.node_histories) {
+    require(history.node < kMaxNodeCount, "the node of a history is out of range");
   }
 }
 
 std::string encode_record(const MembershipRecord& record) {
-  const std::string body = encode(record);
+  std::string body = encode(record);
+  if (sizeof(RecordHeader) + body.size() > kMaxRecordSize) {
+    MembershipRecord shortened = record;
+    std::size_t size = sizeof(RecordHeader) + body.size();
+    auto first_event = shortened.events.begin();
+    while (size > kMaxRecordSize && first_event != shortened.events.end()) {
+      size -= encode(*first_event++).size();
+    }
+    shortened.events.erase(shortened.events.begin(), first_event);
+    body = encode(shortened);
+  }
   return encode(RecordHeader{.body_checksum = XXH3_64bits(body.data(), body.size())}) + body;
 }
 
@@ -113,11 +155,12 @@ MembershipRecord decode_record(std::string_view bytes) {
   const auto header = decode<RecordHeader>(bytes.substr(0, sizeof(RecordHeader)));
   const std::string_view body = bytes.substr(sizeof(RecordHeader));
   require(header.magic == kRecordMagic, "wrong magic number");
-  require(header.format_version == kRecordFormatVersion,
-          fmt::format("format_version is {}, and this build reads {}", header.format_version,
+  require(header.format_version >= 1 && header.format_version <= kRecordFormatVersion,
+          fmt::format("format_version is {}, and this build reads 1 to {}", header.format_version,
                       kRecordFormatVersion));
   require(header.body_checksum == XXH3_64bits(body.data(), body.size()), "wrong checksum");
-  auto record = decode<MembershipRecord>(body);
+  MembershipRecord record =
+      header.format_version == 1 ? migrate_format_1_record(body) : decode<MembershipRecord>(body);
   validate_record(record);
   return record;
 }

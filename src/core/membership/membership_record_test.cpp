@@ -40,7 +40,7 @@ TEST(MembershipRecordTest, RejectsContradictionsUnderValidChecksum) {
       [](MembershipRecord& record) { record.departures[0].member = record.members[0].id; },
       [](MembershipRecord& record) { record.departures[0].member = make_member_id(0, 4); },
       [](MembershipRecord& record) {
-        record.rejoin_backoffs.push_back({kMaxNodeCount, 1});
+        record.node_histories.push_back({kMaxNodeCount, 1});
       },
       [](MembershipRecord& record) { record.events.resize(kMaxEventCount + 1); },
   };
@@ -57,16 +57,16 @@ TEST(MembershipRecordTest, UsesHighestCommonProtocolVersion) {
   EXPECT_EQ(record.protocol_version, 3);
   add_member(record, {.node = 1, .protocol_range = {1, 2}}, {}, {});
   EXPECT_EQ(record.protocol_version, 2);
-  EXPECT_TRUE(find_join_conflict(record, {.node = 2, .protocol_range = {3, 4}}));
-  EXPECT_FALSE(find_join_conflict(record, {.node = 1, .protocol_range = {3, 4}}));
+  EXPECT_EQ(find_incompatible_nodes(record, {3, 4}), get_node_bit(1));
+  EXPECT_EQ(find_incompatible_nodes(record, {2, 4}), 0);
   evict_node(record, 1, {});
   EXPECT_EQ(record.protocol_version, 3);
 }
 
 TEST(MembershipRecordTest, KeepsEpochWhenMembersDoNotChange) {
   MembershipRecord record = make_record();
-  EXPECT_TRUE(keep_node_out(record, 1, {}));
-  EXPECT_FALSE(keep_node_out(record, 1, {}));
+  EXPECT_TRUE(exclude_node(record, 1, {}));
+  EXPECT_FALSE(exclude_node(record, 1, {}));
   EXPECT_TRUE(admit_node(record, 1, {}));
   EXPECT_FALSE(admit_node(record, 1, {}));
   EXPECT_EQ(evict_node(record, 1, {}), MemberId::none);
@@ -98,7 +98,7 @@ TEST(MembershipRecordTest, StaysBoundedInCrashLoopsWithoutDroppingRecoveries) {
                           [](const Departure& departure) { return departure.needs_recovery; }),
             expected_recovery_count);
   record.departures.resize(kMaxDepartureCount);
-  record.rejoin_backoffs.resize(kMaxNodeCount);
+  record.node_histories.resize(kMaxNodeCount);
   EXPECT_LE(encode_record(record).size(), kMaxRecordSize);
 }
 

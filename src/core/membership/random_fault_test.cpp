@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "membership/record_changes.hpp"
-#include "membership/test_cluster.hpp"
+#include "membership/testing/test_cluster.hpp"
 
 namespace interlock {
 namespace {

@@ -3,81 +3,98 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/check.hpp"
 #include "base/text.hpp"
+#include "membership/node_history.hpp"
 
 namespace interlock {
 namespace {
 
-// The delay is suspicion_timeout * 2^(level - 1), and zero below kFirstDelayedLevel.
-constexpr int kFirstDelayedLevel = 2;
-constexpr int kMaxBackoffLevel = 5;
+// Frequent demotions must not displace the joins and departures from the log.
+constexpr std::ptrdiff_t kMaxRoleEventCount = kMaxEventCount / 2;
 
 void log_event(MembershipRecord& record, MembershipEvent event) {
   event.epoch = record.epoch;
   event.nodes = record.get_member_nodes();
-  if (record.events.size() == kMaxEventCount) {
-    record.events.erase(record.events.begin());
+  std::vector<MembershipEvent>& events = record.events;
+  events.push_back(std::move(event));
+  const auto is_role_change = std::mem_fn(&MembershipEvent::is_role_change);
+  if (std::count_if(events.begin(), events.end(), is_role_change) > kMaxRoleEventCount) {
+    events.erase(std::find_if(events.begin(), events.end(), is_role_change));
+  } else if (events.size() > kMaxEventCount) {
+    events.erase(events.begin());
   }
-  record.events.push_back(event);
 }
 
-// Narrows `range` to the versions that every member other than `ignored_node` supports.
-ProtocolRange intersect_protocol_ranges(const MembershipRecord& record, ProtocolRange range,
-                                        std::optional<NodeId> ignored_node) {
-  for (const MemberEntry& member : record.members) {
-    if (get_node(member.id) != ignored_node) {
-      range.minimum = std::max(range.minimum, member.protocol_range.minimum);
-      range.maximum = std::min(range.maximum, member.protocol_range.maximum);
-    }
+void log_operator_event(MembershipRecord& record, MembershipEventType type, NodeId node,
+                        WallTime time) {
+  log_event(record, {.type = type, .time = time, .member = make_member_id(node, 0)});
+}
+
+void update_shared_settings(MembershipRecord& record) {
+  if (record.members.empty()) {
+    return;
   }
-  return range;
+  record.protocol_version = record.members[0].protocol_range.maximum;
+  record.timing = record.members[0].timing;
+  for (const MemberEntry& member : record.members) {
+    record.protocol_version = std::min(record.protocol_version, member.protocol_range.maximum);
+    record.timing = get_highest_timing(record.timing, member.timing);
+  }
 }
 
 void start_epoch(MembershipRecord& record) {
   ++record.epoch;
-  if (!record.members.empty()) {
-    record.protocol_version =
-        intersect_protocol_ranges(record, record.members[0].protocol_range, std::nullopt).maximum;
+  update_shared_settings(record);
+}
+
+// Demotes the members `nodes` in the current epoch, or promotes them if `evidence` has no cause.
+void set_roles(MembershipRecord& record, NodeMask nodes, const DemotionEvidence& evidence,
+               MemberId decider, WallTime time) {
+  for (MemberEntry& member : record.members) {
+    if ((nodes & get_node_bit(get_node(member.id))) == 0) {
+      continue;
+    }
+    const bool was_demoted = member.is_demoted();
+    member.demotion_cause = evidence.cause;
+    if (member.is_demoted() != was_demoted) {
+      member.role_epoch = record.epoch;
+      log_event(record,
+                {.type = was_demoted ? MembershipEventType::promoted : MembershipEventType::demoted,
+                 .time = time,
+                 .member = member.id,
+                 .decider = decider,
+                 .demotion = evidence});
+    }
   }
+}
+
+// Some member must serve, and a drained one serves only while every member is drained.
+NodeMask select_serving_nodes(const MembershipRecord& record) {
+  const NodeMask serving_nodes = record.get_serving_nodes();
+  for (const NodeMask nodes : {serving_nodes & ~record.drained_nodes,
+                               record.get_member_nodes() & ~record.drained_nodes, serving_nodes}) {
+    if (nodes != 0) {
+      return nodes;
+    }
+  }
+  return record.get_member_nodes();
+}
+
+// Follows each change of the members or of drained_nodes, in the epoch of that change.
+void reassign_roles(MembershipRecord& record, MemberId decider, WallTime time) {
+  const NodeMask serving_nodes = select_serving_nodes(record);
+  set_roles(record, serving_nodes, {}, decider, time);
+  set_roles(record, record.drained_nodes & ~serving_nodes, {.cause = DemotionCause::drained},
+            MemberId::none, time);
 }
 
 bool is_recovery_backlog_full(const MembershipRecord& record) {
   const auto backlog = std::count_if(record.departures.begin(), record.departures.end(),
                                      [](const Departure& entry) { return entry.needs_recovery; });
   return static_cast<std::size_t>(backlog) >= kRecoveryBacklogLimit;
-}
-
-bool may_have_leases(const MembershipRecord& record) {
-  return !record.members.empty() ||
-         std::any_of(record.departures.begin(), record.departures.end(),
-                     [](const Departure& entry) { return !entry.is_graceful; });
-}
-
-int get_backoff_level(const MembershipRecord& record, NodeId node) {
-  for (const RejoinBackoff& backoff : record.rejoin_backoffs) {
-    if (backoff.node == node) {
-      return std::min<int>(backoff.level, kMaxBackoffLevel);
-    }
-  }
-  return 0;
-}
-
-void set_backoff_level(MembershipRecord& record, NodeId node, int level) {
-  std::erase_if(record.rejoin_backoffs, [node](const auto& entry) { return entry.node == node; });
-  if (level != 0) {
-    record.rejoin_backoffs.push_back({node, static_cast<std::uint8_t>(level)});
-  }
-}
-
-// A refused connection usually means a crash, so it delays a join only when it repeats.
-int get_next_backoff_level(int level, const EvictionEvidence& evidence) {
-  const int raised_level = evidence.was_established ? 0 : std::min(level + 1, kMaxBackoffLevel);
-  if (evidence.cause == EvictionCause::partition) {
-    return std::max(raised_level, kFirstDelayedLevel);
-  }
-  return evidence.cause == EvictionCause::connection_refused ? raised_level : 0;
 }
 
 void move_to_departures(MembershipRecord& record, MemberId id, bool is_graceful,
@@ -93,16 +110,38 @@ void move_to_departures(MembershipRecord& record, MemberId id, bool is_graceful,
   record.departures.push_back({.member = id,
                                .is_graceful = is_graceful,
                                .needs_recovery = needs_recovery && !member->is_provisional,
-                               .had_recovery_handler = member->has_recovery_handler});
+                               .had_recovery_handler = member->has_recovery_handler,
+                               .lease_period = member->timing.lease_period});
   std::erase_if(record.members, [id](const MemberEntry& entry) { return entry.id == id; });
 }
 
-std::string format_timing(const MembershipTiming& timing) {
-  using Milliseconds = std::chrono::duration<double, std::milli>;
-  return fmt::format("lease_period={} ms, renewal_interval={} ms, suspicion_timeout={} ms",
-                     Milliseconds(timing.lease_period).count(),
-                     Milliseconds(timing.renewal_interval).count(),
-                     Milliseconds(timing.suspicion_timeout).count());
+void remove_evicted_members(MembershipRecord& record, std::span<const Eviction> evictions,
+                            WallTime time) {
+  for (const Eviction& eviction : evictions) {
+    move_to_departures(record, eviction.member, /*is_graceful=*/false, /*needs_recovery=*/true);
+    record_eviction(record, get_node(eviction.member), eviction.evidence, time);
+  }
+}
+
+void log_evictions(MembershipRecord& record, std::span<const Eviction> evictions, MemberId decider,
+                   WallTime time) {
+  for (const Eviction& eviction : evictions) {
+    log_event(record, {.type = MembershipEventType::evicted,
+                       .time = time,
+                       .member = eviction.member,
+                       .decider = decider,
+                       .evidence = eviction.evidence});
+  }
+}
+
+// Shards that move while a node cannot report its locks stay frozen until it does, or is recovered.
+DemotionCause get_join_demotion_cause(const MembershipRecord& record, NodeId node, WallTime time) {
+  if (has_failed_recently(record, node, time)) {
+    return DemotionCause::recent_failure;
+  }
+  return record.needs_recovery() || record.get_demoted_nodes(DemotionCause::unresponsive) != 0
+             ? DemotionCause::pending_takeover
+             : DemotionCause::none;
 }
 
 }  // namespace
@@ -113,19 +152,6 @@ std::optional<std::string> find_join_conflict(const MembershipRecord& record,
     return fmt::format("the cluster ID or the address '{}' is longer than {} bytes",
                        escape_bytes(config.address), kMaxRecordTextSize);
   }
-  if (record.timing != config.timing && may_have_leases(record)) {
-    return fmt::format(
-        "this node has {}, but the cluster has {}; the timing can change only after every member "
-        "has left gracefully",
-        format_timing(config.timing), format_timing(record.timing));
-  }
-  const ProtocolRange range = intersect_protocol_ranges(record, config.protocol_range, config.node);
-  if (range.minimum > range.maximum) {
-    return fmt::format(
-        "this node supports protocol versions {} to {}, none of which every member supports; the "
-        "cluster uses version {}",
-        config.protocol_range.minimum, config.protocol_range.maximum, record.protocol_version);
-  }
   // Each member must still be able to depart in an epoch of its own.
   if (record.epoch + 2 + kMaxNodeCount > kMaxEpoch) {
     return fmt::format("epoch {} is too close to the limit of {}", record.epoch, kMaxEpoch);
@@ -133,22 +159,33 @@ std::optional<std::string> find_join_conflict(const MembershipRecord& record,
   return std::nullopt;
 }
 
-Duration get_rejoin_delay(const MembershipRecord& record, NodeId node) {
-  const int level = get_backoff_level(record, node);
-  if (level < kFirstDelayedLevel || record.members.empty()) {
-    return {};
+NodeMask find_incompatible_nodes(const MembershipRecord& record, ProtocolRange range) {
+  NodeMask nodes = 0;
+  for (const MemberEntry& member : record.members) {
+    if (member.protocol_range.minimum > range.maximum ||
+        member.protocol_range.maximum < range.minimum) {
+      nodes |= get_node_bit(get_node(member.id));
+    }
   }
-  return record.timing.suspicion_timeout * (1 << (level - 1));
+  return nodes;
 }
 
 void add_member(MembershipRecord& record, const MembershipConfig& config,
                 Duration previous_heartbeat_age, WallTime time) {
-  if (const MemberEntry* previous = record.find_member(config.node)) {
-    const Eviction eviction{
-        previous->id, {.cause = EvictionCause::restarted, .heartbeat_age = previous_heartbeat_age}};
-    evict_members(record, {&eviction, 1}, make_member_id(config.node, record.epoch + 2), time);
+  const NodeMask incompatible_nodes = find_incompatible_nodes(record, config.protocol_range);
+  std::vector<Eviction> evictions;
+  for (const MemberEntry& member : record.members) {
+    if (get_node(member.id) == config.node) {
+      evictions.push_back(
+          {member.id,
+           {.cause = EvictionCause::restarted, .heartbeat_age = previous_heartbeat_age}});
+    } else if ((incompatible_nodes & get_node_bit(get_node(member.id))) != 0) {
+      evictions.push_back({member.id, {.cause = EvictionCause::incompatible_version}});
+    }
   }
-  const MemberId id = make_member_id(config.node, record.epoch + 1);
+  remove_evicted_members(record, evictions, time);
+  const MemberId id = make_member_id(config.node, ++record.epoch);
+  log_evictions(record, evictions, id, time);
   const auto position =
       std::find_if(record.members.begin(), record.members.end(),
                    [&](const MemberEntry& entry) { return get_node(entry.id) > config.node; });
@@ -157,39 +194,39 @@ void add_member(MembershipRecord& record, const MembershipConfig& config,
                                    .address = config.address,
                                    .protocol_range = config.protocol_range,
                                    .has_recovery_handler = config.has_recovery_handler,
-                                   .is_provisional = is_recovery_backlog_full(record)});
+                                   .is_provisional = is_recovery_backlog_full(record),
+                                   .timing = config.timing,
+                                   .role_epoch = get_incarnation_number(id)});
   record.cluster_id = config.cluster_id;
-  record.timing = config.timing;
-  start_epoch(record);
+  update_shared_settings(record);
   log_event(record,
             {.type = MembershipEventType::joined, .time = time, .member = id, .decider = id});
+  const NodeMask bit = get_node_bit(config.node);
+  const DemotionCause cause = get_join_demotion_cause(record, config.node, time);
+  if (config.demotes_automatically && cause != DemotionCause::none &&
+      (record.get_serving_nodes() & ~record.drained_nodes & ~bit) != 0) {
+    record_demotion(record, config.node, time);
+    set_roles(record, bit, {.cause = cause}, id, time);
+  }
+  reassign_roles(record, id, time);
 }
 
 void evict_members(MembershipRecord& record, std::span<const Eviction> evictions, MemberId decider,
                    WallTime time) {
-  for (const Eviction& eviction : evictions) {
-    move_to_departures(record, eviction.member, /*is_graceful=*/false, /*needs_recovery=*/true);
-    const NodeId node = get_node(eviction.member);
-    set_backoff_level(record, node,
-                      get_next_backoff_level(get_backoff_level(record, node), eviction.evidence));
-  }
+  remove_evicted_members(record, evictions, time);
   start_epoch(record);
-  for (const Eviction& eviction : evictions) {
-    log_event(record, {.type = MembershipEventType::evicted,
-                       .time = time,
-                       .member = eviction.member,
-                       .decider = decider,
-                       .evidence = eviction.evidence});
-  }
+  log_evictions(record, evictions, decider, time);
+  reassign_roles(record, decider, time);
 }
 
 void remove_leaving_member(MembershipRecord& record, MemberId member, bool needs_recovery,
                            WallTime time) {
   move_to_departures(record, member, /*is_graceful=*/true, needs_recovery);
-  set_backoff_level(record, get_node(member), 0);
+  erase_node_history(record, get_node(member));
   start_epoch(record);
   log_event(record,
             {.type = MembershipEventType::left, .time = time, .member = member, .decider = member});
+  reassign_roles(record, member, time);
 }
 
 void remove_departure(MembershipRecord& record, MemberId member, MemberId finisher,
@@ -210,10 +247,27 @@ void remove_departure(MembershipRecord& record, MemberId member, MemberId finish
     }
   }
   for (MembershipEvent& event : record.events) {
-    if (event.member == member && event.type != MembershipEventType::joined) {
+    if (event.member == member && event.is_departure()) {
       event.phases = phases;
     }
   }
+}
+
+void demote_member(MembershipRecord& record, const Demotion& demotion, MemberId decider,
+                   WallTime time) {
+  const NodeMask bit = get_node_bit(demotion.node);
+  const NodeMask serving_nodes = record.get_serving_nodes();
+  INTERLOCK_CHECK((serving_nodes & bit) != 0 && serving_nodes != bit, "node={} serving_nodes={:#x}",
+                  demotion.node, serving_nodes);
+  start_epoch(record);
+  record_demotion(record, demotion.node, time);
+  set_roles(record, bit, demotion.evidence, decider, time);
+}
+
+void promote_members(MembershipRecord& record, NodeMask nodes, MemberId decider, WallTime time) {
+  start_epoch(record);
+  visit_nodes(nodes, [&](NodeId node) { record_promotion(record, node, time); });
+  set_roles(record, nodes, {}, decider, time);
 }
 
 MemberId evict_node(MembershipRecord& record, NodeId node, WallTime time) {
@@ -226,26 +280,50 @@ MemberId evict_node(MembershipRecord& record, NodeId node, WallTime time) {
   return eviction.member;
 }
 
-bool keep_node_out(MembershipRecord& record, NodeId node, WallTime time) {
-  if ((record.kept_out_nodes & get_node_bit(node)) != 0) {
+bool exclude_node(MembershipRecord& record, NodeId node, WallTime time) {
+  if ((record.excluded_nodes & get_node_bit(node)) != 0) {
     return false;
   }
-  record.kept_out_nodes |= get_node_bit(node);
-  log_event(
-      record,
-      {.type = MembershipEventType::kept_out, .time = time, .member = make_member_id(node, 0)});
+  record.excluded_nodes |= get_node_bit(node);
+  log_operator_event(record, MembershipEventType::excluded, node, time);
   return true;
 }
 
 bool admit_node(MembershipRecord& record, NodeId node, WallTime time) {
-  if ((record.kept_out_nodes & get_node_bit(node)) == 0 && get_backoff_level(record, node) == 0) {
+  if (!end_rejoin_backoff(record, node) && (record.excluded_nodes & get_node_bit(node)) == 0) {
     return false;
   }
-  record.kept_out_nodes &= ~get_node_bit(node);
-  set_backoff_level(record, node, 0);
-  log_event(
-      record,
-      {.type = MembershipEventType::admitted, .time = time, .member = make_member_id(node, 0)});
+  record.excluded_nodes &= ~get_node_bit(node);
+  log_operator_event(record, MembershipEventType::admitted, node, time);
+  return true;
+}
+
+bool drain_node(MembershipRecord& record, NodeId node, WallTime time) {
+  if ((record.drained_nodes & get_node_bit(node)) != 0) {
+    return false;
+  }
+  record.drained_nodes |= get_node_bit(node);
+  if (select_serving_nodes(record) != record.get_serving_nodes()) {
+    start_epoch(record);
+  }
+  log_operator_event(record, MembershipEventType::drained, node, time);
+  reassign_roles(record, MemberId::none, time);
+  return true;
+}
+
+bool undrain_node(MembershipRecord& record, NodeId node, WallTime time) {
+  const NodeMask bit = get_node_bit(node);
+  const bool is_demoted = (record.get_member_nodes() & ~record.get_serving_nodes() & bit) != 0;
+  if (!is_demoted && (record.drained_nodes & bit) == 0) {
+    return false;
+  }
+  record.drained_nodes &= ~bit;
+  if (is_demoted || select_serving_nodes(record) != record.get_serving_nodes()) {
+    start_epoch(record);
+  }
+  log_operator_event(record, MembershipEventType::undrained, node, time);
+  set_roles(record, bit, {}, MemberId::none, time);
+  reassign_roles(record, MemberId::none, time);
   return true;
 }
 

@@ -1,6 +1,6 @@
 // Every change of the membership record, as a function with no I/O. The caller reads the record,
 // applies a change, and stores the result with swap_record; after a mismatch it starts again.
-// Each function keeps a valid record valid, and logs its event.
+// Each function keeps a valid record valid, logs its events, and starts at most one epoch.
 #pragma once
 
 #include <optional>
@@ -15,14 +15,19 @@ struct Eviction {
   EvictionEvidence evidence;
 };
 
+struct Demotion {
+  NodeId node = 0;
+  DemotionEvidence evidence;
+};
+
 // Returns why the node of `config` can never join `record`, or nothing if it can.
 std::optional<std::string> find_join_conflict(const MembershipRecord& record,
                                               const MembershipConfig& config);
-// How long `node` must wait before it joins.
-Duration get_rejoin_delay(const MembershipRecord& record, NodeId node);
+// The members that have no protocol version in common with `range`.
+NodeMask find_incompatible_nodes(const MembershipRecord& record, ProtocolRange range);
 
-// Requires no join conflict. Evicts the node's listed incarnation, if it has one, whose disk
-// heartbeat had the age `previous_heartbeat_age`.
+// Requires no join conflict. Evicts the incompatible members, and the node's listed incarnation, if
+// it has one, whose disk heartbeat had the age `previous_heartbeat_age`.
 void add_member(MembershipRecord& record, const MembershipConfig& config,
                 Duration previous_heartbeat_age, WallTime time);
 // Both require current members, and start one new epoch.
@@ -33,6 +38,11 @@ void remove_leaving_member(MembershipRecord& record, MemberId member, bool needs
 // Does nothing unless `member` is a departure.
 void remove_departure(MembershipRecord& record, MemberId member, MemberId finisher,
                       const DeparturePhases& phases);
+// Requires a serving member other than the last. Starts a new epoch.
+void demote_member(MembershipRecord& record, const Demotion& demotion, MemberId decider,
+                   WallTime time);
+// Requires demoted members that are not drained. Starts a new epoch.
+void promote_members(MembershipRecord& record, NodeMask nodes, MemberId decider, WallTime time);
 
 // The operator's changes. `node` must be below kMaxNodeCount.
 
@@ -40,8 +50,14 @@ void remove_departure(MembershipRecord& record, MemberId member, MemberId finish
 // `node` is not a member and the record is unchanged.
 MemberId evict_node(MembershipRecord& record, NodeId node, WallTime time);
 // Makes later joins of `node` wait. Does not evict it. Returns whether the record changed.
-bool keep_node_out(MembershipRecord& record, NodeId node, WallTime time);
-// Undoes keep_node_out(), and ends the node's rejoin backoff. Returns whether the record changed.
+bool exclude_node(MembershipRecord& record, NodeId node, WallTime time);
+// Undoes exclude_node(), and ends the node's rejoin backoff. Returns whether the record changed.
 bool admit_node(MembershipRecord& record, NodeId node, WallTime time);
+// Keeps `node` and its later incarnations demoted, except while every member is drained. Returns
+// whether the record changed.
+bool drain_node(MembershipRecord& record, NodeId node, WallTime time);
+// Undoes drain_node(), and promotes `node` whatever the cause of its demotion. Returns whether the
+// record changed.
+bool undrain_node(MembershipRecord& record, NodeId node, WallTime time);
 
 }  // namespace interlock

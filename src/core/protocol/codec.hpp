@@ -2,6 +2,13 @@
 //
 // Integers, enumerations, durations and time points are little-endian and fixed-width. An optional
 // is a presence byte, then its value. Strings and vectors start with a LEB128 element count.
+//
+// A later version may append fields to two kinds of aggregate:
+//   - A message, which has a `kType`. Its frame gives its size, and decode() ignores the excess.
+//   - One whose last field is `UnknownFields unknown_fields`. It starts with its LEB128 size, and
+//     the excess is kept in that field.
+// The version that appends a field declares `kRequiredFieldCount`, the number of the original
+// fields. The decoder then leaves the others at their defaults if the input ends before them.
 #pragma once
 
 #include <algorithm>
@@ -16,6 +23,8 @@
 #include <string_view>
 #include <type_traits>
 #include <vector>
+
+#include "protocol/unknown_fields.hpp"
 
 namespace interlock {
 
@@ -39,6 +48,22 @@ concept Scalar = std::is_arithmetic_v<Type> || std::is_enum_v<Type> ||
     kIsInstance<Type, std::chrono::duration> || kIsInstance<Type, std::chrono::time_point>;
 template <typename Type>
 concept Text = std::is_same_v<Type, std::string> || std::is_same_v<Type, std::string_view>;
+template <typename Type>
+concept Message = requires {
+  Type::kType;
+};
+template <typename Type>
+concept Extensible = std::is_same_v<decltype(Type::unknown_fields), UnknownFields>;
+template <typename Type>
+concept Extended = requires {
+  Type::kRequiredFieldCount;
+};
+
+struct SizeCounter {
+  std::size_t size = 0;
+
+  void operator()(const void* /*bytes*/, std::size_t piece_size) { size += piece_size; }
+};
 
 }  // namespace codec_detail
 
@@ -69,7 +94,16 @@ inline void encode_value(const Type& value, Sink&& sink) {
     for (const auto& element : value) {
       encode_value(element, sink);
     }
+  } else if constexpr (std::is_same_v<Type, UnknownFields>) {
+    sink(value.bytes.data(), value.bytes.size());
   } else {
+    if constexpr (codec_detail::Extensible<Type>) {
+      using LastField = boost::pfr::tuple_element_t<boost::pfr::tuple_size_v<Type> - 1, Type>;
+      static_assert(std::is_same_v<LastField, UnknownFields>, "unknown_fields must be last");
+      codec_detail::SizeCounter counter;
+      boost::pfr::for_each_field(value, [&](const auto& field) { encode_value(field, counter); });
+      encode_count(counter.size);
+    }
     boost::pfr::for_each_field(value, [&sink](const auto& field) { encode_value(field, sink); });
   }
 }
@@ -111,12 +145,28 @@ class Decoder {
       for (std::size_t count = read_count(); count != 0; --count) {
         read(value.emplace_back());
       }
+    } else if constexpr (std::is_same_v<Type, UnknownFields>) {
+      value.bytes = take_bytes(bytes_.size());
+    } else if constexpr (codec_detail::Extensible<Type>) {
+      Decoder(take_bytes(read_count())).read_fields(value);
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
+      read_fields(value);
     }
   }
 
  private:
+  template <typename Type>
+  void read_fields(Type& value) {
+    boost::pfr::for_each_field(value, [this](auto& field, [[maybe_unused]] std::size_t index) {
+      if constexpr (codec_detail::Extended<Type>) {
+        if (index >= Type::kRequiredFieldCount && is_exhausted()) {
+          return;
+        }
+      }
+      this->read(field);
+    });
+  }
+
   std::string_view take_bytes(std::size_t size) {
     if (size > bytes_.size()) [[unlikely]] {
       throw ProtocolError("a field extends past the end of its message");
@@ -149,13 +199,13 @@ class Decoder {
   std::string_view bytes_;
 };
 
-// Throws ProtocolError unless `bytes` is exactly one Type.
+// Throws ProtocolError unless `bytes` is exactly one Type, or a message with appended fields.
 template <typename Type>
 Type decode(std::string_view bytes) {
   Decoder decoder(bytes);
   Type value{};
   decoder.read(value);
-  if (!decoder.is_exhausted()) [[unlikely]] {
+  if (!codec_detail::Message<Type> && !decoder.is_exhausted()) [[unlikely]] {
     throw ProtocolError("a message has bytes after its last field");
   }
   return value;

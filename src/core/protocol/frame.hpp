@@ -10,8 +10,8 @@
 
 namespace interlock {
 
-inline constexpr std::uint32_t kMinProtocolVersion = 1;
-inline constexpr std::uint32_t kMaxProtocolVersion = 1;
+inline constexpr std::uint32_t kMinProtocolVersion = 2;
+inline constexpr std::uint32_t kMaxProtocolVersion = 2;
 
 inline constexpr std::size_t kMessageHeaderSize = 4;
 inline constexpr std::size_t kMaxPayloadSize = 256 * 1024;
@@ -22,6 +22,10 @@ using MessageType = std::uint8_t;
 
 inline constexpr MessageType kFirstMembershipMessageType = 64;
 inline constexpr MessageType kFirstDeadlockMessageType = 96;
+
+constexpr bool is_membership_message(MessageType type) {
+  return type >= kFirstMembershipMessageType && type < kFirstDeadlockMessageType;
+}
 
 // Returns the size, header included, of the message that starts `bytes`. Needs a whole header.
 inline std::size_t get_message_size(std::string_view bytes) {

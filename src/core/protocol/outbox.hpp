@@ -13,6 +13,23 @@
 
 namespace interlock {
 
+// Appends the frame of `message` to `bytes`.
+template <typename Message>
+inline void append_message(ByteQueue& bytes, const Message& message) {
+  std::size_t payload_size = 0;
+  encode_value(message, [&payload_size](const void*, std::size_t size) { payload_size += size; });
+  INTERLOCK_CHECK(payload_size <= kMaxPayloadSize, "message_type={} payload_size={}",
+                  Message::kType, payload_size);
+  char* cursor = bytes.reserve(kMessageHeaderSize + payload_size);
+  bytes.commit(kMessageHeaderSize + payload_size);
+  const auto append = [&cursor](const void* data, std::size_t size) {
+    std::memcpy(cursor, data, size);
+    cursor += size;
+  };
+  encode_value(static_cast<std::uint32_t>(payload_size << 8 | Message::kType), append);
+  encode_value(message, append);
+}
+
 // A node's buffer belongs to its current incarnation. Messages to the local node take the same
 // path, and the engine delivers them before it returns, so no handler is ever re-entered.
 class Outbox {
@@ -21,18 +38,27 @@ class Outbox {
 
   template <typename Message>
   void send(NodeId node, const Message& message) {
-    std::size_t payload_size = 0;
-    encode_value(message, [&payload_size](const void*, std::size_t size) { payload_size += size; });
-    INTERLOCK_CHECK(payload_size <= kMaxPayloadSize, "message_type={} payload_size={}",
-                    Message::kType, payload_size);
-    char* cursor = extend_buffer(node, kMessageHeaderSize + payload_size);
-    const auto append = [&cursor](const void* data, std::size_t size) {
-      std::memcpy(cursor, data, size);
-      cursor += size;
-    };
-    encode_value(static_cast<std::uint32_t>(payload_size << 8 | Message::kType), append);
-    encode_value(message, append);
+    append_message(buffers_[node].bytes, message);
+    pending_nodes_ |= get_node_bit(node);
     sent_message_count_ += node != local_node_ ? 1 : 0;
+    if constexpr (!is_membership_message(Message::kType)) {
+      addressed_nodes_ |= get_node_bit(node);
+    }
+  }
+
+  // Sends `frames`, which are whole lock messages from append_message().
+  void send_bytes(NodeId node, std::string_view frames) {
+    if (frames.empty()) {
+      return;
+    }
+    ByteQueue& bytes = buffers_[node].bytes;
+    std::memcpy(bytes.reserve(frames.size()), frames.data(), frames.size());
+    bytes.commit(frames.size());
+    pending_nodes_ |= get_node_bit(node);
+    addressed_nodes_ |= get_node_bit(node);
+    for (; node != local_node_ && !frames.empty(); take_frame(frames)) {
+      ++sent_message_count_;
+    }
   }
 
   // Like send(), but does not make `node` pending. The message goes with the next one that does.
@@ -72,6 +98,12 @@ class Outbox {
     buffers_[node].bytes.clear();
   }
 
+  // The other nodes to which a lock or deadlock message was sent since the last take.
+  NodeMask get_addressed_nodes() const { return addressed_nodes_ & ~get_node_bit(local_node_); }
+  NodeMask take_addressed_nodes() {
+    return std::exchange(addressed_nodes_, 0) & ~get_node_bit(local_node_);
+  }
+
   std::uint64_t get_take_count(NodeId node) const { return buffers_[node].take_count; }
   std::uint64_t get_sent_message_count() const { return sent_message_count_; }
 
@@ -80,14 +112,6 @@ class Outbox {
     ByteQueue bytes;
     std::uint64_t take_count = 0;
   };
-
-  char* extend_buffer(NodeId node, std::size_t size) {
-    ByteQueue& bytes = buffers_[node].bytes;
-    char* const space = bytes.reserve(size);
-    bytes.commit(size);
-    pending_nodes_ |= get_node_bit(node);
-    return space;
-  }
 
   void reset_state(NodeId node) {
     pending_nodes_ &= ~get_node_bit(node);
@@ -100,6 +124,7 @@ class Outbox {
   NodeMask pending_nodes_ = 0;
   NodeMask held_nodes_ = 0;
   NodeMask aged_nodes_ = 0;
+  NodeMask addressed_nodes_ = 0;
   NodeId local_node_ = 0;
   std::uint64_t sent_message_count_ = 0;
 };

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/member_id.hpp"
+#include "base/time.hpp"
+#include "protocol/unknown_fields.hpp"
 
 namespace interlock {
 
@@ -15,11 +17,13 @@ struct Departure {
   bool is_graceful = false;           // It left by itself, and stopped handing over grants first.
   bool needs_recovery = false;        // It may have left writes unfinished.
   bool had_recovery_handler = false;  // Only a member with a handler may recover it.
+  Duration lease_period{};
+  UnknownFields unknown_fields;
 };
 
 struct View {
-  // Rises with each change of `members` or `demoted_nodes`. `departures` also shrinks within an
-  // epoch. A node may skip epochs.
+  // Rises by one with each change of `members` or `demoted_nodes`. `departures` also shrinks
+  // within an epoch. A node may skip epochs.
   std::uint32_t epoch = 0;
   // The highest that every member supports. No message type of a later version may be sent.
   std::uint32_t protocol_version = 0;
@@ -33,6 +37,8 @@ struct View {
   // The epoch in which each member last joined, was demoted or was promoted. It reveals a demotion
   // and a promotion in epochs that this node has skipped.
   std::array<std::uint32_t, kMaxNodeCount> role_epochs{};
+  // The random number with which each member joined.
+  std::array<std::uint64_t, kMaxNodeCount> join_tokens{};
 
   NodeMask get_serving_nodes() const { return nodes & ~demoted_nodes; }
   bool is_demoted(NodeId node) const { return (demoted_nodes & get_node_bit(node)) != 0; }

@@ -1,5 +1,6 @@
 // The operator protocol: one query and its report per connection. See docs/operator-protocol.md.
-// The order of the fields below is part of the format.
+// The order of the fields below is part of the format. A later version may append fields to each
+// query and report, and to each aggregate that has `unknown_fields`; see protocol/codec.hpp.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +14,7 @@
 
 namespace interlock::admin {
 
-inline constexpr std::uint32_t kOperatorProtocolVersion = 1;
+inline constexpr std::uint32_t kOperatorProtocolVersion = 2;
 // The most locks, resources or cycle participants in one list of one node's report.
 inline constexpr std::uint32_t kMaxEntryCount = 20'000;
 // The most names, and the most transactions, in a HoldersQuery.
@@ -42,6 +43,7 @@ struct LockEntry {
   std::uint64_t sequence = 0;  // Orders queued requests; 0 if not queued.
   Duration hold_age{};
   Duration wait_age{};
+  UnknownFields unknown_fields;
 };
 
 struct NamedCount {
@@ -90,6 +92,7 @@ struct ResourceActivity {
   double requests_per_s = 0;  // Estimated from samples.
   std::uint64_t waiting_count = 0;
   Duration max_wait_age{};
+  UnknownFields unknown_fields;
 };
 
 struct ActivityQuery {
@@ -126,12 +129,14 @@ struct WaitsQuery {
 struct ContendedName {
   std::string name;
   std::uint8_t blocking_modes = 0;  // A ModeMask of the modes that conflict with some waiter.
+  UnknownFields unknown_fields;
 };
 
 struct HolderCount {
   std::string name;
   Mode mode = Mode::NL;
   std::uint64_t count = 0;
+  UnknownFields unknown_fields;
 };
 
 struct HolderList {

@@ -5,6 +5,8 @@
 #include <array>
 #include <cmath>
 
+#include "membership/event_text.hpp"
+
 namespace interlock::admin {
 namespace {
 
@@ -64,25 +66,47 @@ class MetricsWriter {
   std::string_view name_;
 };
 
+void write_peer_metric(MetricsWriter& writer, const NodeReport& report, std::string_view name,
+                       std::string_view help, Duration MemberHealth::*field) {
+  writer.begin_family(name, help);
+  for (const MemberHealth& health : report.member_health) {
+    if (health.member != report.self) {
+      writer.add_sample(fmt::format("{{peer=\"{}\"}}", get_node(health.member)),
+                        count_seconds(health.*field));
+    }
+  }
+}
+
 void write_membership(MetricsWriter& writer, const NodeReport& report) {
   const MembershipRecord& record = report.record;
   writer.add_metric("member", "Whether this node is a member.", report.is_member());
   writer.add_metric("incarnation", "The epoch in which this node joined.",
                     get_incarnation_number(report.self));
-  writer.add_metric("epoch", "Rises with each change of the members.", record.epoch);
+  writer.add_metric("epoch", "Rises with each change of the members or their roles.", record.epoch);
   writer.add_metric("members", "Members of the cluster.", record.members.size());
+  writer.begin_family("demoted", "Whether this node is demoted for each cause.");
+  for (const DemotionCause cause :
+       {DemotionCause::unresponsive, DemotionCause::slow, DemotionCause::recent_failure,
+        DemotionCause::drained, DemotionCause::pending_takeover}) {
+    const NodeMask nodes = report.is_member() ? record.get_demoted_nodes(cause) : 0;
+    writer.add_sample(fmt::format("{{cause=\"{}\"}}", get_demotion_cause_name(cause)),
+                      (nodes & get_node_bit(get_node(report.self))) != 0);
+  }
+  writer.add_metric("demoted_members", "Members that master no resource.",
+                    record.members.size() - std::popcount(record.get_serving_nodes()));
   writer.add_metric("lease_valid", "Whether this node may deliver grants.", report.has_lease());
   writer.add_metric("unrecovered_departures", "Former members whose locks are still in force.",
                     record.departures.size());
   writer.add_metric("rebuild_age_seconds", "Age of the rebuild in progress, or 0.",
                     count_seconds(report.rebuild_age));
-  writer.begin_family("peer_silence_seconds", "Time since the last message from each member.");
-  for (const MemberHealth& health : report.member_health) {
-    if (health.member != report.self) {
-      writer.add_sample(fmt::format("{{peer=\"{}\"}}", get_node(health.member)),
-                        count_seconds(health.peer_silence));
-    }
-  }
+  write_peer_metric(writer, report, "peer_silence_seconds",
+                    "Time since the last message from each member.", &MemberHealth::peer_silence);
+  write_peer_metric(writer, report, "peer_response_seconds",
+                    "Recent mean time that each member takes to answer a ping.",
+                    &MemberHealth::response_time);
+  write_peer_metric(writer, report, "peer_demotion_threshold_seconds",
+                    "Time after which the answer of each member is overdue.",
+                    &MemberHealth::demotion_threshold);
 }
 
 void write_locking(MetricsWriter& writer, const NodeReport& report) {

@@ -6,17 +6,6 @@
 namespace interlock::admin {
 namespace {
 
-MembershipRecord copy_without_events(const MembershipRecord& record) {
-  return {.cluster_id = record.cluster_id,
-          .epoch = record.epoch,
-          .protocol_version = record.protocol_version,
-          .timing = record.timing,
-          .members = record.members,
-          .departures = record.departures,
-          .kept_out_nodes = record.kept_out_nodes,
-          .rejoin_backoffs = record.rejoin_backoffs};
-}
-
 void read_membership(const Engine& engine, NodeReport& report) {
   const MonotonicTime now = posix::read_boot_clock();
   const MembershipAgent& membership = engine.get_membership();
@@ -26,7 +15,7 @@ void read_membership(const Engine& engine, NodeReport& report) {
   report.state_reason = report.is_member() ? "" : membership.get_state_reason();
   report.remaining_lease = std::max(membership.get_lease_expiry() - now, Duration::zero());
   report.record_revision = membership.get_record_revision();
-  report.record = copy_without_events(membership.get_record());
+  report.record = membership.get_record().copy_without_events();
   report.member_health = membership.get_member_health(now);
   const RebuildProgress progress = engine.get_rebuild_progress();
   report.rebuild_phase = progress.phase;

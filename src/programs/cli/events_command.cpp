@@ -1,4 +1,4 @@
-// `interlock events`: the joins, leaves and evictions that the shared disk records.
+// `interlock events`: the joins, leaves, evictions and demotions that the shared disk records.
 #include <fmt/core.h>
 
 #include "cli/operator_support.hpp"
@@ -25,6 +25,15 @@ Json make_evidence_json(const EvictionEvidence& evidence) {
           {"was_established", evidence.was_established}};
 }
 
+Json make_evidence_json(const DemotionEvidence& evidence) {
+  if (evidence.reporting_nodes == 0) {
+    return nullptr;
+  }
+  return {{"response_time_ms", make_duration_json(evidence.response_time)},
+          {"threshold_ms", make_duration_json(evidence.threshold)},
+          {"reporting_nodes", list_nodes(evidence.reporting_nodes)}};
+}
+
 Json make_event_json(const MembershipEvent& event) {
   Json object{{"time", format_time(event.time)},
               {"type", get_membership_event_type_name(event.type)},
@@ -33,9 +42,14 @@ Json make_event_json(const MembershipEvent& event) {
               {"epoch", event.epoch},
               {"members", list_nodes(event.nodes)},
               {"description", describe_membership_event(event)}};
-  if (event.type == MembershipEventType::evicted) {
-    object["cause"] = get_eviction_cause_name(event.evidence.cause);
+  if (event.type == MembershipEventType::evicted || event.is_role_change()) {
     object["decider"] = event.decider != MemberId::none ? Json(get_node(event.decider)) : Json();
+  }
+  if (event.type == MembershipEventType::demoted) {
+    object["cause"] = get_demotion_cause_name(event.demotion.cause);
+    object["evidence"] = make_evidence_json(event.demotion);
+  } else if (event.type == MembershipEventType::evicted) {
+    object["cause"] = get_eviction_cause_name(event.evidence.cause);
     object["evidence"] = make_evidence_json(event.evidence);
   }
   if (const DeparturePhases& phases = event.phases; phases.until_finished != Duration::zero()) {
@@ -83,9 +97,9 @@ CommandRunner define_events_command(CLI::App& command) {
   return runner;
 }
 
-const CommandRegistration kRegistration("events",
-                                        "Show joins, leaves, and the cause of each eviction",
-                                        define_events_command);
+const CommandRegistration kRegistration(
+    "events", "Show joins, leaves, and the cause of each eviction and demotion",
+    define_events_command);
 
 }  // namespace
 }  // namespace interlock::cli

@@ -10,7 +10,7 @@ namespace {
 using namespace admin;
 
 struct EvictOptions : RecordChangeOptions {
-  bool keeps_out = false;
+  bool excludes = false;
 };
 
 std::string format_eviction(const Json& report) {
@@ -32,8 +32,7 @@ int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
   const Result<MembershipRecord> record =
       change_node(disk, config, node, [&](MembershipRecord& current, WallTime time) {
         member = evict_node(current, node, time);
-        return (options.keeps_out && keep_node_out(current, node, time)) ||
-               member != MemberId::none;
+        return (options.excludes && exclude_node(current, node, time)) || member != MemberId::none;
       });
   if (!record.is_ok()) {
     return report_status(record.get_status());
@@ -45,21 +44,21 @@ int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
                                         "members fence it before they release its locks",
                                         node, status.get_message())});
   }
-  const bool is_kept_out = (record->kept_out_nodes & get_node_bit(node)) != 0;
+  const bool is_excluded = (record->excluded_nodes & get_node_bit(node)) != 0;
   print_report(options,
                {{"node", node},
                 {"is_evicted", is_evicted},
                 {"incarnation", is_evicted ? Json(get_incarnation_number(member)) : Json()},
-                {"is_kept_out", is_kept_out},
+                {"is_kept_out", is_excluded},
                 {"epoch", record->epoch}},
                format_eviction);
-  return is_evicted || options.keeps_out ? kExitSuccess : kExitFailure;
+  return is_evicted || options.excludes ? kExitSuccess : kExitFailure;
 }
 
 CommandRunner define_evict_command(CLI::App& command) {
   auto options = std::make_shared<EvictOptions>();
   add_node_option(command, "node", options->node, "The node, all of whose locks end")->required();
-  command.add_flag("--keep-out", options->keeps_out, "Refuse its joins until `interlock admit`");
+  command.add_flag("--keep-out", options->excludes, "Refuse its joins until `interlock admit`");
   return define_operator_command(command, *options, [options](ClusterClient& client) {
     return run_eviction(*options, client.get_config());
   });

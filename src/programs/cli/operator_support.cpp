@@ -107,7 +107,7 @@ Result<MembershipRecord> change_node(
     const std::function<bool(MembershipRecord&, WallTime)>& change) {
   bool is_known = false;
   Result<MembershipRecord> result = disk.update_record([&](MembershipRecord& record) {
-    NodeMask recorded_nodes = record.get_member_nodes() | record.kept_out_nodes;
+    NodeMask recorded_nodes = record.get_member_nodes() | record.excluded_nodes;
     for (const MembershipEvent& event : record.events) {
       recorded_nodes |= get_node_bit(get_node(event.member));
     }

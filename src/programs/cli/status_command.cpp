@@ -4,6 +4,7 @@
 #include "admin/client/diagnosis.hpp"
 #include "base/text.hpp"
 #include "cli/operator_support.hpp"
+#include "membership/event_text.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -14,6 +15,7 @@ constexpr auto kNodeColumns = std::to_array<Column>({
     {"NODE", "node"},
     {"ADDRESS", "address"},
     {"STATE", "state"},
+    {"DEMOTED", "demotion_cause"},
     {"INCARNATION", "incarnation"},
     {"LEASE", "lease"},
     {"REBUILD", "rebuild_phase"},
@@ -50,9 +52,12 @@ Json make_node_report_json(const NodeReport& report) {
   }
   for (const MemberHealth& health : report.member_health) {
     if (health.member != report.self) {
-      node["peers"].push_back({{"node", get_node(health.member)},
-                               {"silence_ms", make_duration_json(health.peer_silence)},
-                               {"heartbeat_age_ms", make_duration_json(health.heartbeat_age)}});
+      node["peers"].push_back(
+          {{"node", get_node(health.member)},
+           {"silence_ms", make_duration_json(health.peer_silence)},
+           {"heartbeat_age_ms", make_duration_json(health.heartbeat_age)},
+           {"response_time_ms", make_duration_json(health.response_time)},
+           {"demotion_threshold_ms", make_duration_json(health.demotion_threshold)}});
     }
   }
   return node;
@@ -62,10 +67,14 @@ Json make_nodes_json(const Survey& survey) {
   Json nodes = Json::array();
   for (const auto& [id, known] : survey.nodes) {
     const MemberEntry* member = survey.newest.record.find_member(id);
+    const bool is_demoted = member != nullptr && member->is_demoted();
     Json node{{"node", id},
               {"address", format_address(known.address)},
               {"is_configured", known.is_configured},
               {"is_member", member != nullptr},
+              {"is_demoted", is_demoted},
+              {"demotion_cause",
+               is_demoted ? Json(get_demotion_cause_name(member->demotion_cause)) : Json()},
               {"incarnation", member ? Json(get_incarnation_number(member->id)) : Json()},
               {"state", member ? "unreachable" : "down"}};
     if (known.report) {
@@ -110,7 +119,9 @@ Json make_status_json(const ClusterConfig& config, const Survey& survey) {
        {"epoch", has_record ? Json(record.epoch) : Json()},
        {"protocol_version", has_record ? Json(record.protocol_version) : Json()},
        {"members", list_nodes(record.get_member_nodes())},
-       {"kept_out_nodes", list_nodes(record.kept_out_nodes)},
+       {"kept_out_nodes", list_nodes(record.excluded_nodes)},
+       {"demoted_nodes", list_nodes(record.get_member_nodes() & ~record.get_serving_nodes())},
+       {"drained_nodes", list_nodes(record.drained_nodes)},
        {"departures", make_departures_json(record)},
        {"disk",
         {{"address", format_address(config.disk.address)}, {"is_available", survey.disk.is_ok()}}},

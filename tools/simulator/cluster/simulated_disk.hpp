@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "membership/memory_control_disk.hpp"
+#include "membership/testing/memory_control_disk.hpp"
 #include "simulator/cluster/random.hpp"
 #include "simulator/cluster/scheduler.hpp"
 

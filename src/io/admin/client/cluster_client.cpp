@@ -24,6 +24,11 @@ void ClusterClient::survey_cluster(NodeMask selected_nodes) {
   });
 }
 
+void ClusterClient::select_members(const MembershipRecord& record) {
+  survey_ = {.newest = {.record = record}};
+  add_recorded_members();
+}
+
 std::map<NodeId, std::string> ClusterClient::send_query(QueryType type, const std::string& query,
                                                         NodeMask nodes) {
   std::vector<NodeId> targets;

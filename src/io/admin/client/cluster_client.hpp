@@ -41,6 +41,8 @@ class ClusterClient {
   // Asks the disk and the configured nodes in parallel, and then the other members that any of
   // them names. Only nodes in `selected_nodes` remain in the survey.
   void survey_cluster(NodeMask selected_nodes = kAllNodes);
+  // Starts a survey of the members of `record`, without asking them or the disk.
+  void select_members(const MembershipRecord& record);
 
   // Asks the surveyed nodes that have answered so far, in parallel, and records each new failure
   // in the survey. So a node that is down costs one timeout, however many queries follow.

@@ -5,6 +5,7 @@
 #include "admin/client/formatting.hpp"
 #include "base/text.hpp"
 #include "membership/event_text.hpp"
+#include "membership/node_history.hpp"
 
 namespace interlock::admin {
 namespace {
@@ -26,6 +27,7 @@ class Diagnoser {
     check_nodes();
     check_links();
     check_leases();
+    check_demotions();
     check_rebuild();
     check_departures();
     check_limits();
@@ -123,13 +125,12 @@ class Diagnoser {
       return "";
     }
     std::string text = " and is not a member";
-    if ((record_.kept_out_nodes & get_node_bit(node)) != 0) {
+    if ((record_.excluded_nodes & get_node_bit(node)) != 0) {
       return text + "; an operator keeps it out until `interlock admit`";
     }
     const auto& events = (survey_.disk.is_ok() ? survey_.disk->record : record_).events;
     const auto last = std::find_if(events.rbegin(), events.rend(), [node](const auto& event) {
-      return get_node(event.member) == node && (event.type == MembershipEventType::evicted ||
-                                                event.type == MembershipEventType::left);
+      return get_node(event.member) == node && event.is_departure();
     });
     if (last != events.rend()) {
       text += fmt::format(": {} at {}", get_membership_event_type_name(last->type),
@@ -172,6 +173,29 @@ class Diagnoser {
                               "renewal reaches the disk",
                               format_nodes(lapsed_nodes)));
     }
+  }
+
+  void check_demotions() {
+    for (const MemberEntry& member : record_.members) {
+      if (member.is_demoted()) {
+        const NodeId node = get_node(member.id);
+        diagnosis_.warnings.push_back(
+            {"demoted", get_node_bit(node),
+             fmt::format("node {} is demoted (cause={}): it keeps its locks, but masters no "
+                         "resource until {}",
+                         node, get_demotion_cause_name(member.demotion_cause),
+                         describe_promotion(node))});
+      }
+    }
+  }
+
+  std::string describe_promotion(NodeId node) const {
+    if ((record_.drained_nodes & get_node_bit(node)) != 0) {
+      return fmt::format("`interlock undrain {}`", node);
+    }
+    return fmt::format("it has been healthy for {}{}",
+                       format_duration(get_promotion_delay(record_, node)),
+                       record_.needs_recovery() ? " and every recovery is complete" : "");
   }
 
   // The member in the earliest phase is the one for which the others wait.

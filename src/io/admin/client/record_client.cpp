@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "membership/event_text.hpp"
+#include "membership/record_changes.hpp"
 #include "protocol/codec.hpp"
 
 namespace interlock::admin {
@@ -42,6 +44,13 @@ Result<MembershipRecord> RecordClient::update_record(
     }
     if (stored->revision == 0) {
       return make_error("it has no membership record, because no node has ever joined");
+    }
+    // They could not read the record that this version writes.
+    if (const NodeMask nodes = find_incompatible_nodes(stored->record, {})) {
+      return make_error(fmt::format(
+          "the members {} use the incompatible protocol version {}; use the `interlock` command of "
+          "their version",
+          format_node_list(nodes), stored->record.protocol_version));
     }
     if (!change(stored->record)) {
       return stored->record;

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "membership/event_text.hpp"
-#include "membership/test_cluster.hpp"
+#include "membership/testing/test_cluster.hpp"
 
 namespace interlock {
 

@@ -8,7 +8,7 @@
 #include <random>
 
 #include "membership/membership.hpp"
-#include "membership/memory_control_disk.hpp"
+#include "membership/testing/memory_control_disk.hpp"
 
 namespace interlock {
 
@@ -51,12 +51,13 @@ class TestCluster {
     double disk_failure_probability = 0;  // A lost or `unavailable` reply; half of them execute.
     bool rejoins_after_fence = false;
     bool finishes_departures = true;
+    bool demotes_automatically = false;
   };
 
   explicit TestCluster(std::uint64_t seed) : random_(seed) {}
 
   MembershipConfig make_config(NodeId node);
-  TestProcess& start_process(const MembershipConfig& config);
+  TestProcess& start_process(MembershipConfig config);
   void start_nodes(NodeMask nodes);
   void kill_nodes(NodeMask nodes);
   void set_paused(NodeMask nodes, bool is_paused);
@@ -85,6 +86,7 @@ class TestCluster {
   Options options;
   MemoryControlDisk disk;
   NodeMask nodes_without_disk = 0;
+  std::array<Duration, kMaxNodeCount> disk_delays{};  // Added for each node, each way.
   int member_swap_count = 0;
   std::vector<std::string> violations;
 

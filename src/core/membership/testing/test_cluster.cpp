@@ -1,4 +1,4 @@
-#include "membership/test_cluster.hpp"
+#include "membership/testing/test_cluster.hpp"
 
 #include <fmt/core.h>
 
@@ -12,15 +12,18 @@ MembershipConfig TestCluster::make_config(NodeId node) {
   return {.cluster_id = "test",
           .node = node,
           .address = fmt::format("host-{}:7000", node),
+          .demotes_automatically = options.demotes_automatically,
           .wall_clock_offset = draw_duration(1s),
           .random_seed = random_()};
 }
 
-TestProcess& TestCluster::start_process(const MembershipConfig& config) {
+TestProcess& TestCluster::start_process(MembershipConfig config) {
+  const Duration clock_offset = draw_duration(1000s);
+  config.wall_clock_offset -= clock_offset;
   TestProcess& process = *processes_.emplace_back(std::make_unique<TestProcess>(config));
   newest_processes_[config.node] = &process;
   process.clock_rate += options.max_clock_drift * (static_cast<double>(draw_below(3)) - 1);
-  process.clock_offset = draw_duration(1000s);
+  process.clock_offset = clock_offset;
   schedule_timer(process, get_local_time(process));
   return process;
 }
@@ -207,7 +210,8 @@ void TestCluster::schedule_timer(TestProcess& process, MonotonicTime now) {
 void TestCluster::send_to_disk(TestProcess& process, const ControlRequest& request) {
   member_swap_count += request.operation == ControlOperation::swap_record &&
                        get_incarnation_number(request.issuer) != 0;
-  schedule(draw_duration(options.max_disk_delay), [this, &process, request] {
+  const Duration delay = disk_delays[process.config.node];
+  schedule(delay + draw_duration(options.max_disk_delay), [this, &process, request, delay] {
     ControlReply reply{.id = request.id, .outcome = ControlOutcome::unavailable};
     const bool is_reachable = (nodes_without_disk & get_node_bit(process.config.node)) == 0;
     if (is_reachable &&
@@ -221,7 +225,7 @@ void TestCluster::send_to_disk(TestProcess& process, const ControlRequest& reque
         return;
       }
     }
-    schedule(draw_duration(options.max_disk_delay), [this, &process, reply] {
+    schedule(delay + draw_duration(options.max_disk_delay), [this, &process, reply] {
       deliver_input(process, [&process, reply](MonotonicTime now) {
         process.agent.receive_control_reply(now, reply);
       });

@@ -1,0 +1,132 @@
+#include "membership/demotion_policy.hpp"
+
+#include <algorithm>
+
+#include "membership/node_history.hpp"
+
+namespace interlock {
+namespace {
+
+constexpr auto kLate = &ResponseReportMessage::late_nodes;
+constexpr auto kSlow = &ResponseReportMessage::slow_nodes;
+
+// Each demotion adds load to the serving members, so an overload must not demote one after another.
+constexpr std::size_t kMembersPerDemotion = 4;
+// The epochs above this one are left for joins and departures.
+constexpr std::uint32_t kLastDemotionEpoch = kMaxEpoch - kMaxEpoch / 16;
+
+bool permits_demotion(const MembershipRecord& record) {
+  const std::size_t demoted_count =
+      std::popcount(record.get_demoted_nodes(DemotionCause::unresponsive) |
+                    record.get_demoted_nodes(DemotionCause::slow));
+  return demoted_count < std::max<std::size_t>(1, record.members.size() / kMembersPerDemotion) &&
+         record.epoch < kLastDemotionEpoch;
+}
+
+}  // namespace
+
+void DemotionPolicy::install_view(MonotonicTime now, const View& previous_view) {
+  visit_nodes(view_.nodes, [&](NodeId node) {
+    if (view_.members[node] != previous_view.members[node]) {
+      reports_[node] = {};
+    }
+    if (view_.role_epochs[node] != previous_view.role_epochs[node]) {
+      healthy_since_times_[node] = now;
+    }
+  });
+}
+
+void DemotionPolicy::receive_report(MonotonicTime now, NodeId reporter,
+                                    const ResponseReportMessage& report) {
+  // A ping of a slow peer causes a report too, so the members must not confirm every report.
+  const NodeMask new_nodes = report.late_nodes & ~reports_[reporter].late_nodes;
+  responses_.send_pings(now, new_nodes & ~view_.demoted_nodes & ~responses_.get_slow_nodes());
+  reports_[reporter] = report;
+}
+
+void DemotionPolicy::update_reports(MonotonicTime now) {
+  ResponseReportMessage& report = reports_[config_.node];
+  const NodeMask late_nodes = responses_.get_late_nodes();
+  const NodeMask slow_nodes = responses_.get_slow_nodes();
+  if (report.late_nodes != late_nodes || report.slow_nodes != slow_nodes ||
+      (report.epoch != view_.epoch && (late_nodes | slow_nodes) != 0)) {
+    report = {view_.epoch, late_nodes, slow_nodes};
+    outbox_.broadcast(view_.nodes & ~get_node_bit(config_.node), report);
+  }
+  visit_nodes(view_.demoted_nodes, [&](NodeId node) {
+    const bool is_overdue = (responses_.get_overdue_nodes() & get_node_bit(node)) != 0;
+    if ((is_overdue && has_majority(node, kLate)) || !heartbeats_.get_slot(node).is_established) {
+      healthy_since_times_[node] = now;
+    }
+  });
+}
+
+std::optional<Demotion> DemotionPolicy::decide_demotion(const MembershipRecord& record) const {
+  if (view_.is_demoted(config_.node) || !permits_demotion(record) || is_takeover_pending(record)) {
+    return std::nullopt;
+  }
+  const std::optional<Demotion> demotion =
+      find_demotion(responses_.get_overdue_nodes(), kLate, DemotionCause::unresponsive);
+  return demotion ? demotion
+                  : find_demotion(responses_.get_slow_nodes(), kSlow, DemotionCause::slow);
+}
+
+NodeMask DemotionPolicy::decide_promotions(MonotonicTime now,
+                                           const MembershipRecord& record) const {
+  NodeMask nodes = 0;
+  if (!view_.is_demoted(config_.node) && !is_takeover_pending(record)) {
+    visit_nodes(view_.demoted_nodes & ~record.drained_nodes, [&](NodeId node) {
+      nodes |= is_promotion_due(now, record, node) ? get_node_bit(node) : 0;
+    });
+  }
+  return nodes;
+}
+
+// Shards that move while a node cannot report its locks stay frozen until it does, or is recovered.
+bool DemotionPolicy::is_takeover_pending(const MembershipRecord& record) const {
+  return record.needs_recovery() || (responses_.get_overdue_nodes() & view_.demoted_nodes) != 0;
+}
+
+NodeMask DemotionPolicy::get_reporters(NodeId node, ReportField field) const {
+  NodeMask reporters = 0;
+  visit_nodes(get_voters(node), [&](NodeId voter) {
+    const ResponseReportMessage& report = reports_[voter];
+    if ((report.*field & get_node_bit(node)) != 0 && report.epoch >= view_.role_epochs[node] &&
+        !is_delay_shared(report.*field, std::popcount(view_.nodes) - 1)) {
+      reporters |= get_node_bit(voter);
+    }
+  });
+  return reporters;
+}
+
+bool DemotionPolicy::has_majority(NodeId node, ReportField field) const {
+  return 2 * std::popcount(get_reporters(node, field)) > std::popcount(get_voters(node));
+}
+
+std::optional<Demotion> DemotionPolicy::find_demotion(NodeMask nodes, ReportField field,
+                                                      DemotionCause cause) const {
+  std::optional<Demotion> demotion;
+  visit_nodes(nodes & view_.get_serving_nodes(), [&](NodeId node) {
+    if (has_majority(node, field)) {
+      demotion = {node,
+                  {.cause = cause,
+                   .response_time = responses_.get_response_time(node),
+                   .threshold = responses_.get_threshold(node),
+                   .reporting_nodes = get_reporters(node, field)}};
+    }
+  });
+  return demotion;
+}
+
+// Half as many reports as demote a slow member keep it demoted. The serving members propose a
+// promotion one renewal_interval apart.
+bool DemotionPolicy::is_promotion_due(MonotonicTime now, const MembershipRecord& record,
+                                      NodeId node) const {
+  const int rank = std::popcount(get_voters(node) & (get_node_bit(config_.node) - 1));
+  return now - healthy_since_times_[node] >=
+             get_promotion_delay(record, node) + rank * config_.timing.renewal_interval &&
+         4 * std::popcount(get_reporters(node, kSlow)) <= std::popcount(get_voters(node)) &&
+         heartbeats_.get_running_duration(node).has_value();
+}
+
+}  // namespace interlock

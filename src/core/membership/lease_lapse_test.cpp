@@ -1,0 +1,92 @@
+// Nodes whose path to the disk is too slow or too unreliable to keep a lease.
+#include "membership/testing/test_fixture.hpp"
+
+namespace interlock {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LeaseLapseTest : public MembershipTest {
+ protected:
+  void SetUp() override {
+    cluster_.options.rejoins_after_fence = true;
+    form_cluster(nodes_);
+  }
+
+  void repeat_outages(NodeMask nodes, Duration outage, Duration period, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += period) {
+      cluster_.nodes_without_disk = nodes;
+      cluster_.run_for(outage);
+      cluster_.nodes_without_disk = 0;
+      cluster_.run_for(period - outage);
+    }
+  }
+
+  const NodeMask nodes_ = get_first_nodes(2 + GetParam() % 3);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LeaseLapseTest, MembershipTest::get_seeds());
+
+TEST_P(LeaseLapseTest, EvictsNodeWithSlowPathOnceAndReadmitsItAfterRepair) {
+  constexpr std::array kRoundTrips{285ms, 295ms, 300ms, 310ms,  350ms,
+                                   480ms, 520ms, 900ms, 1100ms, 1500ms};
+  cluster_.disk_delays[0] = kRoundTrips[GetParam() % kRoundTrips.size()] / 2;
+  expect_members_within(nodes_ - 1, 3500ms);
+  EXPECT_EQ(cluster_.get_evictions().at(0).evidence.cause, EvictionCause::lease_lapsed);
+  cluster_.run_for(60s);
+  expect_stable_members(nodes_ - 1, 1);
+  cluster_.disk_delays[0] = {};
+  expect_members_within(nodes_, 2200ms);
+}
+
+TEST_P(LeaseLapseTest, ToleratesSlowPathThatKeepsLease) {
+  cluster_.disk_delays[0] = 6ms * GetParam();
+  cluster_.run_for(60s);
+  expect_stable_members(nodes_, 0);
+}
+
+TEST_P(LeaseLapseTest, EvictsNodeWithIntermittentLeaseOnce) {
+  repeat_outages(0x01, 400ms + 20ms * GetParam(), 1s, 60s);
+  ASSERT_EQ(cluster_.get_evictions().size(), 1);
+  EXPECT_EQ(cluster_.get_evictions()[0].evidence.cause, EvictionCause::lease_lapsed);
+  EXPECT_EQ(cluster_.get_record().get_member_nodes(), nodes_ - 1);
+  expect_members_within(nodes_, 2200ms);
+}
+
+TEST_P(LeaseLapseTest, RejoinDelayOutgrowsIntervalBetweenOutages) {
+  repeat_outages(0x01, GetParam() % 2 == 0 ? 900ms : 1500ms, 6s, 300s);
+  EXPECT_LE(cluster_.get_evictions().size(), 4);
+  EXPECT_EQ(cluster_.get_record().get_member_nodes(), nodes_ - 1);
+}
+
+TEST_P(LeaseLapseTest, ToleratesRareShortOutagesOfOneNode) {
+  repeat_outages(0x01, 850ms, 20s, 200s);
+  expect_stable_members(nodes_, 0);
+}
+
+TEST_P(LeaseLapseTest, RepeatedPausesAreNoLapses) {
+  for (int round = 0; round < 30; ++round) {
+    cluster_.set_paused(0x01, true);
+    cluster_.run_for(600ms);
+    cluster_.set_paused(0x01, false);
+    cluster_.run_for(400ms);
+  }
+  expect_stable_members(nodes_, 0);
+}
+
+TEST_P(LeaseLapseTest, DiskThatIsSlowForEverybodyEvictsNobody) {
+  cluster_.options.max_disk_delay = 1ms + 2ms * GetParam();
+  for (Duration round_trip = 150ms; round_trip < 600ms; round_trip += 10ms) {
+    cluster_.disk_delays.fill(round_trip / 2);
+    cluster_.run_for(10s);
+  }
+  cluster_.disk_delays = {};
+  expect_stable_members(nodes_, 0);
+}
+
+TEST_P(LeaseLapseTest, DiskThatStallsForEverybodyEvictsNobody) {
+  repeat_outages(nodes_, 240ms + 30ms * GetParam(), 1s, 60s);
+  expect_stable_members(nodes_, 0);
+}
+
+}  // namespace
+}  // namespace interlock

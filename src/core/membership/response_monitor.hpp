@@ -1,0 +1,105 @@
+// Measures each peer's response time with pings, and compares it with that of the other peers.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "membership/membership_config.hpp"
+#include "membership/peer_monitor.hpp"
+#include "protocol/outbox.hpp"
+#include "protocol/view.hpp"
+
+namespace interlock {
+
+// A ping travels with the lock messages and is answered by the peer's engine, so it meets every
+// delay that a request would. Each peer has at most one unanswered ping. The timer runs only while
+// lock messages flow or a ping is unanswered. A check costs O(member count). Not thread-safe.
+class ResponseMonitor {
+ public:
+  // The references must outlive the monitor. Without config.demotes_automatically it sends nothing.
+  ResponseMonitor(const MembershipConfig& config, const View& view, const PeerMonitor& peers,
+                  Outbox& outbox)
+      : config_(config), view_(view), peers_(peers), outbox_(outbox) {}
+
+  // Forgets the response times of each member that is new or has a new role.
+  void install_view(MonotonicTime now, const View& previous_view);
+  // Pings each of `nodes` that has no unanswered ping and has been heard from. Returns those.
+  NodeMask send_pings(MonotonicTime now, NodeMask nodes);
+  void receive_pong(MonotonicTime now, NodeId node);
+
+  MonotonicTime get_next_deadline() const {
+    const NodeMask nodes = outbox_.get_addressed_nodes() | addressed_nodes_ | pinged_nodes_;
+    return nodes != 0 && config_.demotes_automatically ? last_check_time_ + kCheckInterval : kNever;
+  }
+  // Pings the peers that this node may be waiting for, and updates the three sets below.
+  void check_peers(MonotonicTime now);
+
+  // A ping is unanswered after the threshold.
+  NodeMask get_overdue_nodes() const { return overdue_nodes_; }
+  // A ping is unanswered after most of the threshold.
+  NodeMask get_late_nodes() const { return late_nodes_; }
+  // Recent answers were repeatedly overdue, or much slower on average than those of the others.
+  NodeMask get_slow_nodes() const { return slow_nodes_; }
+  Duration get_threshold(NodeId node) const;
+  // The mean response time, or the age of the unanswered ping if that is higher.
+  Duration get_response_time(NodeId node) const;
+
+ private:
+  static constexpr Duration kCheckInterval = std::chrono::microseconds(2500);
+
+  struct Link {
+    MonotonicTime rebuild_end_time;  // Estimated, after the peer began to serve.
+    MonotonicTime ping_time;
+    Duration ping_age{};  // Counts only the time in which this node ran.
+    bool has_sample = false;
+    bool is_ping_sampled = false;  // The peer has kept its role since the ping.
+    bool is_delay_shared = false;  // Most peers have been late since the ping.
+    Duration peak{};               // Decays.
+    Duration overdue_sum{};        // Of the response times above the threshold. Decays.
+    Duration mean{};
+  };
+
+  // The two highest values among the serving peers.
+  class HighestValues {
+   public:
+    void add_value(NodeId node, Duration value);
+    // Returns nothing if `node` is the only serving peer.
+    std::optional<Duration> get_highest_except(NodeId node) const {
+      return node == highest_node_ ? second_highest_ : highest_;
+    }
+
+   private:
+    NodeId highest_node_ = 0;
+    std::optional<Duration> highest_;
+    std::optional<Duration> second_highest_;
+  };
+
+  NodeMask get_peer_nodes() const { return view_.nodes & ~get_node_bit(config_.node); }
+  void age_pings(MonotonicTime now);
+  void update_statistics(MonotonicTime now);
+  void classify_peers();
+  bool is_slow(NodeId node) const;
+
+  const MembershipConfig& config_;
+  const View& view_;
+  const PeerMonitor& peers_;
+  Outbox& outbox_;
+  std::array<Link, kMaxNodeCount> links_;
+  HighestValues peaks_;
+  HighestValues means_;
+  NodeMask addressed_nodes_ = 0;  // A lock message was sent after the last ping.
+  NodeMask pinged_nodes_ = 0;     // The last ping is unanswered.
+  NodeMask overdue_nodes_ = 0;
+  NodeMask late_nodes_ = 0;
+  NodeMask slow_nodes_ = 0;
+  MonotonicTime last_check_time_;
+  MonotonicTime last_aging_time_;
+};
+
+// Whether `nodes` are several, and most of one member's `peer_count` peers. The cause of their
+// delay is then that member, the network or the load, and no demotion helps.
+constexpr bool is_delay_shared(NodeMask nodes, int peer_count) {
+  return std::popcount(nodes) > std::max(1, peer_count / 2);
+}
+
+}  // namespace interlock

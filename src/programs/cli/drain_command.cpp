@@ -1,0 +1,106 @@
+// `interlock drain` and `interlock undrain`: demote a node for maintenance, and promote it again.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/operator_support.hpp"
+#include "membership/record_changes.hpp"
+
+namespace interlock::cli {
+namespace {
+
+using namespace admin;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+
+bool is_last_undrained_member(const MembershipRecord& record, NodeId node) {
+  return (record.get_member_nodes() & ~record.drained_nodes) == get_node_bit(node);
+}
+
+// Returns the serving members that have not completed the rebuild of `record` within `timeout`.
+NodeMask wait_for_rebuild(ClusterClient& client, const MembershipRecord& record, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  NodeMask awaited_nodes = record.get_serving_nodes();
+  client.select_members(record);
+  while (true) {
+    bool is_rebuilding = false;
+    for (const auto& [node, report] :
+         client.query_nodes(StatusQuery{.includes_keys = false}, awaited_nodes)) {
+      if (report.record.epoch >= record.epoch && report.rebuild_phase == RebuildPhase::complete) {
+        awaited_nodes &= ~get_node_bit(node);
+      } else {
+        is_rebuilding = true;
+      }
+    }
+    if (!is_rebuilding || std::chrono::steady_clock::now() >= deadline) {
+      return awaited_nodes;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+std::string format_drain(const Json& report) {
+  const std::string node = format_field(report, "node");
+  std::string text;
+  if (report["is_drained"] == true) {
+    text = fmt::format("Node {0} is drained until `interlock undrain {0}`.\n", node);
+  } else if (report["is_changed"] == true) {
+    text = fmt::format("Node {} is no longer drained or demoted.\n", node);
+  } else {
+    text = fmt::format("Node {} was neither drained nor demoted.\n", node);
+  }
+  if (!report["awaited_nodes"].empty()) {
+    text += fmt::format(
+        "The rebuild is unconfirmed on nodes {}; `interlock status` shows the reason.\n",
+        format_field(report, "awaited_nodes"));
+  }
+  return text;
+}
+
+int run_drain(const RecordChangeOptions& options, ClusterClient& client, bool is_drained) {
+  const NodeId node = options.node.value_or(0);
+  RecordClient disk(client.get_config(), options.get_timeout());
+  bool is_changed = false;
+  const Result<MembershipRecord> record =
+      change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
+        is_changed =
+            is_drained ? !is_last_undrained_member(current, node) && drain_node(current, node, time)
+                       : undrain_node(current, node, time);
+        return is_changed;
+      });
+  if (!record.is_ok()) {
+    return report_status(record.get_status());
+  }
+  if (is_drained && is_last_undrained_member(*record, node)) {
+    return report_status(
+        {StatusCode::conflict,
+         fmt::format("node {} cannot be drained: it is the last member that is not", node)});
+  }
+  const NodeMask awaited_nodes = wait_for_rebuild(client, *record, options.get_timeout());
+  print_report(options,
+               {{"node", node},
+                {"is_drained", is_drained},
+                {"is_changed", is_changed},
+                {"epoch", record->epoch},
+                {"awaited_nodes", list_nodes(awaited_nodes)}},
+               format_drain);
+  return awaited_nodes == 0 ? kExitSuccess : kExitFailure;
+}
+
+template <bool kIsDrained>
+CommandRunner define_drain_command(CLI::App& command) {
+  auto options = std::make_shared<RecordChangeOptions>();
+  add_node_option(command, "node", options->node, "The node, which keeps its locks")->required();
+  return define_operator_command(command, *options, [options](ClusterClient& client) {
+    return run_drain(*options, client, kIsDrained);
+  });
+}
+
+const CommandRegistration kDrainRegistration(
+    "drain", "Move the resources that a node masters to the other members",
+    define_drain_command<true>);
+const CommandRegistration kUndrainRegistration(
+    "undrain", "Let a drained or demoted node master resources again", define_drain_command<false>);
+
+}  // namespace
+}  // namespace interlock::cli
