@@ -32,9 +32,13 @@ class IndexList {
       front_ = index;
       return;
     }
-    const PoolIndex back = std::exchange(pool[front_].links.previous, index);
-    pool[back].links.next = index;
-    pool[index].links = {back, front_};
+    insert_after(pool, get_back(pool), index);
+  }
+
+  static void insert_after(Pool<Record>& pool, PoolIndex previous, PoolIndex index) {
+    const PoolIndex next = std::exchange(pool[previous].links.next, index);
+    pool[next].links.previous = index;
+    pool[index].links = {previous, next};
   }
 
   void push_front(Pool<Record>& pool, PoolIndex index) {
