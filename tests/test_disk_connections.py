@@ -48,7 +48,7 @@ def test_key_file_as_editors_save_it_works_everywhere(create_cluster):
 
 
 @pytest.mark.parametrize("damage_file, cause", [
-    (lambda path: path.chmod(0o640), "mode 640"),
+    (lambda path: path.chmod(0o644), "mode 644"),
     (lambda path: path.write_text("key-2:12"), "64 hexadecimal digits"),
     (lambda path: path.unlink(), "No such file")])
 def test_unusable_key_file_is_reported_and_the_last_keys_stay(damage_file, cause):

@@ -141,7 +141,8 @@ TEST_F(ClusterConfigTest, LoadsKeysInOrderAndRefusesBadKeyFiles) {
       "\xEF\xBB\xBF# a: b\r\n \r\n\t" + boost::replace_all_copy(line, "\n", " # c\r\n");
   EXPECT_EQ(format_key_line(load_key_text(edited_text)->at(0)), line);
 
-  EXPECT_THAT(load_key_text(line, 0640).get_status().get_message(), HasSubstr("mode 640"));
+  EXPECT_TRUE(load_key_text(line, 0640).is_ok());
+  EXPECT_THAT(load_key_text(line, 0644).get_status().get_message(), HasSubstr("mode 644"));
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "no key"},
       {line + line, "line 2: duplicate identity"},

@@ -83,9 +83,10 @@ Result<std::vector<PresharedKey>> read_keys(const std::filesystem::path& key_fil
   if (::stat(key_file.c_str(), &attributes) != 0) {
     return posix::make_file_error("read the attributes of", key_file);
   }
-  if ((attributes.st_mode & 077) != 0) {
-    return make_key_error(fmt::format("mode {:03o} gives access to other users; run chmod 600",
-                                      attributes.st_mode & 0777));
+  if ((attributes.st_mode & 037) != 0) {
+    return make_key_error(
+        fmt::format("mode {:03o} gives access to other users; run chmod 600 or 640",
+                    attributes.st_mode & 0777));
   }
   Result<std::vector<PresharedKey>> keys = parse_keys(*content);
   if (!keys.is_ok()) {
