@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <cstdio>
 
@@ -99,6 +100,14 @@ Status copy_backup(const std::filesystem::path& backup_file, PartialFile& copy) 
   });
 }
 
+// The service's user must be able to open an image that root has restored.
+Status copy_owner(const ImageFile& source, const std::filesystem::path& target) {
+  struct stat attributes {};
+  const bool is_copied = ::fstat(source.get_descriptor(), &attributes) == 0 &&
+                         ::lchown(target.c_str(), attributes.st_uid, static_cast<gid_t>(-1)) == 0;
+  return is_copied ? Status() : posix::make_file_error("set the owner of", target);
+}
+
 }  // namespace
 
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
@@ -131,6 +140,7 @@ Result<std::filesystem::path> restore_backup(const ImageOptions& options,
   const std::filesystem::path target = std::filesystem::canonical(options.file);
   PartialFile copy(target);
   Status status = copy_backup(backup_file, copy);
+  status = status.is_ok() ? copy_owner(existing_image, copy.get_path()) : status;
   ImageOptions copy_options = options;
   copy_options.file = copy.get_path();
   status = status.is_ok() ? DiskImage::accept(copy_options, false, edit_metadata) : status;
