@@ -39,7 +39,7 @@ declare_component(c_api)
 
 # src/programs: the `interlock` command.
 declare_component(cluster config posix)
-declare_component(server config lock posix runtime)
+declare_component(server admin config lock posix runtime)
 declare_component(cli admin cluster config disk membership posix protocol server)
 
 # System headers that src/core may not include, and the file that maps the pools' memory.

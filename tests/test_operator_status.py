@@ -157,7 +157,7 @@ def test_evict_fences_a_node_which_then_rejoins():
 
         report = get_report(cluster, "evict", 1)
         assert (report["is_evicted"], report["incarnation"]) == (True, incarnation)
-        assert get_error_code(holder.run_command("DISK.WRITE", 0, "late")) == "FENCED"
+        assert get_error_code(holder.run_command("DISK.WRITE", 0, "late", "row")) == "FENCED"
         assert waiter.read_outcome() == ("granted", lock_id, "EX")
         assert wait_for_problems(cluster, [])["nodes"][1]["incarnation"] > incarnation
 

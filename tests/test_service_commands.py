@@ -63,7 +63,7 @@ def connect_to_node(directory, node):
     [
         ([], "a subcommand is required"),
         (["unknown"], "unknown"),
-        (["disk"], "--config is required"),
+        (["node"], "--id is required"),
         (["disk", "--config", "/missing.toml"], "cannot open /missing.toml"),
         (["cluster", "--nodes", "65", "--directory", "unused"], "--nodes"),
         (["init", "--disk", "127.0.0.1:0", "--node", "127.0.0.1"], "127.0.0.1:0"),

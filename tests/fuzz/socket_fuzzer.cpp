@@ -3,6 +3,7 @@
 //
 // In the input, byte 0xf8 + N switches to connection N, and `%N` stands for the Nth integer reply,
 // which is usually a lock ID. INTERLOCK_BINARY names the program that runs the disk service.
+#include <spdlog/logger.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -58,7 +59,8 @@ class Server {
       connections_.record_readiness(event.data.u64, event.events);
     }
     const bool has_work = connections_.has_runnable_connections();
-    connections_.run_round(now_ += server::ConnectionSet::kMaxOutputDelay);
+    state_.now += server::ConnectionSet::kMaxOutputDelay;
+    connections_.run_round();
     return has_work;
   }
 
@@ -80,9 +82,10 @@ class Server {
   ClusterConfig config_ = get_or_abort(make_local_config(directory_.get_path(), 1));
   std::optional<ChildProcess> disk_;
   posix::FileDescriptor epoll_{::epoll_create1(EPOLL_CLOEXEC)};
-  server::ServerState state_{.is_lease_valid = true, .max_connection_count = kConnectionCount};
+  spdlog::logger logger_{"without sinks"};
+  server::ServerState state_{
+      .logger = &logger_, .is_lease_valid = true, .max_connection_count = kConnectionCount};
   server::ConnectionSet connections_{state_, epoll_.get()};
-  MonotonicTime now_;
 };
 
 class Client {

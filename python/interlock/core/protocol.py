@@ -169,6 +169,8 @@ class Protocol:
                 self._add_notice((lock_id, mode), (self.locks[lock_id], mode))
             case (b"abort", [transaction_id]):
                 self._add_notice("abort", AbortNotice(transaction_id.decode()))
+            case (b"terminated", [reason]):
+                self.close(reason.decode())
             case (b"fenced", _):
                 self._lose_locks(FencedError("the node lost its membership"))
                 self._add_notice("fenced", FencedNotice())

@@ -9,7 +9,8 @@
 
 namespace interlock {
 
-// Keeps printable ASCII, doubles backslashes, and writes every other byte as \xNN.
+// Keeps printable UTF-8, doubles backslashes, and writes every other byte as \xNN. Control and
+// format characters, and separators other than the space, are not printable.
 std::string escape_bytes(std::string_view bytes);
 // The inverse. Returns nothing for any other use of a backslash.
 std::optional<std::string> unescape_bytes(std::string_view text);

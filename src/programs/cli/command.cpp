@@ -17,12 +17,14 @@ CommandRegistration::CommandRegistration(const char* name, const char* descripti
 }
 
 void add_config_option(CLI::App& command, std::filesystem::path& config_file) {
+  config_file = "/etc/interlock/cluster.toml";
   command
       .add_option_function<std::string>(
           "--config", [&config_file](const std::string& path) { config_file = path; },
           "The cluster's configuration file")
       ->type_name("FILE")
-      ->required();
+      ->envname("INTERLOCK_CONFIG")
+      ->default_str(config_file);
 }
 
 void add_json_flag(CLI::App& command, bool& is_json) {

@@ -50,7 +50,8 @@ struct CommandRegistration {
                       CommandRunner (*define)(CLI::App& command));
 };
 
-// Adds the required option --config FILE.
+// Adds the option --config FILE. Its default is $INTERLOCK_CONFIG, else
+// /etc/interlock/cluster.toml.
 void add_config_option(CLI::App& command, std::filesystem::path& config_file);
 // Adds the flag --json.
 void add_json_flag(CLI::App& command, bool& is_json);

@@ -1,5 +1,7 @@
 #include "server/client_session.hpp"
 
+#include <fmt/core.h>
+
 #include "server/limits.hpp"
 
 namespace interlock::server {
@@ -15,6 +17,52 @@ void count_release(const Status& status, PendingReply& reply) {
 }
 
 }  // namespace
+
+ClientSession::ClientSession(ConnectionId id, std::uint32_t process_id, ServerState& server)
+    : id_(id), server_(server), process_id_(process_id), locks_(id) {
+  publish_label();
+}
+
+ClientSession::~ClientSession() { server_.registry->erase_entry(id_); }
+
+void ClientSession::publish_label() {
+  default_label_ = client_name_.empty() ? fmt::format("pid {}", process_id_) : client_name_;
+  server_.registry->set_entry(id_, {process_id_, default_label_});
+}
+
+Status ClientSession::set_client_name(std::string_view name) {
+  if (name.size() > kMaxLabelSize) {
+    return {StatusCode::invalid_argument,
+            fmt::format("the name has {} bytes; the limit is {}", name.size(), kMaxLabelSize)};
+  }
+  client_name_ = name;
+  publish_label();
+  return {};
+}
+
+Status ClientSession::set_transaction_label(std::string_view label) {
+  const Result<Transaction*> transaction = get_transaction();
+  Status status = transaction.is_ok() ? (*transaction)->set_label(label) : transaction.get_status();
+  if (status.is_ok()) {
+    transaction_label_ = label;
+  }
+  return status;
+}
+
+std::optional<TransactionId> ClientSession::get_transaction_id() const {
+  return transaction_ && !is_fenced_ ? std::optional(transaction_->get_id()) : std::nullopt;
+}
+
+std::size_t ClientSession::get_pending_request_count() {
+  const auto& requests = locks_.get_async_requests();
+  const bool has_blocking_request =
+      reply_ && reply_->lock != LockId::none && !requests.contains(reply_->lock);
+  return requests.size() + (has_blocking_request ? 1 : 0);
+}
+
+bool ClientSession::is_idle_in_transaction() const {
+  return locks_.get_transaction_lock_count() != 0 && !is_busy() && !locks_.has_async_requests();
+}
 
 Progress ClientSession::await_event(const Status& status, PendingReply reply) {
   if (!status.is_ok()) {
@@ -48,8 +96,9 @@ Progress ClientSession::reply_with_error(std::string message) {
 }
 
 TransactionOptions ClientSession::make_transaction_options() {
-  return {
-      .label = get_label(), .notice_queue = &get_service().queue, .notice_context = get_context()};
+  return {.label = default_label_,
+          .notice_queue = &get_service().queue,
+          .notice_context = get_context()};
 }
 
 Result<Transaction*> ClientSession::get_transaction() {
@@ -73,6 +122,7 @@ Status ClientSession::join_transaction(TransactionId id) {
       get_service().node.join_transaction(id, make_transaction_options());
   if (transaction.is_ok()) {
     transaction_ = std::move(*transaction);
+    transaction_label_.reset();
   }
   return transaction.get_status();
 }
@@ -165,6 +215,7 @@ void ClientSession::run_release_slice() {
           get_service().queue.end_transaction(*transaction_, get_release_options(), get_context()),
           reply);
       transaction_.reset();
+      transaction_label_.reset();
     } else if (task_ == Task::release_all && locks_.get_size() != 0) {
       begin_release(*locks_.find_any_lock(/*is_transactional=*/false),
                     /*is_ended_with_transaction=*/false, reply);
@@ -241,6 +292,7 @@ void ClientSession::handle_request_outcome(const Event& event) {
   if (record == nullptr) {
     return;
   }
+  record_activity();
   const bool is_granted = event.type == EventType::granted;
   if (const std::optional<Mode> mode = is_granted ? event.mode : record->held_mode) {
     locks_.set_held_mode(*record, *mode);
@@ -266,6 +318,7 @@ void ClientSession::count_awaited_event(StatusCode status) {
     reply_->status = status;
   }
   if (--reply_->awaited_event_count == 0) {
+    record_activity();
     write_reply(*reply_, writer_);
     reply_.reset();
   }

@@ -36,9 +36,10 @@ inline ConnectionId get_event_connection(const Event& event) {
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
 class ClientSession {
  public:
-  // `default_label` labels the transactions of a client that has set no name.
-  ClientSession(ConnectionId id, std::string default_label, ServerState& server)
-      : id_(id), server_(server), default_label_(std::move(default_label)), locks_(id) {}
+  ClientSession(ConnectionId id, std::uint32_t process_id, ServerState& server);
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession();
 
   ConnectionId get_id() const { return id_; }
   // The context of its library calls. It is an ID, since an event may outlive the session.
@@ -50,12 +51,29 @@ class ClientSession {
   LockService& get_service() { return *server_.service; }
   LockSet& get_locks() { return locks_; }
   RespWriter& get_writer() { return writer_; }
-  // If set, it labels the connection's transactions.
-  std::string& get_client_name() { return client_name_; }
-  std::string_view get_label() const {
-    return client_name_.empty() ? default_label_ : client_name_;
-  }
   bool is_fenced() const { return is_fenced_; }
+
+  // What operators see.
+
+  std::uint32_t get_process_id() const { return process_id_; }
+  const std::string& get_client_name() const { return client_name_; }
+  Status set_client_name(std::string_view name);
+  Status set_transaction_label(std::string_view label);
+  // Returns the transaction's label, else the client's name, else its process ID.
+  std::string_view get_label() const {
+    return transaction_label_ ? *transaction_label_ : default_label_;
+  }
+  std::optional<TransactionId> get_transaction_id() const;
+  std::size_t get_pending_request_count();
+
+  Duration get_age() const { return server_.now - creation_time_; }
+  // A command has started or ended, or a request has ended.
+  void record_activity() { activity_time_ = server_.now; }
+  Duration get_idle_time() const { return server_.now - activity_time_; }
+  // Whether its transaction has locks, and it waits for nothing but the client.
+  bool is_idle_in_transaction() const;
+
+  // Settings.
 
   void allow_unguarded_writes() { allows_unguarded_writes_ = true; }
   bool allows_unguarded_writes() const { return allows_unguarded_writes_; }
@@ -105,6 +123,7 @@ class ClientSession {
   // Work whose time grows with the number of locks.
   enum class Task : std::uint8_t { none, end_transaction, release_all, report_fence };
 
+  void publish_label();
   TransactionOptions make_transaction_options();
   bool has_disk_operation() const { return reply_ && !reply_->bytes.empty(); }
   ReleaseOptions get_release_options() const;
@@ -123,9 +142,13 @@ class ClientSession {
 
   ConnectionId id_;
   ServerState& server_;
-  std::string default_label_;
+  std::uint32_t process_id_;
+  MonotonicTime creation_time_ = server_.now;
+  MonotonicTime activity_time_ = server_.now;
   RespWriter writer_;
   std::string client_name_;
+  std::string default_label_;
+  std::optional<std::string> transaction_label_;
   std::optional<Transaction> transaction_;
   LockSet locks_;
   std::optional<PendingReply> reply_;

@@ -63,7 +63,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"HELLO", " [2|3 [SETNAME name]]", 0, kAny, run_hello, Requirement::none},
     {"INFO", " [section]...", 0, kAny, run_info, Requirement::none},
     {"ECHO", " message", 1, 1, run_ping, Requirement::none},
-    {"CLIENT", " ID|GETNAME|SETNAME name|SETINFO key value", 1, 3, run_client, Requirement::none},
+    {"CLIENT", kClientUsage, 1, 3, run_client, Requirement::none},
     {"SELECT", " 0", 1, 1, run_select, Requirement::none},
     {"CONFIG", " GET parameter", 2, 2, run_config, Requirement::none},
     {"COMMAND", " [subcommand]...", 0, kAny, run_command_documentation, Requirement::none},

@@ -49,11 +49,15 @@ Progress run_disk_size(ClientSession& session, Arguments arguments);
 // connection_commands.cpp
 Progress run_ping(ClientSession& session, Arguments arguments);
 Progress run_hello(ClientSession& session, Arguments arguments);
-Progress run_client(ClientSession& session, Arguments arguments);
 Progress run_select(ClientSession& session, Arguments arguments);
 Progress run_config(ClientSession& session, Arguments arguments);
 Progress run_command_documentation(ClientSession& session, Arguments arguments);
 Progress run_quit(ClientSession& session, Arguments arguments);
+
+// client_command.cpp
+inline constexpr std::string_view kClientUsage =
+    " ID|GETNAME|SETNAME name|SETINFO key value|LIST|KILL ID id|KILL PID pid";
+Progress run_client(ClientSession& session, Arguments arguments);
 
 // info_command.cpp
 Progress run_info(ClientSession& session, Arguments arguments);

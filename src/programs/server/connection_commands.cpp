@@ -7,21 +7,12 @@
 namespace interlock::server {
 namespace {
 
-Status set_client_name(ClientSession& session, std::string_view name) {
-  if (name.size() > kMaxLabelSize) {
-    return {StatusCode::invalid_argument,
-            fmt::format("the name has {} bytes; the limit is {}", name.size(), kMaxLabelSize)};
-  }
-  session.get_client_name() = name;
-  return {};
-}
-
 Status apply_hello_options(ClientSession& session, Arguments options) {
   if (options.empty()) {
     return {};
   }
   if (options.size() == 2 && matches_keyword(options[0], "SETNAME")) {
-    return set_client_name(session, options[1]);
+    return session.set_client_name(options[1]);
   }
   return {StatusCode::invalid_argument,
           fmt::format("unknown HELLO option {}: expected SETNAME name; the socket has no password",
@@ -69,29 +60,6 @@ Progress run_hello(ClientSession& session, Arguments arguments) {
     session.get_writer().set_resp3(*version == 3);
   }
   write_server_description(session);
-  return Progress::done;
-}
-
-Progress run_client(ClientSession& session, Arguments arguments) {
-  const auto is_subcommand = [arguments](std::string_view name, std::size_t argument_count) {
-    return matches_keyword(arguments[0], name) && arguments.size() == 1 + argument_count;
-  };
-  RespWriter& writer = session.get_writer();
-  if (is_subcommand("SETNAME", 1)) {
-    return session.reply_with_status(set_client_name(session, arguments[1]));
-  }
-  if (is_subcommand("SETINFO", 2)) {
-    writer.write_ok();
-  } else if (is_subcommand("ID", 0)) {
-    writer.write_integer(static_cast<std::int64_t>(session.get_id()));
-  } else if (!is_subcommand("GETNAME", 0)) {
-    return session.reply_with_error("unknown CLIENT subcommand or wrong number of arguments: " +
-                                    quote_argument(arguments[0]));
-  } else if (session.get_client_name().empty()) {
-    writer.write_null();
-  } else {
-    writer.write_string(session.get_client_name());
-  }
   return Progress::done;
 }
 

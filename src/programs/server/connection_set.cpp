@@ -1,9 +1,27 @@
 #include "server/connection_set.hpp"
 
 #include <fmt/core.h>
+#include <spdlog/logger.h>
 #include <sys/socket.h>
 
+#include "base/text.hpp"
+
 namespace interlock::server {
+namespace {
+
+// The clients that one thread wakes need several cores themselves.
+constexpr unsigned kCoresPerIoThread = 4;
+constexpr unsigned kMaxIoThreadCount = 8;
+
+}  // namespace
+
+ConnectionSet::ConnectionSet(ServerState& server, int epoll)
+    : server_(server),
+      epoll_(epoll),
+      io_threads_(
+          std::min(std::thread::hardware_concurrency() / kCoresPerIoThread, kMaxIoThreadCount)) {
+  server.connections = this;
+}
 
 void ConnectionSet::add_connection(posix::FileDescriptor socket) {
   if (connections_.size() >= server_.max_connection_count) {
@@ -51,11 +69,6 @@ void ConnectionSet::dispatch_events(std::span<const Event> events) {
   }
 }
 
-void ConnectionSet::dispatch_local_events() {
-  const std::size_t event_count = server_.service->queue.take_events(local_events_);
-  dispatch_events(std::span(local_events_).first(event_count));
-}
-
 void ConnectionSet::schedule_all() {
   for (auto& [id, connection] : connections_) {
     schedule_connection(*connection);
@@ -77,67 +90,99 @@ void ConnectionSet::close_all() {
   }
 }
 
-void ConnectionSet::run_round(MonotonicTime now) {
-  if (!runnable_.empty()) {
-    run_time_slices();
-    for (Connection* connection : running_) {
-      finish_time_slice(*connection, now);
-    }
-    running_.clear();
-  }
-  if (now >= flush_deadline_) {
-    flush_deferred_output();
+void ConnectionSet::visit_sessions(const std::function<void(ClientSession&)>& visit) {
+  for (auto& [id, connection] : connections_) {
+    visit(connection->get_session());
   }
 }
 
-// The messages of all time slices travel together, and leave before any reply is written.
-void ConnectionSet::run_time_slices() {
-  const auto run_each_slice = [this] {
-    const MonotonicTime deadline = std::chrono::steady_clock::now() + kMaxRoundDuration;
-    for (std::size_t count = runnable_.size(); count > 0; --count) {
-      Connection* connection = running_.emplace_back(runnable_.front());
-      runnable_.pop_front();
-      connection->run_time_slice([this] { dispatch_local_events(); });
-      // A later time slice of this round may dispatch an event to it.
-      connection->is_runnable = false;
-      if (std::chrono::steady_clock::now() >= deadline) {
-        return;
-      }
+bool ConnectionSet::terminate_connection(ConnectionId id, std::string_view reason) {
+  Connection* connection = find_connection(id);
+  if (connection == nullptr) {
+    return false;
+  }
+  ClientSession& session = connection->get_session();
+  const std::string label = escape_bytes(session.get_label());
+  const std::size_t lock_count = session.get_locks().get_size();
+  if (!connection->terminate(reason)) {
+    return false;
+  }
+  server_.logger->warn("terminated connection {} (pid={} label=\"{}\" lock_count={}): {}", id,
+                       session.get_process_id(), label, lock_count, reason);
+  schedule_connection(*connection);
+  return true;
+}
+
+void ConnectionSet::terminate_idle_transactions(Duration timeout) {
+  const std::string reason =
+      fmt::format("its transaction was idle for idle_transaction_timeout_ms={}",
+                  timeout / std::chrono::milliseconds(1));
+  for (auto& [id, connection] : connections_) {
+    const ClientSession& session = connection->get_session();
+    if (!connection->is_runnable && session.is_idle_in_transaction() &&
+        session.get_idle_time() >= timeout) {
+      terminate_connection(id, reason);
     }
-  };
-  if (server_.service) {
-    const SubmissionBatch batch = server_.service->node.begin_batch();
-    run_each_slice();
-  } else {
-    run_each_slice();
   }
 }
 
-void ConnectionSet::finish_time_slice(Connection& connection, MonotonicTime now) {
-  ClientSession& session = connection.get_session();
-  if (!connection.can_defer_output()) {
-    connection.write_output();
-    connection.close_if_ended();
+void ConnectionSet::run_round() {
+  if (server_.now >= flush_deadline_) {
+    schedule_deferred_output();
+  }
+  for (; !runnable_.empty() && running_.size() < kMaxConnectionsPerRound; runnable_.pop_front()) {
+    if (running_.emplace_back(runnable_.front())->should_read()) {
+      io_connections_.push_back(runnable_.front());
+    }
+  }
+  run_socket_calls(&Connection::read_input);
+  for (Connection* connection : running_) {
+    connection->run_time_slice();
+    select_output(*connection);
+  }
+  run_socket_calls(&Connection::write_output);
+  for (Connection* connection : running_) {
+    finish_time_slice(*connection);
+  }
+  running_.clear();
+}
+
+void ConnectionSet::run_socket_calls(void (Connection::*method)()) {
+  io_threads_.run_calls(io_connections_.size(), [this, &method](std::size_t index) {
+    (io_connections_.rbegin()[static_cast<std::ptrdiff_t>(index)]->*method)();
+  });
+  io_connections_.clear();
+}
+
+void ConnectionSet::select_output(Connection& connection) {
+  const bool can_defer_output = connection.can_defer_output();
+  if (std::exchange(connection.is_output_due, false) || !can_defer_output) {
+    if (connection.should_write()) {
+      io_connections_.push_back(&connection);
+    }
   } else if (!std::exchange(connection.is_deferred, true)) {
-    deferred_.push_back(session.get_id());
-    flush_deadline_ = std::min(flush_deadline_, now + kMaxOutputDelay);
+    deferred_.push_back(connection.get_session().get_id());
+    flush_deadline_ = std::min(flush_deadline_, server_.now + kMaxOutputDelay);
   }
-  if (session.is_finished() && !connection.is_runnable) {
-    connections_.erase(session.get_id());
+}
+
+void ConnectionSet::finish_time_slice(Connection& connection) {
+  connection.is_runnable = false;
+  connection.close_if_ended();
+  if (connection.get_session().is_finished()) {
+    connections_.erase(connection.get_session().get_id());
     server_.connection_count = connections_.size();
   } else if (connection.has_work()) {
     schedule_connection(connection);
   }
 }
 
-void ConnectionSet::flush_deferred_output() {
+void ConnectionSet::schedule_deferred_output() {
   for (const ConnectionId id : deferred_) {
     if (Connection* connection = find_connection(id)) {
       connection->is_deferred = false;
-      connection->write_output();
-      if (connection->has_work()) {
-        schedule_connection(*connection);
-      }
+      connection->is_output_due = true;
+      schedule_connection(*connection);
     }
   }
   deferred_.clear();

@@ -1,13 +1,14 @@
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "server/connection.hpp"
+#include "server/io_thread_pool.hpp"
 
 namespace interlock::server {
 
@@ -17,11 +18,9 @@ class ConnectionSet {
  public:
   // The longest time for which a reply waits for later replies of its pipeline.
   static constexpr Duration kMaxOutputDelay = std::chrono::milliseconds(1);
-  // A shorter round sends more packets per command. A longer one leaves the masters and the clients
-  // idle, and lets the background thread take the event loop over. See journal/node-socket.md.
-  static constexpr Duration kMaxRoundDuration = std::chrono::microseconds(1200);
+  static constexpr std::size_t kMaxConnectionsPerRound = 128;
 
-  ConnectionSet(ServerState& server, int epoll) : server_(server), epoll_(epoll) {}
+  ConnectionSet(ServerState& server, int epoll);
 
   // Refuses the connection with TRYAGAIN if the server has max_connection_count of them.
   void add_connection(posix::FileDescriptor socket);
@@ -35,18 +34,26 @@ class ConnectionSet {
   // Writes what the sockets accept, and closes them. The locks stay held.
   void close_all();
 
-  // Gives time slices for kMaxRoundDuration, and writes the output that is due.
-  void run_round(MonotonicTime now);
+  void visit_sessions(const std::function<void(ClientSession&)>& visit);
+  // Logs `reason`, and closes the connection. Returns false if it is not open.
+  bool terminate_connection(ConnectionId id, std::string_view reason);
+  void terminate_idle_transactions(Duration timeout);
+  std::size_t get_io_thread_count() const { return io_threads_.get_thread_count(); }
+
+  // Reads the input of some runnable connections, runs a time slice of each, and writes the output
+  // that is due.
+  void run_round();
   bool has_runnable_connections() const { return !runnable_.empty(); }
   bool has_deferred_output() const { return !deferred_.empty(); }
 
  private:
   Connection* find_connection(ConnectionId id);
   void schedule_connection(Connection& connection);
-  void run_time_slices();
-  void dispatch_local_events();
-  void finish_time_slice(Connection& connection, MonotonicTime now);
-  void flush_deferred_output();
+  // Calls `method` on each of io_connections_, in parallel, and clears that list.
+  void run_socket_calls(void (Connection::*method)());
+  void schedule_deferred_output();
+  void select_output(Connection& connection);
+  void finish_time_slice(Connection& connection);
 
   ServerState& server_;
   int epoll_;
@@ -54,7 +61,8 @@ class ConnectionSet {
   std::deque<Connection*> runnable_;
   std::vector<Connection*> running_;
   std::vector<ConnectionId> deferred_;
-  std::array<Event, 64> local_events_;
+  std::vector<Connection*> io_connections_;
+  IoThreadPool io_threads_;
   bool has_fence_event_ = false;
   MonotonicTime flush_deadline_ = kNever;  // Of the oldest deferred output.
 };

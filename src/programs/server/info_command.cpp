@@ -7,6 +7,7 @@
 #include "base/statistics_fields.hpp"
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
+#include "server/connection_set.hpp"
 
 namespace interlock::server {
 namespace {
@@ -28,6 +29,7 @@ void append_client_fields(std::string& text, const ServerState& server) {
   append_field(text, "maxclients", server.max_connection_count);
   append_field(text, "total_connections_received", server.accepted_connection_count);
   append_field(text, "rejected_connections", server.rejected_connection_count);
+  append_field(text, "io_threads", server.connections->get_io_thread_count());
   append_field(text, "total_commands_processed", server.command_count);
 }
 

@@ -18,7 +18,7 @@ inline constexpr std::size_t kMaxUnsentOutputSize = std::size_t{16} << 20;
 
 // What one connection may do in one time slice, before the others get theirs.
 inline constexpr std::size_t kMaxCommandsPerSlice = 256;
-inline constexpr std::size_t kMaxInputSizePerSlice = std::size_t{128} << 10;
+inline constexpr std::size_t kMaxBytesPerSlice = std::size_t{128} << 10;  // Of input, or of output.
 inline constexpr std::size_t kMaxLocksPerSlice = 512;
 // With this many unacknowledged releases, UNLOCKALL or a close starts no further slice.
 inline constexpr std::size_t kMaxUnacknowledgedReleaseCount = 2048;

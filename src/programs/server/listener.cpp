@@ -1,6 +1,7 @@
 #include "server/listener.hpp"
 
 #include <fmt/core.h>
+#include <grp.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -8,6 +9,7 @@
 #include <climits>
 #include <cstdio>
 
+#include "base/text.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::server {
@@ -17,6 +19,24 @@ namespace {
 ino_t get_inode(const std::filesystem::path& path) {
   struct stat attributes {};
   return ::lstat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+}
+
+// Returns -1, which chown() ignores, for an empty `name`.
+Result<gid_t> find_group(const std::string& name) {
+  constexpr auto kUnchangedGroup = static_cast<gid_t>(-1);
+  if (const auto id = name.empty() ? kUnchangedGroup : parse_number(name, kUnchangedGroup)) {
+    return *id;
+  }
+  std::vector<char> buffer(std::size_t{1} << 20);  // It receives the names of all members.
+  group entry{};
+  group* result = nullptr;
+  ::getgrnam_r(name.c_str(), &entry, buffer.data(), buffer.size(), &result);
+  if (result == nullptr) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("sessions.socket_group = \"{}\" names no group of this host",
+                              escape_bytes(name)));
+  }
+  return entry.gr_gid;
 }
 
 }  // namespace
@@ -30,7 +50,11 @@ Listener::~Listener() {
 }
 
 Status Listener::publish_files(const std::filesystem::path& socket_file,
-                               const std::filesystem::path& pid_file) {
+                               const std::filesystem::path& pid_file, const SessionConfig& config) {
+  const Result<gid_t> group = find_group(config.socket_group);
+  if (!group.is_ok()) {
+    return group.get_status();
+  }
   if (Status status = posix::write_pid_file(pid_file, ::getpid()); !status.is_ok()) {
     return status;
   }
@@ -47,9 +71,15 @@ Status Listener::publish_files(const std::filesystem::path& socket_file,
   // No client can connect before listen(). The kernel lowers the backlog to net.core.somaxconn.
   if (!socket_.is_open() ||
       ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
-      ::chmod(address.sun_path, S_IRUSR | S_IWUSR) != 0 || ::listen(socket_.get(), INT_MAX) != 0 ||
+      ::chown(address.sun_path, -1, *group) != 0 ||
+      ::chmod(address.sun_path, config.parse_socket_mode().value_or(0)) != 0 ||
+      ::listen(socket_.get(), INT_MAX) != 0 ||
       std::rename(address.sun_path, socket_file.c_str()) != 0) {
-    Status error = posix::make_file_error("listen on", socket_file);
+    Status error = posix::make_file_error(config.socket_group.empty()
+                                              ? "listen on"
+                                              : fmt::format("listen with socket_group = \"{}\" on",
+                                                            escape_bytes(config.socket_group)),
+                                          socket_file);
     ::unlink(address.sun_path);
     return error;
   }

@@ -6,6 +6,7 @@
 #include <interlock/types.hpp>
 #include <vector>
 
+#include "config/session_config.hpp"
 #include "posix/file_descriptor.hpp"
 
 namespace interlock::server {
@@ -19,10 +20,10 @@ class Listener {
   Listener& operator=(const Listener&) = delete;
   ~Listener();
 
-  // Atomically replaces `pid_file` and then `socket_file`. The socket is non-blocking and
-  // owner-only, and it accepts connections from the moment that it appears.
+  // Atomically replaces `pid_file` and then `socket_file`. The socket is non-blocking and has the
+  // group and mode of `config`. It accepts connections from the moment that it appears.
   Status publish_files(const std::filesystem::path& socket_file,
-                       const std::filesystem::path& pid_file);
+                       const std::filesystem::path& pid_file, const SessionConfig& config);
   int get_descriptor() const { return socket_.get(); }
 
  private:

@@ -1,6 +1,6 @@
 #include "server/node_joiner.hpp"
 
-#include <cstdio>
+#include <spdlog/logger.h>
 
 #include "config/cluster_config.hpp"
 
@@ -9,9 +9,8 @@ namespace {
 
 constexpr auto kRetryDelay = std::chrono::milliseconds(100);
 
-JoinResult open_service(const std::filesystem::path& config_file, NodeId id,
-                        const std::stop_token& stop_token) {
-  Result<Node> node = Node::open(config_file, id, {.stop_token = stop_token});
+JoinResult open_service(const JoinOptions& options, const std::stop_token& stop_token) {
+  Result<Node> node = Node::open(options.config_file, options.node_id, {.stop_token = stop_token});
   Result<CompletionQueue> queue = node.is_ok() ? node->create_queue() : node.get_status();
   if (!queue.is_ok()) {
     return queue.get_status();
@@ -27,33 +26,31 @@ bool should_retry(StatusCode code, const std::filesystem::path& config_file, boo
          (is_rejoin && (code == StatusCode::timeout || code == StatusCode::io_error));
 }
 
-JoinResult join_cluster(const std::filesystem::path& config_file, NodeId id, bool is_rejoin,
+JoinResult join_cluster(const JoinOptions& options, bool is_rejoin,
                         const std::stop_token& stop_token) {
   while (true) {
-    JoinResult result = open_service(config_file, id, stop_token);
+    JoinResult result = open_service(options, stop_token);
     const StatusCode code = result.get_status().get_code();
-    if (!should_retry(code, config_file, is_rejoin) || stop_token.stop_requested()) {
+    if (!should_retry(code, options.config_file, is_rejoin) || stop_token.stop_requested()) {
       // A restart may succeed, since the disk or another process can change.
       return code == StatusCode::invalid_argument
                  ? Status(StatusCode::io_error, result.get_status().get_message())
                  : std::move(result);
     }
-    std::fprintf(stderr, "interlock: node %u has not joined yet, and tries again: %s\n", id,
-                 result.get_status().get_message().c_str());
+    options.logger.warn("the join failed, and is retried: {}", result.get_status().get_message());
     std::this_thread::sleep_for(kRetryDelay);
   }
 }
 
 }  // namespace
 
-NodeJoiner::NodeJoiner(std::filesystem::path config_file, NodeId id,
-                       std::unique_ptr<LockService> fenced_service) {
+NodeJoiner::NodeJoiner(JoinOptions options, std::unique_ptr<LockService> fenced_service) {
   std::packaged_task<JoinResult(const std::stop_token&)> task(
-      [config_file = std::move(config_file), id,
+      [options = std::move(options),
        service = std::move(fenced_service)](const std::stop_token& token) mutable {
         const bool is_rejoin = service != nullptr;
         service.reset();
-        return join_cluster(config_file, id, is_rejoin, token);
+        return join_cluster(options, is_rejoin, token);
       });
   result_ = task.get_future();
   thread_ = std::jthread(std::move(task));

@@ -11,14 +11,20 @@ namespace interlock::server {
 
 using JoinResult = Result<std::unique_ptr<LockService>>;
 
+struct JoinOptions {
+  std::filesystem::path config_file;
+  NodeId node_id = 0;
+  spdlog::logger& logger;
+  std::shared_ptr<admin::ConnectionRegistry> registry;
+};
+
 // Opens a new incarnation on a thread of its own, so that the socket stays served meanwhile.
 // The destructor aborts the join.
 class NodeJoiner {
  public:
   // Destroys `fenced_service` first, which frees the node's ports. A first join, for which it is
   // null, fails on its timeout. A rejoin continues for as long as another attempt can succeed.
-  NodeJoiner(std::filesystem::path config_file, NodeId id,
-             std::unique_ptr<LockService> fenced_service);
+  NodeJoiner(JoinOptions options, std::unique_ptr<LockService> fenced_service);
 
   bool is_finished() const;
   // Blocks until is_finished(). Call it once.

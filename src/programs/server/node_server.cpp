@@ -8,6 +8,7 @@
 
 #include "posix/descriptor_limit.hpp"
 #include "posix/files.hpp"
+#include "runtime/node_log.hpp"
 #include "server/connection_set.hpp"
 #include "server/listener.hpp"
 #include "server/node_joiner.hpp"
@@ -20,6 +21,7 @@ using namespace std::chrono_literals;
 // Every other epoll tag is a ConnectionId.
 constexpr std::uint64_t kListenerTag = UINT64_MAX;
 constexpr std::uint64_t kStopTag = UINT64_MAX - 1;
+constexpr std::uint64_t kTerminationTag = UINT64_MAX - 2;
 
 // Clients never get these descriptors, so that the node can always reconnect to its peers.
 constexpr rlim_t kReservedDescriptorCount = 256;
@@ -44,15 +46,20 @@ class NodeServer {
  public:
   explicit NodeServer(const NodeServerOptions& options)
       : options_(options),
+        log_(options.node_id),
         epoll_(::epoll_create1(EPOLL_CLOEXEC)),
         state_{.node_id = options.node_id,
+               .logger = &log_.get_logger(),
                .start_time = std::chrono::steady_clock::now(),
                .max_connection_count = get_max_connection_count(posix::raise_descriptor_limit())},
         connections_(state_, epoll_.get()) {}
 
   Status run() {
     result_ = watch_descriptor(options_.stop_descriptor, kStopTag);
-    joiner_.emplace(options_.config_file, options_.node_id, nullptr);
+    if (result_.is_ok()) {
+      result_ = watch_descriptor(state_.registry->get_descriptor(), kTerminationTag);
+    }
+    start_join();
     while (result_.is_ok() && !is_stop_requested_) {
       wait_for_work();
       if (joiner_ && joiner_->is_finished()) {
@@ -60,7 +67,8 @@ class NodeServer {
       }
       update_membership_flags();
       accept_connections();
-      connections_.run_round(now_);
+      connections_.run_round();
+      check_idle_transactions();
       check_fence();
     }
     stop_serving();
@@ -102,18 +110,24 @@ class NodeServer {
     check_fence();
   }
 
-  void poll_sockets(Duration timeout) {
+  // Returns the number of events.
+  std::size_t poll_sockets(Duration timeout) {
     const int count = ::epoll_wait(epoll_.get(), socket_events_.data(), socket_events_.size(),
                                    static_cast<int>(timeout / 1ms));
     for (const epoll_event& event : std::span(socket_events_).first(std::max(count, 0))) {
       if (event.data.u64 == kStopTag) {
         is_stop_requested_ = true;
+      } else if (event.data.u64 == kTerminationTag) {
+        for (const ConnectionId id : state_.registry->take_termination_requests()) {
+          connections_.terminate_connection(id, "an operator ran `interlock terminate`");
+        }
       } else if (event.data.u64 == kListenerTag) {
         next_accept_time_ = MonotonicTime::min();
       } else {
         connections_.record_readiness(event.data.u64, event.events);
       }
     }
+    return std::max(count, 0);
   }
 
   void check_fence() {
@@ -129,7 +143,25 @@ class NodeServer {
     }
     ++state_.rejoin_count;
     confirmation_deadline_ = now_ + kRejoinDelay;
-    joiner_.emplace(options_.config_file, options_.node_id, std::move(state_.service));
+    start_join();
+  }
+
+  void start_join() {
+    joiner_.emplace(
+        JoinOptions{options_.config_file, options_.node_id, log_.get_logger(), state_.registry},
+        std::move(state_.service));
+  }
+
+  // While the membership is unconfirmed, a command may wait for the node.
+  void check_idle_transactions() {
+    const Duration timeout = options_.sessions.idle_transaction_timeout;
+    if (timeout != Duration::zero() && now_ >= next_idle_check_time_ &&
+        !state_.is_membership_unconfirmed) {
+      next_idle_check_time_ = now_ + kIdleInterval;
+      while (poll_sockets(Duration::zero()) == socket_events_.size()) {
+      }
+      connections_.terminate_idle_transactions(timeout);
+    }
   }
 
   Status complete_join() {
@@ -150,7 +182,8 @@ class NodeServer {
   }
 
   Status start_listening() {
-    Status status = listener_.emplace().publish_files(options_.socket_file, options_.pid_file);
+    Status status = listener_.emplace().publish_files(options_.socket_file, options_.pid_file,
+                                                      options_.sessions);
     return status.is_ok() ? watch_descriptor(listener_->get_descriptor(), kListenerTag) : status;
   }
 
@@ -200,6 +233,7 @@ class NodeServer {
   }
 
   const NodeServerOptions& options_;
+  detail::NodeLog log_;
   posix::FileDescriptor epoll_;  // Outlives the queue that watches it.
   ServerState state_;
   ConnectionSet connections_;
@@ -207,9 +241,10 @@ class NodeServer {
   std::optional<Listener> listener_;
   std::array<Event, 1024> events_;
   std::array<epoll_event, 1024> socket_events_{};
-  MonotonicTime now_;
+  MonotonicTime& now_ = state_.now;
   MonotonicTime confirmation_deadline_;
   MonotonicTime next_accept_time_ = kNever;
+  MonotonicTime next_idle_check_time_;
   MonotonicTime next_socket_poll_time_;
   bool is_stop_requested_ = false;
   Status result_;
@@ -217,6 +252,10 @@ class NodeServer {
 
 }  // namespace
 
-Status run_node_server(const NodeServerOptions& options) { return NodeServer(options).run(); }
+Status run_node_server(const NodeServerOptions& options) try {
+  return NodeServer(options).run();
+} catch (const std::invalid_argument& error) {
+  return {StatusCode::invalid_argument, error.what()};
+}
 
 }  // namespace interlock::server

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <interlock/types.hpp>
 
+#include "config/session_config.hpp"
+
 namespace interlock::server {
 
 struct NodeServerOptions {
@@ -11,6 +13,7 @@ struct NodeServerOptions {
   NodeId node_id = 0;
   std::filesystem::path socket_file;
   std::filesystem::path pid_file;
+  SessionConfig sessions;
   // Becomes readable to request a graceful leave.
   int stop_descriptor = -1;
 };

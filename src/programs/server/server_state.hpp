@@ -1,11 +1,14 @@
 // The state that all connections of one node share. Only the server's thread uses it.
 #pragma once
 
+#include <spdlog/fwd.h>
+
 #include <cstdint>
 #include <interlock/interlock.hpp>
 #include <memory>
 #include <vector>
 
+#include "admin/connection_registry.hpp"
 #include "base/time.hpp"
 #include "server/client_lock_table.hpp"
 #include "server/resp_parser.hpp"
@@ -24,12 +27,19 @@ struct LockService {
   CompletionQueue queue;
 };
 
+class ConnectionSet;
+
 struct ServerState {
   NodeId node_id = 0;
+  spdlog::logger* logger = nullptr;
+  std::shared_ptr<admin::ConnectionRegistry> registry =
+      std::make_shared<admin::ConnectionRegistry>();
+  ConnectionSet* connections = nullptr;
   std::unique_ptr<LockService> service;  // Null while the node rejoins.
   RespParser parser;
 
-  // Both are updated once per event-loop iteration.
+  // These three are updated once per event-loop iteration.
+  MonotonicTime now;
   bool is_lease_valid = false;
   // The lease lapsed or the node was fenced a moment ago. Lock commands wait for the outcome, so
   // that a node that was paused answers nothing from the state of an evicted incarnation.

@@ -62,7 +62,7 @@ Progress run_transaction_join(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_transaction_label(ClientSession& session, Arguments arguments) {
-  return update_transaction(session, &Transaction::set_label, Result(arguments[0]));
+  return session.reply_with_status(session.set_transaction_label(arguments[0]));
 }
 
 Progress run_transaction_cost(ClientSession& session, Arguments arguments) {

@@ -1,0 +1,94 @@
+#include "server/client_socket.hpp"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+
+namespace interlock::server {
+namespace {
+
+constexpr std::size_t kReadSize = std::size_t{64} << 10;
+constexpr std::size_t kPeekSize = 512;
+
+}  // namespace
+
+ClientSocket::ClientSocket(posix::FileDescriptor socket, int epoll, std::uint64_t tag)
+    : socket_(std::move(socket)), epoll_(epoll), tag_(tag) {
+  watch_socket(EPOLL_CTL_ADD);
+}
+
+std::uint32_t ClientSocket::get_peer_process_id() const {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials.pid;
+}
+
+// EPOLLOUT is requested only while the socket is full, since it fires on each read by the client.
+void ClientSocket::watch_socket(int operation) {
+  epoll_event event{.events = EPOLLET | EPOLLIN | EPOLLRDHUP | (is_writable_ ? 0U : EPOLLOUT),
+                    .data = {.u64 = tag_}};
+  if (::epoll_ctl(epoll_, operation, socket_.get(), &event) != 0) {
+    has_peer_closed_ = true;
+  }
+}
+
+void ClientSocket::record_readiness(std::uint32_t epoll_events) {
+  is_readable_ |= (epoll_events & (EPOLLIN | EPOLLRDHUP)) != 0;
+  has_peer_shut_down_ |= (epoll_events & EPOLLRDHUP) != 0;
+  has_peer_closed_ |= (epoll_events & (EPOLLHUP | EPOLLERR)) != 0;
+  if ((epoll_events & EPOLLOUT) != 0 && !is_writable_) {
+    is_writable_ = true;
+    watch_socket(EPOLL_CTL_MOD);
+  }
+}
+
+void ClientSocket::read_input(ByteQueue& input) {
+  discard_peeked_input();
+  std::array<char, kReadSize> buffer;  // NOLINT(*-member-init): recv() fills it.
+  const std::size_t capacity = expects_short_input_ ? kPeekSize : kReadSize;
+  const ssize_t result =
+      ::recv(socket_.get(), buffer.data(), capacity, expects_short_input_ ? MSG_PEEK : 0);
+  has_peer_closed_ |= result < 0 && errno != EAGAIN;
+  const std::size_t size = std::max<ssize_t>(result, 0);
+  // A short read has drained a stream socket; see epoll(7).
+  is_readable_ = size == capacity;
+  if (size != 0) {
+    input.append({buffer.data(), size});
+    peeked_size_ = expects_short_input_ ? size : 0;
+    expects_short_input_ = size < kPeekSize;
+  }
+}
+
+void ClientSocket::discard_peeked_input() {
+  if (const auto size = static_cast<ssize_t>(std::exchange(peeked_size_, 0)); size != 0) {
+    std::array<char, kPeekSize> buffer;  // NOLINT(*-member-init): it is never read.
+    has_peer_closed_ |= ::recv(socket_.get(), buffer.data(), size, 0) != size;
+  }
+}
+
+void ClientSocket::write_output(ByteQueue& output) {
+  while (is_open() && is_writable_ && !has_peer_closed_ && !output.is_empty()) {
+    const std::string_view bytes = output.get_bytes();
+    const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size >= 0) {
+      output.consume(size);
+    } else if (errno == EAGAIN) {
+      is_writable_ = false;
+      watch_socket(EPOLL_CTL_MOD);
+    } else {
+      has_peer_closed_ = true;
+    }
+  }
+  discard_peeked_input();
+}
+
+posix::FileDescriptor ClientSocket::release_descriptor() {
+  discard_peeked_input();
+  watch_socket(EPOLL_CTL_DEL);
+  return std::move(socket_);
+}
+
+}  // namespace interlock::server
