@@ -1,3 +1,7 @@
+if(NOT INTERLOCK_BUILD_TESTS)
+  return()
+endif()
+
 # These tests start the real service, which needs the programs' layer.
 interlock_add_test(disk_client LIBRARIES interlock_disk interlock_cluster
                    SOURCES control_client_test.cpp data_client_test.cpp)
