@@ -177,6 +177,22 @@ TEST_F(DeadlockDetectorTest, BoundsItsDutyCycleUnderConstantHandoffs) {
   EXPECT_TRUE(cluster_.run_until_victim_count(1, 100ms));
 }
 
+TEST_F(DeadlockDetectorTest, FindsSuccessiveCyclesAmongManyWaitsBeforeTheWaitThreshold) {
+  for (std::uint64_t transaction = 1000; transaction < 1100; ++transaction) {
+    cluster_.add_lock(make_wait(transaction, "hot"));
+  }
+  constexpr int kCycleCount = 100;
+  const MonotonicTime start_time = cluster_.get_time();
+  for (std::size_t count = 1; count <= kCycleCount; ++count) {
+    cluster_.run_for(500us);
+    cluster_.add_scenario(make_ring(2 * count, 2));
+    ASSERT_TRUE(cluster_.run_until_victim_count(count, 20ms));
+  }
+  EXPECT_LT((cluster_.get_time() - start_time) / kCycleCount / 1us, 5000);
+  cluster_.run_for(200ms);
+  EXPECT_EQ(cluster_.get_detector(0).get_next_deadline(), kNever);
+}
+
 TEST_F(DeadlockDetectorTest, CancelsNothingIfAHoldIsReleasedAfterItsReport) {
   cluster_.add_scenario(make_ring(1, 2));
   ASSERT_TRUE(cluster_.run_until_delivery(HoldQuery::kType, 1));

@@ -222,6 +222,7 @@ void DetectionRound::send_cancel_command(NodeId node, LockSpan victims) {
       command.victims.push_back(analysis_->get_table().get_locks()[victim].lock);
     }
   }
+  sent_victim_count_ += command.victims.size();
   send_query<CancelReport>(get_node_bit(node), command);
 }
 
@@ -229,6 +230,7 @@ void DetectionRound::receive_report(MonotonicTime now, NodeId sender, const Canc
   if (!accept_report(now, sender, CancelReport::kType, true)) {
     return;
   }
+  uncancelled_count_ += report.uncancelled_victims.size();
   const WaitTable& table = analysis_->get_table();
   for (const LockVersion lock : report.uncancelled_victims) {
     if (const Vertex victim = table.find_lock({lock, sender}); victim < table.get_wait_count()) {

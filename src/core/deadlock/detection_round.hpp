@@ -46,7 +46,11 @@ class DetectionRound {
   MonotonicTime get_run_time() const { return is_blocked() ? kNever : run_time_; }
   void run_slice(MonotonicTime now);
   bool is_finished() const { return runner_.is_finished(); }
-  // Needs is_finished().
+  // These two need is_finished().
+  std::uint64_t get_wait_count() const {
+    return std::max<std::uint64_t>(analysis_->get_table().get_wait_count(),
+                                   filter_.get_omitted_count());
+  }
   SharedAnalysis take_analysis() { return std::move(analysis_); }
 
   std::uint32_t get_number() const { return id_.number; }
@@ -56,6 +60,7 @@ class DetectionRound {
   MonotonicTime get_stall_time() const;
   std::uint64_t get_step_count() const { return runner_.get_step_count(); }
   bool has_found_cycle() const { return has_found_cycle_; }
+  bool has_cancelled_victim() const { return uncancelled_count_ < sent_victim_count_; }
 
  private:
   using LockSpan = std::span<const std::uint32_t>;
@@ -91,6 +96,8 @@ class DetectionRound {
   MessageType awaited_type_ = 0;
   std::array<std::uint32_t, kMaxNodeCount> awaited_report_counts_{};
   std::array<std::uint32_t, kMaxNodeCount> cancel_report_counts_{};
+  std::size_t sent_victim_count_ = 0;
+  std::size_t uncancelled_count_ = 0;
   bool has_found_cycle_ = false;
   bool has_selected_victims_ = false;
   OmittedWaitFilter filter_;

@@ -13,6 +13,13 @@ constexpr std::size_t kMaxConcurrentRoundCount = 8;
 constexpr Duration kPausePerStep = 100ns;
 constexpr Duration kMinGeneralPause = 10ms;
 constexpr Duration kMaxPause = 200ms;
+// Under contention, a victim's rollback soon closes the next cycle, and throughput is inversely
+// proportional to the time until that is found. So when victims follow within two rounds of each
+// other, the pause becomes short, and doubles with each further round up to the usual one.
+constexpr int kMaxPauseShift = 5;
+// With this many waits left, up to 3 rounds without a cycle are followed by an unrequested one.
+constexpr int kMinPollingPauseShift = 2;
+constexpr std::uint32_t kMinPollingWaitCount = 32;
 
 }  // namespace
 
@@ -101,19 +108,33 @@ void Resolver::run_slice(MonotonicTime now, Schedule& schedule) {
   }
 }
 
-void Resolver::finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index) {
-  const ScheduledRound& finished = schedule.rounds[round_index];
-  if (finished.round->has_found_cycle()) {
-    // A failed confirmation or a cancel may have left or closed another cycle.
+void Resolver::schedule_next_round(MonotonicTime now, Schedule& schedule,
+                                   const ScheduledRound& finished) {
+  const DetectionRound& round = *finished.round;
+  schedule.pause_shift = std::max(schedule.pause_shift - 1, 0);
+  if (round.has_cancelled_victim() && !schedule.is_conversion_only) {
+    if (schedule.pause_shift != 0 || round.get_number() <= schedule.last_successive_round_number) {
+      schedule.pause_shift = kMaxPauseShift;
+    }
+    schedule.last_successive_round_number = round.get_number() + 2;
+  }
+  // A failed confirmation or a cancel may have left or closed another cycle. While the pause is
+  // short, the members' own requests would come too late.
+  if (round.has_found_cycle() || (schedule.pause_shift >= kMinPollingPauseShift &&
+                                  round.get_wait_count() >= kMinPollingWaitCount)) {
     request_round(schedule);
   } else if (finished.is_current) {
-    schedule.examined_groups.push_back(finished.round->get_participants());
+    schedule.examined_groups.push_back(round.get_participants());
   }
-  const Duration pause =
-      kPausePerStep * static_cast<Duration::rep>(finished.round->get_step_count());
+  const Duration pause = kPausePerStep * static_cast<Duration::rep>(round.get_step_count());
   const Duration min_pause = schedule.is_conversion_only ? Duration::zero() : kMinGeneralPause;
-  schedule.earliest_start_time = now + std::clamp(pause, min_pause, kMaxPause);
+  schedule.earliest_start_time =
+      now + std::clamp(pause, min_pause, kMaxPause) / (1 << schedule.pause_shift);
+}
 
+void Resolver::finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index) {
+  const ScheduledRound& finished = schedule.rounds[round_index];
+  schedule_next_round(now, schedule, finished);
   context_.release_analysis(finished.round->take_analysis());
   schedule.rounds.erase(schedule.rounds.begin() + round_index);
   for (SharedAnalysis& analysis :

@@ -52,6 +52,9 @@ class Resolver {
     // The participants of each finished round that started after the latest request.
     std::vector<NodeMask> examined_groups{~NodeMask{0}};
     MonotonicTime earliest_start_time = MonotonicTime::min();
+    int pause_shift = 0;  // The pause after a round is divided by 2 to this power.
+    // A victim of a round up to this one closely follows another.
+    std::uint32_t last_successive_round_number = 0;
   };
 
   Schedule& get_schedule(RoundId round) { return schedules_[round.is_conversion_only ? 0 : 1]; }
@@ -60,6 +63,8 @@ class Resolver {
   NodeMask select_participants(MonotonicTime now, const Schedule& schedule) const;
   void start_round(Schedule& schedule, NodeMask participants);
   void run_slice(MonotonicTime now, Schedule& schedule);
+  static void schedule_next_round(MonotonicTime now, Schedule& schedule,
+                                  const ScheduledRound& finished);
   void finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index);
   void update_deadline(MonotonicTime now);
   // Returns the number of the oldest round in progress, or else of the next round.
