@@ -28,7 +28,7 @@ BulkSelector::BulkSelector(const WaitForGraph& graph, std::span<const VertexList
   }
   for (const VertexList& component : components) {
     for (const Vertex vertex : component) {
-      if (graph[vertex].is_blocker()) {
+      if (graph[vertex].is_blocker() && !graph[vertex].is_redundant) {
         add_blocker(vertex);
       }
     }
@@ -125,9 +125,10 @@ void BulkSelector::connect_blockers(BlockerList blockers, Vertex target) {
 }
 
 void BulkSelector::decide_batch() {
-  survivor_graph_.begin_search();
+  survivor_graph_.begin_terminal_search();
   for (Candidate& candidate : candidates_) {
-    candidate.reached = survivor_graph_.find_terminals(candidate.request);
+    candidate.reached =
+        survivor_graph_.find_terminals(survivor_graph_.get_request_vertex(candidate.request));
   }
   for (Group& group : groups_) {
     group.reached = survivor_graph_.find_terminals(group.transaction->survivors);

@@ -23,16 +23,43 @@ void CycleSearch::set_scope(const VertexList& scope) {
   }
 }
 
-std::vector<VertexList> CycleSearch::find_components(const VertexList& scope) {
+// Tarjan's algorithm.
+template <typename EdgeHandler>
+std::uint32_t CycleSearch::label_components(const VertexList& scope, EdgeHandler&& handle_edge) {
   set_scope(scope);
   ++search_number_;
   stack_.clear();
+  frames_.clear();
   std::uint32_t component_count = 0;
   for (const Vertex root : scope) {
     if (graph_.is_request(root) && is_usable(root) && !is_visited(root)) {
-      label_components(root, component_count);
+      enter_vertex(root);
+    }
+    while (!frames_.empty()) {
+      Frame& frame = frames_.back();
+      // The second target of a blocker is adjacent in memory.
+      const Vertex target = std::exchange(
+          frame.second_target != kNoIndex ? frame.second_target : frame.first_target, kNoIndex);
+      if (target == kNoIndex) {
+        leave_vertex(component_count);
+      } else if (is_visited(target)) {
+        if (!handle_edge(states_[frame.vertex], states_[target])) {
+          return component_count;
+        }
+      } else if (is_usable(target)) {
+        enter_vertex(target);
+      }
     }
   }
+  return component_count;
+}
+
+std::vector<VertexList> CycleSearch::find_components(const VertexList& scope) {
+  const std::uint32_t component_count =
+      label_components(scope, [](VertexState& source, const VertexState& target) {
+        source.link = std::min(source.link, target.link);
+        return true;
+      });
   std::vector<VertexList> components(component_count);
   for (const Vertex vertex : scope) {
     if (is_on_cycle(vertex)) {
@@ -42,22 +69,16 @@ std::vector<VertexList> CycleSearch::find_components(const VertexList& scope) {
   return components;
 }
 
-// Tarjan's algorithm.
-void CycleSearch::label_components(Vertex root, std::uint32_t& component_count) {
-  for (enter_vertex(root); !frames_.empty();) {
-    Frame& frame = frames_.back();
-    // The second target of a blocker is adjacent in memory.
-    Vertex& next_target =
-        frame.second_target != kNoIndex ? frame.second_target : frame.first_target;
-    const Vertex target = std::exchange(next_target, kNoIndex);
-    if (target == kNoIndex) {
-      leave_vertex(component_count);
-    } else if (is_visited(target)) {
-      states_[frame.vertex].link = std::min(states_[frame.vertex].link, states_[target].link);
-    } else if (is_usable(target)) {
-      enter_vertex(target);
+// Until the search meets a cycle, the component stack is the current path.
+VertexList CycleSearch::find_first_cycle(const VertexList& scope) {
+  VertexList cycle;
+  label_components(scope, [&](const VertexState& /*source*/, const VertexState& target) {
+    if (target.link != kNoIndex) {
+      cycle.assign(stack_.begin() + target.link, stack_.end());
     }
-  }
+    return cycle.empty();
+  });
+  return cycle;
 }
 
 void CycleSearch::enter_vertex(Vertex vertex) {
@@ -137,20 +158,14 @@ Cycle CycleSearch::trace_cycle(Vertex start, Vertex last) const {
   return cycle;
 }
 
-Cycle CycleSearch::find_any_cycle(const VertexList& component) {
-  set_scope(component);
-  return find_shortest_cycle(
-      *std::find_if(component.begin(), component.end(),
-                    [this](Vertex vertex) { return graph_.is_request(vertex); }));
-}
-
 // A chord of a shortest cycle closes a cycle that avoids the start. So the search repeats among
 // the other requests of the cycle until they have no cycle of their own.
 Cycle CycleSearch::find_chordless_cycle(const VertexList& component) {
   const auto is_request = [this](Vertex vertex) { return graph_.is_request(vertex); };
   std::vector<VertexList> inner_components;
   for (const VertexList* region = &component;; region = &inner_components.front()) {
-    Cycle cycle = find_any_cycle(*region);
+    set_scope(*region);
+    Cycle cycle = find_shortest_cycle(*std::find_if(region->begin(), region->end(), is_request));
     VertexList scope;
     scope.reserve(region->size());
     std::copy_if(cycle.begin() + 1, cycle.end(), std::back_inserter(scope), is_request);

@@ -43,8 +43,9 @@ class CycleSearch {
   Cycle find_shortest_cycle(Vertex start, CycleConstraint constraint = {});
   // Returns a chordless cycle of `component`. Changes the current scope.
   Cycle find_chordless_cycle(const VertexList& component);
-  // Returns a shortest cycle through some request of `component`, the new scope.
-  Cycle find_any_cycle(const VertexList& component);
+  // Returns every vertex of the first cycle that a search of `scope` meets, or an empty list.
+  // Changes the current scope.
+  VertexList find_first_cycle(const VertexList& scope);
 
   void set_removed(Vertex request, bool is_removed) { states_[request].is_removed = is_removed; }
   bool is_removed(Vertex vertex) const { return states_[vertex].is_removed; }
@@ -78,7 +79,10 @@ class CycleSearch {
            !states_[vertex].is_removed;
   }
   bool is_visited(Vertex vertex) const { return states_[vertex].search_number == search_number_; }
-  void label_components(Vertex root, std::uint32_t& component_count);
+  // Calls handle_edge(source, target) for each edge to a visited vertex, until that returns false.
+  // Returns the number of components.
+  template <typename EdgeHandler>
+  std::uint32_t label_components(const VertexList& scope, EdgeHandler&& handle_edge);
   void enter_vertex(Vertex vertex);
   void leave_vertex(std::uint32_t& component_count);
   Cycle trace_cycle(Vertex start, Vertex last) const;

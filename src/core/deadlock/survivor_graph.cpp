@@ -1,8 +1,14 @@
 #include "deadlock/survivor_graph.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace interlock::deadlock {
+namespace {
+
+constexpr std::size_t kPrefetchDistance = 16;
+
+}  // namespace
 
 SurvivorGraph::SurvivorGraph(const WaitForGraph& graph)
     : first_terminal_(graph.get_vertex_count()), sets_(kTerminalCount) {
@@ -48,7 +54,7 @@ void SurvivorGraph::connect_blocker(Vertex blocker, Vertex target) {
 
 void SurvivorGraph::begin_search() {
   ++search_number_;
-  postorder_number_ = 0;
+  postorder_.clear();
   sets_.resize(kTerminalCount);
 }
 
@@ -88,6 +94,7 @@ std::uint32_t SurvivorGraph::evaluate_vertex(Vertex root, Combiner&& combine) {
       enter_vertex(first);
     } else {
       states_[vertex].value = combine(states_[first].value, states_[second].value);
+      postorder_.push_back(vertex);
       frames_.pop_back();
     }
   }
@@ -99,15 +106,42 @@ inline std::uint32_t SurvivorGraph::unite_sets(std::uint32_t first_index,
   if (first_index == 0 || second_index == 0 || first_index == second_index) {
     return first_index | second_index;
   }
+  if (sets_[second_index].includes(sets_[first_index])) {
+    return second_index;
+  }
+  if (sets_[first_index].includes(sets_[second_index])) {
+    return first_index;
+  }
   TerminalSet terminals = sets_[first_index];
   terminals |= sets_[second_index];
-  for (const std::uint32_t index : {second_index, first_index}) {
-    if (terminals == sets_[index]) {
-      return index;
-    }
-  }
   sets_.push_back(terminals);
   return sets_.size() - 1;
+}
+
+// Most vertices of the previous postorder still follow their targets. A scan in that order overlaps
+// its cache misses, which a depth-first search cannot.
+void SurvivorGraph::begin_terminal_search() {
+  postorder_.swap(previous_postorder_);
+  begin_search();
+  const auto unite = std::bind_front(&SurvivorGraph::unite_sets, this);
+  for (std::size_t index = 0; index < previous_postorder_.size(); ++index) {
+    __builtin_prefetch(&states_[previous_postorder_[std::min(index + kPrefetchDistance,
+                                                             previous_postorder_.size() - 1)]]);
+    const Vertex vertex = previous_postorder_[index];
+    VertexState& state = states_[vertex];
+    const VertexState& first = states_[skip_unconnected_blockers(state.first_target)];
+    const VertexState& second = states_[skip_unconnected_blockers(state.second_target)];
+    if (state.search_number == search_number_ || skip_unconnected_blockers(vertex) != vertex) {
+      continue;
+    }
+    if (std::min(first.search_number, second.search_number) >= search_number_) {
+      state.search_number = search_number_;
+      state.value = unite_sets(first.value, second.value);
+      postorder_.push_back(vertex);
+    } else {
+      evaluate_vertex(vertex, unite);
+    }
+  }
 }
 
 TerminalSet SurvivorGraph::find_terminals(Vertex vertex) {
@@ -119,7 +153,7 @@ TerminalSet SurvivorGraph::find_terminals(Vertex vertex) {
 
 std::uint32_t SurvivorGraph::find_postorder_number(Vertex vertex) {
   return evaluate_vertex(vertex,
-                         [this](std::uint32_t, std::uint32_t) { return ++postorder_number_; });
+                         [this](std::uint32_t, std::uint32_t) { return postorder_.size(); });
 }
 
 }  // namespace interlock::deadlock

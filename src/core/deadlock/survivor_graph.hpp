@@ -27,6 +27,8 @@ class SurvivorGraph {
   // Discards the results that the two queries below share. Needed after connect_blocker(), and
   // between queries of different kinds.
   void begin_search();
+  // The same, and faster if many calls of find_terminals() follow.
+  void begin_terminal_search();
   // `vertex` may be kNoIndex. The graph must have no cycle.
   TerminalSet find_terminals(Vertex vertex);
   // Returns the position of `vertex` in the postorder of the search. The graph may have cycles.
@@ -61,7 +63,8 @@ class SurvivorGraph {
   PageVector<TerminalSet> sets_;  // Set i has terminal i alone, and set 0 is empty.
   PageVector<Frame> frames_;
   std::uint32_t search_number_ = 0;
-  std::uint32_t postorder_number_ = 0;
+  VertexList postorder_;
+  VertexList previous_postorder_;
 };
 
 }  // namespace interlock::deadlock

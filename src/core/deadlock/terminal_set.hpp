@@ -13,13 +13,12 @@ inline constexpr Terminal kTerminalCount = 1024;
 // A valid index that stands for no terminal, and that no vertex reaches.
 inline constexpr Terminal kNoTerminal = 0;
 
-class TerminalSet {
+class alignas(16) TerminalSet {
  public:
   void insert(Terminal terminal) { words_[terminal / 64] |= std::uint64_t{1} << terminal % 64; }
   bool contains(Terminal terminal) const {
     return (words_[terminal / 64] >> terminal % 64 & 1) != 0;
   }
-  bool operator==(const TerminalSet&) const = default;
 
   // `other` is a copy so that it cannot alias this set, which would prevent vectorization.
   TerminalSet& operator|=(TerminalSet other) {
@@ -27,6 +26,14 @@ class TerminalSet {
       words_[index] |= other.words_[index];
     }
     return *this;
+  }
+
+  bool includes(const TerminalSet& other) const {
+    std::uint64_t missing_bits = 0;
+    for (std::size_t index = 0; index < words_.size(); ++index) {
+      missing_bits |= ~words_[index] & other.words_[index];
+    }
+    return missing_bits == 0;
   }
 
   bool intersects(const TerminalSet& other) const {

@@ -127,14 +127,13 @@ bool VictimSelector::remove_common_request(const VertexList& component, VertexLi
   while (!requests.empty()) {
     const Vertex request = requests.front();
     search_.set_removed(request, true);
-    const std::vector<VertexList> remaining_components = search_.find_components(component);
-    if (remaining_components.empty()) {
+    VertexList cycle = search_.find_first_cycle(component);
+    if (cycle.empty()) {
       add_candidate({request});
       return true;
     }
     search_.set_removed(request, false);
     // A common request also lies on the cycles that avoid `request`.
-    Cycle cycle = search_.find_any_cycle(remaining_components.front());
     std::sort(cycle.begin(), cycle.end());
     std::erase_if(requests, [&cycle](Vertex other) {
       return !std::binary_search(cycle.begin(), cycle.end(), other);

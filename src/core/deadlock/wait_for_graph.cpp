@@ -102,7 +102,10 @@ void WaitForGraph::add_blockers_ahead(std::span<const QueuedLock> locks, Mode mo
           are_compatible(lock.held_mode, mode) ? VertexKind::requested_mode : VertexKind::held_mode;
       blockers = add_vertex({lock.transaction, blockers, lock.index, kind});
     } else if (lock.queue != Queue::granted) {
-      blockers = add_vertex({lock.index, blockers, lock.index, VertexKind::queue_position});
+      const bool is_redundant =
+          lock.queue == Queue::waiting && is_at_least(mode, lock.effective_mode);
+      blockers =
+          add_vertex({lock.index, blockers, lock.index, VertexKind::queue_position, is_redundant});
     }
   }
   vertices_[locks.back().index].first_target = blockers;

@@ -38,6 +38,9 @@ struct VertexData {
   Vertex second_target = kNoIndex;
   std::uint32_t lock_index = 0;
   VertexKind kind = VertexKind::request;
+  // Its first target waits only for what the rest of its list leads to, so no chordless cycle uses
+  // it.
+  bool is_redundant = false;
 
   bool is_blocker() const { return kind >= VertexKind::held_mode; }
 };

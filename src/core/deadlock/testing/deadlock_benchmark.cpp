@@ -20,9 +20,14 @@ void resolve_scenario(benchmark::State& state, Scenario (*make_scenario)()) {
     const std::size_t round_count = cluster.get_delivery_count(WaitQuery::kType, 0);
     const auto start_time = std::chrono::steady_clock::now();
     auto end_time = start_time;
-    cluster.victim_observer = [&](std::size_t) { end_time = std::chrono::steady_clock::now(); };
+    Duration job_time{};
+    cluster.victim_observer = [&](std::size_t) {
+      end_time = std::chrono::steady_clock::now();
+      job_time = cluster.get_total_job_time();
+    };
     cluster.run_for(std::chrono::minutes(10));
     state.SetIterationTime(std::chrono::duration<double>(end_time - start_time).count());
+    state.counters["job_ms"] = Microseconds(job_time).count() / 1000;
     state.counters["victims"] = cluster.get_victims().size();
     state.counters["rounds"] = cluster.get_delivery_count(WaitQuery::kType, 0) - round_count;
     state.counters["resolver_slices"] = cluster.get_slice_count(0);
@@ -35,10 +40,10 @@ void resolve_scenario(benchmark::State& state, Scenario (*make_scenario)()) {
   state.counters["call_max_us"] = Microseconds(call_durations.back()).count();
 }
 
-void register_scenario(const char* name, Scenario (*make_scenario)()) {
+void register_scenario(const char* name, Scenario (*make_scenario)(), int iteration_count = 3) {
   benchmark::RegisterBenchmark(name, resolve_scenario, make_scenario)
       ->UseManualTime()
-      ->Iterations(3)
+      ->Iterations(iteration_count)
       ->Unit(benchmark::kMillisecond);
 }
 
@@ -59,16 +64,50 @@ int main(int argument_count, char** arguments) {
   register_scenario("20000_random_waits", [] { return make_random_waits(20'000); });
   register_scenario("40000_random_waits", [] { return make_random_waits(40'000); });
   register_scenario("100000_random_waits", [] { return make_random_waits(100'000); });
-  register_scenario("400000_random_waits", [] { return make_random_waits(400'000); });
-  register_scenario("dense_2_of_300", [] { return make_dense_waits({40'000, 2, 300}); });
-  register_scenario("dense_4_of_300", [] { return make_dense_waits({40'000, 4, 300}); });
-  register_scenario("dense_10_of_300", [] { return make_dense_waits({40'000, 10, 300}); });
-  register_scenario("dense_10_of_10000", [] { return make_dense_waits({40'000, 10, 10'000}); });
-  register_scenario("dense_10_of_100000", [] { return make_dense_waits({40'000, 10, 100'000}); });
-  register_scenario("dense_1000_of_10000", [] { return make_dense_waits({400, 1000, 10'000}); });
-  register_scenario("dense_mixed_10_of_300", [] {
-    return make_dense_waits({40'000, 10, 300, {interlock::Mode::PR, interlock::Mode::EX}, 10});
-  });
+  register_scenario(
+      "400000_random_waits", [] { return make_random_waits(400'000); }, 1);
+  register_scenario(
+      "dense_2_of_300",
+      [] {
+        return make_dense_waits({40'000, 2, 300});
+      },
+      1);
+  register_scenario(
+      "dense_4_of_300",
+      [] {
+        return make_dense_waits({40'000, 4, 300});
+      },
+      1);
+  register_scenario(
+      "dense_10_of_300",
+      [] {
+        return make_dense_waits({40'000, 10, 300});
+      },
+      1);
+  register_scenario(
+      "dense_10_of_10000",
+      [] {
+        return make_dense_waits({40'000, 10, 10'000});
+      },
+      1);
+  register_scenario(
+      "dense_10_of_100000",
+      [] {
+        return make_dense_waits({40'000, 10, 100'000});
+      },
+      1);
+  register_scenario(
+      "dense_1000_of_10000",
+      [] {
+        return make_dense_waits({400, 1000, 10'000});
+      },
+      1);
+  register_scenario(
+      "dense_mixed_10_of_300",
+      [] {
+        return make_dense_waits({40'000, 10, 300, {interlock::Mode::PR, interlock::Mode::EX}, 10});
+      },
+      1);
   benchmark::Initialize(&argument_count, arguments);
   benchmark::RunSpecifiedBenchmarks();
 }

@@ -116,7 +116,9 @@ MonotonicTime FakeCluster::get_event_time(NodeId id) const {
 
 void FakeCluster::process_events(NodeId id) {
   for (; !jobs_.empty() && jobs_.front().first <= now_; jobs_.pop_front()) {
+    const auto start_time = std::chrono::steady_clock::now();
     jobs_.front().second();
+    total_job_time_ += std::chrono::steady_clock::now() - start_time;
   }
   Node& node = nodes_[id];
   visit_nodes(view_.nodes, [&](NodeId sender) {

@@ -64,6 +64,8 @@ class FakeCluster {
   std::size_t get_slice_count(NodeId node) const { return nodes_[node].slice_count; }
   // The real time of each call into a detector.
   const std::vector<Duration>& get_call_durations() const { return call_durations_; }
+  // The real time of all jobs.
+  Duration get_total_job_time() const { return total_job_time_; }
 
   // Called just before get_scenario() shows the cancel.
   std::function<void(std::size_t index)> victim_observer;
@@ -106,6 +108,7 @@ class FakeCluster {
   IndexSet victims_;
   std::size_t delivered_byte_count_ = 0;
   std::vector<Duration> call_durations_;
+  Duration total_job_time_{};
 };
 
 }  // namespace interlock::deadlock
