@@ -62,7 +62,8 @@ def test_unusable_key_file_is_reported_and_the_last_keys_stay(damage_file, cause
         cluster.wait_for_members([0, 1])
         write_bytes(cluster, 0, "sold")
         assert not cluster.connect(1).can_lock("seat")
-        assert cause in cluster.read_log("disk")
+        report = wait_for_problems(cluster, ["key_file_unusable"], config_file=config_file)
+        assert [cause in problem["message"] for problem in report["problems"]] == [True, True]
         shutil.copy(cluster.directory / "operator/cluster.key", cluster.directory)
         wait_for_problems(cluster, [])
 

@@ -54,7 +54,7 @@ struct NamedCount {
 struct NodeReport {
   std::string version;
   MonotonicTime time;                       // By the node's own clock.
-  std::vector<std::string> key_identities;  // Of its key file, in order. Empty if unreadable.
+  std::vector<std::string> key_identities;  // Of the keys in use, in order.
   std::string metrics_address;              // Empty if it serves no metrics.
   MemberId self = MemberId::none;
   MemberState state = MemberState::joining;
@@ -73,6 +73,7 @@ struct NodeReport {
   std::vector<NamedCount> statistics;         // By name, so that versions may differ in the fields.
   std::vector<std::uint64_t> latency_counts;  // See kLatencyBucketCount.
   Duration latency_sum{};
+  std::string key_file_error;  // Empty if its key file is usable.
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }

@@ -1,6 +1,7 @@
 #include "admin/node_inspector.hpp"
 
 #include "base/statistics_fields.hpp"
+#include "config/key_file.hpp"
 #include "posix/clock.hpp"
 
 namespace interlock::admin {
@@ -25,14 +26,12 @@ void read_membership(const Engine& engine, NodeReport& report) {
   }
 }
 
-std::vector<std::string> list_key_identities(const std::filesystem::path& key_file) {
-  std::vector<std::string> identities;
-  if (const Result<std::vector<PresharedKey>> keys = load_keys(key_file); keys.is_ok()) {
-    for (const PresharedKey& key : *keys) {
-      identities.push_back(key.identity);
-    }
+void read_keys(const std::filesystem::path& key_file, NodeReport& report) {
+  const CurrentKeys current = load_current_keys(key_file);
+  for (const PresharedKey& key : current.keys) {
+    report.key_identities.push_back(key.identity);
   }
-  return identities;
+  report.key_file_error = current.file_status.get_message();
 }
 
 }  // namespace
@@ -42,7 +41,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
                     .max_lock_count = config.limits.max_lock_count,
                     .max_transaction_count = config.limits.max_transaction_count};
   if (query.includes_keys) {
-    report.key_identities = list_key_identities(config.key_file);
+    read_keys(config.key_file, report);
   }
   if (const Address& address = config.find_node(node)->metrics_address; address.port != 0) {
     report.metrics_address = format_address(address);

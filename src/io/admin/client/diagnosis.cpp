@@ -31,6 +31,7 @@ class Diagnoser {
     check_rebuild();
     check_departures();
     check_limits();
+    check_key_files();
     check_waits();
     check_uniformity("mixed_versions", "run different versions",
                      [](const NodeReport& report) { return report.version; });
@@ -256,6 +257,17 @@ class Diagnoser {
                       fmt::format("node {} has reached max_{}={}, and refuses new requests", id,
                                   statistic, limit));
         }
+      }
+    }
+  }
+
+  void check_key_files() {
+    for (const auto& [id, node] : survey_.nodes) {
+      if (node.report && !node.report->key_file_error.empty()) {
+        add_problem(
+            "key_file_unusable", get_node_bit(id),
+            fmt::format("node {} keeps the keys that it last read, and could not restart: {}", id,
+                        escape_bytes(node.report->key_file_error)));
       }
     }
   }
