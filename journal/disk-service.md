@@ -3,6 +3,9 @@
 All figures are provisional: one 32-core virtual machine, loopback, ext4, with other builds running
 (load average 5 to 9). Unless a figure is given for it, a rejected option was reasoned about and not built.
 
+Later decisions are in [image-identity.md](image-identity.md), [lost-writes.md](lost-writes.md) and
+[disk-tls.md](disk-tls.md).
+
 ## Problem
 
 Data safety rests on the fence alone, and availability on heartbeats that share the disk with data. NBD offers
