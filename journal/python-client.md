@@ -1,0 +1,54 @@
+# The Python client under interruption
+
+## Problem
+
+The first client had no thread: a waiting caller read the socket under a mutex ([why](node-socket.md#the-python-client)).
+Python runs signal handlers and finalizers between any two steps of that code, on the same thread. So a `release()` in either
+could wait for a mutex that its own thread held, and a `KeyboardInterrupt` could end the code between `recv` and the use of
+the bytes. Four more faults had other causes: a forked child shared the connection, a paused node defeated every timeout,
+`lock.mode` outlived an eviction, and two nested `with client.acquire` blocks were two transactions, so their deadlock was
+never found.
+
+Of the 20 tests in `tests/test_python_interruptions.py` and `tests/test_python_deadlocks.py`, 17 fail on that client. The
+other three check that the fixes do not go too far.
+
+## Who runs the protocol
+
+| Option | Result |
+|---|---|
+| No thread. Detect reentry and defer releases; close the connection after an exception in the protocol code | Not built. An interrupt would often end every other lock of the client, and a handler could make no call that has a result. A request that expires on a paused node needs a thread anyway, to release the late grant while the application does something else. |
+| No thread, and statements between which CPython checks no signal | Not built. It depends on the interpreter at every line, and a debugger or a coverage tool would break it. |
+| Block signals during the protocol code | Does not work: another thread receives the signal, and the handler still runs on the main thread. |
+| One thread per client owns all state (chosen) | Callers append a task, write an eventfd and wait on a queue of their own. No mutex is shared, so any call works in a handler. |
+
+The price is two more wake-ups per call. The protocol is a set of generators without I/O, and the asyncio client runs the
+same ones on its loop, with no thread. An abandoned call has an undo, and no other call starts until that has finished. Without
+this rule, the `no_wait` request that follows a timeout could conflict with the client's own late grant.
+
+The garbage collector can still run a finalizer on the client's thread. A release is then queued and not awaited. Disabling
+the collector around the protocol code was rejected, since that switch is global.
+
+## The entry of `__exit__`
+
+CPython checks for signals at the entry of each Python function, before its first `try`. An exception there skips the
+release. A random test seldom hits it; `test_exception_at_the_entry_of_a_method_leaks_no_lock` leaves a signal pending at
+exactly that point.
+
+- A C extension would end the pure-Python wheel.
+- An `__exit__` descriptor that returns an object whose finalizer releases would also release when a debugger reads the attribute.
+- Chosen: `protect_entry` changes the operand of the function's `RESUME` instruction to the value that follows `yield from`,
+  for which no check is made. With the operand unchanged, all three cases of that test fail.
+
+## Which locks form one transaction
+
+Counting all locks of a client gives false victims: its threads are independent, and a cached lock is released by the thread
+that reads notices. Counting them in a single-threaded process is wrong too, since a signal handler may release one. A `with`
+block is the one statement that a lock outlasts the wait. So when a request is queued, the client sends `LOCK.GROUP` with the
+open blocks of the waiting thread or task, and the node attaches them to a transaction that ends with the request. An
+uncontended request pays nothing, and no interruption can leave the attachment behind.
+
+## The lease
+
+A paused node can push nothing, so the client must know a time. `LEASE` returns the remaining lease, which the client adds to
+the time at which it sent the command. Reading `mode` before that time costs one `poll` of the socket, which catches a
+termination or a crash. Pushing each renewal instead would wake 5,000 idle clients 20 times a second.
