@@ -117,6 +117,13 @@ def test_timeout_ends_the_request_and_not_before_its_time(cluster, name):
     waiter.acquire_lock(name, "PR", "TIMEOUT", 2**63 - 1)
 
 
+def test_zero_timeout_grants_every_free_lock(cluster, name):
+    client = cluster.connect(0)
+    for index in range(30):
+        lock = client.acquire_lock(f"{name}/{index}", "CR", "TIMEOUT", 0)
+        assert client.run_command("CONVERT", lock, "EX", "TIMEOUT", 0) == "OK"
+
+
 @pytest.mark.parametrize("options, code", [(["NOWAIT"], "CONFLICT"), (["TIMEOUT", 20], "TIMEOUT")])
 def test_failed_conversion_keeps_the_old_mode(cluster, name, options, code):
     holder, converter = cluster.connect(0), cluster.connect(1)

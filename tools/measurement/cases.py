@@ -197,7 +197,6 @@ def create_mechanism_cases() -> list[Case]:
                 "first-requester": "--set policy.placement=first_requester",
                 "directory-node": "--set policy.placement=directory_node"}
     ticketing_names = tuple(settings)
-    settings["no-read-ahead"] = "--set policy.is_read_ahead_enabled=false"
     placements = ("default", "first-requester", "directory-node")
     cases = [Case(f"mechanisms/{workload}/{name}", programs.measure_bench,
                   (f"--workload {workload} --duration 3 {settings[name]}", "bytes_per_lock"))
@@ -206,7 +205,7 @@ def create_mechanism_cases() -> list[Case]:
     return cases + [
         Case(f"mechanisms/{workload}/{name}", programs.measure_trace, (workload, settings[name]))
         for workload, names in (("recalled-table", ("default", "no-delegation")),
-                                ("page-cache", ("default", "no-read-ahead", "no-send-thread")),
+                                ("page-cache", ("default", "no-send-thread")),
                                 ("order-entry", ("default", "no-send-thread")),
                                 ("shifting-affinity", placements))
         for name in names]

@@ -55,20 +55,21 @@ std::vector<ControlRequest>& Engine::get_control_requests() {
 }
 
 Result<StartedTransaction> Engine::begin_transaction(const TransactionRequest& request) {
-  return components_->run_request(&Requester::begin_transaction, request);
+  return components_->run_request(&TransactionOperations::begin_transaction, request);
 }
 
 Status Engine::set_label(TransactionHandle transaction, std::string_view label) {
-  return components_->run_request(&Requester::set_label, transaction, label);
+  return components_->run_request(&TransactionOperations::set_label, transaction, label);
 }
 
 Status Engine::set_victim_cost(TransactionHandle transaction, std::uint32_t cost) {
-  return components_->run_request(&Requester::set_victim_cost, transaction, cost);
+  return components_->run_request(&TransactionOperations::set_victim_cost, transaction, cost);
 }
 
 Status Engine::end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
                                EventTarget target) {
-  return components_->run_request(&Requester::end_transaction, transaction, options, target);
+  return components_->run_request(&TransactionOperations::end_transaction, transaction, options,
+                                  target);
 }
 
 Result<LockId> Engine::request_lock(const LockRequest& request) {
@@ -88,16 +89,20 @@ Result<bool> Engine::cancel_request(LockId lock) {
   return components_->run_request(&Requester::cancel_request, lock);
 }
 
+Result<bool> Engine::cancel_requests(TransactionHandle transaction) {
+  return components_->run_request(&TransactionOperations::cancel_requests, transaction);
+}
+
 Status Engine::release_lock(LockId lock, const ReleaseOptions& options, EventTarget target) {
   return components_->run_request(&Requester::release_lock, lock, options, target);
 }
 
 Status Engine::attach_lock(TransactionHandle transaction, LockId lock) {
-  return components_->run_request(&Requester::attach_lock, transaction, lock);
+  return components_->run_request(&TransactionOperations::attach_lock, transaction, lock);
 }
 
 Status Engine::detach_lock(TransactionHandle transaction, LockId lock) {
-  return components_->run_request(&Requester::detach_lock, transaction, lock);
+  return components_->run_request(&TransactionOperations::detach_lock, transaction, lock);
 }
 
 Result<ValueBlock> Engine::get_value(LockId lock) {
@@ -140,7 +145,7 @@ std::size_t Engine::abort_transaction(TransactionId id) {
   if (!components_->is_active()) {
     return 0;
   }
-  const std::size_t part_count = components_->requester.abort_transaction(id);
+  const std::size_t part_count = components_->requester.get_transactions().abort_transaction(id);
   components_->process_local_messages();
   return part_count;
 }
@@ -171,18 +176,18 @@ std::optional<std::uint32_t> Engine::scan_pending_locks(
 }
 
 std::uint32_t Engine::get_waiting_count() const {
-  return components_->requester.get_table().get_waiting_count();
+  return components_->requester.get_table().get_wait_index().get_wait_count();
 }
 
 std::optional<LockDescription> Engine::find_oldest_wait() const {
   const LockTable& table = components_->requester.get_table();
-  const PoolIndex request = table.get_waits().get_front();
+  const PoolIndex request = table.get_wait_index().get_waits().get_front();
   return request != 0 ? std::optional(table.describe_lock(table.get_requests()[request].lock))
                       : std::nullopt;
 }
 
 const RequestMonitor& Engine::get_request_monitor() const {
-  return components_->requester.get_monitor();
+  return components_->requester.get_completer().get_monitor();
 }
 
 const MembershipAgent& Engine::get_membership() const { return components_->membership; }
@@ -198,7 +203,7 @@ Statistics Engine::get_statistics() const {
   statistics.delegation_count = components.requester.get_delegation_count();
   statistics.lock_count = components.requester.get_lock_count();
   statistics.pending_request_count = table.get_requests().get_size();
-  statistics.transaction_count = table.get_transactions().get_size();
+  statistics.transaction_count = table.get_transactions().get_records().get_size();
   statistics.idle_resource_count = resources.get_idle_count();
   statistics.live_resource_count = resources.get_records().get_size() - resources.get_idle_count();
   statistics.mastered_lock_count = components.master.get_lock_count();

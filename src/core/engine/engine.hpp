@@ -63,6 +63,8 @@ class Engine {
   Status request_conversion(LockId lock, Mode mode, const RequestOptions& options,
                             EventTarget target);
   Result<bool> cancel_request(LockId lock);
+  // Cancels each request of the transaction. Returns whether there was one.
+  Result<bool> cancel_requests(TransactionHandle transaction);
   Status release_lock(LockId lock, const ReleaseOptions& options, EventTarget target);
   Status attach_lock(TransactionHandle transaction, LockId lock);
   Status detach_lock(TransactionHandle transaction, LockId lock);

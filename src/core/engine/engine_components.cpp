@@ -19,6 +19,15 @@ bool dispatch_to(Role& role, MemberId sender, MessageType type, std::string_view
           ...);
 }
 
+// The same for the messages that `handlers` take.
+template <typename Role, typename... Messages>
+bool dispatch_to(Role& role, MemberId sender, Frame frame,
+                 void (Role::*... handlers)(MemberId, const Messages&)) {
+  return ((frame.type == Messages::kType &&
+           ((role.*handlers)(sender, decode<Messages>(frame.payload)), true)) ||
+          ...);
+}
+
 }  // namespace
 
 Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime now)
@@ -32,7 +41,10 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
       directory(context),
       master(context, config.policy, directory.get_shard_map()),
       router(context, config.policy, directory, master),
-      requester(context, config.limits, config.policy, router, config.membership.random_seed),
+      requester(
+          context, config.limits, config.policy, router,
+          {static_cast<std::uint32_t>(config.membership.random_seed * 0x9e3779b97f4a7c15U >> 33),
+           config.first_transaction_sequence}),
       locator(context, directory.get_shard_map()),
       wait_source(requester),
       detector(context.view, outbox, wait_source,
@@ -73,10 +85,13 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
                   LocateMessage>(router, sender, type, payload) ||
       dispatch_to<ReleaseMessage, UpdateMessage, SplitMessage, PrepareReleaseMessage>(
           master, sender, type, payload) ||
-      dispatch_to<GrantedMessage, RefusedMessage, QueuedMessage, BoundMessage, BlockingMessage,
-                  ReleasedMessage, RecallMessage, UnbindMessage, ReleasePreparedMessage>(
-          requester, sender, type, payload) ||
-      dispatch_to<LocatedMessage>(locator, sender, type, payload) ||
+      dispatch_to(requester.get_answer_handler(), sender, {type, payload},
+                  &AnswerHandler::handle_granted, &AnswerHandler::handle_refused,
+                  &AnswerHandler::handle_queued, &AnswerHandler::handle_bound,
+                  &AnswerHandler::handle_blocking, &AnswerHandler::handle_released,
+                  &AnswerHandler::handle_recall, &AnswerHandler::handle_release_prepared) ||
+      dispatch_to(requester.get_restorer(), sender, {type, payload}, &Restorer::handle_unbind) ||
+      dispatch_to(locator, sender, {type, payload}, &Locator::handle_located) ||
       dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage>(
           rebuild, sender, type, payload);
   if (!is_known) {
@@ -147,7 +162,7 @@ void Engine::Components::advance() {
     context.lease_expiry = membership.get_lease_expiry();
   }
   if (is_active_) {
-    requester.advance();
+    requester.run_timers();
     try {
       rebuild_pacer_.run_slices(
           context.now, [this] { run_rebuild_slice(); }, [this] { return has_rebuild_work(); });
@@ -219,7 +234,7 @@ void Engine::Components::handle_stop() {
 
 void Engine::Components::stop_requests() {
   if (std::exchange(is_active_, false)) {
-    requester.stop();
+    requester.stop_requests();
     locator.fail_older(kNever, StatusCode::fenced);
   }
 }

@@ -33,9 +33,13 @@ class Engine::Components final : private MembershipListener {
     return result;
   }
 
-  template <typename Method, typename... Arguments>
-  auto run_request(Method method, const Arguments&... arguments) {
+  template <typename Method>
+  auto run_request(Method Requester::*method, const auto&... arguments) {
     return run_operation([&] { return (requester.*method)(arguments...); });
+  }
+  template <typename Method>
+  auto run_request(Method TransactionOperations::*method, const auto&... arguments) {
+    return run_operation([&] { return (requester.get_transactions().*method)(arguments...); });
   }
 
   bool is_active() const { return is_active_; }

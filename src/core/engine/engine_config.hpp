@@ -15,6 +15,8 @@ struct EngineConfig {
   LockPolicy policy;
   // Records that one slice of background work visits.
   std::uint32_t slice_size = 1024;
+  // The sequences of this incarnation's transaction IDs are above it.
+  std::uint64_t first_transaction_sequence = 0;
   JobExecutor job_executor = run_job_inline;
 };
 

@@ -33,8 +33,6 @@ struct LockPolicy {
 
   // Lets the only holder of a resource convert up without a message.
   bool is_local_upgrade_enabled = true;
-  // Prefetches the next shared locks of a transaction that scans consecutively numbered names.
-  bool is_read_ahead_enabled = true;
 
   // How long a release that nobody is known to wait for may wait for other traffic on a busy link.
   Duration max_release_delay = std::chrono::milliseconds(1);

@@ -14,13 +14,13 @@ void Rebuild::begin_epoch(bool has_lost_member) {
   unregistered_shards_.reset();
   registration_cursor_.reset();
 
-  roles_.requester.install_view();
-  roles_.requester.get_gate().begin_rebuild();
+  roles_.requester.begin_rebuild();
   roles_.master.install_view(has_lost_member);
   roles_.master.get_resources().set_erasure_allowed(false);
-  context_.outbox.broadcast(context_.view.nodes,
-                            FlushMarkerMessage{context_.view.epoch, roles_.directory.install_view(),
-                                               roles_.requester.get_highest_sequence()});
+  context_.outbox.broadcast(
+      context_.view.nodes,
+      FlushMarkerMessage{context_.view.epoch, roles_.directory.install_view(),
+                         roles_.requester.get_answer_handler().get_highest_sequence()});
 }
 
 void Rebuild::handle(MemberId sender, const FlushMarkerMessage& message) {
@@ -72,7 +72,7 @@ bool Rebuild::is_phase_finished() const {
 
 void Rebuild::update_phase() {
   if (membership_.are_departures_expired(context_.now)) {
-    roles_.requester.handle_expired_departures();
+    roles_.requester.get_answer_handler().handle_expired_departures();
   }
   while (!is_complete() && is_phase_finished()) {
     enter_phase(static_cast<RebuildPhase>(static_cast<int>(phase_) + 1));
@@ -92,19 +92,19 @@ void Rebuild::enter_phase(RebuildPhase phase) {
         registration_cursor_ = 0;
       }
       // Restores run beside the registrations. A directory node holds back those that come early.
-      roles_.requester.begin_restoration();
+      roles_.requester.get_restorer().begin_restoration();
       roles_.locator.resend_lost_queries();
       break;
     case RebuildPhase::restoring:
       roles_.directory.finish_registration();
-      roles_.requester.restore_unbound_locks();
+      roles_.requester.get_restorer().restore_unbound_locks();
       break;
     case RebuildPhase::fencing:
       roles_.master.get_resources().set_erasure_allowed(true);
       break;
     case RebuildPhase::recovering:
       roles_.master.begin_recovery();
-      roles_.requester.allow_adoptions();
+      roles_.requester.get_restorer().allow_adoptions();
       start_recoveries();
       break;
     case RebuildPhase::resuming:
@@ -128,20 +128,20 @@ void Rebuild::report_local_progress() {
   }
   // Until every registration is in, a master may still unbind locks.
   if (!has_reported_restoration_ && phase_ == RebuildPhase::restoring &&
-      roles_.requester.is_restoration_done()) {
+      roles_.requester.get_restorer().is_restoration_done()) {
     has_reported_restoration_ = true;
     context_.outbox.broadcast(view.nodes, RestorationDoneMessage{view.epoch});
   }
 }
 
 bool Rebuild::has_background_work() const {
-  return registration_cursor_ || roles_.requester.can_restore_more() ||
+  return registration_cursor_ || roles_.requester.get_restorer().can_restore_more() ||
          roles_.master.has_background_work() || roles_.directory.has_background_work();
 }
 
 void Rebuild::run_slice() {
-  if (roles_.requester.can_restore_more()) {
-    roles_.requester.run_restoration_slice();
+  if (roles_.requester.get_restorer().can_restore_more()) {
+    roles_.requester.get_restorer().run_restoration_slice();
   }
   if (registration_cursor_) {
     registration_cursor_ = roles_.master.get_resources().get_records().scan(

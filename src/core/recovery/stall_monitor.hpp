@@ -31,7 +31,8 @@ class StallMonitor {
     }
     disturbed_since_ = std::min(disturbed_since_, context_.now);
     if (context_.now - disturbed_since_ >= kStallTimeout) {
-      roles_.requester.fail_stalled_requests(context_.now - kMinimumAge, silent_nodes);
+      roles_.requester.get_restorer().fail_stalled_requests(context_.now - kMinimumAge,
+                                                            silent_nodes);
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
       roles_.master.refuse_stalled_requests(silent_nodes);
     }

@@ -1,6 +1,6 @@
 #include "requester/locator.hpp"
 
-#include "requester/requester.hpp"
+#include "requester/errors.hpp"
 
 namespace interlock {
 namespace {
@@ -28,7 +28,7 @@ void Locator::send_query(std::uint64_t id, Query& query) {
                        LocateMessage{{query.epoch, context_.self, query.name}, id});
 }
 
-void Locator::handle(MemberId /*sender*/, const LocatedMessage& message) {
+void Locator::handle_located(MemberId /*sender*/, const LocatedMessage& message) {
   if (const auto entry = queries_.extract(message.query)) {
     const Query& query = entry.mapped();
     context_.emit_event(

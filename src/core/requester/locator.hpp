@@ -16,7 +16,7 @@ class Locator {
       : context_(context), shard_map_(shard_map) {}
 
   Status locate(std::string_view name, EventTarget target);
-  void handle(MemberId sender, const LocatedMessage& message);
+  void handle_located(MemberId sender, const LocatedMessage& message);
   // Needs every flush marker of the epoch.
   void resend_lost_queries();
   // Ends with `status` each query that began at or before `time`.

@@ -1,113 +1,102 @@
-// This node's locks, requests and transactions, and the indexes over them. Sends no message.
+// This node's locks and requests. Sends no message and emits no event.
 #pragma once
 
-#include <set>
-
-#include "deadlock/wait_source.hpp"
-#include "protocol/node_context.hpp"
-#include "requester/records.hpp"
-#include "requester/request_types.hpp"
+#include "requester/wait_index.hpp"
 
 namespace interlock {
 
-// IDs are a generation and a pool index, so a stale or foreign one is detected without a search.
+// A parameter that only Writer can pass.
+template <typename Writer>
+class WriteAccess {
+  friend Writer;
+  WriteAccess() = default;
+};
+
+// Every change of a LockRecord goes through this class, which keeps the indexes consistent.
 class LockTable {
  public:
-  LockTable(NodeContext& context, std::uint64_t random_seed)
-      : context_(context), last_generation_(mix_seed(random_seed)) {}
+  LockTable(const NodeContext& context, const RequesterSeeds& seeds)
+      : context_(context),
+        transactions_(context, locks_, seeds),
+        last_generation_(seeds.generation) {}
 
-  PoolIndex create_transaction(const TransactionRequest& request);
-  void destroy_transaction(PoolIndex transaction);
-  // Returns 0 unless `handle` names a transaction that has not ended.
-  PoolIndex find_transaction(TransactionHandle handle) const;
-  TransactionHandle get_transaction_handle(PoolIndex transaction) const;
-  // Returns the transaction's lock on `name` with the strongest held mode, or 0.
-  PoolIndex find_transaction_lock(PoolIndex transaction, const HashedName& name);
-
-  PoolIndex create_lock(std::string_view name, EventTarget notice_target);
-  // Needs a lock without a request or a transaction.
-  void destroy_lock(PoolIndex lock);
-  // Returns 0 if the record is gone.
-  PoolIndex find_record(LockId id) const;
-  // Returns 0 unless the application owns the lock.
-  PoolIndex find_lock(LockId id) const;
-  bool is_owned(PoolIndex lock) const;
-  LockId get_lock_id(PoolIndex lock) const;
-
+  // Returns a lock that the node owns.
+  PoolIndex create_lock(std::string_view name);
+  // Gives a lock of the node to the application, with `request` pending.
+  void assign_lock(PoolIndex lock, const LockRequest& request, PoolIndex transaction);
   // `transaction` may be 0.
-  void set_transaction(PoolIndex lock, PoolIndex transaction, bool is_attached);
-  void mark_released(PoolIndex lock);
+  void set_attachment(PoolIndex lock, PoolIndex transaction);
   void set_held_mode(PoolIndex lock, Mode mode);
   void mark_blocking(PoolIndex lock);
+  // Every lock ends here. Needs a lock without a request.
+  void mark_released(PoolIndex lock, PoolIndex acknowledgement);
+  void destroy_lock(PoolIndex lock);
 
-  RequestRecord& begin_request(PoolIndex lock, ModeRequest request, EventTarget target,
-                               std::optional<Duration> timeout);
-  // Starts the clock of the lock's request, which must have no timeout yet.
-  void start_request(PoolIndex lock, EventTarget target, std::optional<Duration> timeout);
-  void end_request(PoolIndex lock);
-  void set_waiting(PoolIndex lock, bool is_waiting);
+  RequestRecord& begin_request(PoolIndex lock, Mode mode, const RequestOptions& options,
+                               EventTarget target);
+  void set_request_state(PoolIndex lock, RequestState state);
+  // With `is_granted`, the lock then holds the requested mode.
+  void end_request(PoolIndex lock, bool is_granted);
   MonotonicTime get_next_timeout() const {
-    return timeouts_.empty() ? kNever : timeouts_.begin()->deadline;
+    return timeouts_.empty() ? kNever : timeouts_.begin()->deadline_;
   }
   // Needs get_next_timeout() != kNever.
   PoolIndex get_next_timeout_lock() const { return timeouts_.begin()->lock; }
 
-  LockRecord& operator[](PoolIndex lock) { return locks_[lock]; }
+  ValueField get_value(StoredValue value) const { return values_.get_field(value); }
+  void set_value(PoolIndex lock, const ValueField& field) {
+    values_.assign(locks_[lock].value, field);
+  }
+  void stage_value(PoolIndex lock, const ValueField& field);
+  void commit_staged_value(PoolIndex lock);
+  // Returns the committed value, unless an earlier call has.
+  std::optional<ValueField> take_unsent_value(PoolIndex lock);
+
+  MasterBinding& get_binding(PoolIndex lock, WriteAccess<class MasterLink> /*access*/) {
+    return locks_[lock].binding;
+  }
+  PoolIndex& get_grant_index(PoolIndex lock, WriteAccess<class RevocableGrants> /*access*/) {
+    return locks_[lock].revocable_grant;
+  }
+
   const LockRecord& operator[](PoolIndex lock) const { return locks_[lock]; }
+  LockId get_lock_id(PoolIndex lock) const { return make_record_id<LockId>(locks_, lock); }
+  // Returns 0 if the record is gone.
+  PoolIndex find_record(LockId id) const { return resolve_record_id(locks_, id); }
+  // Returns 0 unless is_owned().
+  PoolIndex find_lock(LockId id) const;
+  // Whether the application owns the lock, and has not ended its transaction.
+  bool is_owned(PoolIndex lock) const;
   RequestRecord& get_request(PoolIndex lock) { return requests_[locks_[lock].request]; }
   const RequestRecord& get_request(PoolIndex lock) const { return requests_[locks_[lock].request]; }
-  TransactionRecord& get_transaction(PoolIndex transaction) { return transactions_[transaction]; }
-  ValueStore& get_values() { return values_; }
-
-  const Pool<LockRecord>& get_locks() const { return locks_; }
-  const Pool<RequestRecord>& get_requests() const { return requests_; }
-  const Pool<TransactionRecord>& get_transactions() const { return transactions_; }
-  const IndexList<RequestRecord>& get_waits() const { return waits_; }
-  std::uint32_t get_waiting_count() const { return waiting_count_; }
-  std::uint64_t get_edge_change_count() const { return edge_change_count_; }
-  // See WaitSource and WaitRecord.
-  const std::multiset<TransactionId>& get_contended_joined_parts() const {
-    return contended_joined_parts_;
+  bool has_request(PoolIndex lock, RequestState state) const {
+    return locks_[lock].request != 0 && get_request(lock).state_ == state;
   }
-  const std::set<PoolIndex>& get_non_plain_waits() const { return non_plain_waits_; }
-  void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const;
   TransactionSummary summarize_transaction(PoolIndex lock) const;
   LockDescription describe_lock(PoolIndex lock) const;
 
-  void trim_memory(TrimBudget& budget) {
-    locks_.trim_memory(budget);
-    requests_.trim_memory(budget);
-    transactions_.trim_memory(budget);
-    names_.trim_memory(budget);
-    values_.trim_memory(budget);
-  }
+  const Pool<LockRecord>& get_locks() const { return locks_; }
+  const Pool<RequestRecord>& get_requests() const { return requests_; }
+  const WaitIndex& get_wait_index() const { return wait_index_; }
+  const TransactionTable& get_transactions() const { return transactions_; }
+  TransactionTable& get_transactions() { return transactions_; }
+  // Needs a transaction without locks.
+  void destroy_transaction(PoolIndex transaction);
+
+  void trim_memory(TrimBudget& budget);
 
  private:
-  static std::uint32_t mix_seed(std::uint64_t seed) { return seed * 0x9e3779b97f4a7c15U >> 33; }
-  std::uint32_t take_generation();
-  TransactionId get_transaction_id(PoolIndex lock) const;
-  IndexList<LockRecord>& get_transaction_list(const LockRecord& record);
-  void set_request(PoolIndex lock, PoolIndex request);
-  // Records that `lock` waits or blocks.
-  void record_contention(PoolIndex lock);
-  void reclassify_wait(PoolIndex lock);
-  bool qualifies_as_plain_wait(PoolIndex lock) const;
-  void leave_transaction(PoolIndex lock);
+  void record_held_mode(LockRecord& record, Mode mode) const;
+  void set_deadline(RequestRecord& request, MonotonicTime deadline);
 
-  NodeContext& context_;
+  const NodeContext& context_;
   Pool<LockRecord> locks_;
   Pool<RequestRecord> requests_;
-  Pool<TransactionRecord> transactions_;
   NameStore names_;
   ValueStore values_;
   boost::intrusive::multiset<RequestRecord> timeouts_;
-  IndexList<RequestRecord> waits_;  // Oldest first.
-  std::uint32_t waiting_count_ = 0;
-  std::set<PoolIndex> non_plain_waits_;  // Their locks.
-  std::set<std::pair<TransactionId, PoolIndex>> blocking_locks_;
-  std::uint64_t edge_change_count_ = 0;
-  std::multiset<TransactionId> contended_joined_parts_;
-  std::uint64_t last_transaction_sequence_ = 0;
+  TransactionTable transactions_;
+  WaitIndex wait_index_{locks_, requests_, transactions_};
   std::uint32_t last_generation_;
 };
 

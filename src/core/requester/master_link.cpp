@@ -1,226 +1,295 @@
 #include "requester/master_link.hpp"
 
 namespace interlock {
-namespace {
 
-// The master's next record of the lock is its true mode.
-void end_recallability(LockRecord& record) {
-  record.is_upgradable = false;
-  if (record.prefetch == Prefetch::preparing) {
-    record.prefetch = Prefetch::disabled;
-  } else if (record.prefetch == Prefetch::recallable) {
-    record.prefetch = Prefetch::none;
-  }
+Route MasterLink::begin_route(PoolIndex lock, NodeId node, Binding state) {
+  get_binding(lock).set_state(state, context_.get_master_id(node), context_.view.epoch);
+  return {context_.view.epoch, context_.self, table_[lock].name.get_view()};
 }
 
-}  // namespace
-
-Route MasterLink::begin_route(LockRecord& record, NodeId node, bool is_restoring) {
-  record.binding = Binding::routed;
-  record.master = context_.view.members[node];
-  record.route_epoch = context_.view.epoch;
-  record.is_restoring = is_restoring;
-  return {context_.view.epoch, context_.self, record.name.get_view()};
-}
-
-void MasterLink::end_route(LockRecord& record) {
-  if (record.binding != Binding::routed || record.route_epoch != context_.view.epoch) {
+void MasterLink::end_route(PoolIndex lock) {
+  const MasterBinding& binding = table_[lock].binding;
+  if (!binding.is_routed_in(context_.view.epoch)) {
     return;
   }
-  if (record.is_restoring) {
+  if (binding.get_state() == Binding::restoring) {
     --restoring_count_;
   } else {
-    admission_.record_answer(
-        get_node(record.master),
-        record.request != 0 ? table_.get_requests()[record.request].admission_number : 0);
+    const bool is_request = table_[lock].request != 0 && !grants_[lock].is_acquired();
+    window_.record_answer(
+        get_node(binding.get_master()),
+        is_request ? table_.get_request(lock).window_number : grants_[lock].window_number);
   }
 }
 
 void MasterLink::send_acquire(PoolIndex lock, NodeId node) {
-  const ModeRequest request = table_.get_request(lock).request;
-  if (request.has_flag(kAdoption) && !are_adoptions_allowed_) {
-    table_[lock].binding = Binding::unsent;
-    unsent_adoptions_.push_back(table_.get_lock_id(lock));
-    return;
+  ModeRequest request;
+  if (const RevocableGrant& grant = grants_[lock]; grant.is_acquired()) {
+    request = {.mode = grant.mode,
+               .flags = grant.kind == GrantKind::delegation ? kDelegation : kReservation};
+    grants_.set_window_number(lock, window_.record_sent(node));
+  } else {
+    request = table_.get_request(lock).request;
+    if (request.has_flag(kAdoption) && !are_adoptions_allowed_) {
+      forget_master(lock);
+      unsent_adoptions_.push_back(table_.get_lock_id(lock));
+      return;
+    }
+    table_.get_request(lock).window_number = window_.record_sent(node);
   }
-  table_.get_request(lock).admission_number = admission_.record_sent(node);
-  context_.outbox.send(node, AcquireMessage{begin_route(table_[lock], node, false),
+  context_.outbox.send(node, AcquireMessage{begin_route(lock, node, Binding::routed),
                                             table_.get_lock_id(lock), request});
 }
 
-void MasterLink::send_held_back(LockId id) {
-  if (const PoolIndex lock = table_.find_record(id)) {
-    send_acquire(lock, routes_.find_route(HashedName(table_[lock].name.get_view())));
-  }
-}
-
-void MasterLink::send_restore(PoolIndex lock, NodeId node) {
-  LockRecord& record = table_[lock];
-  ++restoring_count_;
-  RestoreMessage message{.route = begin_route(record, node, true),
-                         .lock = table_.get_lock_id(lock),
-                         .held_mode = record.held_mode};
-  if (record.held_mode > Mode::CR || record.has_latest_value) {
-    message.value = table_.get_values().get_field(record.value);
-  }
-  if (record.request != 0 && table_.get_request(lock).sequence != 0) {
-    message.queued_request = table_.get_request(lock).request;
-    message.sequence = table_.get_request(lock).sequence;
-  }
-  // An update would cost a queued request its position. None is needed for one, since it was
-  // queued in answer to the latest update.
-  record.has_unsent_change =
-      !message.queued_request && (record.request != 0 || record.has_unsent_value);
-  context_.outbox.send(node, message);
-}
-
-void MasterLink::send_split(PoolIndex lock, PoolIndex delegation, ModeMask notified_modes) {
-  table_[lock].binding = Binding::splitting;
-  context_.send(table_[lock].master,
-                SplitMessage{table_[delegation].handle, table_.get_lock_id(delegation),
-                             table_.get_lock_id(lock), notified_modes});
-}
-
-std::optional<ValueField> MasterLink::take_written_value(LockRecord& record) {
-  if (!record.has_unsent_value) {
-    return std::nullopt;
-  }
-  record.has_unsent_value = false;
-  ++record.write_count;
-  return std::optional<ValueField>(std::in_place, table_.get_values().get_field(record.value));
+std::optional<ValueField> MasterLink::take_written_value(PoolIndex lock) {
+  const std::optional<ValueField> value = table_.take_unsent_value(lock);
+  get_binding(lock).write_count += value ? 1 : 0;
+  return value;
 }
 
 void MasterLink::send_update(PoolIndex lock) {
-  LockRecord& record = table_[lock];
-  end_recallability(record);
-  record.has_unsent_change = !has_live_master(record);
-  if (record.has_unsent_change) {
+  grants_.close_grant(lock);
+  MasterBinding& binding = get_binding(lock);
+  binding.has_unsent_change = !has_live_master(binding);
+  if (binding.has_unsent_change) {
+    if (is_lost(lock)) {
+      resend_lock(lock);
+    }
     return;
   }
-  UpdateMessage message{.handle = record.handle,
+  UpdateMessage message{.handle = binding.get_handle(),
                         .lock = table_.get_lock_id(lock),
-                        .held_mode = record.held_mode.value_or(Mode::NL),
-                        .written_value = take_written_value(record)};
-  if (record.request != 0) {
+                        .held_mode = table_[lock].held_mode.value_or(Mode::NL),
+                        .written_value = take_written_value(lock)};
+  if (table_[lock].request != 0) {
     message.request = table_.get_request(lock).request;
   }
-  context_.outbox.send(get_node(record.master), message);
+  context_.outbox.send(get_node(binding.get_master()), message);
 }
 
-void MasterLink::send_release(PoolIndex lock) {
-  LockRecord& record = table_[lock];
-  if (record.binding == Binding::routed ||
-      (record.binding == Binding::splitting && context_.view.contains(record.master))) {
-    return;  // bind_lock() or the rebuild continues.
+void MasterLink::request_release_right(PoolIndex lock) {
+  const MasterBinding& binding = table_[lock].binding;
+  const NodeId node = get_node(binding.get_master());
+  if (grants_[lock].kind == GrantKind::none && table_[lock].request == 0 &&
+      has_live_master(binding) && node != context_.get_local_node() && !context_.is_demoted()) {
+    grants_.set_grant(lock, GrantKind::release_right, GrantState::requested);
+    context_.outbox.send(node,
+                         PrepareReleaseMessage{binding.get_handle(), table_.get_lock_id(lock)});
   }
-  if (has_live_master(record)) {
-    // A try-lock waits for the release of a recallable lock, but a reader of the value may not.
-    const bool acknowledge = record.acknowledgement != 0 &&
-                             (record.prefetch != Prefetch::recallable || record.has_unsent_value);
+}
+
+void MasterLink::revoke_grant(PoolIndex lock) {
+  const RevocableGrant& grant = grants_[lock];
+  if (grant.state == GrantState::closed || grant.kind == GrantKind::provisional_mode) {
+    return;  // Its update has been sent, or follows the delivery of the lock's grant.
+  }
+  if (table_[lock].owner == LockOwner::node) {
+    grants_.close_grant(lock);
+    grants_[lock].covered_locks.is_empty() ? release_lock(lock, 0) : send_update(lock);
+  } else if (grant.kind != GrantKind::reservation) {
+    send_update(lock);
+  } else if (!table_[lock].binding.is_routed()) {
+    return_reservation(lock);
+  }
+}
+
+// The request that has claimed the reservation becomes an ordinary one.
+void MasterLink::return_reservation(PoolIndex lock) {
+  if (const MasterBinding& binding = table_[lock].binding; has_live_master(binding)) {
+    context_.outbox.send(get_node(binding.get_master()),
+                         ReleaseMessage{binding.get_handle(), table_.get_lock_id(lock)});
+  }
+  forget_master(lock);
+  grants_.erase_grant(lock);
+  if (table_.has_request(lock, RequestState::admitted)) {
+    send_acquire(lock, find_route(lock));
+  }
+}
+
+void MasterLink::release_lock(PoolIndex lock, PoolIndex acknowledgement) {
+  const LockRecord& record = table_[lock];
+  MasterBinding& binding = get_binding(lock);
+  const bool has_release_right = grants_[lock].is(GrantKind::release_right, GrantState::open);
+  // Only a bound lock of the application is sure to be told when a request waits for it.
+  binding.is_awaited = binding.is_awaited || record.has_blocked ||
+                       record.owner == LockOwner::node || binding.get_state() != Binding::bound;
+  binding.invalidates_value = record.has_unsent_value && record.value == StoredValue::invalid;
+  grants_.erase_grant(lock);
+  table_.mark_released(lock, acknowledgement);
+  if (binding.get_state() == Binding::covered) {
+    const PoolIndex delegation = grants_.uncover_lock(lock);
+    table_.destroy_lock(lock);
+    release_drained_delegation(delegation, acknowledgement);
+  } else {
+    acknowledgements_.add_part(acknowledgement);
+    send_release(lock, has_release_right);
+  }
+}
+
+void MasterLink::release_drained_delegation(PoolIndex delegation, PoolIndex acknowledgement) {
+  if (grants_[delegation].state == GrantState::closed &&
+      grants_[delegation].covered_locks.is_empty()) {
+    release_lock(delegation, acknowledgement);
+  }
+}
+
+void MasterLink::send_release(PoolIndex lock, bool has_release_right) {
+  const LockRecord& record = table_[lock];
+  const MasterBinding& binding = record.binding;
+  const bool is_acknowledged = record.acknowledgement != 0 || binding.invalidates_value;
+  if (has_live_master(binding)) {
+    // A try-lock waits for the answer to a recall, but a reader of the value may not.
+    const bool acknowledge = is_acknowledged && (!has_release_right || record.has_unsent_value);
     release_delay_.send_release(
-        get_node(record.master),
-        ReleaseMessage{record.handle, table_.get_lock_id(lock), record.held_mode.value_or(Mode::NL),
-                       acknowledge, take_written_value(record)},
-        record.acknowledgement != 0 || record.is_awaited);
-    if (acknowledge) {
-      return;
+        get_node(binding.get_master()),
+        ReleaseMessage{binding.get_handle(), table_.get_lock_id(lock),
+                       record.held_mode.value_or(Mode::NL), acknowledge, take_written_value(lock)},
+        is_acknowledged || binding.is_awaited);
+    if (!acknowledge) {
+      forget_master(lock);
     }
-  } else if (record.binding != Binding::unsent && record.acknowledgement != 0) {
-    return;  // Other members may still ask the departed master, until their flush markers arrive.
+  } else if (is_lost(lock)) {
+    resend_lock(lock);
+  } else if (binding.get_state() == Binding::unsent) {
+    forget_master(lock);
   }
-  finish_release(lock);
+  // Otherwise bind_lock() or the restoration continues. Other members may still ask a departed
+  // master, until their flush markers arrive.
 }
 
-bool MasterLink::bind_lock(PoolIndex lock, MemberId master, MasterHandle handle) {
-  LockRecord& record = table_[lock];
-  if (record.binding == Binding::bound && record.master == master) {
-    return !record.is_released;
+void MasterLink::cover_lock(PoolIndex lock, PoolIndex delegation) {
+  get_binding(lock).set_state(Binding::covered, table_[delegation].binding.get_master(),
+                              grants_.cover_lock(lock, delegation));
+  table_.set_value(lock, table_.get_value(table_[delegation].value));
+}
+
+void MasterLink::split_lock(PoolIndex lock) {
+  const PoolIndex delegation = grants_.uncover_lock(lock);
+  get_binding(lock).set_state(Binding::splitting, table_[lock].binding.get_master());
+  if (const MasterBinding& binding = table_[delegation].binding; has_live_master(binding)) {
+    SplitMessage message{binding.get_handle(), table_.get_lock_id(delegation),
+                         table_.get_lock_id(lock)};
+    visit_modes(grants_[delegation].blocked_modes,
+                [&](Mode mode) { message.notified_modes |= get_modes_up_to(mode); });
+    context_.outbox.send(get_node(binding.get_master()), message);
   }
-  if (record.binding != Binding::routed && record.binding != Binding::splitting) {
+  release_drained_delegation(delegation, 0);
+}
+
+bool MasterLink::bind_lock(PoolIndex lock, NodeId master, MasterHandle handle) {
+  MasterBinding& binding = get_binding(lock);
+  const MemberId master_id = context_.get_master_id(master);
+  const bool is_released = table_[lock].owner == LockOwner::none;
+  if (binding.get_state() == Binding::bound && binding.get_master() == master_id) {
+    return !is_released;
+  }
+  if (!binding.is_routed() && binding.get_state() != Binding::splitting) {
     throw ProtocolError("an answer names a lock that was not sent to its sender");
   }
-  end_route(record);
-  if (record.master != master) {
-    routes_.record_route(HashedName(record.name.get_view()), get_node(master));
+  end_route(lock);
+  if (binding.get_master() != master_id) {
+    routes_.record_route(HashedName(table_[lock].name.get_view()), master);
   }
-  record.binding = Binding::bound;
-  record.master = master;
-  record.handle = handle;
-  record.write_count = 0;
-  record.has_latest_value = false;
-  if (record.is_released) {
-    send_release(lock);
-    return false;
-  }
-  if (record.has_unsent_change) {
+  binding.set_state(Binding::bound, master_id, handle);
+  binding.write_count = 0;
+  binding.has_latest_value = false;
+  if (is_released) {
+    send_release(lock, false);
+  } else if (binding.has_unsent_change) {
     send_update(lock);
   }
-  return true;
+  return !is_released;
 }
 
 void MasterLink::unbind_lock(PoolIndex lock, const UnbindMessage& message) {
-  LockRecord& record = table_[lock];
+  MasterBinding& binding = get_binding(lock);
   // With a write in flight, this lock's own copy is the latest.
-  if (message.write_count == record.write_count) {
-    table_.get_values().assign(record.value, message.value);
+  if (message.write_count == binding.write_count) {
+    table_.set_value(lock, message.value);
   }
-  record.has_latest_value = true;
-  record.master = MemberId::none;
+  binding.has_latest_value = true;
+  binding.set_state(Binding::unbound);
 }
 
 void MasterLink::forget_master(PoolIndex lock) {
-  end_route(table_[lock]);
-  table_[lock].binding = Binding::unsent;
-}
-
-void MasterLink::finish_release(PoolIndex lock) {
-  forget_master(lock);
-  acknowledgements_.finish_part(table_[lock].acknowledgement);
-  table_.destroy_lock(lock);
+  if (table_[lock].binding.get_state() != Binding::unsent) {
+    end_route(lock);
+    get_binding(lock).set_state(Binding::unsent);
+  }
+  if (table_[lock].owner == LockOwner::none) {
+    acknowledgements_.finish_part(table_[lock].acknowledgement);
+    table_.destroy_lock(lock);
+  }
 }
 
 void MasterLink::install_view() {
-  admission_.install_view();
+  window_.install_view();
   restoring_count_ = 0;
-  are_adoptions_allowed_ = false;
-}
-
-bool MasterLink::is_lost(PoolIndex lock) const {
-  const LockRecord& record = table_[lock];
-  if (record.binding == Binding::routed) {
-    return record.route_epoch != context_.view.epoch;
-  }
-  return record.binding != Binding::unsent && !context_.view.contains(record.master);
-}
-
-void MasterLink::resend_lock(PoolIndex lock) {
-  LockRecord& record = table_[lock];
-  if (record.is_released) {
-    finish_release(lock);
-    return;
-  }
-  end_recallability(record);
-  if (record.request != 0) {
-    RequestRecord& request = table_.get_request(lock);
-    // The departed master's grants are void, so a request with a position waits again.
-    request.first_waiter_sequence = 0;
-    table_.set_waiting(lock, request.sequence != 0);
-    request.is_withheld = false;
-    request.needs_update_after_grant = false;
-  }
-  const NodeId node = routes_.find_route(HashedName(record.name.get_view()));
-  if (record.held_mode || table_.get_request(lock).sequence != 0) {
-    send_restore(lock, node);
-  } else {
-    send_acquire(lock, node);
-  }
+  are_resends_allowed_ = are_adoptions_allowed_ = false;
 }
 
 void MasterLink::allow_adoptions() {
   are_adoptions_allowed_ = true;
   for (const LockId id : std::exchange(unsent_adoptions_, {})) {
-    send_held_back(id);
+    if (const PoolIndex lock = table_.find_record(id)) {
+      send_acquire(lock, find_route(lock));
+    }
   }
+}
+
+bool MasterLink::is_lost(PoolIndex lock) const {
+  const MasterBinding& binding = table_[lock].binding;
+  return are_resends_allowed_ && binding.get_state() != Binding::unsent &&
+         !(binding.is_routed() ? binding.is_routed_in(context_.view.epoch)
+                               : context_.is_serving(binding.get_master()));
+}
+
+void MasterLink::resend_lock(PoolIndex lock) {
+  const LockRecord& record = table_[lock];
+  if (record.owner == LockOwner::none) {
+    if (record.binding.invalidates_value) {
+      routes_.record_lost_invalidation(HashedName(record.name.get_view()));
+    }
+    table_.take_unsent_value(lock);
+    // A demoted master may still record the lock, so only its successor can confirm the release.
+    const bool needs_master =
+        record.acknowledgement != 0 && record.held_mode && context_.view.demoted_nodes != 0;
+    return needs_master ? send_restore(lock) : forget_master(lock);
+  }
+  // The grants of the lost master are void, so a request with a position waits again.
+  if (grants_[lock].is_acquired()) {
+    forget_master(lock);
+    return revoke_grant(lock);
+  }
+  grants_.close_grant(lock);
+  const bool has_position = record.request != 0 && table_.get_request(lock).sequence != 0;
+  if (record.request != 0) {
+    table_.get_request(lock).first_waiter_sequence = 0;
+    table_.set_request_state(lock, has_position ? RequestState::queued : RequestState::admitted);
+  }
+  record.held_mode || has_position ? send_restore(lock) : send_acquire(lock, find_route(lock));
+}
+
+void MasterLink::send_restore(PoolIndex lock) {
+  const LockRecord& record = table_[lock];
+  const NodeId node = find_route(lock);
+  const bool is_released = record.owner == LockOwner::none;
+  ++restoring_count_;
+  RestoreMessage message{.route = begin_route(lock, node, Binding::restoring),
+                         .lock = table_.get_lock_id(lock),
+                         .held_mode = is_released ? Mode::NL : record.held_mode};
+  if (!is_released && (record.held_mode > Mode::CR || record.binding.has_latest_value)) {
+    message.value = table_.get_value(record.value);
+  }
+  if (table_.has_request(lock, RequestState::queued)) {
+    message.queued_request = table_.get_request(lock).request;
+    message.sequence = table_.get_request(lock).sequence;
+  }
+  // An update would cost a queued request its position. None is needed for one, since it was
+  // queued in answer to the latest update.
+  get_binding(lock).has_unsent_change =
+      !message.queued_request && (record.request != 0 || record.has_unsent_value);
+  context_.outbox.send(node, message);
 }
 
 }  // namespace interlock

@@ -4,74 +4,91 @@
 #include <vector>
 
 #include "requester/acknowledgements.hpp"
-#include "requester/admission_control.hpp"
-#include "requester/lock_table.hpp"
 #include "requester/release_delay.hpp"
+#include "requester/request_window.hpp"
+#include "requester/revocable_grants.hpp"
 #include "requester/route_resolver.hpp"
 
 namespace interlock {
 
+// The only sender of the requester's messages, and the only writer of MasterBinding.
+//
 // A lock has at most one message in flight before it is bound. Changes made until then, or after
 // the master departed, stay in the record and are sent when a master answers. So a forwarded
 // message is never overtaken by a direct one, and no answer ever finds its lock forgotten.
 class MasterLink {
  public:
-  MasterLink(NodeContext& context, LockTable& table, RouteResolver& routes,
-             Acknowledgements& acknowledgements, AdmissionControl& admission,
-             ReleaseDelay& release_delay)
+  MasterLink(NodeContext& context, LockTable& table, RevocableGrants& grants, RouteResolver& routes,
+             Acknowledgements& acknowledgements, RequestWindow& window, Duration max_release_delay)
       : context_(context),
         table_(table),
+        grants_(grants),
         routes_(routes),
         acknowledgements_(acknowledgements),
-        admission_(admission),
-        release_delay_(release_delay) {}
+        window_(window),
+        release_delay_(context, max_release_delay) {}
 
-  // Sends a new lock's request to `node`, or holds it back if it is an adoption that must wait.
+  // Asks `node` for a new lock, delegation or reservation. An adoption waits for allow_adoptions().
   void send_acquire(PoolIndex lock, NodeId node);
-  // Sends the request of a lock that was held back, unless the lock is gone.
-  void send_held_back(LockId lock);
-  // Binds a lock that has left `delegation`. `notified_modes` are the notices it has had.
-  void send_split(PoolIndex lock, PoolIndex delegation, ModeMask notified_modes);
-  // Tells the master the lock's held mode, request and written value.
+  // Tells the master the lock's held mode, request and written value. Closes its revocable grant.
   void send_update(PoolIndex lock);
-  // Tells the master of a released lock, and destroys the record once nothing more is due.
-  void send_release(PoolIndex lock);
+  void request_release_right(PoolIndex lock);
+  // Ends the lock's revocable grant, if it has one, and tells the master.
+  void revoke_grant(PoolIndex lock);
+  // Ends a lock without a request. The record remains until its master knows.
+  void release_lock(PoolIndex lock, PoolIndex acknowledgement);
+  void mark_awaited(PoolIndex lock) { get_binding(lock).is_awaited = true; }
+
+  void cover_lock(PoolIndex lock, PoolIndex delegation);
+  // Makes a covered lock known to the master. It must have had its pending notices.
+  void split_lock(PoolIndex lock);
 
   // Records a master's answer. Returns false if the lock was released, and may now be destroyed.
-  bool bind_lock(PoolIndex lock, MemberId master, MasterHandle handle);
-  // Makes a bound lock lost, as if its master had departed.
+  bool bind_lock(PoolIndex lock, NodeId master, MasterHandle handle);
   void unbind_lock(PoolIndex lock, const UnbindMessage& message);
-  // The master has refused and forgotten the lock.
+  // No master knows the lock any more. Destroys it if it is released.
   void forget_master(PoolIndex lock);
-  // Destroys the record of a released lock that no master knows any more.
-  void finish_release(PoolIndex lock);
 
   void install_view();
-  // Needs every flush marker of the epoch. Whether no master knows the lock, or ever will.
+  // Every flush marker of the epoch has arrived.
+  void allow_resends() { are_resends_allowed_ = true; }
+  // Every lock is restored and every departed lease has expired.
+  void allow_adoptions();
+  // Whether no master knows the lock, or ever will. False until allow_resends().
   bool is_lost(PoolIndex lock) const;
   // Sends a lost lock to its name's directory node.
   void resend_lock(PoolIndex lock);
-  // Every lock is restored and every departed lease has expired, until the next install_view().
-  void allow_adoptions();
 
   std::uint32_t get_restoring_count() const { return restoring_count_; }
+  ReleaseDelay& get_release_delay() { return release_delay_; }
+  MonotonicTime get_next_deadline() const { return release_delay_.get_next_deadline(); }
 
  private:
-  bool has_live_master(const LockRecord& record) const {
-    return record.binding == Binding::bound && context_.view.contains(record.master);
+  MasterBinding& get_binding(PoolIndex lock) { return table_.get_binding(lock, {}); }
+  bool has_live_master(const MasterBinding& binding) const {
+    return binding.get_state() == Binding::bound && context_.is_serving(binding.get_master());
   }
-  Route begin_route(LockRecord& record, NodeId node, bool is_restoring);
-  void end_route(LockRecord& record);
-  void send_restore(PoolIndex lock, NodeId node);
-  std::optional<ValueField> take_written_value(LockRecord& record);
+  NodeId find_route(PoolIndex lock) const {
+    return routes_.find_route(HashedName(table_[lock].name.get_view()));
+  }
+  Route begin_route(PoolIndex lock, NodeId node, Binding state);
+  void end_route(PoolIndex lock);
+  void return_reservation(PoolIndex lock);
+  void release_drained_delegation(PoolIndex delegation, PoolIndex acknowledgement);
+  void send_release(PoolIndex lock, bool has_release_right);
+  void send_restore(PoolIndex lock);
+  std::optional<ValueField> take_written_value(PoolIndex lock);
 
   NodeContext& context_;
   LockTable& table_;
+  RevocableGrants& grants_;
   RouteResolver& routes_;
   Acknowledgements& acknowledgements_;
-  AdmissionControl& admission_;
-  ReleaseDelay& release_delay_;
-  std::uint32_t restoring_count_ = 0;  // Of the current epoch.
+  RequestWindow& window_;
+  ReleaseDelay release_delay_;
+  // These three are of the current epoch.
+  std::uint32_t restoring_count_ = 0;
+  bool are_resends_allowed_ = false;
   bool are_adoptions_allowed_ = false;
   std::vector<LockId> unsent_adoptions_;
 };

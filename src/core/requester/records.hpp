@@ -1,108 +1,112 @@
-// The requester's records. They are the cluster's source of truth: masters are rebuilt from them.
+// The requester's records. They are the authoritative lock state: masters are rebuilt from them.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
-#include <boost/unordered_map.hpp>
-#include <memory>
 #include <string>
 
 #include "base/index_list.hpp"
-#include "base/name.hpp"
 #include "base/name_store.hpp"
 #include "base/time.hpp"
 #include "protocol/engine_event.hpp"
 #include "protocol/value_store.hpp"
-#include "requester/scan_detector.hpp"
+#include "requester/lock_states.hpp"
 
 namespace interlock {
 
-// How a lock is known to its master.
-enum class Binding : std::uint8_t {
-  unsent,     // No master knows it, as when it waits for admission.
-  routed,     // Sent by name to `master`, which may forward it. No answer yet.
-  splitting,  // Leaving a delegation of `master`. No answer yet.
-  bound,      // `master` has recorded it.
-  covered,    // Granted under a delegation of `master`, which knows only the delegation.
+// A lock's relation to its master. Only MasterLink can write it.
+class MasterBinding {
+ public:
+  // `argument` is the epoch of a routed or restoring lock, and otherwise its handle.
+  void set_state(Binding state, MemberId master = MemberId::none, std::uint32_t argument = 0) {
+    state_ = check_transition(state_, state);
+    master_ = master;
+    argument_ = argument;
+  }
+
+  Binding get_state() const { return state_; }
+  // See NodeContext::get_master_id(). MemberId::none while unsent or unbound.
+  MemberId get_master() const { return master_; }
+  bool is_routed() const { return state_ == Binding::routed || state_ == Binding::restoring; }
+  bool is_routed_in(std::uint32_t epoch) const { return is_routed() && argument_ == epoch; }
+  // The grantor's index of the lock: the master's while bound, the delegation's while covered.
+  MasterHandle get_handle() const {
+    INTERLOCK_CHECK(state_ == Binding::bound || state_ == Binding::covered, "binding={}",
+                    static_cast<int>(state_));
+    return argument_;
+  }
+
+ private:
+  MemberId master_ = MemberId::none;
+  std::uint32_t argument_ = 0;
+  Binding state_ = Binding::unsent;
+
+ public:
+  std::uint8_t write_count : 4 = 0;  // See MasterLock::write_count.
+  bool has_unsent_change : 1 = false;
+  bool has_latest_value : 1 = false;  // Whatever its mode, from an UnbindMessage until it is bound.
+  bool is_awaited : 1 = false;        // Its release may let another request proceed.
+  bool invalidates_value : 1 = false;  // Its release does.
 };
 
-// The state of a lock's prefetch. See requester_prefetch.cpp.
-enum class Prefetch : std::uint8_t {
-  none,
-  reserved,    // It awaits the application's request, and is not yet the application's lock.
-  preparing,   // A PrepareReleaseMessage is unanswered.
-  recallable,  // The master recalls it before it refuses or queues anybody.
-  disabled,    // An outdated ReleasePreparedMessage may still arrive, so no other is asked for.
-};
-
-// The members are ordered to need no padding.
+// LockTable and its indexes write it, and give other classes read access. It has no padding.
 struct LockRecord {
   void* notice_context = nullptr;
   std::uint32_t notice_queue = 0;
-  std::uint32_t generation = 0;  // The upper bits of its LockId.
-  std::uint32_t version = 0;     // See LockVersion. A request's attempt is the version it created.
-  MemberId master = MemberId::none;
-  union {
-    MasterHandle handle = 0;      // While bound.
-    std::uint32_t route_epoch;    // While routed.
-    std::uint32_t covered_index;  // While covered: its index in Delegation::covered_locks.
-  };
+  std::uint32_t generation : 25 = 0;  // The upper bits of its LockId.
+  bool is_attached : 1 = false;
+  bool has_blocked : 1 = false;  // It has had a blocking notice.
+  bool has_staged_value : 1 = false;
+  bool has_unsent_value : 1 = false;
+  std::uint32_t version = 0;  // See LockVersion. A request's attempt is the version it created.
   PoolIndex transaction = 0;
   ListLinks links;  // In one of its transaction's lists.
   PoolIndex request = 0;
-  PoolIndex delegation = 0;  // The one that covers it, or that it is.
+  PoolIndex revocable_grant = 0;
   StoredValue value = StoredValue::empty;
   StoredValue staged_value = StoredValue::empty;
-  union {
-    std::uint32_t grant_time_ms = 0;  // Until its release.
-    PoolIndex acknowledgement;        // Once is_released.
+  union {  // Tagged by `owner`.
+    std::uint32_t grant_time_ms = 0;
+    PoolIndex acknowledgement;  // For LockOwner::none.
   };
+  [[no_unique_address]] MasterBinding binding;
   StoredName name;
   std::optional<Mode> held_mode;
-  Binding binding : 3 = Binding::unsent;
-  // The application is done with it. The record remains until the master has been told.
-  bool is_released : 1 = false;
-  bool is_restoring : 1 = false;
-  bool has_unsent_change : 1 = false;
-  bool has_unsent_value : 1 = false;
-  bool has_latest_value : 1 = false;  // Whatever its mode, from an UnbindMessage until it is bound.
-  std::uint8_t write_count : 4 = 0;   // See MasterLock::write_count.
-  bool has_staged_value : 1 = false;
-  bool is_upgradable : 1 = false;
-  bool is_attached : 1 = false;
-  bool has_blocked : 1 = false;
-  bool is_awaited : 1 = false;  // Its release may let another request proceed.
-  Prefetch prefetch : 3 = Prefetch::none;
-
-  bool is_delegation() const { return delegation != 0 && binding != Binding::covered; }
+  LockOwner owner = LockOwner::node;
 };
+static_assert(sizeof(LockRecord) == 88, "docs/architecture.md states this size");
 
 using TimeoutHook =
     boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
 
-struct RequestRecord : TimeoutHook {
+class RequestRecord : public TimeoutHook {
+ public:
+  RequestState get_state() const { return state_; }
+  bool operator<(const RequestRecord& other) const { return deadline_ < other.deadline_; }
+
   ModeRequest request;
   PoolIndex lock = 0;
-  EventTarget target;
-  MonotonicTime start_time;
-  MonotonicTime deadline = kNever;
-  MonotonicTime queued_time;
-  std::uint64_t sequence = 0;  // Kept across the death of the master; 0 until first queued.
-  std::uint64_t first_waiter_sequence = 0;
-  std::uint64_t admission_number = 0;
-  ListLinks links;                       // In the list of waits, while is_waiting.
-  bool is_waiting = false;               // A master has queued it, and no grant has arrived.
-  bool is_plain_wait = false;            // Only while is_waiting. See WaitRecord::is_plain.
+  ListLinks links;                       // In the WaitIndex, while queued.
+  bool is_leaf_wait = false;             // Only while queued. See WaitRecord.
   bool is_queued_event_pending = false;  // It has a position that is not guaranteed yet.
-  // The master has granted it, but the lease has lapsed. `blocked_modes` follow the grant.
-  bool is_withheld = false;
-  bool needs_update_after_grant = false;
-  ModeMask blocked_modes = 0;
   // It converts from a mode under which the value block may have changed.
   bool needs_fresh_value = false;
   // It is a down-conversion to another mode, which has already taken effect.
   bool has_lowered_mode = false;
+  EventTarget target;
+  MonotonicTime start_time;
+  MonotonicTime queued_time;
+  std::uint64_t sequence = 0;  // Kept across the death of the master; 0 until first queued.
+  std::uint64_t first_waiter_sequence = 0;
+  std::uint64_t window_number = 0;  // See RequestWindow::record_sent().
+  ModeMask blocked_modes = 0;       // The blocking notices that follow its grant.
+  StatusCode conflict_status = StatusCode::conflict;
 
-  bool operator<(const RequestRecord& other) const { return deadline < other.deadline; }
+ private:
+  friend class LockTable;
+
+  RequestState state_ = RequestState::created;
+  MonotonicTime deadline_ = kNever;
+  MonotonicTime queued_deadline_ = kNever;  // Replaces deadline_ once the request is queued.
 };
 
 struct TransactionRecord {
@@ -113,18 +117,33 @@ struct TransactionRecord {
   // Locks that are attached or have a request. An end deals with these at once, and with the
   // others in slices.
   IndexList<LockRecord> active_locks;
-  IndexList<LockRecord> settled_locks;
-  // Locks by name hash. Built when a large transaction first searches for a name.
-  std::unique_ptr<boost::unordered_multimap<std::uint64_t, PoolIndex>> name_index;
+  IndexList<LockRecord> granted_locks;
   std::uint32_t generation = 0;
   std::uint32_t lock_count = 0;
+  std::uint32_t request_count = 0;  // Pending ones.
   std::uint32_t victim_cost = 0;
-  ScanDetector scan_detector;
-  bool is_admitted = false;  // Another node has granted or queued one of its requests.
-  bool is_stalled = false;   // A rebuild delayed its latest grant. See TransactionGate.
+  bool has_remote_answer = false;  // Another node has granted or queued one of its requests.
+  bool is_stalled = false;         // A rebuild delayed its latest grant. See TransactionGate.
   bool is_ended = false;
   bool is_joined = false;
-  bool is_contended = false;  // It is joined, and has had a queued request or a blocking lock.
+  bool is_indexed = false;  // Its locks are in the name index.
 };
+
+// An ID is a generation and a pool index, so a stale or foreign one is detected without a search.
+// It has 53 bits, so that clients which parse integers as doubles keep it exact.
+inline constexpr int kIdIndexBitCount = 28;
+inline constexpr std::uint32_t kMaxGeneration = (1U << 25) - 1;
+
+template <typename Id, typename Record>
+Id make_record_id(const Pool<Record>& pool, PoolIndex index) {
+  return static_cast<Id>(std::uint64_t{pool[index].generation} << kIdIndexBitCount | index);
+}
+
+// Returns 0 if the record is gone.
+template <typename Id, typename Record>
+PoolIndex resolve_record_id(const Pool<Record>& pool, Id id) {
+  const auto index = static_cast<PoolIndex>(id) % (1U << kIdIndexBitCount);
+  return pool.contains(index) && make_record_id<Id>(pool, index) == id ? index : 0;
+}
 
 }  // namespace interlock

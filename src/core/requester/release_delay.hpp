@@ -33,11 +33,14 @@ class ReleaseDelay {
     }
   }
 
-  MonotonicTime get_next_deadline() const { return deadline_; }
+  MonotonicTime get_next_deadline() const {
+    // Other roles hold messages too, and the next call then starts the timer.
+    return deadline_ == kNever && context_.outbox.get_held_nodes() != 0 ? context_.now : deadline_;
+  }
 
   // Sends what was already held at the previous deadline.
-  void advance() {
-    if (context_.now < deadline_) {
+  void send_aged_messages() {
+    if (context_.now < get_next_deadline()) {
       return;
     }
     context_.outbox.age_held_messages();

@@ -17,7 +17,7 @@ class ReleaseDelayTest : public testing::Test {
       delay_.send_release(kMaster, {}, false);
       outbox_.take_bytes(kMaster);
       context_.now += interval;
-      delay_.advance();
+      delay_.send_aged_messages();
     }
   }
   bool is_pending() const { return outbox_.get_pending_nodes() == get_node_bit(kMaster); }
@@ -53,7 +53,7 @@ TEST_F(ReleaseDelayTest, HoldsNoLongerThanMaxDelay) {
   while (!is_pending()) {
     context_.now = delay_.get_next_deadline();
     ASSERT_LE(context_.now, release_time + 1ms);
-    delay_.advance();
+    delay_.send_aged_messages();
   }
   EXPECT_GT(context_.now, release_time);
 }

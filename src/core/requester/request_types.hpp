@@ -9,6 +9,11 @@
 
 namespace interlock {
 
+struct RequesterSeeds {
+  std::uint32_t generation = 0;            // Of lock IDs and transaction handles.
+  std::uint64_t transaction_sequence = 0;  // The first transaction ID has the next one.
+};
+
 struct LockRequest {
   TransactionHandle transaction = TransactionHandle::none;
   std::string_view name;

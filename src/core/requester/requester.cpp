@@ -1,64 +1,25 @@
-// The application's requests and conversions.
 #include "requester/requester.hpp"
+
+#include "requester/errors.hpp"
 
 namespace interlock {
 namespace {
 
 Status validate_mode_and_options(Mode mode, const RequestOptions& options) {
   if (mode > Mode::EX) {
-    return {StatusCode::invalid_argument, fmt::format("mode {} is unknown", get_mode_index(mode))};
+    return make_argument_error("mode {} is unknown", get_mode_index(mode));
   }
   if (options.timeout && *options.timeout < Duration::zero()) {
-    return {StatusCode::invalid_argument,
-            fmt::format("timeout {} ns is negative", options.timeout->count())};
+    return make_argument_error("timeout {} ns is negative", options.timeout->count());
   }
   return {};
-}
-
-RequestFlags get_flags(const RequestOptions& options) {
-  return (options.no_wait ? kNoWait : 0) | (options.notify_blockers ? kNotifyBlockers : 0);
 }
 
 }  // namespace
 
-Status validate_name(std::string_view name) {
-  if (name.empty() || name.size() > kMaxNameSize) {
-    return {StatusCode::invalid_argument,
-            fmt::format("a resource name has 1 to {} bytes, not {}", kMaxNameSize, name.size())};
-  }
-  return {};
-}
-
-Requester::Requester(NodeContext& context, const RequesterLimits& limits, const LockPolicy& policy,
-                     RouteResolver& routes, std::uint64_t random_seed)
-    : context_(context),
-      limits_(limits),
-      policy_(policy),
-      routes_(routes),
-      table_(context, random_seed),
-      acknowledgements_(context),
-      admission_(context, limits.request_window),
-      release_delay_(context, policy.max_release_delay),
-      link_(context, table_, routes, acknowledgements_, admission_, release_delay_),
-      delegations_(context, table_, policy) {}
-
-Status Requester::make_unknown_lock_error(LockId lock) {
-  return {StatusCode::invalid_argument,
-          fmt::format("lock ID {} names no lock of this node", static_cast<std::uint64_t>(lock))};
-}
-
-Status Requester::make_limit_error(std::string_view limit_name, std::uint32_t limit) {
-  return make_overload_error(fmt::format("this node has reached {}={}", limit_name, limit));
-}
-
-Status Requester::make_overload_error(std::string message) {
-  ++context_.statistics.retryable_count;
-  return {StatusCode::retryable, std::move(message)};
-}
-
 Status Requester::validate_request(const LockRequest& request) const {
   if (request.transaction != TransactionHandle::none &&
-      table_.find_transaction(request.transaction) == 0) {
+      table_.get_transactions().find_transaction(request.transaction) == 0) {
     return make_unknown_transaction_error();
   }
   if (Status status = validate_name(request.name); !status.is_ok()) {
@@ -72,100 +33,74 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
     return status;
   }
   if (get_lock_count() >= limits_.max_lock_count) {
-    return make_limit_error("max_lock_count", limits_.max_lock_count);
-  }
-  if (gate_.must_wait(request.target.queue) && is_starting_or_resuming(request)) [[unlikely]] {
-    return defer_request(request);
+    return make_limit_error(context_, "max_lock_count", limits_.max_lock_count);
   }
   const HashedName name(request.name);
-  if (is_shared_mode(request.mode) && request.transaction != TransactionHandle::none &&
-      policy_.is_read_ahead_enabled) {
-    read_ahead(name, request);
+  const PoolIndex reservation =
+      request.is_adoption ? 0 : grants_.claim_reservation(name, request.mode);
+  const PoolIndex lock = reservation != 0 ? reservation : table_.create_lock(request.name);
+  table_.assign_lock(lock, request,
+                     table_.get_transactions().find_transaction(request.transaction));
+  if (request.is_adoption) {
+    table_.get_request(lock).request.flags |= kAdoption | kNoWait;
   }
-  if (prefetches_.get_reservation_count() != 0 && !request.is_adoption) {
-    if (const PoolIndex lock = claim_reservation(name, request, get_flags(request.options))) {
-      return table_.get_lock_id(lock);
-    }
+  if (Status status = dispatch_request(lock, name); !status.is_ok()) {
+    table_.end_request(lock, false);
+    link_.release_lock(lock, 0);
+    return status;
   }
-  if (const PoolIndex delegation = request.is_adoption ? 0 : find_delegation(name, request.mode)) {
-    return table_.get_lock_id(grant_covered_lock(request, delegation));
-  }
-  const NodeId node = routes_.find_route(name);
-  if (admission_.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
-    return make_limit_error("max_unanswered_request_count", limits_.max_unanswered_request_count);
-  }
-  const bool must_wait = admission_.must_wait(node) && is_new_work(request);
-  if (must_wait && admission_.is_overloaded(node)) {
-    return make_overload_error("the cluster is overloaded");
-  }
-  const PoolIndex lock = create_pending_lock(request);
-  if (must_wait) {
-    admission_.add_to_backlog(node, table_.get_lock_id(lock));
-  } else {
-    link_.send_acquire(lock, node);
-  }
+  completer_.count_request(lock);
   return table_.get_lock_id(lock);
 }
 
-PoolIndex Requester::create_pending_lock(const LockRequest& request) {
-  const RequestFlags flags = request.is_adoption
-                                 ? kAdoption | kNoWait
-                                 : get_flags(request.options) | predict_upgrade(request.mode);
-  const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
-  table_.set_transaction(lock, table_.find_transaction(request.transaction), false);
-  count_request(lock);
-  table_.begin_request(lock, {.mode = request.mode, .flags = flags}, request.target,
-                       request.options.timeout);
-  return lock;
-}
-
-// The next step of a running transaction is not new work: delaying it would only prolong its locks.
-bool Requester::is_new_work(const LockRequest& request) {
-  if (request.is_adoption || request.transaction == TransactionHandle::none) {
-    return !request.is_adoption;
+Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
+  ModeRequest& request = table_.get_request(lock).request;
+  if (grants_[lock].state == GrantState::open && !grants_.is_usable(lock, GrantKind::reservation)) {
+    link_.revoke_grant(lock);
   }
-  const TransactionRecord& transaction =
-      table_.get_transaction(table_.find_transaction(request.transaction));
-  return !transaction.is_admitted || !transaction.active_locks.is_empty();
-}
-
-PoolIndex Requester::find_delegation(const HashedName& name, Mode mode) const {
-  return is_shared_mode(mode) && context_.is_lease_valid() ? delegations_.find_usable(name, mode)
-                                                           : 0;
-}
-
-void Requester::cover_lock(PoolIndex lock, PoolIndex delegation) {
-  delegations_.cover_lock(lock, delegation);
-  ValueStore& values = table_.get_values();
-  values.assign(table_[lock].value, values.get_field(table_[delegation].value));
-}
-
-PoolIndex Requester::grant_covered_lock(const LockRequest& request, PoolIndex delegation) {
-  const PoolIndex lock = table_.create_lock(request.name, request.notice_target);
-  table_.set_transaction(lock, table_.find_transaction(request.transaction), false);
-  cover_lock(lock, delegation);
-  table_.set_held_mode(lock, request.mode);
-  count_request(lock);
-  report_local_grant(lock, request.mode, request.target);
-  return lock;
+  const bool is_reserved = grants_[lock].kind == GrantKind::reservation;
+  const PoolIndex delegation = is_reserved || request.has_flag(kAdoption)
+                                   ? 0
+                                   : grants_.find_usable_delegation(name, request.mode);
+  const std::optional<NodeId> node =
+      is_reserved || delegation != 0 ? std::nullopt : std::optional(routes_.find_route(name));
+  if (const Result<bool> is_admitted = flow_control_.admit_request(lock, node);
+      !is_admitted.is_ok() || !*is_admitted) {
+    return is_admitted.get_status();
+  }
+  if (node) {
+    request.flags |= request.has_flag(kAdoption) ? 0 : predict_upgrade(request.mode);
+    link_.send_acquire(lock, *node);
+    return {};
+  }
+  if (delegation != 0) {
+    link_.cover_lock(lock, delegation);
+  } else if (grants_[lock].state == GrantState::requested) {
+    return {};  // The answer to the reservation decides.
+  } else {
+    grants_.set_grant(lock, GrantKind::release_right);
+    table_.get_transactions().record_remote_answer(lock);
+  }
+  ++context_.statistics.local_grant_count;
+  completer_.grant_request(lock);
+  return {};
 }
 
 RequestFlags Requester::predict_upgrade(Mode mode) {
-  return policy_.is_local_upgrade_enabled && is_shared_mode(mode) &&
-                 upgrade_predictor_.take_credit(mode)
-             ? kUpgradeExpected
-             : 0;
+  const bool is_expected = policy_.is_local_upgrade_enabled && is_shared_mode(mode) &&
+                           !context_.is_demoted() && upgrade_predictor_.take_credit(mode);
+  return is_expected ? kUpgradeExpected : 0;
 }
 
 Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
-  if (Status status = validate_request(request); !status.is_ok()) {
-    return status;
-  }
-  const PoolIndex transaction = table_.find_transaction(request.transaction);
+  const PoolIndex transaction = table_.get_transactions().find_transaction(request.transaction);
   if (transaction == 0) {
     return make_unknown_transaction_error();
   }
-  const PoolIndex lock = table_.find_transaction_lock(transaction, HashedName(request.name));
+  if (Status status = validate_request(request); !status.is_ok()) {
+    return status;
+  }
+  const PoolIndex lock = table_.get_transactions().find_strongest_lock(transaction, request.name);
   if (lock == 0) {
     const Result<LockId> id = request_lock(request);
     return id.is_ok() ? Result(HoldResult{.lock = *id}) : id.get_status();
@@ -191,12 +126,12 @@ Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions&
     return status;
   }
   if (table_[lock].request != 0) {
-    return {StatusCode::invalid_argument,
-            fmt::format("lock {} already has a pending request", static_cast<std::uint64_t>(id))};
+    return make_lock_error(id, "already has a pending request");
   }
-  count_request(lock);
-  if (table_[lock].binding == Binding::covered) {
-    split_covered_lock(lock);
+  completer_.count_request(lock);
+  if (table_[lock].binding.get_state() == Binding::covered) {
+    notifier_.notify_covered_lock(lock);
+    link_.split_lock(lock);
   }
   if (is_at_least(table_[lock].held_mode.value_or(Mode::NL), mode)) {
     convert_down(lock, mode, options, target);
@@ -209,13 +144,13 @@ Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions&
 void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& options,
                            EventTarget target) {
   upgrade_predictor_.record_upgrade(table_[lock].held_mode.value_or(Mode::NL));
-  if (table_[lock].is_upgradable && context_.is_lease_valid()) {
+  if (grants_.is_usable(lock, GrantKind::upgrade_right)) {
     table_.set_held_mode(lock, mode);
-    report_local_grant(lock, mode, target);
+    completer_.report_local_conversion(lock, target);
     return;
   }
-  const RequestFlags flags = get_flags(options) | predict_upgrade(mode);
-  table_.begin_request(lock, {.mode = mode, .flags = flags}, target, options.timeout);
+  table_.begin_request(lock, mode, options, target).request.flags |= predict_upgrade(mode);
+  table_.set_request_state(lock, RequestState::admitted);
   link_.send_update(lock);
 }
 
@@ -226,22 +161,150 @@ void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& op
   const bool needs_fresh_value = table_[lock].held_mode <= Mode::CR;
   const bool has_lowered_mode = table_[lock].held_mode != mode;
   if (has_lowered_mode) {
-    commit_staged_value(lock);
+    table_.commit_staged_value(lock);
     table_.set_held_mode(lock, mode);
   }
   if (options.acknowledge || needs_fresh_value || !context_.is_lease_valid()) {
-    RequestRecord& request = table_.begin_request(lock, {.mode = mode}, target, options.timeout);
+    RequestRecord& request = table_.begin_request(lock, mode, options, target);
     request.needs_fresh_value = needs_fresh_value;
     request.has_lowered_mode = has_lowered_mode;
+    table_.set_request_state(lock, RequestState::admitted);
   } else {
-    report_local_grant(lock, mode, target);
+    completer_.report_local_conversion(lock, target);
   }
   link_.send_update(lock);
 }
 
-void Requester::count_request(PoolIndex lock) {
-  ++context_.statistics.request_count;
-  monitor_.record_request(context_.now, table_[lock].name.get_view());
+Result<bool> Requester::cancel_request(LockId id) {
+  const PoolIndex lock = table_.find_lock(id);
+  return lock != 0 ? Result(completer_.cancel_request(lock)) : make_unknown_lock_error(id);
+}
+
+Status Requester::release_lock(LockId id, const ReleaseOptions& options, EventTarget target) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  const PoolIndex acknowledgement = acknowledgements_.create_record(options, target, id);
+  completer_.release_lock(lock, options.invalidate_value, acknowledgement);
+  acknowledgements_.finish_part(acknowledgement);
+  return {};
+}
+
+Result<ValueBlock> Requester::get_value(LockId id) const {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0 || !table_[lock].held_mode) {
+    return lock == 0 ? make_unknown_lock_error(id) : make_lock_error(id, "has not been granted");
+  }
+  const LockRecord& record = table_[lock];
+  return make_value_block(
+      table_.get_value(record.has_staged_value ? record.staged_value : record.value));
+}
+
+Status Requester::set_value(LockId id, std::string_view bytes) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  if (!can_write_value(table_[lock].held_mode.value_or(Mode::NL))) {
+    return make_lock_error(id, "must hold PW or EX to write the value block");
+  }
+  if (bytes.size() > kMaxValueSize) {
+    return make_argument_error("a value block has at most {} bytes, not {}", kMaxValueSize,
+                               bytes.size());
+  }
+  table_.stage_value(lock, bytes);
+  return {};
+}
+
+Status Requester::prefetch_lock(std::string_view name_bytes, Mode mode) {
+  if (Status status = validate_request({.name = name_bytes, .mode = mode}); !status.is_ok()) {
+    return status;
+  }
+  const HashedName name(name_bytes);
+  const NodeId node = routes_.find_route(name);
+  if (node == context_.get_local_node() || flow_control_.get_window().must_wait(node) ||
+      grants_.find_usable_delegation(name, mode) != 0) {
+    return {};
+  }
+  if (const PoolIndex lock = grants_.create_lock(GrantKind::reservation, name, mode)) {
+    link_.send_acquire(lock, node);
+    // Two for each new reservation, so that a busy pipeline leaves none to the timer.
+    for (int count = 0; count < 2; ++count) {
+      if (const PoolIndex claimed_lock = grants_.take_early_confirmation()) {
+        link_.revoke_grant(claimed_lock);
+      }
+    }
+  }
+  return {};
+}
+
+Status Requester::prefetch_release(LockId id) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  link_.request_release_right(lock);
+  return {};
+}
+
+MonotonicTime Requester::get_next_deadline() const {
+  if (transactions_.has_ending_transaction() || notifier_.has_pending_notices() ||
+      completer_.can_deliver_grants()) {
+    return context_.now;
+  }
+  return std::min({table_.get_next_timeout(), grants_.get_next_deadline(),
+                   link_.get_next_deadline(), flow_control_.get_next_deadline()});
+}
+
+void Requester::run_timers() {
+  link_.get_release_delay().send_aged_messages();
+  completer_.deliver_grants();
+  notifier_.deliver_pending_notices();
+  while (table_.get_next_timeout() <= context_.now) {
+    completer_.fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
+  }
+  flow_control_.visit_due_requests([this](PoolIndex lock) {
+    const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
+    INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}", status.get_message());
+  });
+  transactions_.continue_ending();
+  for (std::uint32_t count = 0;
+       count < context_.slice_size && grants_.get_next_deadline() <= context_.now; ++count) {
+    if (const PoolIndex lock = grants_.take_expired()) {
+      link_.revoke_grant(lock);
+    }
+  }
+}
+
+void Requester::begin_rebuild() {
+  get_gate().begin_rebuild();
+  link_.install_view();
+  answer_handler_.install_view();
+  restorer_.install_view();
+}
+
+void Requester::stop_requests() {
+  context_.outbox.stop_holding(context_.view.nodes);
+  table_.get_requests().visit_all([this](PoolIndex request) {
+    completer_.report_failure(table_.get_requests()[request].lock, StatusCode::fenced);
+  });
+  acknowledgements_.fail_older(kNever, StatusCode::fenced);
+}
+
+bool Requester::holds_write_lock() const {
+  bool has_write_lock = false;
+  table_.get_locks().visit_all([&](PoolIndex lock) {
+    const Mode mode = table_[lock].held_mode.value_or(Mode::NL);
+    has_write_lock = has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock));
+  });
+  return has_write_lock;
+}
+
+void Requester::trim_memory(TrimBudget& budget) {
+  table_.trim_memory(budget);
+  acknowledgements_.trim_memory(budget);
+  grants_.trim_memory(budget);
 }
 
 }  // namespace interlock

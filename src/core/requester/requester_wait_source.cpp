@@ -3,46 +3,46 @@
 namespace interlock {
 
 MonotonicTime RequesterWaitSource::get_oldest_wait_time() const {
-  const PoolIndex request = table_.get_waits().get_front();
+  const PoolIndex request = index_.get_waits().get_front();
   return request != 0 ? table_.get_requests()[request].queued_time : kNever;
 }
 
 std::uint64_t RequesterWaitSource::get_edge_change_count() const {
-  return table_.get_edge_change_count();
+  return index_.get_edge_change_count();
 }
 
 std::vector<TransactionId> RequesterWaitSource::list_joined_transactions(
     std::size_t max_count) const {
   std::vector<TransactionId> transactions;
-  const std::multiset<TransactionId>& parts = table_.get_contended_joined_parts();
+  const WaitIndex::TransactionEntries& parts = index_.get_joined_parts();
   for (auto part = parts.begin(); part != parts.end() && transactions.size() < max_count;
-       part = parts.upper_bound(*part)) {
-    transactions.push_back(*part);
+       part = parts.upper_bound({part->first, UINT32_MAX})) {
+    transactions.push_back(part->first);
   }
   return transactions;
 }
 
 void RequesterWaitSource::list_non_plain_waits(std::vector<LockId>& locks) const {
-  for (const PoolIndex lock : table_.get_non_plain_waits()) {
+  for (const PoolIndex lock : index_.get_non_leaf_waits()) {
     locks.push_back(table_.get_lock_id(lock));
   }
 }
 
 void RequesterWaitSource::list_plain_waits(std::vector<LockId>& locks) const {
-  table_.get_waits().visit_all(table_.get_requests(), [&](PoolIndex index) {
-    if (const RequestRecord& request = table_.get_requests()[index]; request.is_plain_wait) {
+  index_.get_waits().visit_all(table_.get_requests(), [&](PoolIndex index) {
+    if (const RequestRecord& request = table_.get_requests()[index]; request.is_leaf_wait) {
       locks.push_back(table_.get_lock_id(request.lock));
     }
   });
 }
 
 std::uint32_t RequesterWaitSource::get_plain_wait_count() const {
-  return table_.get_waiting_count() - table_.get_non_plain_waits().size();
+  return index_.get_wait_count() - index_.get_non_leaf_waits().size();
 }
 
 std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
   const PoolIndex lock = table_.find_lock(id);
-  if (lock == 0 || table_[lock].request == 0 || !table_.get_request(lock).is_waiting) {
+  if (lock == 0 || !table_.has_request(lock, RequestState::queued)) {
     return std::nullopt;
   }
   const LockRecord& record = table_[lock];
@@ -55,12 +55,15 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .sequence = request.sequence,
                     .first_waiter_sequence = request.first_waiter_sequence,
                     .queued_time = request.queued_time,
-                    .is_plain = request.is_plain_wait};
+                    .is_plain = request.is_leaf_wait};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,
                                               std::vector<LockId>& locks) const {
-  table_.list_blocking_locks(transaction, locks);
+  const WaitIndex::TransactionEntries& entries = index_.get_blocking_locks();
+  std::for_each(entries.lower_bound({transaction, 0}),
+                entries.upper_bound({transaction, UINT32_MAX}),
+                [&](const auto& entry) { locks.push_back(table_.get_lock_id(entry.second)); });
 }
 
 std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
@@ -86,7 +89,7 @@ bool RequesterWaitSource::cancel_victim(LockVersion victim) {
   if (!wait || wait->lock.version != victim.version) {
     return false;
   }
-  requester_.fail_request(table_.find_lock(victim.lock), StatusCode::deadlock);
+  completer_.fail_request(table_.find_lock(victim.lock), StatusCode::deadlock);
   return true;
 }
 

@@ -9,7 +9,7 @@ namespace interlock {
 class RequesterWaitSource final : public WaitSource {
  public:
   explicit RequesterWaitSource(Requester& requester)
-      : requester_(requester), table_(requester.get_table()) {}
+      : completer_(requester.get_completer()), table_(requester.get_table()) {}
 
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
@@ -23,8 +23,9 @@ class RequesterWaitSource final : public WaitSource {
   bool cancel_victim(LockVersion lock) override;
 
  private:
-  Requester& requester_;
+  RequestCompleter& completer_;
   const LockTable& table_;
+  const WaitIndex& index_ = table_.get_wait_index();
 };
 
 }  // namespace interlock

@@ -58,7 +58,10 @@ class TransactionGate {
 
   bool must_wait(std::uint32_t queue) const { return backlogs_.contains(queue); }
 
-  // The next four require must_wait(queue).
+  // The next five require must_wait(queue).
+  std::size_t get_request_count(std::uint32_t queue) const {
+    return backlogs_.at(queue).requests.size() + backlogs_.at(queue).resumed_requests.size();
+  }
   bool try_refuse_transaction(std::uint32_t queue) {
     Backlog& backlog = backlogs_.at(queue);
     const bool is_sustained =

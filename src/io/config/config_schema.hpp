@@ -66,7 +66,6 @@ void visit_keys(LockPolicy& policy, auto& visit) {
   visit("delegation_lifetime_ms", policy.delegation_lifetime, 1, 3'600'000);
   visit("max_delegation_count", policy.max_delegation_count, 1, 100'000'000);
   visit("is_local_upgrade_enabled", policy.is_local_upgrade_enabled);
-  visit("is_read_ahead_enabled", policy.is_read_ahead_enabled);
   visit("send_thread_threshold_percent", policy.send_thread_threshold_percent, 1, 100);
 }
 

@@ -1,5 +1,5 @@
-// Scans over consecutively numbered names, which make the node read ahead, and the writers that
-// collide with them. Everybody locks in ascending order and nobody converts, so no cycle can form.
+// Scans that prefetch their locks, and the writers that collide with them. Everybody locks in
+// ascending order and nobody converts, so no cycle can form.
 //
 // A writer stores one value in both blocks of a pair. Whoever holds both against writers must read
 // equal values, unless one was lost. That needs no clock.
@@ -52,6 +52,9 @@ Task run_scan(Driver& driver, const Workload&) {
       kMinScanPairCount + driver.draw_below(kMaxScanPairCount - kMinScanPairCount + 1);
   const std::int64_t first_index = driver.draw_below(kPairCount - pair_count + 1);
   TrackedTransaction transaction(driver);
+  for (std::int64_t block = 2 * first_index; block < 2 * (first_index + pair_count); ++block) {
+    driver.check_status(driver.node.prefetch_lock(get_block_name(block), mode), "prefetch_lock");
+  }
   for (std::int64_t index = first_index; index < first_index + pair_count; ++index) {
     co_await lock_pair(driver, add_pair(transaction, index), mode);
     if (driver.draw_below(2) == 0) {

@@ -31,7 +31,7 @@ void start_episodes(Driver& driver, const Workload& workload);
 void start_bookings(Driver& driver);
 // Long-held locks, cached locks, the fence's beacon, and uncontended requests.
 void start_probes(Driver& driver, const Workload& workload);
-// Scans that make the node read ahead, and writers of the same names.
+// Scans that prefetch their locks, and writers of the same names.
 void start_scans(Driver& driver, const Workload& workload);
 // Short overloads of a second completion queue.
 void start_overloads(Driver& driver);

@@ -160,7 +160,17 @@ void History::record_failure(Lock& lock, StatusCode status) {
   begin_step();
   INTERLOCK_TRACE(scheduler_, "  {} fails with {}", format_lock(lock),
                   get_status_code_name(status));
-  notify_checkers(&Checker::handle_failure, lock, get_pending_request(lock, "failed"), status);
+  const Request& request = get_pending_request(lock, "failed");
+  if (request.reports_conflict_as_timeout) {
+    if (status == StatusCode::conflict) {
+      throw Violation("outcome", "{} got `conflict` for timeout=0", format_lock(lock));
+    }
+    if (status == StatusCode::timeout &&
+        model_.now.time - request.submitted.time < model_.get_min_true_duration(kTryLockTimeout)) {
+      status = StatusCode::conflict;
+    }
+  }
+  notify_checkers(&Checker::handle_failure, lock, request, status);
   end_request(lock);
 }
 
@@ -299,6 +309,10 @@ Request& History::submit_request(Lock& lock, RequestKind kind, Mode mode,
       lock.transaction, kind == RequestKind::adoption ? ", adoption" : "",
       options.no_wait ? ", no_wait" : "", options.acknowledge ? ", acknowledge" : "",
       options.timeout ? fmt::format(", timeout={} s", get_seconds(*options.timeout)) : "");
+  if (options.timeout == 0s) {
+    request.reports_conflict_as_timeout = !std::exchange(request.options.no_wait, true);
+    request.options.timeout = kTryLockTimeout;
+  }
   notify_checkers(&Checker::handle_request, lock, request);
   finish_change(*lock.resource);
   return request;

@@ -40,6 +40,9 @@ struct Member {
   bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
 };
 
+// How long a request with a timeout of 0 awaits its master's answer.
+inline constexpr Duration kTryLockTimeout = 250ms;
+
 enum class RequestKind : std::uint8_t { new_lock, conversion, down_conversion, adoption };
 
 struct Request {
@@ -56,6 +59,14 @@ struct Request {
   const Member* grantor = nullptr;  // The master that has sent its grant, if it was queued.
   bool is_cancelled = false;
   bool has_lowered_mode = false;
+  // It was submitted with a timeout of 0, and `options` are those of the equivalent try-lock.
+  bool reports_conflict_as_timeout = false;
+
+  // Needs options.timeout. No timeout ends a request in its first 20 ms, unless it is queued.
+  Duration get_effective_timeout() const {
+    const Duration answer_time = queued ? queued->time - submitted.time : Duration::max();
+    return std::max(options.timeout.value_or(0s), std::min<Duration>(answer_time, 20ms));
+  }
 
   // Whether the grant rule can refuse to grant it at once.
   bool is_subject_to_queue() const {

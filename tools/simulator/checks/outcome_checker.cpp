@@ -62,8 +62,8 @@ class OutcomeChecker : public Checker {
                (request.options.no_wait && request.is_subject_to_queue());
       case StatusCode::timeout:
         return request.options.timeout &&
-               model_.now.time >=
-                   request.submitted.time + model_.get_min_true_duration(*request.options.timeout);
+               model_.now.time >= request.submitted.time +
+                                      model_.get_min_true_duration(request.get_effective_timeout());
       case StatusCode::cancelled:
         return request.is_cancelled;
       case StatusCode::deadlock:
@@ -79,7 +79,7 @@ class OutcomeChecker : public Checker {
 
   void check_request_deadlines(const Lock& lock, const Request& request) const {
     if (request.options.timeout &&
-        is_overdue(lock, request.submitted.time, *request.options.timeout)) {
+        is_overdue(lock, request.submitted.time, request.get_effective_timeout())) {
       throw Violation("timeout", "{} outlasted timeout={} s", format_lock(lock),
                       get_seconds(*request.options.timeout));
     }

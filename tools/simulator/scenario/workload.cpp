@@ -247,12 +247,14 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
   }
 }
 
-// Requests consecutive names in one shared mode, which starts read-ahead.
+// Requests consecutive names in one shared mode, and prefetches the next one each time.
 void Workload::scan_names(ClientTransaction& part) {
   const Mode mode = random_.draw_choice({Mode::CR, Mode::CW, Mode::PR});
   for (std::size_t index = random_.draw_index(profile_.names.size());
        index < profile_.names.size() && can_add_request() && part.locks.size() < kMaxLocksPerPart;
        ++index) {
+    client_.prefetch_lock(part.owner, profile_.names[(index + 1) % profile_.names.size()].name,
+                          mode);
     client_.request_lock(get_node(part.owner), &part, profile_.names[index].name, mode,
                          draw_request_options());
   }

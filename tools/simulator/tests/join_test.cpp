@@ -87,7 +87,10 @@ TEST_F(JoinTest, KeepsValueValidWhenDownConversionTimesOutDuringTheMove) {
   cluster_.run_for(10ms);
   injector_.start_node(kJoiner);
   cluster_.wait_until([&] { return cluster_.get_master(*holder_) != old_master_; });
-  client_.request_conversion(*holder_, Mode::NL, {.timeout = 0ms});
+  injector_.pause_node(kJoiner, 50ms);
+  client_.request_conversion(*holder_, Mode::NL, {.timeout = 20ms});
+  cluster_.run_for(30ms);
+  EXPECT_EQ(holder_->outcome, StatusCode::ok);
   verify_moved_value();
 }
 

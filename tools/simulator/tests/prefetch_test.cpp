@@ -31,16 +31,17 @@ TEST_F(PrefetchTest, GrantsPrefetchedLockLocally) {
   EXPECT_EQ(cluster_.try_lock(1, kRow, Mode::CR), StatusCode::conflict);
 }
 
-TEST_F(PrefetchTest, ScanReadsAheadAndYieldsToWriter) {
+TEST_F(PrefetchTest, PrefetchingScanYieldsToWriter) {
   ClientTransaction& scan = cluster_.begin_transaction(0);
   const auto read_page = [&](int number) -> ClientLock& {
     cluster_.run_for(5ms);
+    client_.prefetch_lock(scan.owner, fmt::format("@2/page/{}", number + 1), Mode::PR);
     return cluster_.request_lock(scan, fmt::format("@2/page/{}", number), Mode::PR);
   };
   for (int number = 0; number < 20; ++number) {
     ASSERT_EQ(cluster_.wait_for_outcome(read_page(number)), StatusCode::ok);
   }
-  EXPECT_EQ(get_statistics(0).local_grant_count, 15);
+  EXPECT_EQ(get_statistics(0).local_grant_count, 19);
 
   ClientLock& writer = cluster_.request_lock(cluster_.begin_transaction(1), "@2/page/20", Mode::EX,
                                              {.no_wait = true});
@@ -65,8 +66,9 @@ TEST_F(PrefetchTest, RequestQueuesAfterItsReservationIsRefused) {
 }
 
 TEST_F(PrefetchTest, RequestTimesOutWhileItsReservationIsUnanswered) {
+  cluster_.get_injector().pause_node(kMaster, 50ms);
   prefetch_row(Mode::EX);
-  EXPECT_EQ(cluster_.wait_for_outcome(request_row(0, Mode::EX, {.timeout = 0ms})),
+  EXPECT_EQ(cluster_.wait_for_outcome(request_row(0, Mode::EX, {.timeout = 30ms})),
             StatusCode::timeout);
   EXPECT_EQ(cluster_.try_lock(1, kRow, Mode::EX), StatusCode::ok);
 }

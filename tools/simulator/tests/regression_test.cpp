@@ -50,11 +50,12 @@ TEST_F(RegressionTest, ReportsQueuedOnlyOnceEvictedMasterCannotGrant) {
 
 TEST_F(RegressionTest, FailsSameModeConversionAtItsTimeout) {
   ClientLock& lock = acquire_row(0, Mode::CR);
-  client_.request_conversion(lock, Mode::CR, {.timeout = 0ms});
+  injector_.pause_node(2, 50ms);
+  client_.request_conversion(lock, Mode::CR, {.timeout = 20ms});
   EXPECT_EQ(cluster_.wait_for_outcome(lock), StatusCode::timeout);
 }
 
-TEST_F(RegressionTest, DeliversNoticeThatWaitedForWithheldGrant) {
+TEST_F(RegressionTest, DeliversNoticeThatWaitedForUndeliveredGrant) {
   ClientLock& holder = acquire_row(0, Mode::PR);
   injector_.stop_disk(2s, false);
   cluster_.run_for(500ms);

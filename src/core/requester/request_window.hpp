@@ -9,15 +9,14 @@
 namespace interlock {
 
 // Releases, conversions and deadlock detection share each connection with new requests, so their
-// delay is that of the requests in flight. New work therefore waits here, per destination, while
-// `window` requests are unanswered. See journal/overload.md.
-class AdmissionControl {
+// delay is that of the requests in flight. New transactions therefore wait here, per destination,
+// while `size` requests are unanswered. See journal/overload.md.
+class RequestWindow {
  public:
-  // New work is refused once the backlog is this old.
+  // New transactions are refused once the backlog is this old.
   static constexpr Duration kMaxBacklogAge = std::chrono::milliseconds(200);
 
-  AdmissionControl(NodeContext& context, std::uint32_t window)
-      : context_(context), window_(window) {}
+  RequestWindow(NodeContext& context, std::uint32_t size) : context_(context), size_(size) {}
 
   // Returns the request's number, for record_answer().
   std::uint64_t record_sent(NodeId node) {
@@ -44,7 +43,7 @@ class AdmissionControl {
   std::uint32_t get_unanswered_count(NodeId node) const {
     return destinations_[node].sent_unanswered_count + destinations_[node].backlog.size();
   }
-  bool must_wait(NodeId node) const { return !has_room(node) || has_backlog(node); }
+  bool must_wait(NodeId node) const { return !has_capacity(node) || has_backlog(node); }
   // Only time in which `node` answered ages the backlog. Silence is a failure or a pause, and its
   // requests wait.
   bool is_overloaded(NodeId node) const {
@@ -61,18 +60,19 @@ class AdmissionControl {
   }
 
   bool can_admit() const {
-    bool has_any_room = false;
-    visit_nodes(backlogged_nodes_, [&](NodeId node) { has_any_room |= has_room(node); });
-    return has_any_room;
+    bool has_any_capacity = false;
+    visit_nodes(backlogged_nodes_, [&](NodeId node) { has_any_capacity |= has_capacity(node); });
+    return has_any_capacity;
   }
 
-  // Calls admit(lock) for the oldest locks of each backlog whose window has room.
+  // Calls admit(lock) for the oldest locks of each backlog whose window has capacity.
   template <typename Admit>
   void admit_backlogs(Admit&& admit) {
     visit_nodes(backlogged_nodes_, [&](NodeId node) {
       Destination& destination = destinations_[node];
       for (std::uint32_t count = 0;
-           count < context_.slice_size && !destination.backlog.empty() && has_room(node); ++count) {
+           count < context_.slice_size && !destination.backlog.empty() && has_capacity(node);
+           ++count) {
         admit(destination.backlog.front().lock);
         destination.backlog.pop_front();
       }
@@ -98,15 +98,15 @@ class AdmissionControl {
 
   // A request older than an answered one has left the connection. It may have been forwarded to a
   // silent master, and must not hold back requests for other resources.
-  bool has_room(NodeId node) const {
+  bool has_capacity(NodeId node) const {
     const Destination& destination = destinations_[node];
-    return destination.sent_unanswered_count < window_ ||
-           destination.last_sent_number - destination.last_answered_number < window_;
+    return destination.sent_unanswered_count < size_ ||
+           destination.last_sent_number - destination.last_answered_number < size_;
   }
   bool has_backlog(NodeId node) const { return (backlogged_nodes_ & get_node_bit(node)) != 0; }
 
   NodeContext& context_;
-  std::uint32_t window_;
+  std::uint32_t size_;
   std::array<Destination, kMaxNodeCount> destinations_;
   NodeMask backlogged_nodes_ = 0;
 };

@@ -1,0 +1,173 @@
+#include "requester/answer_handler.hpp"
+
+namespace interlock {
+namespace {
+
+GrantKind get_grant_kind(GrantFlags flags) {
+  if ((flags & kProvisional) != 0) {
+    return GrantKind::provisional_mode;
+  }
+  return (flags & kUpgradable) != 0 ? GrantKind::upgrade_right : GrantKind::none;
+}
+
+}  // namespace
+
+PoolIndex AnswerHandler::bind_lock(MemberId sender, MasterHandle handle, LockId id) {
+  const PoolIndex lock = table_.find_record(id);
+  return lock != 0 && link_.bind_lock(lock, get_node(sender), handle) ? lock : 0;
+}
+
+bool AnswerHandler::accept_answer(PoolIndex lock, MemberId sender, std::uint32_t attempt) {
+  // The answer to a reservation serves the request that has claimed it.
+  if (!(table_.has_request(lock, RequestState::admitted) ||
+        table_.has_request(lock, RequestState::queued)) ||
+      (table_.get_request(lock).request.attempt != attempt && !grants_[lock].is_acquired())) {
+    return false;
+  }
+  if (sender != context_.self) {
+    table_.get_transactions().record_remote_answer(lock);
+  }
+  return true;
+}
+
+void AnswerHandler::handle_granted(MemberId sender, const GrantedMessage& message) {
+  const PoolIndex lock = bind_lock(sender, message.handle, message.lock);
+  if (lock == 0) {
+    return;
+  }
+  const bool is_revocable =
+      grants_[lock].is_acquired() && grants_[lock].state == GrantState::requested;
+  const bool is_request = accept_answer(lock, sender, message.attempt);
+  if (!is_revocable && !is_request) {
+    return;
+  }
+  const Mode mode = is_request ? table_.get_request(lock).request.mode : grants_[lock].mode;
+  table_.set_value(lock, message.value);
+  if (is_request) {
+    table_.get_request(lock).blocked_modes = message.blocked_modes;
+    accept_grant(lock, is_revocable ? GrantKind::release_right : get_grant_kind(message.flags));
+  } else {
+    grants_.open_grant(lock);
+    if (grants_[lock].kind == GrantKind::delegation) {
+      table_.set_held_mode(lock, mode);
+    }
+  }
+  if ((message.flags & kDelegationOffered) != 0 && context_.is_lease_valid()) {
+    const HashedName name(table_[lock].name.get_view());
+    if (const PoolIndex delegation = grants_.create_lock(GrantKind::delegation, name, mode)) {
+      link_.send_acquire(delegation, get_node(sender));
+    }
+  }
+}
+
+void AnswerHandler::accept_grant(PoolIndex lock, GrantKind kind) {
+  table_.get_request(lock).needs_fresh_value = false;
+  if (kind != GrantKind::none) {
+    // No recall can be answered before the delivery, so a delayed one returns the right at once.
+    const bool can_keep_right = context_.is_lease_valid() && !context_.is_demoted();
+    grants_.set_grant(lock, can_keep_right ? kind : GrantKind::provisional_mode);
+  }
+  completer_.grant_request(lock);
+}
+
+void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message) {
+  const PoolIndex lock = bind_lock(sender, message.handle, message.lock);
+  if (lock == 0 || grants_[lock].is_acquired() || !accept_answer(lock, sender, message.attempt)) {
+    return;
+  }
+  if (message.sequence == 0) {
+    throw ProtocolError("a queued request has sequence=0");
+  }
+  RequestRecord& request = table_.get_request(lock);
+  const bool is_new_wait = request.sequence == 0;
+  request.is_queued_event_pending |= is_new_wait;
+  if (!message.is_provisional || are_departures_expired_) {
+    completer_.report_queued(lock);
+  }
+  request.sequence = message.sequence;
+  request.first_waiter_sequence = message.first_waiter_sequence;
+  highest_sequence_ = std::max(highest_sequence_, message.sequence);
+  table_.set_request_state(lock, RequestState::queued);
+  if (is_new_wait) {
+    flow_control_.record_wait(request);
+  }
+}
+
+void AnswerHandler::handle_expired_departures() {
+  if (!std::exchange(are_departures_expired_, true)) {
+    table_.get_wait_index().get_waits().visit_all(table_.get_requests(), [this](PoolIndex request) {
+      completer_.report_queued(table_.get_requests()[request].lock);
+    });
+  }
+}
+
+void AnswerHandler::handle_refused(MemberId /*sender*/, const RefusedMessage& message) {
+  const PoolIndex lock = table_.find_record(message.lock);
+  if (lock == 0) {
+    return;
+  }
+  const LockRecord& record = table_[lock];
+  if (record.owner == LockOwner::none) {
+    if (record.binding.get_state() == Binding::routed) {
+      link_.forget_master(lock);
+    }
+  } else if (grants_[lock].is_acquired()) {
+    // The refusal may be older than a request that has claimed the lock, so that is sent by itself.
+    link_.forget_master(lock);
+    link_.revoke_grant(lock);
+  } else if (record.request == 0 || table_.get_request(lock).request.attempt != message.attempt) {
+    return;
+  } else if (message.is_retryable) {
+    completer_.fail_request(lock, StatusCode::retryable);
+  } else if (record.held_mode) {
+    completer_.report_failure(lock, table_.get_request(lock).conflict_status);
+  } else {
+    link_.forget_master(lock);
+    completer_.fail_request(lock, table_.get_request(lock).conflict_status);
+  }
+}
+
+void AnswerHandler::handle_bound(MemberId sender, const BoundMessage& message) {
+  bind_lock(sender, message.handle, message.lock);
+}
+
+void AnswerHandler::handle_released(MemberId /*sender*/, const ReleasedMessage& message) {
+  const PoolIndex lock = table_.find_record(message.lock);
+  if (lock != 0 && table_[lock].owner == LockOwner::none) {
+    link_.forget_master(lock);
+  }
+}
+
+void AnswerHandler::handle_blocking(MemberId sender, const BlockingMessage& message) {
+  for (const LockId id : message.locks) {
+    const PoolIndex lock = table_.find_record(id);
+    if (lock == 0) {
+      link_.get_release_delay().record_waiter(get_node(sender));
+    } else if (grants_[lock].kind == GrantKind::delegation) {
+      notifier_.notify_delegation(lock, message.blocked_mode);
+    } else {
+      link_.mark_awaited(lock);
+      notifier_.notify_lock(lock, get_mode_bit(message.blocked_mode));
+    }
+  }
+}
+
+void AnswerHandler::handle_recall(MemberId sender, const RecallMessage& message) {
+  // A lock that is released, or has no revocable grant, has already sent its answer.
+  const PoolIndex lock = table_.find_record(message.lock);
+  if (lock == 0 || table_[lock].owner == LockOwner::none) {
+    link_.get_release_delay().record_waiter(get_node(sender));
+  } else {
+    link_.revoke_grant(lock);
+  }
+}
+
+void AnswerHandler::handle_release_prepared(MemberId /*sender*/,
+                                            const ReleasePreparedMessage& message) {
+  const PoolIndex lock = table_.find_record(message.lock);
+  if (lock != 0 && grants_[lock].is(GrantKind::release_right, GrantState::requested)) {
+    grants_.open_grant(lock);
+  }
+}
+
+}  // namespace interlock

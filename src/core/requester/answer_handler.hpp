@@ -1,0 +1,57 @@
+// Applies the answers, notices and recalls of masters.
+#pragma once
+
+#include "requester/flow_control.hpp"
+#include "requester/request_completer.hpp"
+
+namespace interlock {
+
+// The handlers throw ProtocolError for a message that contradicts the lock's state.
+class AnswerHandler {
+ public:
+  AnswerHandler(const NodeContext& context, LockTable& table, RevocableGrants& grants,
+                FlowControl& flow_control, MasterLink& link, BlockingNotifier& notifier,
+                RequestCompleter& completer)
+      : context_(context),
+        table_(table),
+        grants_(grants),
+        flow_control_(flow_control),
+        link_(link),
+        notifier_(notifier),
+        completer_(completer) {}
+
+  void handle_granted(MemberId sender, const GrantedMessage& message);
+  void handle_queued(MemberId sender, const QueuedMessage& message);
+  void handle_refused(MemberId sender, const RefusedMessage& message);
+  void handle_bound(MemberId sender, const BoundMessage& message);
+  void handle_blocking(MemberId sender, const BlockingMessage& message);
+  void handle_released(MemberId sender, const ReleasedMessage& message);
+  void handle_recall(MemberId sender, const RecallMessage& message);
+  void handle_release_prepared(MemberId sender, const ReleasePreparedMessage& message);
+
+  void install_view() { are_departures_expired_ = false; }
+  // An evicted node can grant a later request until its lease expires. So a provisional position
+  // counts for deadlock detection at once, but its `queued` event waits for this call.
+  void handle_expired_departures();
+  // The latest queue position that any master has reported to this node.
+  std::uint64_t get_highest_sequence() const { return highest_sequence_; }
+
+ private:
+  // Binds the lock. Returns 0 if it is gone or released.
+  PoolIndex bind_lock(MemberId sender, MasterHandle handle, LockId id);
+  // Returns whether `attempt` is the lock's request, and awaits an answer.
+  bool accept_answer(PoolIndex lock, MemberId sender, std::uint32_t attempt);
+  void accept_grant(PoolIndex lock, GrantKind kind);
+
+  const NodeContext& context_;
+  LockTable& table_;
+  RevocableGrants& grants_;
+  FlowControl& flow_control_;
+  MasterLink& link_;
+  BlockingNotifier& notifier_;
+  RequestCompleter& completer_;
+  bool are_departures_expired_ = false;  // Of the current view.
+  std::uint64_t highest_sequence_ = 0;
+};
+
+}  // namespace interlock

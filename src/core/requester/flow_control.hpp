@@ -1,0 +1,68 @@
+// Decides whether the request of a new lock proceeds, waits on this node, or is refused.
+#pragma once
+
+#include "protocol/requester_limits.hpp"
+#include "requester/lock_table.hpp"
+#include "requester/request_window.hpp"
+#include "requester/transaction_gate.hpp"
+
+namespace interlock {
+
+// There are two congestion signals: the gate sees an application that is behind with its events,
+// and the window a master that is behind with its answers. Neither delays a running transaction,
+// which would only prolong its locks. See journal/overload.md.
+class FlowControl {
+ public:
+  FlowControl(NodeContext& context, const RequesterLimits& limits, LockTable& table)
+      : context_(context), limits_(limits), table_(table) {}
+
+  // Returns whether the lock's request is now admitted. If not, visit_due_requests() passes it
+  // later. `node` is its destination, and is empty if it needs no message. Fails only at the first
+  // call.
+  Result<bool> admit_request(PoolIndex lock, std::optional<NodeId> node);
+
+  MonotonicTime get_next_deadline() const {
+    return window_.can_admit() ? context_.now : gate_.get_next_deadline();
+  }
+  // Calls visit(lock) for each request that has finished a wait.
+  template <typename Visitor>
+  void visit_due_requests(Visitor&& visit) {
+    const auto visit_if_pending = [&](LockId id) {
+      if (const PoolIndex lock = table_.find_lock(id)) {
+        visit(lock);
+      }
+    };
+    gate_.admit_requests(visit_if_pending);
+    window_.admit_backlogs(visit_if_pending);
+  }
+
+  // A master has queued the request for the first time.
+  void record_wait(const RequestRecord& request) {
+    if (!request.is_leaf_wait && gate_.must_wait(request.target.queue)) [[unlikely]] {
+      gate_.record_chained_wait(request.target.queue);
+    }
+  }
+
+  TransactionGate& get_gate() { return gate_; }
+  RequestWindow& get_window() { return window_; }
+
+ private:
+  // The progress of a request's transaction.
+  enum class Progress : std::uint8_t {
+    first_request,  // It has no other lock, so a refusal wastes no work.
+    starting,       // It holds no lock of its own.
+    // No other node has answered it, or it has another request pending, or there is no transaction.
+    unanswered,
+    running,
+  };
+
+  Progress classify_request(PoolIndex lock) const;
+
+  NodeContext& context_;
+  const RequesterLimits& limits_;
+  LockTable& table_;
+  TransactionGate gate_{context_};
+  RequestWindow window_{context_, limits_.request_window};
+};
+
+}  // namespace interlock

@@ -1,0 +1,87 @@
+// The states of a lock and of its request, and their legal transitions. docs/architecture.md draws
+// them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/check.hpp"
+
+namespace interlock {
+
+enum class LockOwner : std::uint8_t {
+  node,  // The lock is a delegation, or a reservation that no request has claimed.
+  application,
+  none,  // It is released. The record remains until its master has been told.
+};
+
+// How a lock is known to its master.
+enum class Binding : std::uint8_t {
+  unsent,     // No master knows it.
+  routed,     // Its request was sent by name to a node that may forward it. No answer yet.
+  restoring,  // The same for its RestoreMessage.
+  bound,      // Its master has recorded it.
+  unbound,    // Its master has given up the resource.
+  covered,    // It was granted under a delegation, and the master knows only that.
+  splitting,  // It is leaving a delegation. No answer yet.
+};
+
+enum class RequestState : std::uint8_t {
+  created,
+  gated,        // It waits in the TransactionGate.
+  backlogged,   // It waits for the RequestWindow.
+  admitted,     // It awaits a master's answer.
+  queued,       // A master has given it a position.
+  undelivered,  // A master has granted it, but the lease has lapsed.
+};
+
+template <typename... States>
+constexpr unsigned make_state_mask(States... states) {
+  return (0U | ... | (1U << static_cast<unsigned>(states)));
+}
+
+constexpr unsigned get_next_states(LockOwner owner) {
+  using enum LockOwner;
+  return std::array{
+      make_state_mask(application, none),  // node
+      make_state_mask(none),               // application
+      make_state_mask(),                   // none
+  }[static_cast<unsigned>(owner)];
+}
+
+constexpr unsigned get_next_states(Binding binding) {
+  using enum Binding;
+  return std::array{
+      make_state_mask(routed, covered),                     // unsent
+      make_state_mask(bound, routed, unsent),               // routed
+      make_state_mask(bound, restoring, unsent),            // restoring
+      make_state_mask(unbound, routed, restoring, unsent),  // bound
+      make_state_mask(routed, restoring, unsent),           // unbound
+      make_state_mask(splitting, unsent),                   // covered
+      make_state_mask(bound, restoring, unsent),            // splitting
+  }[static_cast<unsigned>(binding)];
+}
+
+// A request can end in any state.
+constexpr unsigned get_next_states(RequestState state) {
+  using enum RequestState;
+  return std::array{
+      make_state_mask(gated, backlogged, admitted),    // created
+      make_state_mask(backlogged, admitted),           // gated
+      make_state_mask(admitted),                       // backlogged
+      make_state_mask(queued, undelivered, admitted),  // admitted
+      make_state_mask(queued, undelivered),            // queued
+      make_state_mask(queued, admitted),               // undelivered
+  }[static_cast<unsigned>(state)];
+}
+
+// Returns `next`.
+template <typename State>
+State check_transition(State current, State next) {
+  INTERLOCK_CHECK((get_next_states(current) & make_state_mask(next)) != 0,
+                  "illegal transition: current={} next={} in {}", static_cast<int>(current),
+                  static_cast<int>(next), __PRETTY_FUNCTION__);
+  return next;
+}
+
+}  // namespace interlock

@@ -1,0 +1,125 @@
+#include "requester/request_completer.hpp"
+
+namespace interlock {
+
+void RequestCompleter::grant_request(PoolIndex lock) {
+  if (context_.is_lease_valid()) {
+    deliver_grant(lock);
+  } else {
+    table_.set_request_state(lock, RequestState::undelivered);
+    undelivered_grants_.push_back(table_.get_lock_id(lock));
+  }
+}
+
+void RequestCompleter::deliver_grants() {
+  for (std::uint32_t count = 0; count < context_.slice_size && can_deliver_grants(); ++count) {
+    const PoolIndex lock = table_.find_record(undelivered_grants_.front());
+    undelivered_grants_.pop_front();
+    // The grant of a lost master is void, and the restoration sends its request again.
+    if (lock != 0 && table_.has_request(lock, RequestState::undelivered) &&
+        context_.is_serving(table_[lock].binding.get_master())) {
+      deliver_grant(lock);
+    }
+  }
+}
+
+void RequestCompleter::deliver_grant(PoolIndex lock) {
+  const RequestRecord& request = table_.get_request(lock);
+  const ModeMask blocked_modes = request.blocked_modes;
+  if (const PoolIndex transaction = table_[lock].transaction) {
+    table_.get_transactions()[transaction].is_stalled =
+        gate_.is_stalled_by_rebuild(request.start_time);
+  }
+  report_grant(lock, request.request.mode, request.target, request.start_time);
+  table_.end_request(lock, true);
+  if (grants_[lock].kind == GrantKind::provisional_mode) {
+    link_.send_update(lock);
+  }
+  notifier_.notify_lock(lock, blocked_modes);
+}
+
+void RequestCompleter::report_local_conversion(PoolIndex lock, EventTarget target) {
+  ++context_.statistics.local_grant_count;
+  report_grant(lock, table_[lock].held_mode.value_or(Mode::NL), target, context_.now);
+}
+
+void RequestCompleter::report_grant(PoolIndex lock, Mode mode, EventTarget target,
+                                    MonotonicTime start_time) {
+  ++context_.statistics.grant_count;
+  monitor_.record_grant(context_.now - start_time);
+  context_.emit_event(target,
+                      {.type = EventType::granted, .mode = mode, .lock = table_.get_lock_id(lock)});
+}
+
+void RequestCompleter::fail_request(PoolIndex lock, StatusCode status) {
+  const RequestRecord& request = table_.get_request(lock);
+  if (request.has_lowered_mode) {
+    // A failure would promise the old mode, which is gone.
+    if (request.needs_fresh_value && !table_[lock].binding.has_latest_value) {
+      table_.set_value(lock, std::nullopt);
+    }
+    return deliver_grant(lock);
+  }
+  // The master repeats the notices of an undelivered grant only if the mode changes back.
+  const ModeMask blocked_modes = awaits_acknowledgement(lock) ? request.blocked_modes : 0;
+  report_failure(lock, status);
+  if (table_[lock].held_mode) {
+    link_.send_update(lock);
+    notifier_.notify_lock(lock, blocked_modes);
+  } else {
+    link_.mark_awaited(lock);
+    link_.release_lock(lock, 0);
+  }
+}
+
+void RequestCompleter::report_failure(PoolIndex lock, StatusCode status) {
+  Statistics& statistics = context_.statistics;
+  statistics.conflict_count += status == StatusCode::conflict ? 1 : 0;
+  statistics.timeout_count += status == StatusCode::timeout ? 1 : 0;
+  statistics.cancelled_count += status == StatusCode::cancelled ? 1 : 0;
+  statistics.deadlock_count += status == StatusCode::deadlock ? 1 : 0;
+  statistics.retryable_count += status == StatusCode::retryable ? 1 : 0;
+  if (status == StatusCode::deadlock) {
+    report_queued(lock);  // A victim always gets `queued` first.
+  }
+  report_request_event(lock, EventType::failed, status);
+  table_.end_request(lock, false);
+}
+
+void RequestCompleter::report_queued(PoolIndex lock) {
+  if (std::exchange(table_.get_request(lock).is_queued_event_pending, false)) {
+    ++context_.statistics.queued_count;
+    report_request_event(lock, EventType::queued, StatusCode::ok);
+  }
+}
+
+void RequestCompleter::report_request_event(PoolIndex lock, EventType type, StatusCode status) {
+  const RequestRecord& request = table_.get_request(lock);
+  context_.emit_event(request.target, {.type = type,
+                                       .status = status,
+                                       .mode = request.request.mode,
+                                       .lock = table_.get_lock_id(lock)});
+}
+
+bool RequestCompleter::cancel_request(PoolIndex lock) {
+  const bool is_cancellable = table_[lock].request != 0 && !awaits_acknowledgement(lock);
+  if (is_cancellable) {
+    fail_request(lock, StatusCode::cancelled);
+  }
+  return is_cancellable;
+}
+
+void RequestCompleter::release_lock(PoolIndex lock, bool invalidate_value,
+                                    PoolIndex acknowledgement) {
+  if (table_[lock].request != 0) {
+    link_.mark_awaited(lock);
+    report_failure(lock, StatusCode::cancelled);
+  }
+  if (invalidate_value && can_write_value(table_[lock].held_mode.value_or(Mode::NL))) {
+    table_.stage_value(lock, std::nullopt);
+  }
+  table_.commit_staged_value(lock);
+  link_.release_lock(lock, acknowledgement);
+}
+
+}  // namespace interlock

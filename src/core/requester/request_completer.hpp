@@ -1,0 +1,68 @@
+// Ends the application's requests and locks, and reports the outcomes.
+#pragma once
+
+#include "requester/blocking_notifier.hpp"
+#include "requester/master_link.hpp"
+#include "requester/request_monitor.hpp"
+#include "requester/transaction_gate.hpp"
+
+namespace interlock {
+
+// Every request ends here, exactly once: a timeout, cancel or deadlock error needs no master, and
+// a grant that crosses one is undone. A held mode is never above the master's record.
+class RequestCompleter {
+ public:
+  RequestCompleter(NodeContext& context, LockTable& table, const RevocableGrants& grants,
+                   const TransactionGate& gate, MasterLink& link, BlockingNotifier& notifier)
+      : context_(context),
+        table_(table),
+        grants_(grants),
+        gate_(gate),
+        link_(link),
+        notifier_(notifier) {}
+
+  void count_request(PoolIndex lock) {
+    ++context_.statistics.request_count;
+    monitor_.record_request(context_.now, table_[lock].name.get_view());
+  }
+  // Grants the lock's request as soon as the lease is valid.
+  void grant_request(PoolIndex lock);
+  // Reports the held mode as granted, for a conversion that needs no request record.
+  void report_local_conversion(PoolIndex lock, EventTarget target);
+  // Emits the `queued` event of the lock's request, if that is pending.
+  void report_queued(PoolIndex lock);
+  // Ends the lock's request with `status`, and withdraws it from the master.
+  void fail_request(PoolIndex lock, StatusCode status);
+  // The same without a message.
+  void report_failure(PoolIndex lock, StatusCode status);
+  // Returns whether the lock had a request that can be cancelled.
+  bool cancel_request(PoolIndex lock);
+  void release_lock(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement);
+
+  bool can_deliver_grants() const {
+    return !undelivered_grants_.empty() && context_.is_lease_valid();
+  }
+  void deliver_grants();
+
+  const RequestMonitor& get_monitor() const { return monitor_; }
+
+ private:
+  // Whether the lock's request only awaits the acknowledgement of a mode that it already holds.
+  bool awaits_acknowledgement(PoolIndex lock) const {
+    return table_[lock].held_mode == table_.get_request(lock).request.mode;
+  }
+  void deliver_grant(PoolIndex lock);
+  void report_request_event(PoolIndex lock, EventType type, StatusCode status);
+  void report_grant(PoolIndex lock, Mode mode, EventTarget target, MonotonicTime start_time);
+
+  NodeContext& context_;
+  LockTable& table_;
+  const RevocableGrants& grants_;
+  const TransactionGate& gate_;
+  MasterLink& link_;
+  BlockingNotifier& notifier_;
+  RequestMonitor monitor_;
+  std::deque<LockId> undelivered_grants_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,135 @@
+#include "requester/restorer.hpp"
+
+namespace interlock {
+namespace {
+
+// Restores in flight, in slices. The bound keeps other requests from queueing behind them.
+constexpr std::uint32_t kRestorationWindow = 2;
+// A slice that sends nothing visits this many times as many records.
+constexpr std::uint32_t kScanFactor = 16;
+// The locks of a larger transaction are not restored early, since that would lengthen the slice.
+constexpr std::uint32_t kMaxEarlyLockCount = 32;
+
+// Whether no grant depends on the lock.
+bool is_idle_null_lock(const LockRecord& record) {
+  return record.held_mode == Mode::NL && record.request == 0 && record.revocable_grant == 0 &&
+         record.owner == LockOwner::application && !record.has_unsent_value &&
+         !record.binding.has_latest_value;
+}
+
+}  // namespace
+
+void Restorer::begin_restoration() {
+  link_.allow_resends();
+  stage_ = Stage::requests;
+  cursor_ = 0;
+  has_skipped_lock_ = has_unbound_lock_ = false;
+}
+
+void Restorer::handle_unbind(MemberId sender, const UnbindMessage& message) {
+  const PoolIndex lock = table_.find_record(message.lock);
+  if (lock == 0 || table_[lock].owner == LockOwner::none) {
+    return;  // Its release is in flight.
+  }
+  const MasterBinding& binding = table_[lock].binding;
+  if (binding.get_state() != Binding::bound || table_[lock].owner == LockOwner::node ||
+      binding.get_master() != context_.get_master_id(get_node(sender))) {
+    throw ProtocolError("a master unbinds a lock that is not bound to it");
+  }
+  link_.unbind_lock(lock, message);
+  has_unbound_lock_ = true;
+}
+
+void Restorer::restore_unbound_locks() {
+  if (has_unbound_lock_) {
+    begin_restoration();
+  }
+}
+
+bool Restorer::can_restore_more() const {
+  const std::uint32_t window =
+      stage_ == Stage::blocking_answers ? 1 : kRestorationWindow * context_.slice_size;
+  return stage_ != Stage::flushing && stage_ != Stage::done && link_.get_restoring_count() < window;
+}
+
+void Restorer::run_restoration_slice() {
+  if (stage_ == Stage::blocking_answers) {
+    stage_ = has_skipped_lock_ ? Stage::null_locks : Stage::done;
+    return;
+  }
+  stage_ == Stage::requests ? restore_requests() : restore_locks();
+  if (!cursor_) {
+    stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
+    cursor_ = 0;
+  }
+}
+
+// One request can send several restores, so the window is checked after each.
+void Restorer::restore_requests() {
+  for (std::uint32_t count = 0; count < context_.slice_size && cursor_ && can_restore_more();
+       ++count) {
+    cursor_ = table_.get_requests().scan(*cursor_, 1, [this](PoolIndex request) {
+      resend_request_and_holds(table_.get_requests()[request].lock);
+    });
+  }
+}
+
+void Restorer::restore_locks() {
+  std::uint32_t sent_count = 0;
+  const auto visit_lock = [&](PoolIndex lock) {
+    if (!link_.is_lost(lock)) {
+      if (context_.is_demoted() && table_[lock].revocable_grant != 0) {
+        ++sent_count;
+        link_.revoke_grant(lock);  // A recall from this node could be slow.
+      }
+    } else if (stage_ == Stage::blocking_locks && is_idle_null_lock(table_[lock])) {
+      has_skipped_lock_ = true;
+    } else {
+      ++sent_count;
+      resend_if_lost(lock);
+    }
+  };
+  for (std::uint32_t count = 0;
+       count < kScanFactor && cursor_ && sent_count * kScanFactor < context_.slice_size; ++count) {
+    cursor_ = table_.get_locks().scan(*cursor_, context_.slice_size, visit_lock);
+  }
+}
+
+// A deadlock consists of pending requests and of the locks of their transactions. Once those are
+// restored, the new master can report its edges, long before the other locks have been scanned.
+void Restorer::resend_request_and_holds(PoolIndex lock) {
+  const PoolIndex transaction = table_[lock].transaction;
+  if (transaction != 0 && table_.get_transactions()[transaction].lock_count <= kMaxEarlyLockCount) {
+    table_.get_transactions()[transaction].granted_locks.visit_all(
+        table_.get_locks(), [this](PoolIndex held_lock) { resend_if_lost(held_lock); });
+  }
+  resend_if_lost(lock);
+}
+
+// A delegation ends with its master, and each lock that it covered is restored by itself.
+void Restorer::resend_if_lost(PoolIndex lock) {
+  if (!link_.is_lost(lock)) {
+    return;
+  }
+  if (table_[lock].binding.get_state() == Binding::covered) {
+    notifier_.notify_covered_lock(lock);
+    link_.split_lock(lock);
+  }
+  link_.resend_lock(lock);
+}
+
+void Restorer::fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes) {
+  table_.get_requests().visit_all([&](PoolIndex index) {
+    const RequestRecord& request = table_.get_requests()[index];
+    const MemberId master = table_[request.lock].binding.get_master();
+    const bool is_served = request.get_state() == RequestState::queued &&
+                           request.first_waiter_sequence != 0 && context_.is_serving(master) &&
+                           (silent_nodes & get_node_bit(get_node(master))) == 0;
+    if (request.start_time <= start_time && !is_served) {
+      completer_.fail_request(request.lock, StatusCode::retryable);
+    }
+  });
+  acknowledgements_.fail_older(start_time, StatusCode::retryable);
+}
+
+}  // namespace interlock

@@ -1,0 +1,140 @@
+// The rights under which this node grants, converts or releases locks without asking their master.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "protocol/lock_policy.hpp"
+#include "requester/lock_table.hpp"
+
+namespace interlock {
+
+// For each kind, the master records an upper bound of the lock's mode, and recalls it before it
+// refuses or queues a request. The lock's next update or release answers the recall.
+enum class GrantKind : std::uint8_t {
+  none,
+  delegation,        // The lock covers any number of local locks in its shared mode.
+  reservation,       // The next local request for its name and mode takes the lock over.
+  upgrade_right,     // The lock may convert up.
+  release_right,     // The lock's release needs no acknowledgement.
+  provisional_mode,  // It permits nothing, and ends with the delivery of the lock's grant.
+};
+
+// A delegation remains `closed` until its last covered lock ends. A release right remains so if an
+// answer to its request may still arrive, and the lock then asks for no other.
+enum class GrantState : std::uint8_t { requested, open, closed };
+
+struct CoveredLock {
+  ListLinks links;
+  PoolIndex lock = 0;
+  PoolIndex delegation = 0;
+  ModeMask blocked_modes = 0;  // Those of the delegation's for which it has had a notice.
+};
+
+struct RevocableGrant {
+  GrantKind kind = GrantKind::none;
+  GrantState state = GrantState::closed;
+  MonotonicTime deadline = kNever;
+  // Of a delegation or a reservation.
+  std::uint64_t key = 0;
+  std::uint64_t window_number = 0;  // See RequestWindow::record_sent().
+  Mode mode = Mode::NL;
+  // Of a delegation.
+  bool was_used = false;                 // Since its deadline was set.
+  ModeMask blocked_modes = 0;            // Of its blocking notices.
+  IndexList<CoveredLock> covered_locks;  // Those with a pending notice come first.
+
+  bool is(GrantKind expected_kind, GrantState expected_state) const {
+    return kind == expected_kind && state == expected_state;
+  }
+  // Whether the lock's AcquireMessage asks for this grant, and not for the lock's request.
+  bool is_acquired() const {
+    return kind == GrantKind::delegation || kind == GrantKind::reservation;
+  }
+};
+
+// A lock has at most one. Bookkeeping only: MasterLink sends the messages. Methods take lock
+// indexes, and amortized constant time.
+class RevocableGrants {
+ public:
+  RevocableGrants(const NodeContext& context, const LockPolicy& policy, LockTable& table)
+      : context_(context), policy_(policy), table_(table) {}
+
+  // Has GrantKind::none for a lock without one.
+  const RevocableGrant& operator[](PoolIndex lock) const {
+    static const RevocableGrant kNoGrant;
+    return table_[lock].revocable_grant != 0 ? grants_[table_[lock].revocable_grant] : kNoGrant;
+  }
+  bool is_usable(PoolIndex lock, GrantKind kind) const {
+    return (*this)[lock].is(kind, GrantState::open) && context_.is_lease_valid() &&
+           context_.is_serving(table_[lock].binding.get_master()) && !context_.is_demoted();
+  }
+
+  // These three serve delegations and reservations, whose locks the node owns. They return 0 if
+  // the table is full or has one already, and if it has none.
+  PoolIndex create_lock(GrantKind kind, const HashedName& name, Mode mode);
+  PoolIndex find_usable_delegation(const HashedName& name, Mode mode) const;
+  // The reservation, which may still be requested, no longer expires. The caller assigns its lock.
+  PoolIndex claim_reservation(const HashedName& name, Mode mode);
+
+  // Replaces the grant of an application's lock.
+  void set_grant(PoolIndex lock, GrantKind kind, GrantState state = GrantState::open);
+  void set_window_number(PoolIndex lock, std::uint64_t number) {
+    get_grant(lock).window_number = number;
+  }
+  void open_grant(PoolIndex lock) { get_grant(lock).state = GrantState::open; }
+  // Every grant stops being usable here. Erases it unless it must remain `closed`.
+  void close_grant(PoolIndex lock);
+  void erase_grant(PoolIndex lock);
+
+  // Returns the handle for the lock's MasterBinding, which the other methods read.
+  MasterHandle cover_lock(PoolIndex lock, PoolIndex delegation);
+  // Returns the delegation.
+  PoolIndex uncover_lock(PoolIndex lock);
+  // Returns a lock that the delegation covers and that has a pending notice, or 0.
+  PoolIndex find_pending_notice(PoolIndex delegation) const;
+  ModeMask take_pending_notices(PoolIndex lock);
+  void add_pending_notices(PoolIndex delegation, Mode blocked_mode) {
+    get_grant(delegation).blocked_modes |= get_mode_bit(blocked_mode);
+  }
+
+  MonotonicTime get_next_deadline() const;
+  // Removes the entry of get_next_deadline(). Returns its lock if that must be revoked, or else 0.
+  PoolIndex take_expired();
+  // The same for a claimed reservation whose update may already travel with other messages.
+  PoolIndex take_early_confirmation();
+
+  void trim_memory(TrimBudget& budget) {
+    grants_.trim_memory(budget);
+    covered_locks_.trim_memory(budget);
+  }
+  std::uint32_t get_delegation_count() const { return delegation_count_; }
+  std::uint32_t get_reservation_count() const { return reservation_count_; }  // Unclaimed ones.
+
+ private:
+  // Entries have one lifetime, so they are in the order of their deadlines.
+  using ExpiryQueue = std::deque<std::pair<MonotonicTime, LockId>>;
+
+  RevocableGrant& get_grant(PoolIndex lock) { return grants_[table_[lock].revocable_grant]; }
+  PoolIndex find_lock(GrantKind kind, const HashedName& name, Mode mode) const;
+  void remove_name(PoolIndex lock);
+  void schedule_expiry(PoolIndex lock, ExpiryQueue& queue, Duration lifetime);
+  // Returns the lock of the first entry, or 0 if the entry is obsolete.
+  PoolIndex find_expiring_lock(const ExpiryQueue& queue) const;
+  PoolIndex take_expiring_lock(ExpiryQueue& queue);
+
+  const NodeContext& context_;
+  const LockPolicy& policy_;
+  LockTable& table_;
+  Pool<RevocableGrant> grants_;
+  Pool<CoveredLock> covered_locks_;
+  // The locks that the node owns and whose grant is not closed, by RevocableGrant::key.
+  boost::unordered_flat_map<std::uint64_t, PoolIndex> named_locks_;
+  ExpiryQueue delegation_expiries_;
+  ExpiryQueue prefetch_expiries_;
+  ExpiryQueue confirmations_;
+  std::uint32_t delegation_count_ = 0;
+  std::uint32_t reservation_count_ = 0;
+};
+
+}  // namespace interlock

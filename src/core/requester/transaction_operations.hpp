@@ -1,0 +1,51 @@
+// The application's operations on transactions. Engine documents them.
+#pragma once
+
+#include "protocol/requester_limits.hpp"
+#include "requester/request_completer.hpp"
+
+namespace interlock {
+
+class TransactionOperations {
+ public:
+  TransactionOperations(NodeContext& context, const RequesterLimits& limits, LockTable& table,
+                        Acknowledgements& acknowledgements, RequestCompleter& completer)
+      : context_(context),
+        limits_(limits),
+        table_(table),
+        acknowledgements_(acknowledgements),
+        completer_(completer) {}
+
+  Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
+  Status set_label(TransactionHandle handle, std::string_view label);
+  Status set_victim_cost(TransactionHandle handle, std::uint32_t cost);
+  Status end_transaction(TransactionHandle handle, const ReleaseOptions& options,
+                         EventTarget target);
+  Status attach_lock(TransactionHandle handle, LockId id);
+  Status detach_lock(TransactionHandle handle, LockId id);
+  Result<bool> cancel_requests(TransactionHandle handle);
+  std::size_t abort_transaction(TransactionId id);
+
+  // A large transaction releases its locks in slices.
+  bool has_ending_transaction() const { return !ending_transactions_.empty(); }
+  void continue_ending();
+
+ private:
+  struct EndingTransaction {
+    PoolIndex transaction = 0;
+    PoolIndex acknowledgement = 0;
+    bool invalidate_value = false;
+  };
+
+  void release_slice(EndingTransaction ending);
+
+  NodeContext& context_;
+  const RequesterLimits& limits_;
+  LockTable& table_;
+  TransactionTable& transactions_ = table_.get_transactions();
+  Acknowledgements& acknowledgements_;
+  RequestCompleter& completer_;
+  std::deque<EndingTransaction> ending_transactions_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,129 @@
+#include "requester/transaction_table.hpp"
+
+namespace interlock {
+namespace {
+
+// A transaction is indexed once it has had more locks than this.
+constexpr std::uint32_t kMaxUnindexedLockCount = 32;
+constexpr std::uint64_t kNonTransactionalLockOrigin = std::uint64_t{1} << 32;
+
+std::uint64_t compute_index_hash(PoolIndex transaction, std::string_view name) {
+  return HashedName(name).hash + transaction * 0x9e3779b97f4a7c15U;
+}
+
+}  // namespace
+
+PoolIndex TransactionTable::create_transaction(const TransactionRequest& request) {
+  const PoolIndex index = records_.allocate();
+  TransactionRecord& transaction = records_[index];
+  transaction.id = request.joined_id.value_or(
+      TransactionId{static_cast<std::uint64_t>(context_.self), ++last_sequence_});
+  if (!request.label.empty()) {
+    transaction.label = request.label;
+  }
+  transaction.notice_target = request.notice_target;
+  transaction.generation = ++last_generation_ & kMaxGeneration;
+  transaction.victim_cost = request.victim_cost;
+  transaction.is_joined = request.joined_id.has_value();
+  return index;
+}
+
+PoolIndex TransactionTable::find_transaction(TransactionHandle handle) const {
+  const PoolIndex index = resolve_record_id(records_, handle);
+  return index != 0 && !records_[index].is_ended ? index : 0;
+}
+
+PoolIndex TransactionTable::find_strongest_lock(PoolIndex transaction,
+                                                std::string_view name) const {
+  PoolIndex strongest = 0;
+  const auto compare_lock = [&](PoolIndex lock) {
+    if (locks_[lock].transaction == transaction && locks_[lock].name.get_view() == name &&
+        (strongest == 0 || locks_[lock].held_mode > locks_[strongest].held_mode)) {
+      strongest = lock;
+    }
+    return false;  // Continues the search of the index.
+  };
+  if (records_[transaction].is_indexed) {
+    name_index_.find(compute_index_hash(transaction, name), compare_lock);
+  } else {
+    records_[transaction].active_locks.visit_all(locks_, compare_lock);
+    records_[transaction].granted_locks.visit_all(locks_, compare_lock);
+  }
+  return strongest;
+}
+
+TransactionId TransactionTable::get_transaction_id(PoolIndex lock) const {
+  const PoolIndex transaction = locks_[lock].transaction;
+  return transaction != 0 ? records_[transaction].id
+                          : TransactionId{kNonTransactionalLockOrigin |
+                                              static_cast<std::uint64_t>(context_.self),
+                                          make_record_id<std::uint64_t>(locks_, lock)};
+}
+
+IndexList<LockRecord>& TransactionTable::get_list(const LockRecord& record) {
+  TransactionRecord& transaction = records_[record.transaction];
+  return record.request != 0 || record.is_attached ? transaction.active_locks
+                                                   : transaction.granted_locks;
+}
+
+bool TransactionTable::are_equal(const LockRecord& first, const LockRecord& second) {
+  return &get_list(first) == &get_list(second) && first.held_mode == second.held_mode &&
+         first.name.get_view() == second.name.get_view();
+}
+
+void TransactionTable::remove_lock(PoolIndex lock) {
+  const LockRecord& record = locks_[lock];
+  if (record.transaction == 0) {
+    return;
+  }
+  TransactionRecord& transaction = records_[record.transaction];
+  --transaction.lock_count;
+  transaction.request_count -= record.request != 0 ? 1 : 0;
+  if (transaction.is_indexed) [[unlikely]] {
+    const std::uint64_t hash = compute_index_hash(record.transaction, record.name.get_view());
+    const PoolIndex next = get_list(record).get_next(locks_, lock);
+    if (name_index_.erase(hash, lock) && next != 0 && are_equal(record, locks_[next])) {
+      name_index_.insert(hash, next);
+    }
+  }
+  get_list(record).erase(locks_, lock);
+}
+
+void TransactionTable::add_lock(PoolIndex lock) {
+  const LockRecord& record = locks_[lock];
+  if (record.transaction == 0) {
+    return;
+  }
+  TransactionRecord& transaction = records_[record.transaction];
+  ++transaction.lock_count;
+  transaction.request_count += record.request != 0 ? 1 : 0;
+  transaction.first_request_time = std::min(transaction.first_request_time, context_.now);
+  if (transaction.is_indexed) [[unlikely]] {
+    return link_indexed_lock(lock);
+  }
+  get_list(record).push_back(locks_, lock);
+  if (transaction.lock_count > kMaxUnindexedLockCount) [[unlikely]] {
+    transaction.is_indexed = true;
+    for (IndexList<LockRecord> list : {std::exchange(transaction.active_locks, {}),
+                                       std::exchange(transaction.granted_locks, {})}) {
+      while (const PoolIndex front = list.get_front()) {
+        list.erase(locks_, front);
+        link_indexed_lock(front);
+      }
+    }
+  }
+}
+
+void TransactionTable::link_indexed_lock(PoolIndex lock) {
+  const LockRecord& record = locks_[lock];
+  const std::uint64_t hash = compute_index_hash(record.transaction, record.name.get_view());
+  if (const PoolIndex equal_lock = name_index_.find(
+          hash, [&](PoolIndex other) { return are_equal(record, locks_[other]); })) {
+    IndexList<LockRecord>::insert_after(locks_, equal_lock, lock);
+  } else {
+    name_index_.insert(hash, lock);
+    get_list(record).push_back(locks_, lock);
+  }
+}
+
+}  // namespace interlock

@@ -1,0 +1,65 @@
+// This node's transactions, and the locks of each.
+#pragma once
+
+#include "base/name.hpp"
+#include "base/segmented_index.hpp"
+#include "deadlock/wait_source.hpp"
+#include "protocol/node_context.hpp"
+#include "requester/records.hpp"
+#include "requester/request_types.hpp"
+
+namespace interlock {
+
+// The locks of a large transaction enter a name index as they arrive, so no operation's cost
+// depends on the transaction's size. Equal locks, with the same name, held mode and list, are
+// adjacent in that list, and only the first is indexed.
+class TransactionTable {
+ public:
+  TransactionTable(const NodeContext& context, Pool<LockRecord>& locks, const RequesterSeeds& seeds)
+      : context_(context),
+        locks_(locks),
+        last_sequence_(seeds.transaction_sequence),
+        last_generation_(seeds.generation) {}
+
+  PoolIndex create_transaction(const TransactionRequest& request);
+  // Returns 0 unless `handle` names a transaction that has not ended.
+  PoolIndex find_transaction(TransactionHandle handle) const;
+  TransactionHandle get_handle(PoolIndex transaction) const {
+    return make_record_id<TransactionHandle>(records_, transaction);
+  }
+  // Returns the transaction's lock on `name` with the strongest held mode, or 0.
+  PoolIndex find_strongest_lock(PoolIndex transaction, std::string_view name) const;
+
+  // A lock outside any transaction has a transaction ID of its own, which contains its lock ID.
+  TransactionId get_transaction_id(PoolIndex lock) const;
+
+  void record_remote_answer(PoolIndex lock) {
+    if (locks_[lock].transaction != 0) {
+      records_[locks_[lock].transaction].has_remote_answer = true;
+    }
+  }
+
+  TransactionRecord& operator[](PoolIndex transaction) { return records_[transaction]; }
+  const TransactionRecord& operator[](PoolIndex transaction) const { return records_[transaction]; }
+  const Pool<TransactionRecord>& get_records() const { return records_; }
+
+ private:
+  friend class LockTable;
+
+  // These enclose each change of a lock's transaction, attachment, request or held mode.
+  void remove_lock(PoolIndex lock);
+  void add_lock(PoolIndex lock);
+
+  IndexList<LockRecord>& get_list(const LockRecord& record);
+  bool are_equal(const LockRecord& first, const LockRecord& second);
+  void link_indexed_lock(PoolIndex lock);
+
+  const NodeContext& context_;
+  Pool<LockRecord>& locks_;
+  Pool<TransactionRecord> records_;
+  SegmentedIndex name_index_;
+  std::uint64_t last_sequence_;
+  std::uint32_t last_generation_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,74 @@
+#include "requester/wait_index.hpp"
+
+namespace interlock {
+
+void WaitIndex::add_wait(PoolIndex lock) {
+  waits_.push_back(requests_, locks_[lock].request);
+  ++wait_count_;
+  requests_[locks_[lock].request].is_leaf_wait = true;
+  record_contention(lock);
+}
+
+void WaitIndex::remove_wait(PoolIndex lock) {
+  waits_.erase(requests_, locks_[lock].request);
+  --wait_count_;
+  requests_[locks_[lock].request].is_leaf_wait = false;
+  non_leaf_waits_.erase(lock);
+}
+
+void WaitIndex::remove_lock(PoolIndex lock) {
+  if (locks_[lock].has_blocked) {
+    blocking_locks_.erase({transactions_.get_transaction_id(lock), lock});
+  }
+}
+
+void WaitIndex::add_lock(PoolIndex lock) {
+  if (locks_[lock].has_blocked) {
+    blocking_locks_.emplace(transactions_.get_transaction_id(lock), lock);
+  }
+  if (locks_[lock].has_blocked || locks_[lock].request != 0) {
+    record_contention(lock);
+  }
+}
+
+void WaitIndex::remove_transaction(PoolIndex transaction) {
+  if (transactions_[transaction].is_joined) {
+    joined_parts_.erase({transactions_[transaction].id, transaction});
+  }
+}
+
+void WaitIndex::record_contention(PoolIndex lock) {
+  ++edge_change_count_;
+  reclassify_wait(lock);
+  const PoolIndex transaction = locks_[lock].transaction;
+  if (transaction == 0) {
+    return;
+  }
+  // A leaf wait was the only active lock when it was queued, so it is still the first.
+  if (const PoolIndex first_lock = transactions_[transaction].active_locks.get_front()) {
+    reclassify_wait(first_lock);
+  }
+  if (transactions_[transaction].is_joined) {
+    joined_parts_.insert({transactions_[transaction].id, transaction});
+  }
+}
+
+void WaitIndex::reclassify_wait(PoolIndex lock) {
+  const PoolIndex request = locks_[lock].request;
+  if (request != 0 && requests_[request].is_leaf_wait && !is_leaf_wait(lock)) {
+    requests_[request].is_leaf_wait = false;
+    non_leaf_waits_.insert(lock);
+  }
+}
+
+bool WaitIndex::is_leaf_wait(PoolIndex lock) const {
+  const LockRecord& record = locks_[lock];
+  if (record.held_mode || (record.transaction != 0 && record.links.next != lock)) {
+    return false;  // It converts, or is not the only one of its transaction's active_locks.
+  }
+  const TransactionId transaction = transactions_.get_transaction_id(lock);
+  const auto entry = blocking_locks_.lower_bound({transaction, 0});
+  return entry == blocking_locks_.end() || entry->first != transaction;
+}
+
+}  // namespace interlock

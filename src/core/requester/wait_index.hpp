@@ -1,0 +1,55 @@
+// The queued requests and the blocking locks of this node, for deadlock detection and operators.
+#pragma once
+
+#include <set>
+
+#include "requester/transaction_table.hpp"
+
+namespace interlock {
+
+// LockTable keeps it current. WaitSource defines the terms.
+class WaitIndex {
+ public:
+  // Pairs of a transaction's ID and the index of one of its locks or parts.
+  using TransactionEntries = std::set<std::pair<TransactionId, PoolIndex>>;
+
+  WaitIndex(const Pool<LockRecord>& locks, Pool<RequestRecord>& requests,
+            const TransactionTable& transactions)
+      : locks_(locks), requests_(requests), transactions_(transactions) {}
+
+  void add_wait(PoolIndex lock);
+  void remove_wait(PoolIndex lock);
+  // These enclose each change of a lock's transaction. add_lock() also follows a blocking notice.
+  void remove_lock(PoolIndex lock);
+  void add_lock(PoolIndex lock);
+  void record_hold_change(PoolIndex lock) {
+    edge_change_count_ += locks_[lock].has_blocked ? 1 : 0;
+  }
+  void remove_transaction(PoolIndex transaction);
+
+  const IndexList<RequestRecord>& get_waits() const { return waits_; }  // Oldest first.
+  std::uint32_t get_wait_count() const { return wait_count_; }
+  const std::set<PoolIndex>& get_non_leaf_waits() const { return non_leaf_waits_; }  // Their locks.
+  const TransactionEntries& get_blocking_locks() const { return blocking_locks_; }
+  // Those that have had a queued request or a blocking lock.
+  const TransactionEntries& get_joined_parts() const { return joined_parts_; }
+  std::uint64_t get_edge_change_count() const { return edge_change_count_; }
+
+ private:
+  // Records that `lock` waits or blocks.
+  void record_contention(PoolIndex lock);
+  void reclassify_wait(PoolIndex lock);
+  bool is_leaf_wait(PoolIndex lock) const;
+
+  const Pool<LockRecord>& locks_;
+  Pool<RequestRecord>& requests_;
+  const TransactionTable& transactions_;
+  IndexList<RequestRecord> waits_;
+  std::uint32_t wait_count_ = 0;
+  std::set<PoolIndex> non_leaf_waits_;
+  TransactionEntries blocking_locks_;
+  TransactionEntries joined_parts_;
+  std::uint64_t edge_change_count_ = 0;
+};
+
+}  // namespace interlock
