@@ -82,6 +82,34 @@ def test_rows_counts_only_granted_requests(backend):
     assert report["requests_per_s"] <= 2 * report["committed_count"]
 
 
+SESSION_MODELS = ["workers", "threads"]
+
+
+@pytest.mark.parametrize("model", SESSION_MODELS)
+def test_session_model_carries_the_whole_load(model):
+    report = run_report(f"--workload ticketing {SMALL_LOAD} --duration 1 --sessions 24"
+                        f" --session-model {model}")
+    assert (report["session_model"], report["violation_count"]) == (model, 0)
+    assert 150 < report["committed_count"] < 260
+    assert report["aborted_count"] == report["deadlock_count"]
+    assert report["failed_node_transaction_count"] == 0
+    assert report["checked_request_count"] >= report["request_count"]
+    assert 3000 <= report["live_resources"] < 4000
+
+
+@pytest.mark.parametrize("model", SESSION_MODELS)
+def test_session_model_runs_every_step_and_its_victim_is_verified(model, tmp_path):
+    trace = write_trace(tmp_path, """nodes 2
+        txn 0 0 0 L:EX:a W:1500000 L:EX:b
+        txn 0 1 0 L:EX:b W:1500000 L:EX:a
+        txn 700000 1 1 T:PR:a C:EX:a U:a P:PR:c L:PR:c C:EX:c U:c
+        """)
+    report = run_report(f"--trace {trace} --sessions 4 --session-model {model}")
+    assert (report["committed_count"], report["deadlock_count"]) == (2, 1)
+    assert report["request_count"] == report["checked_request_count"] == 7
+    assert report["deadlock_resolution_ms"]["count"] == 1
+
+
 def test_hot_row_reports_handoffs_as_text():
     text = finish_bench(start_bench("--workload hot-row --nodes 2 --warmup 0 --duration 0.5"))
     assert "handoff (us)" in text and "0 violations" in text

@@ -1,4 +1,4 @@
-// `interlock bench`, and the unlisted `interlock bench-worker` that it starts for each node.
+// `interlock bench`, and the unlisted commands that it starts for each node.
 #include <fmt/format.h>
 
 #include "bench/benchmark.hpp"
@@ -59,6 +59,14 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->type_name("RATE@SECONDS");
   add_number(command, "--sessions", options.session_count, 1, 4e6,
              "Sessions in the cluster (40000; rows: 128 per node; hot-row: 64)");
+  command
+      .add_option("--session-model", options.session_model,
+                  fmt::format("How each node runs its sessions: {} (queue)",
+                              fmt::join(bench::kSessionModelNames, ", ")))
+      ->type_name("NAME")
+      ->transform(make_name_validator(bench::kSessionModelNames));
+  add_number(command, "--workers", options.worker_count, 1, bench::kMaxWorkerCount,
+             "Threads per node of the session model workers (4)");
   add_number(command, "--resources", options.resource_count, 1, 1e9,
              "Seats, or the names of rows (2000000; thrashing: 30000)");
   command

@@ -15,13 +15,14 @@ Outcome run_across_hosts(const Plan& plan) {
 
   Outcome outcome;
   outcome.findings = check_run_history(plan, state->origin);
-  Results& own_results = state->results.at(plan.options.local_node);
+  const auto own_results = std::make_unique<Results>();
+  state->merge_node_results(plan.options.local_node, plan.worker_count, *own_results);
   if (outcome.findings) {
-    own_results.violation_count = outcome.findings->report.violation_count;
-    own_results.eviction_count = outcome.findings->report.eviction_count;
+    own_results->violation_count = outcome.findings->report.violation_count;
+    own_results->eviction_count = outcome.findings->report.eviction_count;
   }
   const std::vector<std::string> encodings =
-      worker.exchange_values(ExchangeStep::results, encode_results(own_results));
+      worker.exchange_values(ExchangeStep::results, encode_results(*own_results));
   // A node's results are readable only until it leaves.
   worker.exchange_values(ExchangeStep::finished);
 

@@ -4,15 +4,11 @@
 #include "bench/failure.hpp"
 #include "bench/interruption.hpp"
 #include "bench/slow_faults.hpp"
-#include "bench/workloads/workloads.hpp"
 #include "runtime/fault_injection.hpp"
 
 namespace interlock::bench {
 namespace {
 
-// How soon an idle worker notices a fault, or without faults, the end of the run.
-constexpr Duration kFaultPollInterval = 1ms;
-constexpr Duration kIdlePollInterval = 10ms;
 // Twice the longest delay that Interlock permits itself.
 constexpr Duration kDrainTimeout = 20s;
 // How long a leaving node waits for its running transactions.
@@ -22,33 +18,50 @@ constexpr Duration kLossUpdateInterval = 50ms;
 }  // namespace
 
 LoadRun::LoadRun(const SourceContext& context, RunState& state, Node* node, Backend& backend,
-                 Exchange& exchange)
+                 Exchange& exchange, SessionPool* pool)
     : plan_(context.plan),
       node_id_(context.node),
       state_(state),
       control_(state.controls.at(context.node)),
       node_(node),
       exchange_(exchange),
-      history_(take_value(history::HistoryWriter::create(
-          plan_.history_directory, {node_id_, control_.incarnation_number},
-          {.sampled_fraction = state.check_fraction}))),
-      executor_(context, make_load_sources(context), backend, state.results.at(node_id_),
-                &history_),
-      sampler_(plan_, context.window, backend, executor_, state.results.at(node_id_)) {}
+      history_(create_history()),
+      runner_(make_runner(context, backend, pool)),
+      sampler_(plan_, context.window, backend, *runner_, state.results.at(node_id_).front()) {}
+
+history::HistoryWriter LoadRun::create_history() const {
+  return take_value(history::HistoryWriter::create(
+      plan_.history_directory, {node_id_, control_.incarnation_number},
+      {.sampled_fraction = state_.check_fraction,
+       .has_blocking_calls = plan_.has_blocking_sessions()}));
+}
+
+std::unique_ptr<SessionRunner> LoadRun::make_runner(const SourceContext& context, Backend& backend,
+                                                    SessionPool* pool) {
+  const auto results = std::span(state_.results.at(node_id_)).first(plan_.worker_count);
+  if (pool != nullptr) {
+    return make_dispatcher(context, *pool, results.front(), history_);
+  }
+  return make_worker_group(context, backend, results, history_,
+                           [this] { return create_history(); });
+}
 
 LoadEnding LoadRun::run_load() {
   const LoadEnding ending = drive_sessions();
-  const bool has_all_outcomes = !executor_.has_running_transaction() && !has_abandoned_;
+  const bool has_all_outcomes = !runner_->get_status().has_running_transaction && !has_abandoned_;
   if (ending == LoadEnding::leaving) {
-    executor_.abandon_transactions();
+    runner_->abandon_transactions();
   } else if (ending == LoadEnding::fenced) {
     history_.record_fence(read_clock(), {node_id_, control_.incarnation_number});
   }
   if (ending != LoadEnding::fenced) {
     sampler_.take_sample(read_clock());
   }
-  require_ok(history_.close(read_clock(), has_all_outcomes ? history::Ending::outcomes_received
-                                                           : history::Ending::abandoned));
+  const history::Ending history_ending = has_all_outcomes && ending != LoadEnding::fenced
+                                             ? history::Ending::outcomes_received
+                                             : history::Ending::abandoned;
+  runner_->close_histories(history_ending);
+  require_ok(history_.close(read_clock(), history_ending));
   return ending;
 }
 
@@ -56,27 +69,27 @@ LoadEnding LoadRun::drive_sessions() {
   apply_cluster_state();
   const MonotonicTime end_time = state_.origin.load() + plan_.load_end;
   MonotonicTime leave_deadline = kNever;
-  while (!executor_.is_fenced()) {
+  while (!runner_->is_fenced()) {
     run_iteration();
-    const MonotonicTime now = executor_.get_time();
+    const MonotonicTime now = runner_->get_time();
     if (control_.should_leave.load(std::memory_order_relaxed)) {
       leave_deadline = std::min(leave_deadline, now + kLeaveTimeout);
-      if (executor_.is_drained() || now > leave_deadline) {
+      if (runner_->get_status().is_drained || now > leave_deadline) {
         return LoadEnding::leaving;
       }
     }
     if (now < end_time) {
       continue;
     }
-    if (now > drain_deadline_ && !executor_.is_drained()) {
-      executor_.abandon_transactions();
+    if (now > drain_deadline_ && !runner_->get_status().is_drained) {
+      runner_->abandon_transactions();
       has_abandoned_ = true;
     }
-    control_.is_drained = executor_.is_drained();
+    control_.is_drained = runner_->get_status().is_drained;
     if (control_.is_drained && plan_.is_across_hosts()) {
       exchange_.exchange_values(ExchangeStep::drained, {}, [&](Duration timeout) {
         const MonotonicTime deadline = read_clock() + timeout;
-        while (executor_.get_time() < deadline) {
+        while (runner_->get_time() < deadline) {
           run_iteration();
         }
       });
@@ -91,10 +104,10 @@ LoadEnding LoadRun::drive_sessions() {
 
 void LoadRun::run_iteration() {
   require_no_interruption();
-  const Duration timeout = std::min(plan_.faults.empty() ? kIdlePollInterval : kFaultPollInterval,
-                                    sampler_.get_next_sample_time() - executor_.get_time());
-  const std::span<const Event> events = executor_.poll_events(timeout);
-  const MonotonicTime now = executor_.get_time();
+  const Duration timeout =
+      std::min(plan_.get_poll_interval(), sampler_.get_next_sample_time() - runner_->get_time());
+  const std::span<const Event> events = runner_->poll_events(timeout);
+  const MonotonicTime now = runner_->get_time();
   handle_events(events, now);
   update_packet_loss(now);
   if (state_.version.load(std::memory_order_relaxed) != applied_version_) {
@@ -102,10 +115,10 @@ void LoadRun::run_iteration() {
   }
   if (now >= sampler_.get_next_sample_time()) {
     sampler_.take_sample(now);
-    control_.progress_time = executor_.get_progress_time();
+    control_.progress_time = runner_->get_status().progress_time;
     drain_deadline_ = get_drain_deadline();
   }
-  executor_.run_sessions();
+  runner_->run_sessions();
 }
 
 // A trace may keep a transaction waiting for as long as another, on any node, thinks.
@@ -128,7 +141,7 @@ void LoadRun::apply_cluster_state() {
   if (node_ != nullptr && !plan_.faults.empty()) {
     set_blocked_peers(*node_, state.blocked_peers);
   }
-  executor_.update_cluster_state(state);
+  runner_->update_cluster_state(state);
 }
 
 void LoadRun::handle_events(std::span<const Event> events, MonotonicTime now) {

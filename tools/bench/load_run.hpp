@@ -14,9 +14,9 @@ enum class LoadEnding : std::uint8_t { completed, fenced, leaving };
 // continue.
 class LoadRun {
  public:
-  // `node` is null if this process is no member.
+  // `node` is null if this process is no member, and `pool` unless the sessions block.
   LoadRun(const SourceContext& context, RunState& state, Node* node, Backend& backend,
-          Exchange& exchange);
+          Exchange& exchange, SessionPool* pool);
 
   // Runs until the load ends for this incarnation, and closes its history.
   LoadEnding run_load();
@@ -27,6 +27,9 @@ class LoadRun {
     Incarnation incarnation;
   };
 
+  history::HistoryWriter create_history() const;
+  std::unique_ptr<SessionRunner> make_runner(const SourceContext& context, Backend& backend,
+                                             SessionPool* pool);
   LoadEnding drive_sessions();
   void run_iteration();
   void apply_cluster_state();
@@ -41,7 +44,7 @@ class LoadRun {
   Node* const node_;
   Exchange& exchange_;
   history::HistoryWriter history_;
-  Executor executor_;
+  std::unique_ptr<SessionRunner> runner_;
   UsageSampler sampler_;
   std::deque<PendingRecovery> pending_recoveries_;
   std::uint32_t applied_version_ = 0;

@@ -17,8 +17,6 @@
 namespace interlock::bench {
 namespace {
 
-constexpr Duration kFaultPollInterval = 1ms;
-constexpr Duration kIdlePollInterval = 10ms;
 // After the last fault. A recovery that takes longer is reported as incomplete.
 constexpr Duration kRecoveryTimeout = 20s;
 constexpr Duration kFinishTimeout = 60s;
@@ -55,7 +53,8 @@ class Coordinator {
     const MonotonicTime origin = state_->origin;
     for (Fault fault : plan_.faults) {
       fault.nodes = fault.resolve_nodes(state_->hot_master);
-      poll_until([&] { return read_clock() + 2 * kFaultPollInterval >= origin + fault.offset; });
+      poll_until(
+          [&] { return read_clock() + 2 * plan_.get_poll_interval() >= origin + fault.offset; });
       std::this_thread::sleep_until(origin + fault.offset);
       inject_fault(fault);
     }
@@ -73,7 +72,7 @@ class Coordinator {
 
     Outcome outcome{.faults = tracker_.get_outcomes()};
     for (NodeId node = 0; node < plan_.node_count; ++node) {
-      outcome.results->merge_results(state_->results[node]);
+      state_->merge_node_results(node, plan_.worker_count, *outcome.results);
     }
     return outcome;
   }
@@ -137,7 +136,7 @@ class Coordinator {
       if (is_done()) {
         return;
       }
-      std::this_thread::sleep_for(plan_.faults.empty() ? kIdlePollInterval : kFaultPollInterval);
+      std::this_thread::sleep_for(plan_.get_poll_interval());
     }
   }
 

@@ -86,6 +86,19 @@ void Meter::record_end(const Script& script, Duration think_time, MonotonicTime 
   }
 }
 
+void Meter::abandon_overdue_transactions(SourceList& sources, MonotonicTime now) {
+  Script script;
+  for (const std::unique_ptr<Source>& source : std::exchange(sources, {})) {
+    for (; source->get_next_start() <= now; script.clear_steps()) {
+      if (source->fill_script(script, now)) {
+        record_arrival(script, 1);
+        record_end(script, {}, now, StatusCode::timeout);
+        source->end_script(script, false);
+      }
+    }
+  }
+}
+
 void Meter::count_outcome(const Script& script, StatusCode status) {
   CategoryResults& category = results_.get_category(script.category);
   switch (status) {

@@ -21,6 +21,8 @@ class Meter {
   void record_think(const Script& script, Duration overshoot);
   // `status` is ok for a commit, and timeout for a transaction that the run abandons.
   void record_end(const Script& script, Duration think_time, MonotonicTime now, StatusCode status);
+  // Counts the transactions that were to start by `now` as unfinished, and clears `sources`.
+  void abandon_overdue_transactions(SourceList& sources, MonotonicTime now);
 
   // Completed requests of every category, measured or not, without refused standalone try-locks.
   std::uint64_t get_request_count() const { return request_count_; }

@@ -30,6 +30,10 @@ inline constexpr std::array<std::string_view, 12> kWorkloadNames{
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
 
+enum class SessionModel : std::uint8_t { queue, workers, threads };
+inline constexpr std::array<std::string_view, 3> kSessionModelNames{"queue", "workers", "threads"};
+
+inline constexpr std::uint32_t kMaxWorkerCount = 8;
 inline constexpr double kMaxRequestRate = 1e9;
 inline constexpr double kMaxDurationSeconds = 3600;
 inline constexpr double kMaxWarmupSeconds = 600;
@@ -40,6 +44,8 @@ struct Options {
   std::filesystem::path trace_file;
   BackendKind backend = BackendKind::interlock;
   std::vector<BackendKind> compared_backends;
+  SessionModel session_model = SessionModel::queue;
+  std::optional<std::uint32_t> worker_count;
 
   std::optional<std::uint32_t> node_count;
   double request_rate = 300'000;

@@ -22,6 +22,8 @@ constexpr std::uint32_t kDefaultNodeCount = 8;
 constexpr std::uint32_t kDefaultOpenLoopSessionCount = 40'000;
 constexpr std::uint32_t kDefaultRowsSessionsPerNode = 128;
 constexpr std::uint32_t kDefaultHotRowSessionCount = 64;
+constexpr std::uint32_t kDefaultBlockingSessionsPerNode = 5000;
+constexpr std::uint32_t kDefaultWorkerCount = 4;
 constexpr std::uint32_t kDefaultResourceCount = 2'000'000;
 constexpr std::uint32_t kDefaultThrashingResourceCount = 30'000;
 constexpr std::size_t kMaxFaultCount = 20'000;
@@ -193,6 +195,39 @@ void plan_faults(Plan& plan) {
   }
 }
 
+// Each blocking session takes a process ID, and the host's other programs need some too.
+void plan_blocking_sessions(Plan& plan) {
+  std::uint32_t id_count = 0;
+  std::ifstream("/proc/sys/kernel/pid_max") >> id_count;
+  const std::uint32_t host_count = plan.is_across_hosts() ? plan.node_count : 1;
+  const std::uint32_t max_count =
+      std::min(id_count / 4 * 3 * host_count, kMaxBlockingSessionsPerNode * plan.node_count);
+  const std::uint32_t default_count =
+      plan.is_trace() ? kDefaultOpenLoopSessionCount : plan.session_count;
+  plan.session_count = plan.options.session_count.value_or(
+      std::min({default_count, id_count / 2 * host_count,
+                kDefaultBlockingSessionsPerNode * plan.node_count}));
+  require_usage(plan.session_count <= max_count,
+                "--sessions {} exceeds {}: blocking sessions are limited to {} per node, and to "
+                "three quarters of kernel.pid_max={}",
+                plan.session_count, max_count, kMaxBlockingSessionsPerNode, id_count);
+  require_usage(plan.faults.empty(), "faults need --session-model queue or workers");
+}
+
+void plan_session_model(Plan& plan) {
+  const Options& options = plan.options;
+  const bool has_workers = options.session_model == SessionModel::workers;
+  require_usage(has_workers || !options.worker_count, "--workers needs --session-model workers");
+  require_usage(
+      options.session_model == SessionModel::queue ||
+          (options.backend == BackendKind::interlock && options.compared_backends.empty()),
+      "another backend than interlock, or --compare, needs --session-model queue");
+  plan.worker_count = has_workers ? options.worker_count.value_or(kDefaultWorkerCount) : 1;
+  if (plan.has_blocking_sessions()) {
+    plan_blocking_sessions(plan);
+  }
+}
+
 void validate_hosts(const Plan& plan, const ClusterConfig& config) {
   for (NodeId node = 0; node < plan.node_count; ++node) {
     require_usage(config.find_node(node) != nullptr, "{} has no node {}, which a run on {} needs",
@@ -255,6 +290,7 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
   }
   plan_phases(plan);
   plan_faults(plan);
+  plan_session_model(plan);
   if (config) {
     validate_hosts(plan, *config);
   }

@@ -11,6 +11,7 @@ inline constexpr double kMaxFullyCheckedRate = 1e6;
 
 inline constexpr std::size_t kMaxPhaseCount = 8;
 inline constexpr std::size_t kMaxIntervalCount = 200;
+inline constexpr std::uint32_t kMaxBlockingSessionsPerNode = 20'000;
 
 // A part of an open loop's measured window, with a constant rate.
 struct Phase {
@@ -28,6 +29,7 @@ struct Plan {
 
   std::uint32_t node_count = 0;
   std::uint32_t session_count = 0;
+  std::uint32_t worker_count = 1;  // Threads with a completion queue, per node.
   std::uint32_t resource_count = 0;
   std::uint32_t deadlock_size = 0;  // 0 unless the workload has a large deadlock.
   double offered_rate = 0;  // Requests per second; 0 for a closed loop, or a trace with no window.
@@ -43,6 +45,10 @@ struct Plan {
 
   bool is_trace() const { return options.workload == WorkloadKind::trace; }
   bool is_across_hosts() const { return !options.config_file.empty(); }
+  bool has_blocking_sessions() const { return options.session_model >= SessionModel::threads; }
+  std::uint32_t get_sessions_per_node() const { return (session_count - 1) / node_count + 1; }
+  // How soon an idle thread notices a fault, or without faults, the end of the run.
+  Duration get_poll_interval() const { return std::chrono::milliseconds(faults.empty() ? 10 : 1); }
   // The first phase also covers the warm-up, and the last one the time after the window.
   std::size_t get_phase_index(Duration offset) const {
     std::size_t index = 0;

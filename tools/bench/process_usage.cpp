@@ -19,6 +19,10 @@ Duration read_cpu_time(pid_t process) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+Duration read_own_cpu_time() {
+  return std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>(std::clock());
+}
+
 std::uint64_t read_resident_size(pid_t process) {
   const std::string path = fmt::format("/proc/{}/statm", process);
   std::uint64_t mapped_page_count = 0;

@@ -11,6 +11,7 @@ namespace interlock::bench {
 
 // User and system time of all threads.
 Duration read_cpu_time(pid_t process);
+Duration read_own_cpu_time();
 // In bytes.
 std::uint64_t read_resident_size(pid_t process);
 

@@ -45,6 +45,7 @@ void add_parameters(json& report, const Plan& plan) {
   const Options& options = plan.options;
   report["workload"] = kWorkloadNames.at(static_cast<std::size_t>(options.workload));
   report["backend"] = kBackendNames.at(static_cast<std::size_t>(options.backend));
+  report["session_model"] = kSessionModelNames.at(static_cast<std::size_t>(options.session_model));
   report["nodes"] = plan.node_count;
   report["sessions"] = plan.is_trace() ? json() : json(plan.session_count);
   report["seed"] = options.seed;

@@ -1,9 +1,5 @@
 #include "bench/run_state.hpp"
 
-#include <sys/mman.h>
-
-#include "posix/system_call.hpp"
-
 namespace interlock::bench {
 
 NodeMask RunState::get_member_nodes(std::size_t node_count) const {
@@ -34,19 +30,10 @@ void RunState::mirror_membership(const Node& local_node, std::size_t node_count)
   ++version;
 }
 
-SharedRunState::SharedRunState()
-    : SharedRunState(
-          posix::check_result(::memfd_create("interlock-bench", MFD_CLOEXEC), "memfd_create")) {
-  posix::check_result(::ftruncate(file_.get(), sizeof(RunState)), "ftruncate");
+void RunState::merge_node_results(NodeId node, std::size_t worker_count, Results& total) const {
+  for (const Results& each : std::span(results.at(node)).first(worker_count)) {
+    total.merge_results(each);
+  }
 }
-
-SharedRunState::SharedRunState(int descriptor) : file_(descriptor) {
-  void* mapping =
-      ::mmap(nullptr, sizeof(RunState), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-  posix::check_result(mapping == MAP_FAILED ? -1 : 0, "mmap");
-  state_ = static_cast<RunState*>(mapping);
-}
-
-SharedRunState::~SharedRunState() { ::munmap(state_, sizeof(RunState)); }
 
 }  // namespace interlock::bench

@@ -7,7 +7,7 @@
 
 #include "base/member_id.hpp"
 #include "bench/results.hpp"
-#include "posix/file_descriptor.hpp"
+#include "bench/shared_memory.hpp"
 
 namespace interlock::bench {
 
@@ -53,33 +53,17 @@ struct RunState {
   std::atomic<MonotonicTime> recovery_end_time;
   std::atomic<bool> should_stop;
   std::array<NodeControl, kMaxNodeCount> controls;
-  std::array<Results, kMaxNodeCount> results;
+  std::array<std::array<Results, kMaxWorkerCount>, kMaxNodeCount> results;
 
   NodeMask get_member_nodes(std::size_t node_count) const;
   // The members that are not suspended.
   NodeMask get_active_nodes(std::size_t node_count) const;
+  void merge_node_results(NodeId node, std::size_t worker_count, Results& total) const;
   // Across hosts there is no coordinator, so the load follows the membership that `local_node`
   // sees.
   void mirror_membership(const Node& local_node, std::size_t node_count);
 };
 
-// Owns a mapping of a RunState. Only the pages that are used take memory. Constructors throw.
-class SharedRunState {
- public:
-  SharedRunState();
-  // Maps the state whose descriptor this process inherited.
-  explicit SharedRunState(int descriptor);
-  SharedRunState(const SharedRunState&) = delete;
-  SharedRunState& operator=(const SharedRunState&) = delete;
-  ~SharedRunState();
-
-  int get_descriptor() const { return file_.get(); }
-  RunState& operator*() const { return *state_; }
-  RunState* operator->() const { return state_; }
-
- private:
-  posix::FileDescriptor file_;
-  RunState* state_ = nullptr;
-};
+using SharedRunState = SharedMemory<RunState>;
 
 }  // namespace interlock::bench

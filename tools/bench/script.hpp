@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <concepts>
 #include <cstdint>
 #include <interlock/types.hpp>
@@ -31,6 +32,13 @@ struct Step {
   std::uint32_t lock_step_index = 0;
   // The name's offset in Script::names, a think time, or a monotonic time in nanoseconds.
   std::int64_t argument = 0;
+
+  bool is_new_lock() const { return kind == StepKind::lock || kind == StepKind::try_lock; }
+  bool is_think() const { return kind == StepKind::think || kind == StepKind::think_until; }
+  MonotonicTime get_think_end(MonotonicTime start) const {
+    return kind == StepKind::think ? start + Duration(argument)
+                                   : std::max(start, MonotonicTime(Duration(argument)));
+  }
 };
 
 // Each category has its own statistics.

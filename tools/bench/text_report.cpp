@@ -18,6 +18,8 @@ struct Row {
 
 // A row is left out if the report lacks its key, or has no sample for it.
 constexpr std::array kLoadRows{
+    Row{"/session_model", "session model"},
+    Row{"/sessions", "sessions"},
     Row{"/offered_requests_per_s", "offered requests/s"},
     Row{"/requests_per_s", "achieved requests/s"},
     Row{"/commits_per_s", "commits/s"},
@@ -68,7 +70,7 @@ std::string format_line(std::string_view label, std::string_view text) {
 
 std::string format_number(const json& value) {
   if (!value.is_number_float()) {
-    return value.dump();
+    return value.is_string() ? value.get<std::string>() : value.dump();
   }
   const double number = value.get<double>();
   return fmt::format("{:.{}f}", number, number >= 100 ? 0 : number >= 10 ? 1 : 2);

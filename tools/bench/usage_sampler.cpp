@@ -37,18 +37,20 @@ Duration get_sample_offset(const Plan& plan, std::size_t index) {
 }
 
 UsageSampler::UsageSampler(const Plan& plan, Window window, Backend& backend,
-                           const Executor& executor, Results& results)
+                           const SessionRunner& runner, Results& results)
     : plan_(plan),
       window_(window),
       backend_(backend),
-      executor_(executor),
+      runner_(runner),
       results_(results),
       previous_(read_counters()),
       next_sample_time_(window.start) {}
 
 UsageSampler::Counters UsageSampler::read_counters() {
   const BackendUsage usage = backend_.get_usage();
-  return {usage, read_cpu_time(::getpid()) + usage.server_cpu_time, executor_.get_request_count()};
+  const RunnerStatus status = runner_.get_status();
+  return {usage, read_own_cpu_time() + usage.server_cpu_time + status.child_cpu_time,
+          status.request_count};
 }
 
 void UsageSampler::take_sample(MonotonicTime now) {
@@ -73,8 +75,8 @@ void UsageSampler::take_sample(MonotonicTime now) {
   if (next_index_ <= get_sample_count(plan_)) {
     results_.samples.at(next_index_ - 1) = {
         read_resident_size(::getpid()) + usage.server_resident_size,
-        executor_.get_memory_size() + history::WriterOptions{}.ring_size, usage.live_resource_count,
-        usage.lock_count};
+        runner_.get_status().memory_size + history::WriterOptions{}.ring_size,
+        usage.live_resource_count, usage.lock_count};
   }
 }
 

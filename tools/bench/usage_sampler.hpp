@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/executor.hpp"
+#include "bench/sessions/session_runner.hpp"
 
 namespace interlock::bench {
 
@@ -15,7 +15,7 @@ std::size_t get_sample_count(const Plan& plan);
 // adds them to the node's results. The references must outlive it.
 class UsageSampler {
  public:
-  UsageSampler(const Plan& plan, Window window, Backend& backend, const Executor& executor,
+  UsageSampler(const Plan& plan, Window window, Backend& backend, const SessionRunner& runner,
                Results& results);
 
   MonotonicTime get_next_sample_time() const { return next_sample_time_; }
@@ -33,7 +33,7 @@ class UsageSampler {
   const Plan& plan_;
   const Window window_;
   Backend& backend_;
-  const Executor& executor_;
+  const SessionRunner& runner_;
   Results& results_;
   Counters previous_;
   bool is_previous_in_window_ = false;

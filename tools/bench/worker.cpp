@@ -8,8 +8,9 @@
 #include "bench/clock.hpp"
 #include "bench/failure.hpp"
 #include "bench/interruption.hpp"
+#include "bench/sessions/executor.hpp"
 #include "bench/workloads/workloads.hpp"
-#include "config/cluster_config.hpp"
+#include "cluster/local_cluster.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -24,24 +25,13 @@ constexpr Duration kStartDelay = 200ms;
 
 std::string describe_parameters(const Plan& plan) {
   const Options& options = plan.options;
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
                      static_cast<int>(options.workload), static_cast<int>(options.backend),
-                     plan.node_count, plan.session_count, plan.offered_rate, plan.resource_count,
+                     plan.node_count, plan.session_count, static_cast<int>(options.session_model),
+                     plan.worker_count, plan.offered_rate, plan.resource_count,
                      get_mode_name(options.resident_mode), options.holder_count, plan.deadlock_size,
                      options.seed, plan.window_start / 1ms, plan.window_end / 1ms,
                      fmt::join(options.rate_changes, " "));
-}
-
-std::unique_ptr<Backend> make_backend(const Plan& plan, NodeId node_id, std::optional<Node>& node) {
-  if (plan.options.backend == BackendKind::interlock) {
-    return make_interlock_backend(node.value());
-  }
-  const std::string host =
-      plan.is_across_hosts()
-          ? take_value(load_config(plan.config_file)).find_node(node_id)->address.host
-          : "127.0.0.1";
-  return plan.options.backend == BackendKind::valkey ? make_valkey_backend(plan, node_id, host)
-                                                     : make_echo_backend(plan, node_id, host);
 }
 
 SourceList make_source_list(std::unique_ptr<Source> source) {
@@ -57,7 +47,7 @@ Worker::Worker(const Plan& plan, NodeId node, RunState& state)
       node_id_(node),
       state_(state),
       control_(state.controls.at(node)),
-      results_(state.results.at(node)) {}
+      results_(state.results.at(node).front()) {}
 
 void Worker::run_node() {
   ::prctl(PR_SET_TIMERSLACK, 1);  // By default a sleep overshoots by 50 microseconds.
@@ -94,10 +84,31 @@ bool Worker::join_cluster() {
   }
   exchange_ = plan_.is_across_hosts() ? make_cluster_exchange(plan_, node_.value())
                                       : make_memory_exchange(plan_, node_id_, state_);
-  backend_ = make_backend(plan_, node_id_, node_);
+  backend_ = make_backend();
   control_.is_drained = false;
   publish_incarnation(node_ ? node_->get_incarnation().number : 1);
   return true;
+}
+
+void Worker::start_blocking_sessions() {
+  if (plan_.has_blocking_sessions()) {
+    session_pool_.emplace(plan_, node_id_).start_threads(node_.value());
+  }
+}
+
+NodeConfig Worker::load_node_config() const {
+  return *take_value(load_config(plan_.config_file)).find_node(node_id_);
+}
+
+std::unique_ptr<Backend> Worker::make_backend() {
+  if (plan_.options.backend == BackendKind::interlock) {
+    return make_interlock_backend(node_.value(),
+                                  {.receives_membership = !plan_.has_blocking_sessions(),
+                                   .node_process = node_process_ ? node_process_->get_pid() : 0});
+  }
+  const std::string host = plan_.is_across_hosts() ? load_node_config().address.host : "127.0.0.1";
+  return plan_.options.backend == BackendKind::valkey ? make_valkey_backend(plan_, node_id_, host)
+                                                      : make_echo_backend(plan_, node_id_, host);
 }
 
 void Worker::destroy_node() {
@@ -143,6 +154,7 @@ void Worker::prepare_load() {
   const SourceContext context = make_context(read_clock(), kPhaseTimeout);
   run_until_drained(context,
                     make_source_list(make_resident_source(context, ResidentRole::preload)));
+  start_blocking_sessions();
   exchange_values(ExchangeStep::preloaded);
   run_until_drained(context, make_source_list(make_idle_probe_source(context)));
   if (std::any_of(plan_.faults.begin(), plan_.faults.end(), std::mem_fn(&Fault::is_on_master))) {
@@ -215,13 +227,15 @@ LoadEnding Worker::run_load() {
       context.survival.end = std::min(context.survival.end, origin + fault.offset);
     }
   }
-  return LoadRun(context, state_, node_ ? &*node_ : nullptr, *backend_, *exchange_).run_load();
+  return LoadRun(context, state_, node_ ? &*node_ : nullptr, *backend_, *exchange_,
+                 session_pool_ ? &*session_pool_ : nullptr)
+      .run_load();
 }
 
 std::uint64_t Worker::run_until_drained(const SourceContext& context, SourceList sources) {
   Executor executor(context, std::move(sources), *backend_, results_, nullptr);
   executor.update_cluster_state({.active_nodes = get_all_nodes(plan_.node_count)});
-  while (!executor.is_drained()) {
+  while (!executor.get_status().is_drained) {
     require_no_interruption();
     executor.poll_events(kPollInterval);
     executor.run_sessions();
@@ -233,7 +247,7 @@ std::uint64_t Worker::run_until_drained(const SourceContext& context, SourceList
                                 kPhaseTimeout / 1min));
     }
   }
-  return executor.get_request_count();
+  return executor.get_status().request_count;
 }
 
 }  // namespace interlock::bench

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "bench/load_run.hpp"
+#include "bench/sessions/session_pool.hpp"
+#include "config/cluster_config.hpp"
 
 namespace interlock::bench {
 
@@ -20,6 +22,9 @@ class Worker {
  private:
   // Returns false if the run ended first.
   bool join_cluster();
+  void start_blocking_sessions();
+  NodeConfig load_node_config() const;
+  std::unique_ptr<Backend> make_backend();
   void destroy_node();
   void publish_incarnation(std::uint32_t number);
   void prepare_load();
@@ -35,9 +40,11 @@ class Worker {
   RunState& state_;
   NodeControl& control_;
   Results& results_;
+  std::optional<ChildProcess> node_process_;  // If the node is not embedded.
   std::optional<Node> node_;  // For the interlock backend, and for every run across hosts.
   std::unique_ptr<Exchange> exchange_;
   std::unique_ptr<Backend> backend_;
+  std::optional<SessionPool> session_pool_;
 };
 
 }  // namespace interlock::bench

@@ -83,7 +83,10 @@ void DeadlockChecker::end_request(const LockEvent& event, OpenLock& lock) {
   if (event.status == StatusCode::deadlock) {
     request->is_unexplained_victim = true;
     victims_.push_back(request);
-  } else if (!event.was_queued && (event.is_grant() || event.status == StatusCode::conflict)) {
+  } else if (!event.was_queued &&
+             (event.status == StatusCode::conflict ||
+              (event.is_grant() &&
+               !timeline_.get_surveys()[event.key.file_index].header.has_blocking_calls))) {
     erase_span(request);
   }
   if (event.was_queued && event.pending_until - kDeadlockLimit > request->certain.begin) {

@@ -91,6 +91,9 @@ FileSurvey survey_file(const std::filesystem::path& path, std::size_t file_index
       throw history::HistoryError(path, "a record follows the close record");
     }
     count_record(*record, survey);
+    if (survey.header.has_blocking_calls && record->type == RecordType::request) {
+      waiting_transactions.insert(get_transaction_key(*record, file_index));
+    }
     switch (record->type) {
       case RecordType::drained:
         survey.last_drained_time = record->poll_start_time;

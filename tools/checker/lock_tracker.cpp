@@ -269,6 +269,7 @@ std::string_view LockTracker::copy_name(std::string_view name) {
 void LockTracker::check_answer_delay(MonotonicTime time, LockId id, const TrackedLock& lock) {
   const MonotonicTime pending_until = get_progress_time(time);
   if (lock.request_state == RequestState::sent && !lock.is_released &&
+      !survey_.header.has_blocking_calls &&
       pending_until - kDelayLimit > lock.request_return_time &&
       !timeline_.has_disk_outage(lock.request_time, time)) {
     report_violation(Promise::rebuild, time, id, lock.name,

@@ -67,7 +67,8 @@ Result<HistoryWriter> HistoryWriter::create(const std::filesystem::path& directo
                      {.ring_size = options.ring_size,
                       .sampled_fraction = options.sampled_fraction,
                       .incarnation = incarnation,
-                      .is_client = 1});
+                      .is_client = 1,
+                      .has_blocking_calls = options.has_blocking_calls});
 }
 
 Result<HistoryWriter> HistoryWriter::create_for_faults(const std::filesystem::path& directory) {

@@ -29,6 +29,9 @@ struct WriterOptions {
   double sampled_fraction = 1;
   // A power of two, at least 4096. It is the writer's whole resident memory.
   std::size_t ring_size = std::size_t{4} << 20;
+  // The file merges the blocking calls of many sessions. So it has no `queued`, and any request may
+  // have waited. No transaction may release a lock while it has a request pending.
+  bool has_blocking_calls = false;
 };
 
 class HistoryWriter {

@@ -150,6 +150,19 @@ def create_thrashing_cases() -> list[Case]:
     return cases
 
 
+def create_session_cases() -> list[Case]:
+    """2,500 blocking sessions per node fit a host whose kernel.pid_max is 32,768."""
+    cases = []
+    for model in ("queue", "workers", "threads"):
+        sessions = "" if model in ("queue", "workers") else "--sessions 20000"
+        for load, rate in (("tenth", 30_000), ("peak", 300_000), ("triple", 900_000)):
+            cases += create_bench_cases(
+                f"sessions/{load}/{model}",
+                f"{TICKETING} --duration 3 --rate {rate} --session-model {model} {sessions}",
+                OUTCOMES, "interlock" if model in ("processes", "socket") else "interlock baseline")
+    return cases
+
+
 def create_load_cases() -> list[Case]:
     cases = create_bench_cases(
         "sustained/peak", f"{TICKETING} --duration 60",
@@ -235,7 +248,7 @@ def create_cases() -> list[Case]:
     return [
         *create_target_cases(), *create_fault_cases(), *create_load_cases(),
         *create_overload_cases(), *create_stall_cases(), *create_thrashing_cases(),
-        *create_mechanism_cases(), *create_interface_cases(),
+        *create_session_cases(), *create_mechanism_cases(), *create_interface_cases(),
         *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
                (workload, f"--backend {backend}"))
           for workload in ("order-entry", "page-cache")

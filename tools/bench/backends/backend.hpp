@@ -1,6 +1,8 @@
 // The lock service under test, as one node's load thread sees it.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <interlock/interlock.hpp>
 
@@ -50,8 +52,12 @@ class Backend {
   virtual BackendUsage get_usage() = 0;
 };
 
+struct InterlockBackendOptions {
+  bool receives_membership = true;  // Only one backend of a node can.
+  pid_t node_process = 0;  // The process to which the node is attached, or 0 if it is embedded.
+};
 // `node` must outlive the backend.
-std::unique_ptr<Backend> make_interlock_backend(Node& node);
+std::unique_ptr<Backend> make_interlock_backend(Node& node, const InterlockBackendOptions& options);
 // Starts this node's server on `host`.
 std::unique_ptr<Backend> make_valkey_backend(const Plan& plan, NodeId node,
                                              const std::string& host);

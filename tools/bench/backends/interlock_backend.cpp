@@ -1,13 +1,17 @@
 #include "bench/backends/backend.hpp"
 #include "bench/failure.hpp"
+#include "bench/process_usage.hpp"
 
 namespace interlock::bench {
 namespace {
 
 class InterlockBackend final : public Backend {
  public:
-  explicit InterlockBackend(Node& node) : node_(node), queue_(take_value(node.create_queue())) {
-    require_ok(queue_.subscribe_membership(nullptr));
+  InterlockBackend(Node& node, const InterlockBackendOptions& options)
+      : node_(node), node_process_(options.node_process), queue_(take_value(node.create_queue())) {
+    if (options.receives_membership) {
+      require_ok(queue_.subscribe_membership(nullptr));
+    }
   }
 
   Node* get_node() override { return &node_; }
@@ -38,19 +42,25 @@ class InterlockBackend final : public Backend {
 
   BackendUsage get_usage() override {
     const Statistics statistics = node_.get_statistics();
-    return {statistics.sent_message_count, statistics.rebuilt_resource_count,
-            statistics.live_resource_count, statistics.lock_count};
+    return {statistics.sent_message_count,
+            statistics.rebuilt_resource_count,
+            statistics.live_resource_count,
+            statistics.lock_count,
+            node_process_ != 0 ? read_cpu_time(node_process_) : Duration(),
+            node_process_ != 0 ? read_resident_size(node_process_) : 0};
   }
 
  private:
   Node& node_;
+  pid_t node_process_;
   CompletionQueue queue_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> make_interlock_backend(Node& node) {
-  return std::make_unique<InterlockBackend>(node);
+std::unique_ptr<Backend> make_interlock_backend(Node& node,
+                                                const InterlockBackendOptions& options) {
+  return std::make_unique<InterlockBackend>(node, options);
 }
 
 }  // namespace interlock::bench

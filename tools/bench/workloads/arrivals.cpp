@@ -7,25 +7,28 @@ namespace {
 
 enum RandomStream : std::uint8_t { open_loop_steps, closed_loop_steps, arrival_times };
 
-// This node's share of the cluster's sessions.
+// This thread's share of the cluster's sessions.
 class SessionShare {
  public:
-  SessionShare(NodeId node, std::uint32_t total_count, std::uint32_t min_count)
-      : node_(node), total_count_(total_count), min_count_(min_count) {}
+  SessionShare(const SourceContext& context, std::uint32_t total_count, std::uint32_t min_count)
+      : context_(context), total_count_(total_count), min_count_(min_count) {}
 
   void divide_sessions(NodeMask active_nodes) {
+    const NodeMask node_bit = get_node_bit(context_.node);
     const std::uint32_t node_count = std::popcount(active_nodes);
-    const std::uint32_t rank = std::popcount(active_nodes & (get_node_bit(node_) - 1));
-    count_ = (active_nodes & get_node_bit(node_)) == 0
+    const std::uint32_t share_count = node_count * context_.plan.worker_count;
+    const std::uint32_t rank =
+        std::popcount(active_nodes & (node_bit - 1)) + node_count * context_.worker_index;
+    count_ = (active_nodes & node_bit) == 0
                  ? 0
-                 : std::max(min_count_, (total_count_ + node_count - 1 - rank) / node_count);
+                 : std::max(min_count_, (total_count_ + share_count - 1 - rank) / share_count);
   }
   bool has_free_session() const { return busy_count_ < count_; }
   void take_session() { ++busy_count_; }
   void return_session() { --busy_count_; }
 
  private:
-  NodeId node_;
+  SourceContext context_;
   std::uint32_t total_count_;
   std::uint32_t min_count_;
   std::uint32_t count_ = 0;
@@ -38,7 +41,7 @@ class OpenLoop final : public Source {
            std::uint32_t session_count, StepGenerator generate)
       : context_(context),
         get_transaction_rate_(get_transaction_rate),
-        sessions_(context.node, session_count, 1),
+        sessions_(context, session_count, 1),
         generate_(std::move(generate)) {}
 
   MonotonicTime get_next_start() const override {
@@ -59,7 +62,7 @@ class OpenLoop final : public Source {
 
   void update_cluster_state(const ClusterState& state, MonotonicTime now) override {
     sessions_.divide_sessions(state.active_nodes);
-    active_node_count_ = std::popcount(state.active_nodes);
+    share_count_ = std::popcount(state.active_nodes) * context_.plan.worker_count;
     if ((state.active_nodes & get_node_bit(context_.node)) == 0) {
       next_start_ = kNever;
     } else if (next_start_ == kNever) {
@@ -75,7 +78,7 @@ class OpenLoop final : public Source {
     const Plan& plan = context_.plan;
     const Duration offset = previous - context_.origin;
     const double mean_interval_seconds =
-        active_node_count_ / get_transaction_rate_(plan.get_offered_rate(offset));
+        share_count_ / get_transaction_rate_(plan.get_offered_rate(offset));
     next_start_ = previous + make_duration(mean_interval_seconds * time_random_.draw_exponential());
     // The intervals are memoryless, so one that crosses a rate change is drawn again from there.
     if (const std::size_t index = plan.get_phase_index(offset);
@@ -90,7 +93,7 @@ class OpenLoop final : public Source {
   StepGenerator generate_;
   Random step_random_ = context_.make_random(open_loop_steps);
   Random time_random_ = context_.make_random(arrival_times);
-  int active_node_count_ = 0;
+  std::uint32_t share_count_ = 0;
   MonotonicTime next_start_ = kNever;
   bool has_started_ = false;
 };
@@ -98,9 +101,7 @@ class OpenLoop final : public Source {
 class ClosedLoop final : public Source {
  public:
   ClosedLoop(const SourceContext& context, std::uint32_t session_count, StepGenerator generate)
-      : context_(context),
-        sessions_(context.node, session_count, 0),
-        generate_(std::move(generate)) {}
+      : context_(context), sessions_(context, session_count, 0), generate_(std::move(generate)) {}
 
   MonotonicTime get_next_start() const override {
     return sessions_.has_free_session() && !has_ended_ ? context_.start_time : kNever;

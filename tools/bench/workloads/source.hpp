@@ -37,6 +37,21 @@ class Source {
 
 using SourceList = std::vector<std::unique_ptr<Source>>;
 
+inline MonotonicTime get_next_start(const SourceList& sources) {
+  MonotonicTime start = kNever;
+  for (const std::unique_ptr<Source>& source : sources) {
+    start = std::min(start, source->get_next_start());
+  }
+  return start;
+}
+
+inline void update_sources(const SourceList& sources, const ClusterState& state,
+                           MonotonicTime now) {
+  for (const std::unique_ptr<Source>& source : sources) {
+    source->update_cluster_state(state, now);
+  }
+}
+
 // The times from `start` to just before `end`.
 struct Window {
   MonotonicTime start = kNever;
@@ -62,12 +77,16 @@ struct SourceContext {
   // From the first fault of the run to the first fault of this node, which is a survivor until
   // then.
   Window survival;
+  // The node's plan.worker_count threads divide its loops and traces. The first runs the rest.
+  std::uint32_t worker_index = 0;
 
   Random make_random(std::uint64_t stream) const {
-    return {plan.options.seed, node, run_index, stream};
+    return {plan.options.seed, node + kMaxNodeCount * worker_index, run_index, stream};
   }
   // Returns a number from which counting up in steps of kMaxNodeCount repeats no other run's.
-  std::uint64_t get_first_unique_number() const { return (std::uint64_t{run_index} << 44) + node; }
+  std::uint64_t get_first_unique_number() const {
+    return (std::uint64_t{run_index} << 44) + (std::uint64_t{worker_index} << 40) + node;
+  }
 };
 
 // Returns the node of `nodes`, which is not empty, at `index` modulo their number.

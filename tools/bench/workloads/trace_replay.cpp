@@ -35,6 +35,10 @@ class TraceSource final : public Source {
       ready_offsets_.pop_front();
       return true;
     }
+    if (reader_.get_header().session_key % context_.plan.worker_count != context_.worker_index) {
+      reader_.skip_record();
+      return false;
+    }
     const auto [session, is_free] = busy_sessions_.try_emplace(reader_.get_header().session_key);
     if (is_free) {
       reader_.read_script(reader_.get_offset(), context_.origin, script);

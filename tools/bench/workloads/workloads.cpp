@@ -103,6 +103,11 @@ SourceList make_load_sources(const SourceContext& context) {
   sources.push_back(make_main_source(context));
   if (plan.options.workload == WorkloadKind::hot_table) {
     sources.push_back(make_holder_source(context));
+  }
+  if (context.worker_index != 0) {
+    return sources;
+  }
+  if (plan.options.workload == WorkloadKind::hot_table) {
     sources.push_back(make_group_source(context, make_hot_table_schedule(plan)));
   }
   if (plan.options.workload == WorkloadKind::deadlocks) {

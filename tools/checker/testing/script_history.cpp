@@ -90,6 +90,8 @@ class ScriptWriter {
       get_writer(node).record_drained(time);
     } else if (verb == "fence") {
       get_writer(node).record_fence(time, {read_field<NodeId>(line), 1});
+    } else if (verb == "blocking") {
+      get_writer(node, true);
     } else if (verb == "crash") {
       writers_.erase(node);
     } else if (verb == "close" || verb == "finish") {
@@ -107,9 +109,11 @@ class ScriptWriter {
   }
 
  private:
-  HistoryWriter& get_writer(NodeId node) {
+  HistoryWriter& get_writer(NodeId node, bool has_blocking_calls = false) {
     if (!writers_.contains(node)) {
-      writers_.emplace(node, *HistoryWriter::create(directory_, {node, 1}, {.ring_size = 65536}));
+      writers_.emplace(node, *HistoryWriter::create(
+                                 directory_, {node, 1},
+                                 {.ring_size = 65536, .has_blocking_calls = has_blocking_calls}));
     }
     return writers_.at(node);
   }

@@ -7,6 +7,7 @@
 //   convert LOCK MODE, queued LOCK, granted LOCK MODE, failed LOCK STATUS, release LOCK
 //   drained, fence NODE, close, finish     finish is Ending::outcomes_received
 //   crash                                  the file is not closed
+//   blocking                               first for NODE: its file has blocking calls
 //   kill, pause, isolate, stop_disk...     a fault of NODE
 // Other files are closed 1 ms after the script's last time.
 #pragma once

@@ -3,43 +3,31 @@
 #include <deque>
 #include <queue>
 
-#include "bench/backends/backend.hpp"
 #include "bench/meter.hpp"
-#include "history/history_writer.hpp"
+#include "bench/sessions/session_runner.hpp"
 
 namespace interlock::bench {
 
-// Runs all of a node's sessions as state machines on one thread, measures them, and records their
-// history. The caller alternates poll_events() and run_sessions(). Not thread-safe.
+// Runs sessions as state machines on one thread, measures them, and records their
+// history.
 //
 // A step costs O(1), or O(log sessions) for a think step, and allocates nothing once the buffers
 // have grown. Memory is proportional to the peak number of running transactions.
-class Executor {
+class Executor final : public SessionRunner {
  public:
   // `history` may be null. The references must outlive the executor.
   Executor(const SourceContext& context, SourceList sources, Backend& backend, Results& results,
            history::HistoryWriter* history);
 
-  void update_cluster_state(const ClusterState& state);
+  void update_cluster_state(const ClusterState& state) override;
+  std::span<const Event> poll_events(Duration max_timeout) override;
+  // Submits all its operations as one batch.
+  void run_sessions() override;
+  void abandon_transactions() override;
 
-  // Waits until an event arrives, a step or start is due, or `max_timeout` has passed. Returns the
-  // events, which stay valid until the next call.
-  std::span<const Event> poll_events(Duration max_timeout);
-  // Handles those events, and a bounded number of due think steps and starts, as one batch.
-  void run_sessions();
-  // Aborts the running transactions, and counts them and the overdue ones as unfinished.
-  void abandon_transactions();
-
-  // The latest reading of the clock.
-  MonotonicTime get_time() const { return now_; }
-  // The latest end of a request, or of a think step, which may be in the future.
-  MonotonicTime get_progress_time() const { return progress_time_; }
-  bool has_running_transaction() const { return free_sessions_.size() < sessions_.size(); }
-  bool is_drained() const { return !has_running_transaction() && get_next_start() == kNever; }
-  bool is_fenced() const { return is_fenced_; }
-  std::uint64_t get_request_count() const { return meter_.get_request_count(); }
-  // A lower bound on the resident bytes of the sessions.
-  std::uint64_t get_memory_size() const { return memory_size_; }
+  MonotonicTime get_time() const override { return now_; }
+  bool is_fenced() const override { return is_fenced_; }
+  RunnerStatus get_status() const override;
 
  private:
   struct Session {
@@ -62,7 +50,6 @@ class Executor {
     bool operator<(const Timer& other) const { return deadline > other.deadline; }
   };
 
-  MonotonicTime get_next_start() const;
   void handle_events();
   void expire_timers();
   void start_transactions();

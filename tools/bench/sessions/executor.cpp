@@ -1,4 +1,4 @@
-#include "bench/executor.hpp"
+#include "bench/sessions/executor.hpp"
 
 #include "bench/clock.hpp"
 
@@ -28,22 +28,21 @@ Executor::Executor(const SourceContext& context, SourceList sources, Backend& ba
 
 void Executor::update_cluster_state(const ClusterState& state) {
   meter_.update_cluster_state(state);
-  for (const std::unique_ptr<Source>& source : sources_) {
-    source->update_cluster_state(state, now_);
-  }
+  update_sources(sources_, state, now_);
 }
 
-MonotonicTime Executor::get_next_start() const {
-  MonotonicTime start = kNever;
-  for (const std::unique_ptr<Source>& source : sources_) {
-    start = std::min(start, source->get_next_start());
-  }
-  return start;
+RunnerStatus Executor::get_status() const {
+  const bool is_idle = free_sessions_.size() == sessions_.size();
+  return {.progress_time = progress_time_,
+          .request_count = meter_.get_request_count(),
+          .memory_size = memory_size_,
+          .has_running_transaction = !is_idle,
+          .is_drained = is_idle && get_next_start(sources_) == kNever};
 }
 
 std::span<const Event> Executor::poll_events(Duration max_timeout) {
   const MonotonicTime poll_start_time = read_clock();
-  const MonotonicTime deadline = std::min({poll_start_time + max_timeout, get_next_start(),
+  const MonotonicTime deadline = std::min({poll_start_time + max_timeout, get_next_start(sources_),
                                            timers_.empty() ? kNever : timers_.top().deadline});
   const Duration timeout = std::max(deadline - poll_start_time, Duration());
   events_ = std::span(event_buffer_).first(backend_.poll_events(event_buffer_, timeout));
@@ -180,17 +179,14 @@ void Executor::run_steps(Session& session) {
   session.step_start_time = now_;
   for (; session.step_index < session.script.steps.size(); ++session.step_index) {
     const Step& step = session.script.steps[session.step_index];
-    if (step.kind == StepKind::think) {
-      return start_think(session, now_ + Duration(step.argument));
-    }
-    if (step.kind == StepKind::think_until) {
-      return start_think(session, std::max(now_, MonotonicTime(Duration(step.argument))));
+    if (step.is_think()) {
+      return start_think(session, step.get_think_end(now_));
     }
     if (step.kind == StepKind::prefetch) {
       backend_.prefetch_lock(session.script.get_name(step), step.mode);
       continue;
     }
-    const bool is_new_lock = step.kind <= StepKind::try_lock;
+    const bool is_new_lock = step.is_new_lock();
     if (!is_new_lock && session.locks[step.lock_step_index] == LockId::none) {
       continue;  // Its try-lock was refused.
     }
@@ -321,14 +317,7 @@ void Executor::abandon_transactions() {
       end_transaction(session, StatusCode::timeout);
     }
   }
-  for (const std::unique_ptr<Source>& source : sources_) {
-    while (source->get_next_start() <= now_) {
-      if (Session* session = fill_session(*source)) {
-        end_transaction(*session, StatusCode::timeout);
-      }
-    }
-  }
-  sources_.clear();
+  meter_.abandon_overdue_transactions(sources_, now_);
 }
 
 }  // namespace interlock::bench
