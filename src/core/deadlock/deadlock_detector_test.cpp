@@ -407,7 +407,7 @@ TEST_F(DeadlockDetectorTest, IgnoresUnexpectedReports) {
     deliver_message(0, 3, HoldReport{make_round_id(number), true});
     deliver_message(
         0, 1,
-        ConfirmationReport{make_round_id(number), std::vector(9, LockTextSize{9, 9}), "name"});
+        ConfirmationReport{make_round_id(number), std::vector(9, LockConfirmation{9, 9}), "name"});
     deliver_message(0, 2, CancelReport{make_round_id(number), {{make_lock_id(kSecondWait)}}});
   }
   expect_final_victims({kSecondWait});

@@ -20,6 +20,7 @@ struct DeadlockParticipant {
   std::string name;
   std::optional<Mode> held_mode;
   Mode requested_mode = Mode::NL;
+  std::uint32_t process_id = 0;
   UnknownFields unknown_fields;
 };
 

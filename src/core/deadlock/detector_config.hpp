@@ -4,6 +4,7 @@
 
 #include "base/job_executor.hpp"
 #include "base/time.hpp"
+#include "protocol/session_description.hpp"
 
 namespace interlock::deadlock {
 
@@ -15,6 +16,7 @@ struct DetectorConfig {
   // A round with more locks than this passes its analysis to `job_executor`.
   std::uint32_t max_inline_lock_count = 0;
   JobExecutor job_executor = run_job_inline;
+  OwnerDescriber describe_owner = describe_unknown_owner;
 };
 
 }  // namespace interlock::deadlock

@@ -134,17 +134,18 @@ struct ConfirmationQuery {
   std::vector<LockCheck> checks;
 };
 
-struct LockTextSize {
+struct LockConfirmation {
   std::uint16_t name_size = 0;  // 0 if the lock has changed.
   std::uint16_t label_size = 0;
+  std::uint32_t process_id = 0;
 };
 
 // A member answers the queries of one round in their order.
 struct ConfirmationReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 7;
   RoundId round;
-  std::vector<LockTextSize> sizes;  // One per check.
-  std::string text;                 // The name and the label of each unchanged lock.
+  std::vector<LockConfirmation> entries;  // One per check.
+  std::string text;                       // The name and the label of each unchanged lock.
 };
 
 struct CancelCommand {

@@ -96,9 +96,10 @@ PageVector<RoundAnalysis::LockText> RoundAnalysis::read_confirmations() const {
         text.remove_prefix(taken.size());
         return taken;
       };
-      for (const LockTextSize size : report.sizes) {
+      for (const LockConfirmation entry : report.entries) {
         if (lock_index != locks_on_cycles_[node].end()) {
-          texts[*lock_index++] = {take_text(size.name_size), take_text(size.label_size)};
+          texts[*lock_index++] = {take_text(entry.name_size), take_text(entry.label_size),
+                                  entry.process_id};
         }
       }
     }
@@ -130,9 +131,10 @@ VictimCycle RoundAnalysis::describe_cycle(const Cycle& cycle,
   for (const Vertex vertex : cycle) {
     if (graph.is_request(vertex)) {
       const ReportedLock& lock = graph.get_lock(vertex);
-      description.participants.push_back(
-          {lock.node, graph.get_transaction(vertex).id, std::string(texts[vertex].label),
-           std::string(texts[vertex].name), lock.held_mode, lock.requested_mode});
+      description.participants.push_back({lock.node, graph.get_transaction(vertex).id,
+                                          std::string(texts[vertex].label),
+                                          std::string(texts[vertex].name), lock.held_mode,
+                                          lock.requested_mode, texts[vertex].process_id});
     }
   }
   return description;

@@ -64,6 +64,7 @@ class RoundAnalysis {
   struct LockText {
     std::string_view name;  // Empty unless the lock is confirmed.
     std::string_view label;
+    std::uint32_t process_id = 0;
   };
 
   struct GraphState {

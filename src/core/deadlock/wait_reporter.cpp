@@ -25,12 +25,15 @@ void validate_chunk_size(MessageType type, std::size_t lock_count) {
 
 template <typename Record>
 void append_text(const std::optional<Record>& record, const LockCheck& check,
-                 ConfirmationReport& report) {
-  LockTextSize& size = report.sizes.emplace_back();
+                 const OwnerDescriber& describe_owner, ConfirmationReport& report) {
+  LockConfirmation& entry = report.entries.emplace_back();
   if (record && record->lock.version == check.lock.version) {
-    size.name_size = record->name.size();
-    size.label_size = record->transaction.label.size();
-    report.text.append(record->name).append(record->transaction.label);
+    const SessionDescription owner = describe_owner(check.lock.lock);
+    const std::string_view label = owner.select_label(record->transaction.label);
+    entry.name_size = record->name.size();
+    entry.label_size = label.size();
+    entry.process_id = owner.process_id;
+    report.text.append(record->name).append(label);
   }
 }
 
@@ -221,9 +224,11 @@ Task WaitReporter::confirm_locks(SliceRunner& runner, ConfirmationQuery query) {
   ConfirmationReport report{query.round};
   for (const LockCheck& check : query.checks) {
     if (check.must_be_queued) {
-      append_text(context_.source.find_wait(check.lock.lock), check, report);
+      append_text(context_.source.find_wait(check.lock.lock), check, context_.describe_owner,
+                  report);
     } else {
-      append_text(context_.source.find_hold(check.lock.lock), check, report);
+      append_text(context_.source.find_hold(check.lock.lock), check, context_.describe_owner,
+                  report);
     }
     co_await runner.count_steps(kRecordStepCount);
   }

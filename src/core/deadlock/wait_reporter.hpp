@@ -13,6 +13,7 @@
 #include "deadlock/resolver_election.hpp"
 #include "deadlock/sliced_task.hpp"
 #include "protocol/outbox.hpp"
+#include "protocol/session_description.hpp"
 
 namespace interlock::deadlock {
 
@@ -22,6 +23,7 @@ inline constexpr Duration kWaitThreshold = std::chrono::milliseconds(5);
 struct ReporterContext {
   Outbox& outbox;
   WaitSource& source;
+  const OwnerDescriber& describe_owner;
   ResolverElection& election;
   ConfirmationLog& confirmations;
   Duration wall_clock_offset{};

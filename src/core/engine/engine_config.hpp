@@ -6,6 +6,7 @@
 #include "membership/membership_config.hpp"
 #include "protocol/lock_policy.hpp"
 #include "protocol/requester_limits.hpp"
+#include "protocol/session_description.hpp"
 
 namespace interlock {
 
@@ -18,6 +19,7 @@ struct EngineConfig {
   // The sequences of this incarnation's transaction IDs are above it.
   std::uint64_t first_transaction_sequence = 0;
   JobExecutor job_executor = run_job_inline;
+  OwnerDescriber describe_owner = describe_unknown_owner;
 };
 
 }  // namespace interlock
