@@ -31,3 +31,8 @@ The median transaction takes one lock, and now waits behind the bursts of the sc
 
 The cost is messages: a reservation that is held for over 1 ms needs a confirmation, and up to 32 are unused at the end of a scan.
 Names whose number is not at the end, or is little-endian, are not predicted; `prefetch_lock` serves those.
+
+## Removal
+
+The predictor was deleted; commit abe284a has it. It parsed names that the contract calls opaque, was built for one synthetic
+trace, and by default cost every matching workload 50% more messages. A database knows its next pages, and calls `prefetch_lock`.
