@@ -188,15 +188,24 @@ void BulkSelector::decide_candidate(Group& group, Candidate& candidate) {
     return candidate.reached.contains(other.mode_terminal) ||
            candidate.reached.contains(other.position_terminal);
   };
-  extend_through_decided_groups(candidate.reached);
-  for (std::size_t index = group.begin_index; index < group.end_index; ++index) {
-    if (!candidates_[index].is_visited && is_reached(candidates_[index])) {
-      decide_candidate(group, candidates_[index]);
-    }
-  }
   const auto is_on_cycle = [&] {
     return is_reached(candidate) || candidate.reached.intersects(group.terminals);
   };
+  const auto decide_reached_candidates = [&] {
+    for (std::size_t index = group.begin_index; index < group.end_index; ++index) {
+      if (!candidates_[index].is_visited && is_reached(candidates_[index])) {
+        decide_candidate(group, candidates_[index]);
+      }
+    }
+  };
+  // In a dense component, most victims have a cycle that avoids the other groups of the batch.
+  if (!is_on_cycle()) {
+    decide_reached_candidates();
+  }
+  if (!is_on_cycle()) {
+    extend_through_decided_groups(candidate.reached);
+    decide_reached_candidates();
+  }
   const bool is_direct = !group.transaction->has_position_survivor && is_on_cycle();
   for (const Candidate* survivor : position_survivors_) {
     if (candidate.reached.contains(survivor->position_terminal)) {

@@ -14,7 +14,9 @@ namespace {
 // The most requests of one cycle that remove_preferred_request() examines.
 constexpr std::size_t kMaxOverlapTestCount = 16;
 // The vertices that trace_some_cycles() may visit, after the first cycle.
-constexpr std::uint64_t kMaxTraceStepCount = 1'000'000;
+constexpr std::uint64_t kMaxTraceStepCount = 200'000;
+// A lower bound for one pass of remove_candidates().
+constexpr std::uint64_t kStepsPerPassAndVertex = 6;
 
 bool is_cheaper(const TransactionEntry& left, const TransactionEntry& right) {
   // The last two elements are exchanged between the tuples, so the higher value is cheaper.
@@ -61,6 +63,10 @@ Selection VictimSelector::select_victims(std::vector<VertexList> components) {
 // Each pass costs several searches of a part. The step limit applies from the first pass that does
 // not find a common request.
 bool VictimSelector::remove_candidates(const VertexList& component) {
+  if (kStepsPerPassAndVertex * component.size() > limits_.step_count &&
+      has_disjoint_cycles(component) && list_later_converters(component).empty()) {
+    return false;
+  }
   std::vector<VertexList> parts(1, component);
   while (!parts.empty() && has_steps_left()) {
     const VertexList part = std::move(parts.back());
@@ -75,8 +81,7 @@ bool VictimSelector::remove_candidates(const VertexList& component) {
       add_candidate(converter);
     }
     if (converters.empty()) {
-      // The rest of this pass and the next one visit each vertex at least 4 times.
-      if (search_.get_step_count() + 4 * part.size() > last_step_) {
+      if (search_.get_step_count() + kStepsPerPassAndVertex * part.size() > last_step_) {
         return false;
       }
       remove_preferred_request(part, cycle);
@@ -86,6 +91,20 @@ bool VictimSelector::remove_candidates(const VertexList& component) {
     }
   }
   return parts.empty();
+}
+
+// A quick proof that no request is on all cycles. It can miss.
+bool VictimSelector::has_disjoint_cycles(const VertexList& component) {
+  VertexList requests = search_.find_first_cycle(component);
+  std::erase_if(requests, [this](Vertex vertex) { return !graph_.is_request(vertex); });
+  for (const Vertex request : requests) {
+    search_.set_removed(request, true);
+  }
+  const bool has_other_cycle = !search_.find_first_cycle(component).empty();
+  for (const Vertex request : requests) {
+    search_.set_removed(request, false);
+  }
+  return has_other_cycle;
 }
 
 // Returns the requests of `cycle` that have its lowest victim cost, the preferred victim first.

@@ -48,6 +48,7 @@ class VictimSelector {
   // These two return false if the component is left to BulkSelector.
   bool remove_candidates(const VertexList& component);
   bool restore_redundant_candidates(const VertexList& component);
+  bool has_disjoint_cycles(const VertexList& component);
   VertexList rank_cheapest_requests(const Cycle& cycle) const;
   bool remove_common_request(const VertexList& component, VertexList requests);
   std::vector<Candidate> list_later_converters(const VertexList& component) const;
