@@ -6,7 +6,7 @@ interlock_add_component(membership
   LIBRARIES interlock_base interlock_protocol)
 
 interlock_add_test(membership SHARDS 6
-  SOURCES connected_group_test.cpp failure_detection_test.cpp join_leave_test.cpp
+  SOURCES connected_group_test.cpp demotion_test.cpp failure_detection_test.cpp join_leave_test.cpp
           lease_lapse_test.cpp membership_record_test.cpp random_fault_test.cpp
-          testing/test_cluster.cpp
+          testing/test_cluster.cpp version_test.cpp
   LIBRARIES interlock_membership)

@@ -15,11 +15,12 @@ constexpr std::size_t kMembersPerDemotion = 4;
 // The epochs above this one are left for joins and departures.
 constexpr std::uint32_t kLastDemotionEpoch = kMaxEpoch - kMaxEpoch / 16;
 
-bool permits_demotion(const MembershipRecord& record) {
+bool permits_demotion(const MembershipRecord& record, DemotionCause cause) {
   const std::size_t demoted_count =
       std::popcount(record.get_demoted_nodes(DemotionCause::unresponsive) |
                     record.get_demoted_nodes(DemotionCause::slow));
-  return demoted_count < std::max<std::size_t>(1, record.members.size() / kMembersPerDemotion) &&
+  const std::size_t minimum_limit = cause == DemotionCause::unresponsive ? 2 : 1;
+  return demoted_count < std::max(minimum_limit, record.members.size() / kMembersPerDemotion) &&
          record.epoch < kLastDemotionEpoch;
 }
 
@@ -62,13 +63,15 @@ void DemotionPolicy::update_reports(MonotonicTime now) {
 }
 
 std::optional<Demotion> DemotionPolicy::decide_demotion(const MembershipRecord& record) const {
-  if (view_.is_demoted(config_.node) || !permits_demotion(record) || is_takeover_pending(record)) {
+  if (view_.is_demoted(config_.node) || is_takeover_pending(record)) {
     return std::nullopt;
   }
-  const std::optional<Demotion> demotion =
+  std::optional<Demotion> demotion =
       find_demotion(responses_.get_overdue_nodes(), kLate, DemotionCause::unresponsive);
-  return demotion ? demotion
-                  : find_demotion(responses_.get_slow_nodes(), kSlow, DemotionCause::slow);
+  if (!demotion) {
+    demotion = find_demotion(responses_.get_currently_slow_nodes(), kSlow, DemotionCause::slow);
+  }
+  return demotion && permits_demotion(record, demotion->evidence.cause) ? demotion : std::nullopt;
 }
 
 NodeMask DemotionPolicy::decide_promotions(MonotonicTime now,
@@ -84,7 +87,7 @@ NodeMask DemotionPolicy::decide_promotions(MonotonicTime now,
 
 // Shards that move while a node cannot report its locks stay frozen until it does, or is recovered.
 bool DemotionPolicy::is_takeover_pending(const MembershipRecord& record) const {
-  return record.needs_recovery() || (responses_.get_overdue_nodes() & view_.demoted_nodes) != 0;
+  return record.needs_recovery() || (responses_.get_silent_nodes() & view_.demoted_nodes) != 0;
 }
 
 NodeMask DemotionPolicy::get_reporters(NodeId node, ReportField field) const {

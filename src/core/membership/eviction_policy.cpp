@@ -46,10 +46,7 @@ class EvictionDecider {
  private:
   template <typename Predicate>
   NodeMask select_peers(Predicate&& predicate) const {
-    NodeMask selected = 0;
-    visit_nodes(nodes_ & ~own_bit_,
-                [&](NodeId node) { selected |= predicate(node) ? get_node_bit(node) : 0; });
-    return selected;
+    return select_nodes(nodes_ & ~own_bit_, predicate);
   }
 
   void add_report(NodeId reporter, const HeartbeatSlot& slot) {

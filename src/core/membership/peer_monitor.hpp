@@ -9,6 +9,15 @@
 
 namespace interlock {
 
+// Returns those of `nodes` for which predicate(node) is true.
+template <typename Predicate>
+NodeMask select_nodes(NodeMask nodes, Predicate&& predicate) {
+  NodeMask selected_nodes = 0;
+  visit_nodes(nodes,
+              [&](NodeId node) { selected_nodes |= predicate(node) ? get_node_bit(node) : 0; });
+  return selected_nodes;
+}
+
 class PeerMonitor {
  public:
   // Forgets the previous incarnation of `node`. Its silence starts at `now`.
@@ -41,11 +50,8 @@ class PeerMonitor {
   Duration get_silence(MonotonicTime now, NodeId node) const { return now - activity_times_[node]; }
 
   NodeMask get_silent_nodes(MonotonicTime now, NodeMask candidates, Duration duration) const {
-    NodeMask nodes = 0;
-    visit_nodes(candidates, [&](NodeId node) {
-      nodes |= get_silence(now, node) >= duration ? get_node_bit(node) : 0;
-    });
-    return nodes;
+    return select_nodes(candidates,
+                        [&](NodeId node) { return get_silence(now, node) >= duration; });
   }
 
   NodeMask get_contacted_nodes() const { return contacted_nodes_; }

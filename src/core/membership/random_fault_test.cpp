@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "membership/event_text.hpp"
 #include "membership/record_changes.hpp"
 #include "membership/testing/test_cluster.hpp"
 
@@ -46,13 +47,17 @@ void inject_fault(TestCluster& cluster, std::size_t node_count) {
       [&] { cluster.options.max_network_delay = 1ms + cluster.draw_duration(100ms); },
       [&] { cluster.options.disk_failure_probability = cluster.draw_below(2) == 0 ? 0.3 : 0; },
       [&] { cluster.change_record([&](auto& record) { evict_node(record, node, {}); }); },
+      [&] { cluster.change_record([&](auto& record) { drain_node(record, node, {}); }); },
+      [&] { cluster.change_record([&](auto& record) { undrain_node(record, node, {}); }); },
+      [&] { cluster.disk_delays[node] = cluster.draw_duration(300ms); },
   };
   faults[cluster.draw_below(faults.size())]();
 }
 
 void run_seed(std::uint64_t seed) {
   TestCluster cluster(seed);
-  const TestCluster::Options healthy_options{.rejoins_after_fence = true};
+  const TestCluster::Options healthy_options{.rejoins_after_fence = true,
+                                             .demotes_automatically = seed % 4 != 0};
   cluster.options = healthy_options;
   const std::size_t node_count = 1 + cluster.draw_below(8);
   const NodeMask nodes = get_first_nodes(node_count);
@@ -65,16 +70,28 @@ void run_seed(std::uint64_t seed) {
 
   cluster.options = healthy_options;
   cluster.nodes_without_disk = 0;
+  cluster.disk_delays = {};
   cluster.set_links(nodes, nodes, LinkState::open);
   cluster.set_paused(nodes, false);
   cluster.run_for(2s);
   restart_stopped_nodes(cluster, nodes);
   EXPECT_LE(cluster.run_until_members(nodes), 18s);
+  const auto is_promoted = [&] {
+    const MembershipRecord& record = cluster.get_process(0).agent.get_record();
+    return (record.get_serving_nodes() | record.drained_nodes) == nodes;
+  };
+  EXPECT_LE(cluster.run_until(is_promoted), 18s);
   const std::uint32_t epoch = cluster.get_record().epoch;
   cluster.run_for(2s);
   EXPECT_EQ(cluster.get_record().epoch, epoch);
   EXPECT_THAT(cluster.get_record().departures, testing::IsEmpty());
   EXPECT_THAT(cluster.violations, testing::IsEmpty());
+  if (testing::Test::HasFailure()) {
+    for (const MembershipEvent& event : cluster.get_record().events) {
+      ADD_FAILURE() << event.time.time_since_epoch() / 1ms
+                    << " ms: " << describe_membership_event(event);
+    }
+  }
 }
 
 constexpr std::uint64_t kSeedStride = 6;

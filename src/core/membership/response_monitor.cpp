@@ -19,25 +19,33 @@ constexpr Duration kPingInterval = 50ms;
 // kMinThreshold exceeds the scheduling delays of an unloaded host. See journal/demotion-policy.md.
 constexpr Duration kMinThreshold = 25ms;
 constexpr int kThresholdFactor = 2;
-constexpr int kLatePercent = 60;
 constexpr Duration kPeakHalfLife = 20s;
+// Parts of the threshold. A delay that most peers share is recognized before any of them is late.
+constexpr int kDelayedPercent = 40;
+constexpr int kLatePercent = 60;
 
 // A member that begins to serve takes over resources in a burst, which delays its answers.
 constexpr Duration kRebuildDuration = 500ms;
 constexpr Duration kMinRebuildThreshold = 3 * kMinThreshold;
 
-// Both limits of Link::overdue_sum are multiples of the threshold.
-constexpr int kSlowOverdueSum = 3;
-constexpr int kMaxOverdueSum = 8;
+constexpr double kSlowOverdueScore = 3;
+constexpr double kMaxOverdueScore = 8;
 constexpr Duration kOverdueHalfLife = 5s;
 
-// A mean is slow if it is kSlowMeanFactor times that of every other peer, and kMinSlowMean.
+// A mean is slow if it is kSlowMeanFactor times that of every other peer, and kMinSlowMean, for
+// kSlowMeanDuration. The means of idle links need that long to follow a change of the network.
 constexpr int kMeanSampleCount = 16;
+constexpr double kMaxSampleWeight = 0.25;
 constexpr int kSlowMeanFactor = 4;
 constexpr Duration kMinSlowMean = 5ms;
+constexpr Duration kSlowMeanDuration = 1500ms;
+
+double divide_durations(Duration dividend, Duration divisor) {
+  return std::chrono::duration<double>(dividend) / divisor;
+}
 
 double compute_decay_factor(Duration elapsed, Duration half_life) {
-  return std::exp2(-std::chrono::duration<double>(elapsed) / half_life);
+  return std::exp2(-divide_durations(elapsed, half_life));
 }
 
 }  // namespace
@@ -60,14 +68,19 @@ void ResponseMonitor::install_view(MonotonicTime now, const View& previous_view)
       pinged_nodes_ &= ~bit;
       addressed_nodes_ &= ~bit;
     } else if (view_.role_epochs[node] != previous_view.role_epochs[node]) {
-      link = {
-          .ping_time = link.ping_time, .ping_age = link.ping_age, .has_sample = link.has_sample};
+      link.ping.is_sampled = false;
+      link.peak = {};
+      link.overdue_score = 0;
+    }
+    // The means of the serving peers are comparable only if they cover the same time.
+    if (view_.epoch != previous_view.epoch && !view_.is_demoted(node)) {
+      link.mean = {};
     }
     if ((view_.get_serving_nodes() & ~previous_view.get_serving_nodes() & bit) != 0) {
       link.rebuild_end_time = now + kRebuildDuration;
     }
   });
-  classify_peers();
+  classify_peers(now);
 }
 
 NodeMask ResponseMonitor::send_pings(MonotonicTime now, NodeMask nodes) {
@@ -77,11 +90,7 @@ NodeMask ResponseMonitor::send_pings(MonotonicTime now, NodeMask nodes) {
   age_pings(now);
   nodes &= get_peer_nodes() & peers_.get_contacted_nodes() & ~pinged_nodes_;
   visit_nodes(nodes, [&](NodeId node) {
-    Link& link = links_[node];
-    link.ping_time = now;
-    link.ping_age = {};
-    link.is_ping_sampled = true;
-    link.is_delay_shared = false;
+    links_[node].ping = {.send_time = now, .threshold = get_threshold(node), .is_sampled = true};
   });
   outbox_.broadcast(nodes, PingMessage{});
   pinged_nodes_ |= nodes;
@@ -95,18 +104,37 @@ void ResponseMonitor::receive_pong(MonotonicTime now, NodeId node) {
   }
   age_pings(now);
   pinged_nodes_ &= ~get_node_bit(node);
-  if (Link& link = links_[node]; link.is_ping_sampled) {
-    // The limit keeps one long stall from raising the others' threshold by more than its factor.
-    const Duration threshold = get_threshold(node);
-    const Duration sample = std::min(link.ping_age, threshold);
-    if (link.ping_age >= threshold && link.has_sample && !link.is_delay_shared) {
-      link.overdue_sum = std::min(link.overdue_sum + link.ping_age, kMaxOverdueSum * threshold);
-    }
-    link.peak = std::max(link.peak, sample);
-    link.mean += (sample - link.mean) / kMeanSampleCount;
-    link.has_sample = true;
+  if (links_[node].ping.is_sampled) {
+    record_sample(node);
   }
-  classify_peers();
+  classify_peers(now);
+}
+
+void ResponseMonitor::record_sample(NodeId node) {
+  Link& link = links_[node];
+  const Duration threshold = get_threshold(node);
+  const bool is_overdue = link.has_sample && link.ping.own_delay >= threshold;
+  if (is_overdue) {
+    link.overdue_score = std::min(
+        link.overdue_score + divide_durations(link.ping.own_delay, threshold), kMaxOverdueScore);
+  }
+  // The limit keeps one long stall from raising a threshold by more than kThresholdFactor.
+  const Duration sample = std::min(link.ping.age, link.ping.threshold);
+  // With no other peer, its own peak sets its threshold, and its stalls must not become normal.
+  if (!view_.is_demoted(node) || !is_overdue || link.was_overdue) {
+    link.peak = std::max(link.peak, sample);
+  }
+  link.mean.sample_count = std::min(link.mean.sample_count + 1, kMeanSampleCount);
+  // An idle link has fewer samples, and its mean must follow a change as fast.
+  const Duration interval =
+      link.ping.send_time - std::exchange(link.mean.sample_time, link.ping.send_time);
+  const double weight = std::max(
+      1.0 / link.mean.sample_count,
+      std::min(kMaxSampleWeight, divide_durations(interval, kMeanSampleCount * kPingInterval)));
+  link.mean.value += std::chrono::duration_cast<Duration>((sample - link.mean.value) * weight);
+  link.has_sample = true;
+  link.was_overdue = is_overdue;
+  link.was_slow = sample >= std::max(link.mean.value, kMinSlowMean);
 }
 
 void ResponseMonitor::check_peers(MonotonicTime now) {
@@ -118,10 +146,14 @@ void ResponseMonitor::check_peers(MonotonicTime now) {
                      peers_.get_contacted_nodes();
   NodeMask due_nodes = peers_.get_silent_nodes(now, addressed_nodes_, kPingSilence);
   visit_nodes(addressed_nodes_, [&](NodeId node) {
-    due_nodes |= now - links_[node].ping_time >= kPingInterval ? get_node_bit(node) : 0;
+    due_nodes |= now - links_[node].ping.send_time >= kPingInterval ? get_node_bit(node) : 0;
   });
   send_pings(now, due_nodes);
-  classify_peers();
+  classify_peers(now);
+}
+
+NodeMask ResponseMonitor::get_currently_slow_nodes() const {
+  return select_nodes(slow_nodes_, [this](NodeId node) { return links_[node].was_slow; });
 }
 
 Duration ResponseMonitor::get_threshold(NodeId node) const {
@@ -133,14 +165,18 @@ Duration ResponseMonitor::get_threshold(NodeId node) const {
 
 Duration ResponseMonitor::get_response_time(NodeId node) const {
   const Link& link = links_[node];
-  return (pinged_nodes_ & get_node_bit(node)) != 0 ? std::max(link.mean, link.ping_age) : link.mean;
+  return (pinged_nodes_ & get_node_bit(node)) != 0 ? std::max(link.mean.value, link.ping.age)
+                                                   : link.mean.value;
 }
 
 // After a longer gap this node was not running, and the answers may be waiting in its sockets.
 void ResponseMonitor::age_pings(MonotonicTime now) {
   const Duration elapsed = std::min(now - last_aging_time_, 2 * kCheckInterval);
   last_aging_time_ = now;
-  visit_nodes(pinged_nodes_, [&](NodeId node) { links_[node].ping_age += elapsed; });
+  visit_nodes(pinged_nodes_, [&](NodeId node) {
+    links_[node].ping.age += elapsed;
+    links_[node].ping.own_delay += is_delay_shared_ ? Duration::zero() : elapsed;
+  });
 }
 
 void ResponseMonitor::update_statistics(MonotonicTime now) {
@@ -152,34 +188,45 @@ void ResponseMonitor::update_statistics(MonotonicTime now) {
   visit_nodes(get_peer_nodes(), [&](NodeId node) {
     Link& link = links_[node];
     link.peak = std::chrono::duration_cast<Duration>(link.peak * peak_factor);
-    link.overdue_sum = std::chrono::duration_cast<Duration>(link.overdue_sum * overdue_factor);
+    link.overdue_score *= overdue_factor;
     if (!view_.is_demoted(node)) {
       peaks_.add_value(node, link.peak);
-      means_.add_value(node, link.mean);
+      if (link.mean.sample_count != 0) {
+        means_.add_value(node, link.mean.value);
+      }
     }
   });
-}
-
-void ResponseMonitor::classify_peers() {
-  overdue_nodes_ = late_nodes_ = slow_nodes_ = 0;
   visit_nodes(get_peer_nodes(), [&](NodeId node) {
-    const NodeMask bit = get_node_bit(node);
-    if (const Link& link = links_[node]; link.has_sample && (pinged_nodes_ & bit) != 0) {
-      overdue_nodes_ |= link.ping_age >= get_threshold(node) ? bit : 0;
-      late_nodes_ |= link.ping_age >= get_threshold(node) * kLatePercent / 100 ? bit : 0;
-    }
-    slow_nodes_ |= is_slow(node) ? bit : 0;
+    RunningMean& mean = links_[node].mean;
+    const Duration other_mean = means_.get_highest_except(node).value_or(mean.value);
+    const bool is_slow = mean.value >= std::max(kSlowMeanFactor * other_mean, kMinSlowMean);
+    mean.slow_since = is_slow ? std::min(mean.slow_since, now) : kNever;
   });
-  if (is_delay_shared(late_nodes_, std::popcount(get_peer_nodes()))) {
-    visit_nodes(pinged_nodes_, [&](NodeId node) { links_[node].is_delay_shared = true; });
-  }
 }
 
-bool ResponseMonitor::is_slow(NodeId node) const {
-  const Link& link = links_[node];
-  const Duration other_mean = means_.get_highest_except(node).value_or(link.mean);
-  return link.overdue_sum >= kSlowOverdueSum * get_threshold(node) ||
-         link.mean >= std::max(kSlowMeanFactor * other_mean, kMinSlowMean);
+void ResponseMonitor::classify_peers(MonotonicTime now) {
+  Duration min_threshold = config_.timing.suspicion_timeout;
+  visit_nodes(pinged_nodes_,
+              [&](NodeId node) { min_threshold = std::min(min_threshold, get_threshold(node)); });
+  const NodeMask delayed_nodes = select_nodes(pinged_nodes_, [&](NodeId node) {
+    return links_[node].has_sample &&
+           links_[node].ping.age >= min_threshold * kDelayedPercent / 100;
+  });
+  is_delay_shared_ = is_delay_shared(delayed_nodes, std::popcount(get_peer_nodes()));
+  late_nodes_ = select_nodes(delayed_nodes, [&](NodeId node) {
+    return links_[node].ping.own_delay >= get_threshold(node) * kLatePercent / 100;
+  });
+  overdue_nodes_ = select_nodes(
+      late_nodes_, [&](NodeId node) { return links_[node].ping.own_delay >= get_threshold(node); });
+  silent_nodes_ = select_nodes(delayed_nodes, [&](NodeId node) {
+    return peers_.get_silence(now, node) >= now - links_[node].ping.send_time;
+  });
+  slow_nodes_ = select_nodes(get_peer_nodes(), [&](NodeId node) {
+    const Link& link = links_[node];
+    return link.overdue_score >= kSlowOverdueScore ||
+           (link.mean.sample_count == kMeanSampleCount &&
+            link.mean.slow_since <= now - kSlowMeanDuration);
+  });
 }
 
 }  // namespace interlock

@@ -31,15 +31,19 @@ class ResponseMonitor {
     const NodeMask nodes = outbox_.get_addressed_nodes() | addressed_nodes_ | pinged_nodes_;
     return nodes != 0 && config_.demotes_automatically ? last_check_time_ + kCheckInterval : kNever;
   }
-  // Pings the peers that this node may be waiting for, and updates the three sets below.
+  // Pings the peers that this node may be waiting for, and updates the sets below.
   void check_peers(MonotonicTime now);
 
   // A ping is unanswered after the threshold.
   NodeMask get_overdue_nodes() const { return overdue_nodes_; }
   // A ping is unanswered after most of the threshold.
   NodeMask get_late_nodes() const { return late_nodes_; }
+  // Late, and no other message has arrived since the ping either.
+  NodeMask get_silent_nodes() const { return silent_nodes_; }
   // Recent answers were repeatedly overdue, or much slower on average than those of the others.
   NodeMask get_slow_nodes() const { return slow_nodes_; }
+  // The slow nodes whose last answer was slow too.
+  NodeMask get_currently_slow_nodes() const;
   Duration get_threshold(NodeId node) const;
   // The mean response time, or the age of the unanswered ping if that is higher.
   Duration get_response_time(NodeId node) const;
@@ -47,16 +51,30 @@ class ResponseMonitor {
  private:
   static constexpr Duration kCheckInterval = std::chrono::microseconds(2500);
 
+  struct Ping {
+    MonotonicTime send_time;
+    Duration threshold{};     // At send_time.
+    Duration age{};           // Counts only the time in which this node ran.
+    Duration own_delay{};     // The part of `age` in which most peers were not delayed.
+    bool is_sampled = false;  // The peer has kept its role since send_time.
+  };
+
+  struct RunningMean {
+    Duration value{};
+    int sample_count = 0;
+    MonotonicTime sample_time;
+    MonotonicTime slow_since = kNever;
+  };
+
   struct Link {
-    MonotonicTime rebuild_end_time;  // Estimated, after the peer began to serve.
-    MonotonicTime ping_time;
-    Duration ping_age{};  // Counts only the time in which this node ran.
+    Ping ping;  // The last one.
     bool has_sample = false;
-    bool is_ping_sampled = false;  // The peer has kept its role since the ping.
-    bool is_delay_shared = false;  // Most peers have been late since the ping.
-    Duration peak{};               // Decays.
-    Duration overdue_sum{};        // Of the response times above the threshold. Decays.
-    Duration mean{};
+    bool was_overdue = false;  // The last sample.
+    bool was_slow = false;     // The last sample.
+    Duration peak{};           // Decays.
+    double overdue_score = 0;  // Sum of the overdue delays, in thresholds. Decays.
+    RunningMean mean;
+    MonotonicTime rebuild_end_time;  // Estimated, after the peer began to serve.
   };
 
   // The two highest values among the serving peers.
@@ -75,10 +93,10 @@ class ResponseMonitor {
   };
 
   NodeMask get_peer_nodes() const { return view_.nodes & ~get_node_bit(config_.node); }
+  void record_sample(NodeId node);
   void age_pings(MonotonicTime now);
   void update_statistics(MonotonicTime now);
-  void classify_peers();
-  bool is_slow(NodeId node) const;
+  void classify_peers(MonotonicTime now);
 
   const MembershipConfig& config_;
   const View& view_;
@@ -91,7 +109,9 @@ class ResponseMonitor {
   NodeMask pinged_nodes_ = 0;     // The last ping is unanswered.
   NodeMask overdue_nodes_ = 0;
   NodeMask late_nodes_ = 0;
+  NodeMask silent_nodes_ = 0;
   NodeMask slow_nodes_ = 0;
+  bool is_delay_shared_ = false;
   MonotonicTime last_check_time_;
   MonotonicTime last_aging_time_;
 };

@@ -3,8 +3,16 @@
 #include <fmt/core.h>
 
 #include "membership/membership_messages.hpp"
+#include "membership/testing/later_version.hpp"
 
 namespace interlock {
+namespace {
+
+struct LockMessage {
+  static constexpr MessageType kType = 1;
+};
+
+}  // namespace
 
 using namespace std::chrono_literals;
 
@@ -75,6 +83,18 @@ void TestCluster::set_links(NodeMask senders, NodeMask receivers, LinkState stat
 void TestCluster::partition_nodes(NodeMask left, NodeMask right, LinkState state) {
   set_links(left, right, state);
   set_links(right, left, state);
+}
+
+void TestCluster::send_lock_messages(NodeId node, NodeMask receivers) {
+  if (TestProcess& process = get_process(node); !process.is_paused) {
+    const NodeMask nodes = receivers & process.agent.get_view().nodes & ~get_node_bit(node);
+    deliver_input(process, [&](MonotonicTime) { process.outbox.broadcast(nodes, LockMessage{}); });
+  }
+}
+
+void TestCluster::start_load(NodeMask nodes) {
+  visit_nodes(nodes, [&](NodeId node) { send_lock_messages(node, nodes); });
+  schedule(2ms, [this, nodes] { start_load(nodes); });
 }
 
 void TestCluster::change_record(const std::function<void(MembershipRecord&)>& change) {
@@ -168,14 +188,20 @@ void TestCluster::finish_step(TestProcess& process, MonotonicTime now) {
       agent.finish_departure(now, departure.member);
     }
   }
-  for (const ControlRequest& request : std::exchange(process.requests, {})) {
+  const bool is_later_version = process.config.protocol_range.maximum > kMaxProtocolVersion;
+  for (ControlRequest& request : std::exchange(process.requests, {})) {
+    if (is_later_version) {
+      extend_control_request(request);
+    }
     send_to_disk(process, request);
   }
   visit_nodes(process.outbox.get_pending_nodes(), [&](NodeId peer) {
     Link& link = links_[{node, peer}];
-    link.packets.push_back(
-        {agent.get_self(), view.members[peer], std::string(process.outbox.take_bytes(peer))});
-    schedule(draw_duration(options.max_network_delay), [this, &link] { deliver_packet(link); });
+    const std::string_view bytes = process.outbox.take_bytes(peer);
+    link.packets.push_back({agent.get_self(), view.members[peer],
+                            is_later_version ? extend_messages(bytes) : std::string(bytes)});
+    schedule(network_delays[node] + draw_duration(options.max_network_delay),
+             [this, &link] { deliver_packet(link); });
     attempt_connection(node, peer);
   });
   schedule_timer(process, now);
@@ -262,7 +288,11 @@ void TestCluster::receive_packet(TestProcess& process, MonotonicTime now, const 
         decode<PeerHeartbeatMessage>(payload).epoch > agent.get_view().epoch) {
       violations.emplace_back("a message arrived before the view in which it was sent");
     }
-    agent.receive_message(now, packet.sender, type, payload);
+    if (is_membership_message(type)) {
+      agent.receive_message(now, packet.sender, type, payload);
+    } else {
+      agent.record_peer_activity(now, packet.sender);
+    }
     bytes.remove_prefix(size);
   }
 }
@@ -282,8 +312,9 @@ void TestCluster::attempt_connection(NodeId node, NodeId peer) {
 
 void TestCluster::check_invariants(const TestProcess& process, MonotonicTime now) {
   const View& view = process.agent.get_view();
-  if (members_by_epoch_.try_emplace(view.epoch, view.members).first->second != view.members) {
-    violations.push_back(fmt::format("epoch {} has two member lists", view.epoch));
+  const View& first_view = views_by_epoch_.try_emplace(view.epoch, view).first->second;
+  if (first_view.members != view.members || first_view.demoted_nodes != view.demoted_nodes) {
+    violations.push_back(fmt::format("epoch {} has two different views", view.epoch));
   }
   if (!process.fenced_members.empty() && !disk.is_fenced(process.fenced_members.back())) {
     violations.emplace_back("a member was reported fenced before the disk refused it");

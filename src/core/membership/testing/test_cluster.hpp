@@ -18,7 +18,9 @@ enum class LinkState : std::uint8_t { open, blocked, refusing };
 // One agent, and the part of an engine that finishes departures.
 struct TestProcess : MembershipListener {
   explicit TestProcess(const MembershipConfig& process_config)
-      : config(process_config), agent(config, outbox, requests, *this) {}
+      : config(process_config), agent(config, outbox, requests, *this) {
+    outbox.set_local_node(config.node);
+  }
 
   void handle_view_change(const View& /*previous_view*/) override { ++view_change_count; }
   void handle_member_fenced(MemberId member) override { fenced_members.push_back(member); }
@@ -64,6 +66,10 @@ class TestCluster {
   void leave_nodes(NodeMask nodes);
   void set_links(NodeMask senders, NodeMask receivers, LinkState state);
   void partition_nodes(NodeMask left, NodeMask right, LinkState state = LinkState::blocked);
+  // Makes `node` send a message that stands for a lock message to each member among `receivers`.
+  void send_lock_messages(NodeId node, NodeMask receivers);
+  // From now on, `nodes` send such messages to each other every 2 ms.
+  void start_load(NodeMask nodes);
   // Does what an operator command does, without the fence.
   void change_record(const std::function<void(MembershipRecord&)>& change);
 
@@ -86,7 +92,8 @@ class TestCluster {
   Options options;
   MemoryControlDisk disk;
   NodeMask nodes_without_disk = 0;
-  std::array<Duration, kMaxNodeCount> disk_delays{};  // Added for each node, each way.
+  std::array<Duration, kMaxNodeCount> disk_delays{};     // Added for each node, each way.
+  std::array<Duration, kMaxNodeCount> network_delays{};  // Added to what each node sends.
   int member_swap_count = 0;
   std::vector<std::string> violations;
 
@@ -120,7 +127,7 @@ class TestCluster {
   std::map<NodeId, TestProcess*> newest_processes_;
   std::map<MemberId, TestProcess*> member_processes_;
   std::map<std::pair<NodeId, NodeId>, Link> links_;
-  std::map<std::uint32_t, std::array<MemberId, kMaxNodeCount>> members_by_epoch_;
+  std::map<std::uint32_t, View> views_by_epoch_;
 };
 
 constexpr NodeMask get_first_nodes(std::size_t count) {

@@ -18,7 +18,7 @@ class MembershipTest : public testing::TestWithParam<int> {
   void TearDown() override {
     EXPECT_THAT(cluster_.violations, testing::IsEmpty());
     if (HasFailure()) {
-      for (const MembershipEvent& event : cluster_.get_evictions()) {
+      for (const MembershipEvent& event : cluster_.get_record().events) {
         ADD_FAILURE() << describe_membership_event(event);
       }
     }
