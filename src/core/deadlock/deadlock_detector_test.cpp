@@ -91,7 +91,7 @@ TEST_F(DeadlockDetectorTest, ReportsNoWaitThatIsBehindEveryCycle) {
   EXPECT_LT(cluster_.get_delivered_byte_count(), kWaiterCount);
 }
 
-TEST_F(DeadlockDetectorTest, FindsCycleThroughPlainWaitAmongManyContendedResources) {
+TEST_F(DeadlockDetectorTest, FindsCycleThroughLeafWaitAmongManyContendedResources) {
   Scenario scenario{make_hold(1, "a", Mode::PR), make_hold(2, "b"), make_wait(1, "b"),
                     make_wait(3, "a"), make_wait(2, "a", Mode::PR)};
   for (std::uint64_t index = 0; index < 2 * kMaxChunkSize; ++index) {
@@ -101,7 +101,7 @@ TEST_F(DeadlockDetectorTest, FindsCycleThroughPlainWaitAmongManyContendedResourc
   EXPECT_TRUE(cluster_.run_until_victim_count(1, 100ms));
 }
 
-TEST_F(DeadlockDetectorTest, FindsCycleClosedByLateNoticeWhileEveryWaitIsPlain) {
+TEST_F(DeadlockDetectorTest, FindsCycleClosedByLateNoticeWhileEveryWaitIsALeaf) {
   LockSpec joined_hold = make_hold(1, "row");
   joined_hold.node = 3;
   const std::size_t hold_index = cluster_.add_lock(joined_hold);
@@ -134,7 +134,7 @@ TEST_F(DeadlockDetectorTest, FindsCycleClosedByNewRequestOfAnOldWaiter) {
 }
 
 // Transaction 1 holds on node 3, and waits on node 1 behind the EX request of transaction 5. Both
-// of those waits are plain on their node.
+// of those waits are leaves on their node.
 TEST_F(DeadlockDetectorTest, FindsCycleThroughAJoinedPartWithoutCollectingUnrelatedWaits) {
   constexpr std::size_t kWaiterCount = 5000;
   Scenario scenario{make_hold(2, "table", Mode::CW), make_wait(5, "table"),

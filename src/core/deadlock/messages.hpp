@@ -56,7 +56,7 @@ struct WaitEntry {
   Mode requested_mode = Mode::NL;
   std::uint64_t sequence = 0;
   std::uint64_t first_waiter_sequence = 0;
-  bool is_plain = false;
+  bool is_leaf = false;
 };
 
 // Master to every member. It follows the `queued` messages of a conversion deadlock on each
@@ -84,7 +84,7 @@ struct WaitReport {
   RoundId round;
   bool is_last = false;
   PageVector<WaitEntry> entries;
-  // Set in the last answer to a WaitQuery: the plain waits that were left out, and see WaitSource.
+  // Set in the last answer to a WaitQuery: the leaf waits that were left out, and see WaitSource.
   std::uint32_t omitted_count = 0;
   std::vector<TransactionId> joined_transactions;  // If full, there may be more.
 };

@@ -1,9 +1,9 @@
 // Decides, from the reported waits of one round, which of the omitted waits can be on a cycle.
 //
-// A cycle enters a plain wait only from a request behind it in the same queue. Following such edges
-// backwards ends at a new request that is not plain. So a plain wait matters only if it is ahead of
-// one, and the thousands that queue behind DDL usually do not. A wait that is plain on its own node
-// does not count as plain if a joined part of its transaction is contended. Not thread-safe.
+// A cycle enters a leaf wait only from a request behind it in the same queue. Following such edges
+// backwards ends at a new request that is not a leaf. So a leaf wait matters only if it is ahead of
+// one, and the thousands that queue behind DDL usually do not. A wait that is a leaf on its own
+// node does not count as a leaf if a joined part of its transaction is contended. Not thread-safe.
 #pragma once
 
 #include <algorithm>
@@ -39,7 +39,7 @@ class OmittedWaitFilter {
 
   void add_wait(const WaitEntry& entry) {
     if (!includes_all_ && !entry.lock.held_mode &&
-        (!entry.is_plain || joined_transactions_.contains(entry.lock.transaction.id))) {
+        (!entry.is_leaf || joined_transactions_.contains(entry.lock.transaction.id))) {
       std::uint64_t& sequence = last_sequences_[entry.lock.name_hash];
       sequence = std::max(sequence, entry.sequence);
       includes_all_ = last_sequences_.size() > kMaxChunkSize;
@@ -60,7 +60,7 @@ class OmittedWaitFilter {
   std::uint64_t omitted_count_ = 0;
   bool includes_all_ = false;
   std::set<TransactionId> joined_transactions_;
-  // By name hash: the last new request that is not plain.
+  // By name hash: the last new request that is not a leaf.
   std::map<std::uint64_t, std::uint64_t> last_sequences_;
 };
 

@@ -147,17 +147,17 @@ void WaitReporter::send_chunk(Report& report, bool is_last) {
 
 void WaitReporter::append_wait(WaitReport& report, const WaitRecord& wait) {
   report.entries.push_back({make_entry(report.round, wait), wait.requested_mode, wait.sequence,
-                            wait.first_waiter_sequence, wait.is_plain});
+                            wait.first_waiter_sequence, wait.is_leaf});
   send_chunk(report, false);
 }
 
 Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
   std::vector<LockId> locks;
-  context_.source.list_non_plain_waits(locks);
+  context_.source.list_non_leaf_waits(locks);
   std::uint32_t omitted_count =
-      round.is_conversion_only ? 0 : context_.source.get_plain_wait_count();
+      round.is_conversion_only ? 0 : context_.source.get_leaf_wait_count();
   if (omitted_count != 0 && omitted_count <= context_.max_unfiltered_wait_count) {
-    context_.source.list_plain_waits(locks);
+    context_.source.list_leaf_waits(locks);
     omitted_count = 0;
   }
   WaitReport report{round};
@@ -175,7 +175,7 @@ Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
   send_chunk(report, true);
 }
 
-// A wait that has stopped being plain since the WaitQuery is left to the round that this causes.
+// A wait that has stopped being a leaf since the WaitQuery is left to the round that this causes.
 Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query) {
   PageHashMap<std::uint64_t, std::uint64_t> sequences;
   for (const QueuePosition& position : query.positions) {
@@ -189,7 +189,7 @@ Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery qu
   };
   std::vector<LockId> locks;
   if (!query.is_empty()) {
-    context_.source.list_plain_waits(locks);
+    context_.source.list_leaf_waits(locks);
   }
   WaitReport report{query.round};
   for (const LockId lock : locks) {

@@ -45,7 +45,7 @@ struct WaitRecord {
   // It is a new request, and on this node its transaction has had no other queued request and no
   // blocking lock during the wait. Unless another part has, only the requests behind it in its
   // queue can wait for it. The flag is cleared only together with a rise of the edge change count.
-  bool is_plain = false;
+  bool is_leaf = false;
 };
 
 // A held lock that has had a blocking notice. Every lock that blocks a queued request gets one.
@@ -71,10 +71,10 @@ class WaitSource {
   virtual std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const = 0;
 
   // These append the IDs of queued requests. The cost of the first does not depend on the number
-  // of plain waits.
-  virtual void list_non_plain_waits(std::vector<LockId>& locks) const = 0;
-  virtual void list_plain_waits(std::vector<LockId>& locks) const = 0;
-  virtual std::uint32_t get_plain_wait_count() const = 0;
+  // of leaf waits.
+  virtual void list_non_leaf_waits(std::vector<LockId>& locks) const = 0;
+  virtual void list_leaf_waits(std::vector<LockId>& locks) const = 0;
+  virtual std::uint32_t get_leaf_wait_count() const = 0;
   // Empty if `lock` no longer has a queued request.
   virtual std::optional<WaitRecord> find_wait(LockId lock) const = 0;
   // Appends the ID of each lock of `transaction` that has had a blocking notice. The cost does not

@@ -22,13 +22,13 @@ std::vector<TransactionId> RequesterWaitSource::list_joined_transactions(
   return transactions;
 }
 
-void RequesterWaitSource::list_non_plain_waits(std::vector<LockId>& locks) const {
+void RequesterWaitSource::list_non_leaf_waits(std::vector<LockId>& locks) const {
   for (const PoolIndex lock : index_.get_non_leaf_waits()) {
     locks.push_back(table_.get_lock_id(lock));
   }
 }
 
-void RequesterWaitSource::list_plain_waits(std::vector<LockId>& locks) const {
+void RequesterWaitSource::list_leaf_waits(std::vector<LockId>& locks) const {
   index_.get_waits().visit_all(table_.get_requests(), [&](PoolIndex index) {
     if (const RequestRecord& request = table_.get_requests()[index]; request.is_leaf_wait) {
       locks.push_back(table_.get_lock_id(request.lock));
@@ -36,7 +36,7 @@ void RequesterWaitSource::list_plain_waits(std::vector<LockId>& locks) const {
   });
 }
 
-std::uint32_t RequesterWaitSource::get_plain_wait_count() const {
+std::uint32_t RequesterWaitSource::get_leaf_wait_count() const {
   return index_.get_wait_count() - index_.get_non_leaf_waits().size();
 }
 
@@ -55,7 +55,7 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .sequence = request.sequence,
                     .first_waiter_sequence = request.first_waiter_sequence,
                     .queued_time = request.queued_time,
-                    .is_plain = request.is_leaf_wait};
+                    .is_leaf = request.is_leaf_wait};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,

@@ -14,9 +14,9 @@ class RequesterWaitSource final : public WaitSource {
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
   std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
-  void list_non_plain_waits(std::vector<LockId>& locks) const override;
-  void list_plain_waits(std::vector<LockId>& locks) const override;
-  std::uint32_t get_plain_wait_count() const override;
+  void list_non_leaf_waits(std::vector<LockId>& locks) const override;
+  void list_leaf_waits(std::vector<LockId>& locks) const override;
+  std::uint32_t get_leaf_wait_count() const override;
   std::optional<WaitRecord> find_wait(LockId id) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId id) const override;

@@ -44,25 +44,25 @@ MonotonicTime FakeWaitSource::get_oldest_wait_time() const {
   return waits_.empty() ? kNever : locks_.at(*waits_.begin()).queued_time;
 }
 
-void FakeWaitSource::list_waits(bool is_plain, std::vector<LockId>& locks) const {
+void FakeWaitSource::list_waits(bool is_leaf, std::vector<LockId>& locks) const {
   for (int pass = 0; pass < (lists_waits_twice ? 2 : 1); ++pass) {
     std::copy_if(waits_.begin(), waits_.end(), std::back_inserter(locks),
-                 [&](LockId lock) { return is_plain_wait(locks_.at(lock).spec) == is_plain; });
+                 [&](LockId lock) { return is_leaf_wait(locks_.at(lock).spec) == is_leaf; });
   }
 }
 
-void FakeWaitSource::list_non_plain_waits(std::vector<LockId>& locks) const {
+void FakeWaitSource::list_non_leaf_waits(std::vector<LockId>& locks) const {
   list_waits(false, locks);
 }
 
-void FakeWaitSource::list_plain_waits(std::vector<LockId>& locks) const { list_waits(true, locks); }
+void FakeWaitSource::list_leaf_waits(std::vector<LockId>& locks) const { list_waits(true, locks); }
 
-std::uint32_t FakeWaitSource::get_plain_wait_count() const {
+std::uint32_t FakeWaitSource::get_leaf_wait_count() const {
   return std::count_if(waits_.begin(), waits_.end(),
-                       [this](LockId lock) { return is_plain_wait(locks_.at(lock).spec); });
+                       [this](LockId lock) { return is_leaf_wait(locks_.at(lock).spec); });
 }
 
-bool FakeWaitSource::is_plain_wait(const LockSpec& spec) const {
+bool FakeWaitSource::is_leaf_wait(const LockSpec& spec) const {
   return !spec.held_mode && transactions_.at(spec.transaction).edge_change_count == 1;
 }
 
@@ -83,7 +83,7 @@ std::optional<WaitRecord> FakeWaitSource::find_wait(LockId lock) const {
   return WaitRecord{
       {lock, state.version},       make_summary(state.spec),   state.spec.name,
       state.spec.held_mode,        *state.spec.requested_mode, get_scenario_index(lock),
-      state.first_waiter_sequence, state.queued_time,          is_plain_wait(state.spec)};
+      state.first_waiter_sequence, state.queued_time,          is_leaf_wait(state.spec)};
 }
 
 void FakeWaitSource::list_blocking_locks(TransactionId transaction,

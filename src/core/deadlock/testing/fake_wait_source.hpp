@@ -31,9 +31,9 @@ class FakeWaitSource final : public WaitSource {
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override { return edge_change_count_; }
   std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
-  void list_non_plain_waits(std::vector<LockId>& locks) const override;
-  void list_plain_waits(std::vector<LockId>& locks) const override;
-  std::uint32_t get_plain_wait_count() const override;
+  void list_non_leaf_waits(std::vector<LockId>& locks) const override;
+  void list_leaf_waits(std::vector<LockId>& locks) const override;
+  std::uint32_t get_leaf_wait_count() const override;
   std::optional<WaitRecord> find_wait(LockId lock) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId lock) const override;
@@ -50,8 +50,8 @@ class FakeWaitSource final : public WaitSource {
     std::set<LockId> blocking_locks;
   };
 
-  void list_waits(bool is_plain, std::vector<LockId>& locks) const;
-  bool is_plain_wait(const LockSpec& spec) const;
+  void list_waits(bool is_leaf, std::vector<LockId>& locks) const;
+  bool is_leaf_wait(const LockSpec& spec) const;
   void record_edge_change(const LockSpec& spec);
   TransactionSummary make_summary(const LockSpec& spec) const;
 
