@@ -16,6 +16,62 @@ FlowControl::Progress FlowControl::classify_request(PoolIndex lock) const {
                                                                          : Progress::unanswered;
 }
 
+// A try-lock never waits, and a joined transaction may hold locks on another node.
+bool FlowControl::throttle_request(PoolIndex lock, Progress progress) {
+  const PoolIndex index = table_[lock].transaction;
+  TransactionRecord& transaction = table_.get_transactions()[index];
+  if (!limits_.is_load_control_enabled || transaction.is_joined ||
+      table_.get_request(lock).request.has_flag(kNoWait)) {
+    return false;
+  }
+  if (transaction.load.is_throttled()) {
+    // The pacing of a burst must not reorder requests, as admitting whole transactions would.
+    if (progress != Progress::first_request &&
+        (!load_control_.is_throttling() || transaction.request_count > context_.slice_size)) {
+      load_control_.flush_backlog();
+    }
+    return true;
+  }
+  const bool is_only_active_lock = table_[lock].links.next == lock;
+  if (progress == Progress::first_request ||
+      (transaction.load.needs_readmission() && is_only_active_lock)) {
+    load_control_.record_end(transaction.load);  // Of its previous admission, if any.
+  } else if (progress != Progress::starting || !transaction.load.is_new() ||
+             transaction.lock_count != transaction.request_count) {
+    return false;
+  }
+  return !load_control_.try_admit_transaction(table_.get_transactions().get_handle(index),
+                                              transaction.load);
+}
+
+void FlowControl::resume_throttled_transactions(const LockVisitor& visit,
+                                                const LockVisitor& refuse) {
+  std::vector<PoolIndex> locks;
+  for (std::size_t count = 0; count < context_.slice_size; count += 1 + locks.size()) {
+    locks.clear();
+    const TransactionHandle expired = load_control_.take_expired_transaction();
+    const bool is_expired = expired != TransactionHandle::none;
+    const TransactionHandle handle =
+        is_expired ? expired : load_control_.take_admissible_transaction();
+    if (handle == TransactionHandle::none) {
+      return;
+    }
+    const PoolIndex index = table_.get_transactions().find_transaction(handle);
+    if (index == 0) {
+      continue;
+    }
+    TransactionRecord& transaction = table_.get_transactions()[index];
+    is_expired ? load_control_.record_expiry(transaction.load)
+               : load_control_.record_admission(transaction.load);
+    transaction.active_locks.visit_all(table_.get_locks(), [&](PoolIndex lock) {
+      if (table_.has_request(lock, RequestState::throttled)) {
+        locks.push_back(lock);
+      }
+    });
+    std::ranges::for_each(locks, std::cref(is_expired ? refuse : visit));
+  }
+}
+
 Result<bool> FlowControl::admit_request(PoolIndex lock, std::optional<NodeId> node) {
   const RequestRecord& request = table_.get_request(lock);
   const std::uint32_t queue = request.target.queue;
@@ -47,11 +103,17 @@ Result<bool> FlowControl::admit_request(PoolIndex lock, std::optional<NodeId> no
     table_.set_request_state(lock, RequestState::gated);
     return false;
   }
-  if (node && request.get_state() != RequestState::backlogged && progress != Progress::running &&
-      window_.must_wait(*node)) [[unlikely]] {
-    if (is_new && window_.is_overloaded(*node)) {
-      return make_overload_error(context_, "the cluster is overloaded");
-    }
+  const bool is_backlogged = node && request.get_state() != RequestState::backlogged &&
+                             progress != Progress::running && window_.must_wait(*node);
+  if (is_backlogged && is_new && window_.is_overloaded(*node)) {
+    return make_overload_error(context_, "the cluster is overloaded");
+  }
+  if (request.get_state() <= RequestState::gated && table_[lock].transaction != 0 &&
+      throttle_request(lock, progress)) {
+    table_.set_request_state(lock, RequestState::throttled);
+    return false;
+  }
+  if (is_backlogged) [[unlikely]] {
     window_.add_to_backlog(*node, table_.get_lock_id(lock));
     table_.set_request_state(lock, RequestState::backlogged);
     return false;

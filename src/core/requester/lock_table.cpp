@@ -60,6 +60,13 @@ void LockTable::set_held_mode(PoolIndex lock, Mode mode) {
 void LockTable::mark_blocking(PoolIndex lock) {
   locks_[lock].has_blocked = true;
   wait_index_.add_lock(lock);
+  if (const LockRecord& record = locks_[lock]; record.transaction != 0) {
+    // One DDL request notifies every holder of an intention mode or a delegation.
+    const bool is_row_lock =
+        record.held_mode >= Mode::PR && record.binding.get_state() != Binding::covered;
+    load_control_.record_notice(transactions_.get_handle(record.transaction),
+                                transactions_[record.transaction].load, is_row_lock);
+  }
 }
 
 void LockTable::mark_released(PoolIndex lock, PoolIndex acknowledgement) {
@@ -88,6 +95,7 @@ RequestRecord& LockTable::begin_request(PoolIndex lock, Mode mode, const Request
   INTERLOCK_CHECK(record.owner == LockOwner::application && record.request == 0, "lock={}", lock);
   transactions_.remove_lock(lock);
   record.request = requests_.allocate();
+  unqueued_requests_.push_back(requests_, record.request);
   transactions_.add_lock(lock);
 
   RequestRecord& request = get_request(lock);
@@ -123,8 +131,33 @@ void LockTable::set_deadline(RequestRecord& request, MonotonicTime deadline) {
   }
 }
 
+TransactionLoad* LockTable::find_load(PoolIndex lock) {
+  const LockRecord& record = locks_[lock];
+  return record.transaction != 0 && !record.is_attached ? &transactions_[record.transaction].load
+                                                        : nullptr;
+}
+
+void LockTable::begin_wait(PoolIndex lock) {
+  RequestRecord& request = get_request(lock);
+  if (!std::exchange(request.was_queued_, true)) {
+    unqueued_requests_.erase(requests_, locks_[lock].request);
+  }
+  if (TransactionLoad* load = find_load(lock)) {
+    load_control_.begin_wait(*load, request.request.mode);
+  }
+}
+
+void LockTable::end_wait(PoolIndex lock) {
+  if (TransactionLoad* load = find_load(lock)) {
+    load_control_.end_wait(*load);
+  }
+}
+
 void LockTable::set_request_state(PoolIndex lock, RequestState state) {
   RequestRecord& request = get_request(lock);
+  if ((state == RequestState::queued) != (request.state_ == RequestState::queued)) {
+    state == RequestState::queued ? begin_wait(lock) : end_wait(lock);
+  }
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
     // A rebuild repeats the position, which must not fail the confirmation of a cycle.
@@ -143,6 +176,9 @@ void LockTable::end_request(PoolIndex lock, bool is_granted) {
   RequestRecord& request = get_request(lock);
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
+    end_wait(lock);
+  } else if (!request.was_queued_) {
+    unqueued_requests_.erase(requests_, record.request);
   }
   set_deadline(request, kNever);
   transactions_.remove_lock(lock);
@@ -228,6 +264,7 @@ LockDescription LockTable::describe_lock(PoolIndex lock) const {
 }
 
 void LockTable::destroy_transaction(PoolIndex transaction) {
+  load_control_.record_end(transactions_[transaction].load);
   wait_index_.remove_transaction(transaction);
   transactions_.records_.free(transaction);
 }

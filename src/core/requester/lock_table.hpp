@@ -77,6 +77,9 @@ class LockTable {
 
   const Pool<LockRecord>& get_locks() const { return locks_; }
   const Pool<RequestRecord>& get_requests() const { return requests_; }
+  // The requests that no master has queued yet, oldest first.
+  const IndexList<RequestRecord>& get_unqueued_requests() const { return unqueued_requests_; }
+  LoadControl& get_load_control() { return load_control_; }
   const WaitIndex& get_wait_index() const { return wait_index_; }
   const TransactionTable& get_transactions() const { return transactions_; }
   TransactionTable& get_transactions() { return transactions_; }
@@ -87,6 +90,10 @@ class LockTable {
 
  private:
   void record_held_mode(LockRecord& record, Mode mode) const;
+  // Null unless a transaction owns the lock.
+  TransactionLoad* find_load(PoolIndex lock);
+  void begin_wait(PoolIndex lock);
+  void end_wait(PoolIndex lock);
   void set_deadline(RequestRecord& request, MonotonicTime deadline);
 
   const NodeContext& context_;
@@ -97,6 +104,8 @@ class LockTable {
   boost::intrusive::multiset<RequestRecord> timeouts_;
   TransactionTable transactions_;
   WaitIndex wait_index_{locks_, requests_, transactions_};
+  IndexList<RequestRecord> unqueued_requests_;
+  LoadControl load_control_{context_};
   std::uint32_t last_generation_;
 };
 

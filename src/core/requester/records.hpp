@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "protocol/engine_event.hpp"
 #include "protocol/value_store.hpp"
+#include "requester/load_control.hpp"
 #include "requester/lock_states.hpp"
 
 namespace interlock {
@@ -85,8 +86,8 @@ class RequestRecord : public TimeoutHook {
 
   ModeRequest request;
   PoolIndex lock = 0;
-  ListLinks links;                       // In the WaitIndex, while queued.
-  bool is_leaf_wait = false;             // Only while queued. See WaitRecord.
+  ListLinks links;            // In the list of unqueued requests, and later in the WaitIndex.
+  bool is_leaf_wait = false;  // Only while queued. See WaitRecord.
   bool is_queued_event_pending = false;  // It has a position that is not guaranteed yet.
   // It converts from a mode under which the value block may have changed.
   bool needs_fresh_value = false;
@@ -105,6 +106,7 @@ class RequestRecord : public TimeoutHook {
   friend class LockTable;
 
   RequestState state_ = RequestState::created;
+  bool was_queued_ = false;
   MonotonicTime deadline_ = kNever;
   MonotonicTime queued_deadline_ = kNever;  // Replaces deadline_ once the request is queued.
 };
@@ -122,6 +124,7 @@ struct TransactionRecord {
   std::uint32_t lock_count = 0;
   std::uint32_t request_count = 0;  // Pending ones.
   std::uint32_t victim_cost = 0;
+  TransactionLoad load;
   bool has_remote_answer = false;  // Another node has granted or queued one of its requests.
   bool is_stalled = false;         // A rebuild delayed its latest grant. See TransactionGate.
   bool is_ended = false;

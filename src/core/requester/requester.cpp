@@ -264,10 +264,13 @@ void Requester::run_timers() {
   while (table_.get_next_timeout() <= context_.now) {
     completer_.fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
-  flow_control_.visit_due_requests([this](PoolIndex lock) {
-    const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
-    INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}", status.get_message());
-  });
+  flow_control_.visit_due_requests(
+      [this](PoolIndex lock) {
+        const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
+        INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}",
+                        status.get_message());
+      },
+      [this](PoolIndex lock) { completer_.fail_request(lock, StatusCode::retryable); });
   transactions_.continue_ending();
   for (std::uint32_t count = 0;
        count < context_.slice_size && grants_.get_next_deadline() <= context_.now; ++count) {

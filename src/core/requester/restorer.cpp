@@ -118,6 +118,16 @@ void Restorer::resend_if_lost(PoolIndex lock) {
   link_.resend_lock(lock);
 }
 
+void Restorer::fail_unqueued_requests(MonotonicTime start_time) {
+  while (const PoolIndex index = table_.get_unqueued_requests().get_front()) {
+    const RequestRecord& request = table_.get_requests()[index];
+    if (request.start_time > start_time) {
+      break;
+    }
+    completer_.fail_request(request.lock, StatusCode::retryable);
+  }
+}
+
 void Restorer::fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes) {
   table_.get_requests().visit_all([&](PoolIndex index) {
     const RequestRecord& request = table_.get_requests()[index];

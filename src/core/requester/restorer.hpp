@@ -37,6 +37,8 @@ class Restorer {
   void allow_adoptions() { link_.allow_adoptions(); }
   // Fails, as retryable, what began by `start_time` and has no position at a reachable master.
   void fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes);
+  // The same for those that no master has ever queued.
+  void fail_unqueued_requests(MonotonicTime start_time);
 
  private:
   enum class Stage : std::uint8_t {

@@ -21,7 +21,7 @@ namespace interlock {
 // Not thread-safe.
 class TransactionGate {
  public:
-  // New transactions are refused while the oldest one has waited this long.
+  // No request waits longer. A new transaction that reaches this bound begins an overload.
   static constexpr Duration kMaxBurstWait = std::chrono::milliseconds(200);
   static constexpr Duration kMaxOverloadWait = std::chrono::milliseconds(10);
   // Overload begins with a refusal, or when a FIFO has not drained in kOverloadOnset. It ends after
@@ -96,6 +96,7 @@ class TransactionGate {
       } else if (backlog.get_admissible_count() != 0) {
         deadline = std::min(deadline, std::max(backlog.resume_time, context_.now));
       }
+      deadline = std::min(deadline, std::max(get_overdue_time(backlog), context_.now));
     }
     return deadline;
   }
@@ -119,6 +120,12 @@ class TransactionGate {
         backlog.requests.pop_front();
         backlog.has_credit = false;
         backlog.admission_time = context_.now;
+      }
+      for (std::size_t count = 0;
+           count < kAdmissionBatchSize && get_overdue_time(backlog) <= context_.now; ++count) {
+        admit(backlog.requests.front().lock);
+        backlog.requests.pop_front();
+        backlog.overload_end_time = context_.now + kOverloadExpiry;
       }
       entry = is_expired(backlog) ? backlogs_.erase(entry) : std::next(entry);
     }
@@ -149,6 +156,10 @@ class TransactionGate {
   static MonotonicTime get_resumption_time(const Backlog& backlog) {
     return backlog.resumed_requests.front().time +
            (backlog.is_congested ? kMaxBurstWait : Duration());
+  }
+  // When the oldest new transaction is admitted even if the application has stopped polling.
+  static MonotonicTime get_overdue_time(const Backlog& backlog) {
+    return backlog.requests.empty() ? kNever : backlog.requests.front().time + kMaxBurstWait;
   }
   bool is_overloaded(const Backlog& backlog) const {
     return context_.now < backlog.overload_end_time;

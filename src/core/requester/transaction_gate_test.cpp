@@ -43,7 +43,7 @@ TEST_F(TransactionGateTest, AdmitsInOrderAndInBatchesOnceQueueDrains) {
     gate_.add_request(kQueue, LockId{id});
   }
   EXPECT_FALSE(gate_.must_wait(kQueue + 1));
-  EXPECT_EQ(gate_.get_next_deadline(), kNever);
+  EXPECT_EQ(gate_.get_next_deadline(), context_.now + TransactionGate::kMaxBurstWait);
   EXPECT_TRUE(admit_requests().empty());
 
   gate_.set_congested(kQueue, false);
@@ -52,6 +52,13 @@ TEST_F(TransactionGateTest, AdmitsInOrderAndInBatchesOnceQueueDrains) {
   EXPECT_TRUE(gate_.must_wait(kQueue));
   EXPECT_EQ(admit_requests(), std::vector{last_lock});
   EXPECT_FALSE(gate_.must_wait(kQueue));
+}
+
+TEST_F(TransactionGateTest, AdmitsAfterBoundedTimeIfQueueIsNeverPolled) {
+  context_.now += TransactionGate::kMaxBurstWait - 1ms;
+  EXPECT_TRUE(admit_requests().empty());
+  context_.now += 1ms;
+  EXPECT_EQ(admit_requests(), std::vector{LockId{1}});
 }
 
 TEST_F(TransactionGateTest, RefusesNothingDuringBurst) {
@@ -110,7 +117,7 @@ TEST_F(TransactionGateTest, ResumedRequestWaitsForBoundedTime) {
   EXPECT_TRUE(admit_requests().empty());
   EXPECT_EQ(gate_.get_next_deadline(), context_.now + 1ms);
   context_.now += 1ms;
-  EXPECT_EQ(admit_requests(), std::vector{LockId{2}});
+  EXPECT_EQ(admit_requests(), (std::vector{LockId{2}, LockId{1}}));
 }
 
 TEST_F(TransactionGateTest, OnlySlowRequestThatOverlapsRebuildIsStalled) {
@@ -130,7 +137,7 @@ TEST_F(TransactionGateTest, DetectsOverloadFromBacklogThatNeverDrains) {
   gate_.add_request(kQueue, LockId{2});
   gate_.set_congested(kQueue, true);
   EXPECT_EQ(admit_requests(), std::vector{LockId{1}});
-  EXPECT_EQ(gate_.get_next_deadline(), kNever);
+  EXPECT_EQ(gate_.get_next_deadline(), context_.now + TransactionGate::kMaxBurstWait);
   context_.now += 2 * TransactionGate::kMaxOverloadWait;
   EXPECT_TRUE(gate_.try_refuse_transaction(kQueue));
 }

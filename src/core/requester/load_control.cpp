@@ -1,0 +1,194 @@
+#include "requester/load_control.hpp"
+
+#include <algorithm>
+
+namespace interlock {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+// Contention needs both of these.
+constexpr std::uint32_t kMinChainedCount = 3;
+constexpr double kMaxConflictRatio = 0.1;
+// The admissions that the conflict ratio averages.
+constexpr double kRatioWindow = 256;
+// The cost of a chained transaction, in units of an exclusive wait.
+constexpr double kChainCost = 3;
+
+// Without contention, the admitted transactions may grow by a factor of e in this time.
+constexpr Seconds kGrowthTime = std::chrono::milliseconds(20);
+constexpr std::uint32_t kMinGrowthBase = 32;
+constexpr double kProbesPerSecond = 5;
+
+// The load is stalled when no chain has been resolved for this long.
+constexpr Duration kStallTime = std::chrono::milliseconds(100);
+// In a stall, a transaction older than kMaxRecentAge leaves kReservedCredit to recent ones.
+constexpr Duration kMaxRecentAge = std::chrono::milliseconds(500);
+// No conflict takes this credit, so transactions that never wait keep running.
+constexpr double kReservedCredit = 16;
+
+}  // namespace
+
+bool LoadControl::is_contended() const {
+  return chained_count_ >= kMinChainedCount && conflict_ratio_ > kMaxConflictRatio;
+}
+
+// Behind a slow holder the backlog cannot drain. The newest transaction then goes first, so that
+// sessions with unrelated work, which finish and return, keep running.
+bool LoadControl::is_stalled() const {
+  return is_contended() && context_.now - progress_time_ >= kStallTime;
+}
+
+double LoadControl::get_accrual_rate() const {
+  return is_throttling() ? kProbesPerSecond
+                         : std::max(admitted_count_, kMinGrowthBase) / kGrowthTime.count();
+}
+
+double LoadControl::get_required_credit() const {
+  const bool leaves_reserve = is_stalled() && context_.now - backlog_.back().time > kMaxRecentAge;
+  return 1 + (leaves_reserve ? kReservedCredit : 0);
+}
+
+void LoadControl::add_credit(double amount) {
+  credit_ = std::clamp<double>(credit_ + amount, 0, kMaxCredit);
+}
+
+void LoadControl::accrue_credit() {
+  add_credit(get_accrual_rate() * Seconds(context_.now - accrual_time_).count());
+  accrual_time_ = context_.now;
+}
+
+bool LoadControl::try_admit_transaction(TransactionHandle transaction, TransactionLoad& load) {
+  accrue_credit();
+  if (credit_ >= 1 && (backlog_.empty() || is_stalled())) {
+    record_admission(load);
+    return true;
+  }
+  load.state_ = TransactionLoad::State::throttled;
+  backlog_.push_back({context_.now, transaction});
+  return false;
+}
+
+MonotonicTime LoadControl::get_next_deadline() const {
+  if (backlog_.empty()) {
+    return kNever;
+  }
+  if (flushed_count_ != 0) {
+    return context_.now;
+  }
+  const Seconds accrual_delay((get_required_credit() - credit_) / get_accrual_rate());
+  // The extra microsecond covers the rounding of the credit.
+  const MonotonicTime credit_time =
+      accrual_time_ + std::chrono::ceil<Duration>(accrual_delay) + std::chrono::microseconds(1);
+  return std::max(context_.now, std::min(credit_time, backlog_.front().time + kMaxDelay));
+}
+
+TransactionHandle LoadControl::take_oldest_transaction() {
+  const TransactionHandle transaction = backlog_.front().transaction;
+  backlog_.pop_front();
+  flushed_count_ -= flushed_count_ != 0 ? 1 : 0;
+  return transaction;
+}
+
+TransactionHandle LoadControl::take_admissible_transaction() {
+  if (backlog_.empty()) {
+    return TransactionHandle::none;
+  }
+  accrue_credit();
+  if (flushed_count_ == 0 && credit_ < get_required_credit()) {
+    return TransactionHandle::none;
+  }
+  if (flushed_count_ != 0 || !is_stalled()) {
+    return take_oldest_transaction();
+  }
+  const TransactionHandle transaction = backlog_.back().transaction;
+  backlog_.pop_back();
+  return transaction;
+}
+
+TransactionHandle LoadControl::take_expired_transaction() {
+  return !backlog_.empty() && context_.now - backlog_.front().time >= kMaxDelay
+             ? take_oldest_transaction()
+             : TransactionHandle::none;
+}
+
+void LoadControl::record_admission(TransactionLoad& load) {
+  load.state_ = TransactionLoad::State::admitted;
+  add_credit(-1);
+  ++admitted_count_;
+  // Arithmetic on a subnormal number is slow, so the decay ends at zero.
+  conflict_ratio_ = conflict_ratio_ > 1e-6 ? conflict_ratio_ * (1 - 1 / kRatioWindow) : 0;
+}
+
+void LoadControl::return_credit(TransactionLoad& load, double amount) {
+  if (load.state_ == TransactionLoad::State::admitted) {
+    load.state_ = TransactionLoad::State::refunded;
+    --admitted_count_;
+    add_credit(amount);
+  }
+}
+
+// At kMaxConflictRatio, the bonus equals the cost of the conflicts.
+void LoadControl::record_end(TransactionLoad& load) {
+  if (load.has_waited_) {
+    return_credit(load, is_contended() ? 0 : 1);
+  } else if (load.state_ == TransactionLoad::State::admitted) {
+    const double repayment = std::min(debt_, kMaxConflictRatio);
+    debt_ -= repayment;
+    return_credit(load, 1 + kMaxConflictRatio - repayment);
+  }
+  load = {};
+}
+
+void LoadControl::record_conflict(double cost) {
+  accrue_credit();
+  conflict_ratio_ = std::min(conflict_ratio_ + cost / kRatioWindow, 1.0);
+  if (is_contended()) {
+    const double payment = std::clamp(credit_ - kReservedCredit, 0.0, cost);
+    credit_ -= payment;
+    debt_ = std::min(debt_ + cost - payment, kReservedCredit);
+  }
+}
+
+void LoadControl::record_chain() {
+  if (++chained_count_ == kMinChainedCount) {
+    progress_time_ = context_.now;
+  }
+  record_conflict(kChainCost);
+}
+
+// Waiters for PW and EX are served one at a time. Others are served together, and cost nothing. A
+// wait for an intention mode shows DDL, not contention for rows, so it returns the credit.
+void LoadControl::begin_wait(TransactionLoad& load, Mode mode) {
+  load.has_waited_ = true;
+  load.has_shared_wait_ = mode < Mode::PW;
+  if (mode >= Mode::PW) {
+    record_conflict(1);
+  } else if (mode != Mode::PR) {
+    return_credit(load, 1);
+  }
+  if (++load.wait_count_ == 1 && load.is_chained()) {
+    record_chain();
+  }
+}
+
+void LoadControl::end_wait(TransactionLoad& load) {
+  if (--load.wait_count_ == 0 && load.has_blocked_) {
+    accrue_credit();
+    --chained_count_;
+    progress_time_ = context_.now;
+  }
+}
+
+void LoadControl::record_notice(TransactionHandle transaction, TransactionLoad& load,
+                                bool is_row_lock) {
+  if (!std::exchange(load.has_notice_, true) && load.is_throttled()) {
+    backlog_.push_front({context_.now, transaction});
+    ++flushed_count_;
+  }
+  if (is_row_lock && !std::exchange(load.has_blocked_, true) && load.is_chained()) {
+    record_chain();
+  }
+}
+
+}  // namespace interlock

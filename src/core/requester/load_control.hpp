@@ -1,0 +1,101 @@
+// Prevents lock thrashing, by delaying transactions that hold nothing yet.
+#pragma once
+
+#include <deque>
+
+#include "protocol/node_context.hpp"
+
+namespace interlock {
+
+// A transaction's part of the state of LoadControl.
+class TransactionLoad {
+ public:
+  bool is_new() const { return state_ == State::created; }
+  bool is_throttled() const { return state_ == State::throttled; }
+  // Waiters in a shared mode are granted all at once, so their next requests are a burst too.
+  bool needs_readmission() const { return has_shared_wait_ && !has_notice_; }
+
+ private:
+  friend class LoadControl;
+  enum class State : std::uint8_t { created, throttled, admitted, refunded };
+
+  bool is_chained() const { return wait_count_ != 0 && has_blocked_; }
+
+  std::uint32_t wait_count_ = 0;
+  State state_ = State::created;
+  bool has_notice_ = false;
+  bool has_blocked_ = false;  // A notice was for a row lock.
+  bool has_shared_wait_ = false;
+  bool has_waited_ = false;
+};
+
+// A transaction is *chained* while it waits and also blocks another. Once too many are, most new
+// transactions block too, and the waiters then finish only a few per deadlock. That state must not
+// be entered, so each start takes a credit and each end returns slightly more.
+//
+// Without contention, credit also accrues in proportion to the admitted transactions, which paces
+// a burst until its first conflicts show. Under contention, only probes accrue, conflicts cost
+// credit, and a transaction that has waited returns none. Waiters that block nobody, such as those
+// behind DDL, are no contention.
+//
+// journal/load-control.md explains the constants. Not thread-safe.
+class LoadControl {
+ public:
+  // A transaction that has waited this long gets the retryable error.
+  static constexpr Duration kMaxDelay = std::chrono::seconds(5);
+  static constexpr int kMaxCredit = 128;
+
+  explicit LoadControl(const NodeContext& context) : context_(context) {}
+
+  // Returns whether the transaction may start. If not, it joins the backlog.
+  bool try_admit_transaction(TransactionHandle transaction, TransactionLoad& load);
+  // Ends the pacing of every transaction in the backlog, without changing their order.
+  void flush_backlog() { flushed_count_ = backlog_.size(); }
+
+  MonotonicTime get_next_deadline() const;
+  // These two remove one transaction from the backlog, or return `none`. It may have ended since.
+  TransactionHandle take_admissible_transaction();
+  TransactionHandle take_expired_transaction();
+
+  void record_admission(TransactionLoad& load);
+  void record_expiry(TransactionLoad& load) { load.state_ = TransactionLoad::State::created; }
+  void record_end(TransactionLoad& load);
+  void begin_wait(TransactionLoad& load, Mode mode);
+  void end_wait(TransactionLoad& load);
+  // Also ends the transaction's delay, which deadlock detection cannot see.
+  void record_notice(TransactionHandle transaction, TransactionLoad& load, bool is_row_lock);
+
+  // Also true without a lease, since no transaction can then finish.
+  bool is_throttling() const { return is_contended() || !context_.is_lease_valid(); }
+  std::size_t get_backlog_size() const { return backlog_.size(); }
+
+ private:
+  struct BacklogEntry {
+    MonotonicTime time;
+    TransactionHandle transaction = TransactionHandle::none;
+  };
+
+  bool is_contended() const;
+  bool is_stalled() const;
+  double get_accrual_rate() const;  // Credits per second.
+  double get_required_credit() const;
+  void add_credit(double amount);
+  void accrue_credit();
+  void return_credit(TransactionLoad& load, double amount);
+  void record_conflict(double cost);
+  void record_chain();
+  TransactionHandle take_oldest_transaction();
+
+  const NodeContext& context_;
+  double credit_ = kMaxCredit;
+  double debt_ = 0;  // Conflict cost that bonuses repay before they add credit.
+  MonotonicTime accrual_time_;
+  double conflict_ratio_ = 0;  // The moving average of the conflict cost per admission.
+  std::uint32_t admitted_count_ = 0;
+  std::uint32_t chained_count_ = 0;
+  MonotonicTime progress_time_;  // When a transaction last ceased to be chained.
+  std::deque<BacklogEntry> backlog_;
+  std::size_t flushed_count_ = 0;  // Entries at the front of backlog_ that need no credit.
+};
+
+}  // namespace interlock
