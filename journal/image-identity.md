@@ -40,8 +40,9 @@ it and go on with the older image. The service instead copies that node's positi
 ordinary check at the next start keeps the refusal. Only a position with the same image ID does that, so a node of an
 accepted copy cannot stop the original.
 
-One gap remains. If the whole host is reverted within 50 ms of a write, another node can read the old bytes in the
-20 ms before the writer reconnects.
+If the whole host is reverted within 50 ms of a write, only the writer knows of it, and another node could read the
+old bytes in the 20 ms before the writer reconnects. So data connections wait for 100 ms after a restart. A writer that
+is paused for longer proves the image older only when it resumes.
 
 ## Parallel copies
 

@@ -1,6 +1,7 @@
 #include "disk/disk_service.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "protocol/codec.hpp"
 #include "protocol/disk_control.hpp"
@@ -25,6 +26,9 @@ int translate_file_error(int error) {
 DiskService::DiskService(std::unique_ptr<DiskImage> image)
     : image_(std::move(image)),
       data_size_(image_->get_metadata().data_size),
+      data_start_time_(
+          std::chrono::steady_clock::now() +
+          (image_->get_metadata().record.revision != 0 ? kDataStartDelay : Duration::zero())),
       gate_(image_->get_metadata().fences),
       record_(image_->get_metadata().record),
       heartbeats_{record_.revision, std::vector<std::string>(kMaxNodeCount)} {}
@@ -42,6 +46,7 @@ Status DiskService::open_connection(const ExportName& connection) {
     return {StatusCode::invalid_argument, std::move(cause)};
   }
   if (connection.kind == ExportKind::data && !is_observer(connection.member)) {
+    std::this_thread::sleep_until(data_start_time_);
     gate_.open_connection(connection.member, connection.generation);
   }
   return {};

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <span>
 
+#include "base/time.hpp"
 #include "disk/access_gate.hpp"
 #include "disk/disk_image.hpp"
 
@@ -17,6 +18,10 @@ namespace interlock::disk {
 // alone, and take no lock that is held across I/O.
 class DiskService {
  public:
+  // After a restart, data connections wait this long, which is 5 reconnection intervals. So a node
+  // that can prove the image older does that before another node reads it.
+  static constexpr Duration kDataStartDelay = std::chrono::milliseconds(100);
+
   explicit DiskService(std::unique_ptr<DiskImage> image);
 
   ServiceIdentity get_identity() const { return {image_->get_position(), image_->get_cache_id()}; }
@@ -45,6 +50,7 @@ class DiskService {
 
   std::unique_ptr<DiskImage> image_;
   const std::uint64_t data_size_;
+  const MonotonicTime data_start_time_;
   AccessGate gate_;
   std::mutex metadata_mutex_;  // Serializes the metadata methods of image_.
   std::mutex memory_mutex_;    // Guards record_ and heartbeats_.
