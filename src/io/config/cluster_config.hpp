@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "config/session_config.hpp"
 #include "membership/membership_config.hpp"
 #include "protocol/lock_policy.hpp"
 #include "protocol/requester_limits.hpp"
@@ -61,6 +62,7 @@ struct ClusterConfig {
   MembershipTiming timing;
   RequesterLimits limits;
   LockPolicy policy;
+  SessionConfig sessions;
   // While a copy of this pointer exists, no other local cluster selects this cluster's ports.
   std::shared_ptr<const void> port_reservation;
 

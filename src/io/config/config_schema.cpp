@@ -95,6 +95,10 @@ Status validate_config(const ClusterConfig& config) {
     return make_error("the number of [[node]] tables is {}, and must be from 1 to {}",
                       config.nodes.size(), kMaxNodeCount);
   }
+  if (!config.sessions.parse_socket_mode()) {
+    return make_error(R"(sessions.socket_mode = "{}" must be octal permissions, such as "0660")",
+                      escape_bytes(config.sessions.socket_mode));
+  }
   constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
   for (const NodeConfig& node : config.nodes) {
     const std::string& path = node.socket_file.native();

@@ -69,12 +69,20 @@ void visit_keys(LockPolicy& policy, auto& visit) {
   visit("send_thread_threshold_percent", policy.send_thread_threshold_percent, 1, 100);
 }
 
+void visit_keys(SessionConfig& sessions, auto& visit) {
+  visit("socket_group", sessions.socket_group);
+  visit("socket_mode", sessions.socket_mode);
+  visit("idle_transaction_timeout_ms", sessions.idle_transaction_timeout, 0, 86'400'000);
+  visit("default_lock_timeout_ms", sessions.default_lock_timeout, 0, 86'400'000);
+}
+
 // Calls visit(name, section) for each table that appears at most once.
 void visit_sections(ClusterConfig& config, auto&& visit) {
   visit("disk", config.disk);
   visit("timing", config.timing);
   visit("limits", config.limits);
   visit("policy", config.policy);
+  visit("sessions", config.sessions);
 }
 
 // Checks what involves several keys, and the length of socket paths.

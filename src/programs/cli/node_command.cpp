@@ -35,6 +35,7 @@ Status run_node(server::NodeServerOptions options) {
   }
   options.socket_file = node->socket_file;
   options.pid_file = node->pid_file;
+  options.sessions = config->sessions;
   options.stop_descriptor = termination.get();
   return server::run_node_server(options);
 }
