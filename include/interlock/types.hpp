@@ -114,8 +114,14 @@ struct RequestOptions {
   // For a down-conversion: complete only when the new mode is visible to every later request,
   // or at its timeout, since the old mode is gone either way.
   bool acknowledge = false;
-  // Fail with StatusCode::timeout after this long. Must not be negative.
+  // Fail with StatusCode::timeout after this long. Must not be negative. With 0, the request is a
+  // try-lock that reports `timeout`.
   std::optional<std::chrono::nanoseconds> timeout;
+  // From this grant on, the lock is retained in CR and PR too if its node fails. A conversion
+  // cannot both lower a lock and make it persistent.
+  bool persistent = false;
+  // Fail with StatusCode::conflict instead of waiting for the recovery of a failed node.
+  bool fail_if_retained = false;
 };
 
 struct ReleaseOptions {
@@ -131,6 +137,15 @@ struct Incarnation {
   std::uint32_t number = 0;
 
   auto operator<=>(const Incarnation&) const = default;
+};
+
+// A lock that a failed incarnation keeps until its recovery.
+struct RetainedLock {
+  std::string name;
+  Mode mode = Mode::NL;  // An upper bound of what it held.
+  bool is_persistent = false;
+
+  auto operator<=>(const RetainedLock&) const = default;
 };
 
 struct ResourceLocation {

@@ -85,10 +85,10 @@ class MessageForger {
       value = view_.members[input_.take_index(SteppedCluster::kNodeCount + 1)];
     } else if constexpr (std::is_same_v<Type, LockId>) {
       value = locks_[input_.take_index(locks_.size())];
-    } else if constexpr (std::is_same_v<Type, std::string_view>) {
+    } else if constexpr (codec_detail::Text<Type>) {
       value = take_name(input_);
-    } else if constexpr (std::is_same_v<Type, WallTime>) {
-      value = WallTime(Duration(take_number()));
+    } else if constexpr (std::is_same_v<Type, WallTime> || std::is_same_v<Type, Duration>) {
+      value = Type(Duration(take_number()));
     } else if constexpr (std::is_integral_v<Type>) {
       value = static_cast<Type>(take_number());
     } else if constexpr (kIsInstance<Type, std::optional>) {

@@ -18,6 +18,8 @@ inline constexpr RequestFlags kUpgradeExpected = 16;
 inline constexpr RequestFlags kReservation = 32;
 // From this request on, the lock is retained in any mode if its node fails.
 inline constexpr RequestFlags kPersistent = 64;
+// See RetainedLockConflict.
+inline constexpr RequestFlags kFailIfRetained = 128;
 
 // One request of one lock. An answer to any attempt but the latest is ignored.
 struct ModeRequest {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/member_id.hpp"
+#include "base/time.hpp"
 #include "lock/mode.hpp"
 #include "lock/mode_request.hpp"
 #include "protocol/frame.hpp"
@@ -26,11 +27,15 @@ struct Route {
   std::string_view name;
 };
 
+// For a request that is sent again: how long it had waited when its origin began the epoch.
+using RequestAge = std::optional<Duration>;
+
 struct AcquireMessage {
   static constexpr MessageType kType = 1;
   Route route;
   LockId lock = LockId::none;
   ModeRequest request;
+  RequestAge age;
 };
 
 // Reports a lock whose master departed. Answered by BoundMessage.
@@ -43,6 +48,7 @@ struct RestoreMessage {
   std::uint64_t sequence = 0;
   ValueField value;  // Present only if the held mode proves that it is the latest.
   bool is_persistent = false;
+  RequestAge age;
 };
 
 struct LocateMessage {

@@ -127,6 +127,15 @@ void AnswerHandler::handle_refused(MemberId /*sender*/, const RefusedMessage& me
   }
 }
 
+void AnswerHandler::handle_retained_conflict(MemberId /*sender*/,
+                                             const RetainedLockConflict& message) {
+  const PoolIndex lock = table_.find_record(message.lock);
+  if (lock != 0 && table_[lock].request != 0 &&
+      table_.get_request(lock).request.attempt == message.attempt) {
+    completer_.fail_request(lock, table_.get_request(lock).conflict_status);
+  }
+}
+
 void AnswerHandler::handle_bound(MemberId sender, const BoundMessage& message) {
   bind_lock(sender, message.handle, message.lock);
 }

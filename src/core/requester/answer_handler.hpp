@@ -1,6 +1,7 @@
 // Applies the answers, notices and recalls of masters.
 #pragma once
 
+#include "protocol/retained_lock_messages.hpp"
 #include "requester/flow_control.hpp"
 #include "requester/request_completer.hpp"
 
@@ -28,6 +29,7 @@ class AnswerHandler {
   void handle_released(MemberId sender, const ReleasedMessage& message);
   void handle_recall(MemberId sender, const RecallMessage& message);
   void handle_release_prepared(MemberId sender, const ReleasePreparedMessage& message);
+  void handle_retained_conflict(MemberId sender, const RetainedLockConflict& message);
 
   void install_view() { are_departures_expired_ = false; }
   // An evicted node can grant a later request until its lease expires. So a provisional position

@@ -102,7 +102,9 @@ RequestRecord& LockTable::begin_request(PoolIndex lock, Mode mode, const Request
   const bool has_zero_timeout = options.timeout == Duration::zero();
   request.request = {.attempt = ++record.version, .mode = mode};
   request.request.flags = (options.no_wait || has_zero_timeout ? kNoWait : 0) |
-                          (options.notify_blockers ? kNotifyBlockers : 0);
+                          (options.notify_blockers ? kNotifyBlockers : 0) |
+                          (options.persistent ? kPersistent : 0) |
+                          (options.fail_if_retained ? kFailIfRetained : 0);
   request.lock = lock;
   request.target = target;
   request.start_time = context_.now;
@@ -184,6 +186,7 @@ void LockTable::end_request(PoolIndex lock, bool is_granted) {
   transactions_.remove_lock(lock);
   if (is_granted) {
     record_held_mode(record, request.request.mode);
+    record.is_persistent = record.is_persistent || request.request.has_flag(kPersistent);
   }
   requests_.free(std::exchange(record.request, 0));
   ++record.version;

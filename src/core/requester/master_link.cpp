@@ -22,7 +22,17 @@ void MasterLink::end_route(PoolIndex lock) {
   }
 }
 
+RequestAge MasterLink::record_send(PoolIndex lock) {
+  MonotonicTime& send_time = table_.get_request(lock).send_time;
+  if (send_time != kNever) {
+    return epoch_start_time_ - send_time;
+  }
+  send_time = last_send_time_ = std::max(context_.now, last_send_time_ + Duration(1));
+  return std::nullopt;
+}
+
 void MasterLink::send_acquire(PoolIndex lock, NodeId node) {
+  RequestAge age;
   ModeRequest request;
   if (const RevocableGrant& grant = grants_[lock]; grant.is_acquired()) {
     request = {.mode = grant.mode,
@@ -36,9 +46,10 @@ void MasterLink::send_acquire(PoolIndex lock, NodeId node) {
       return;
     }
     table_.get_request(lock).window_number = window_.record_sent(node);
+    age = record_send(lock);
   }
   context_.outbox.send(node, AcquireMessage{begin_route(lock, node, Binding::routed),
-                                            table_.get_lock_id(lock), request});
+                                            table_.get_lock_id(lock), request, age});
 }
 
 std::optional<ValueField> MasterLink::take_written_value(PoolIndex lock) {
@@ -48,6 +59,9 @@ std::optional<ValueField> MasterLink::take_written_value(PoolIndex lock) {
 }
 
 void MasterLink::send_update(PoolIndex lock) {
+  if (table_[lock].request != 0) {
+    record_send(lock);
+  }
   grants_.close_grant(lock);
   MasterBinding& binding = get_binding(lock);
   binding.has_unsent_change = !has_live_master(binding);
@@ -224,6 +238,7 @@ void MasterLink::forget_master(PoolIndex lock) {
 
 void MasterLink::install_view() {
   window_.install_view();
+  epoch_start_time_ = std::max(context_.now, last_send_time_ + Duration(1));
   restoring_count_ = 0;
   are_resends_allowed_ = are_adoptions_allowed_ = false;
 }
@@ -277,7 +292,12 @@ void MasterLink::send_restore(PoolIndex lock) {
   ++restoring_count_;
   RestoreMessage message{.route = begin_route(lock, node, Binding::restoring),
                          .lock = table_.get_lock_id(lock),
-                         .held_mode = is_released ? Mode::NL : record.held_mode};
+                         .held_mode = is_released ? Mode::NL : record.held_mode,
+                         .is_persistent = record.is_persistent};
+  if (record.request != 0) {
+    message.is_persistent |= table_.get_request(lock).request.has_flag(kPersistent);
+    message.age = record_send(lock);
+  }
   if (!is_released && (record.held_mode > Mode::CR || record.binding.has_latest_value)) {
     message.value = table_.get_value(record.value);
   }

@@ -73,6 +73,8 @@ class MasterLink {
   }
   Route begin_route(PoolIndex lock, NodeId node, Binding state);
   void end_route(PoolIndex lock);
+  // Returns the age of the lock's request, or nothing at the first call.
+  RequestAge record_send(PoolIndex lock);
   void return_reservation(PoolIndex lock);
   void release_drained_delegation(PoolIndex delegation, PoolIndex acknowledgement);
   void send_release(PoolIndex lock, bool has_release_right);
@@ -86,7 +88,9 @@ class MasterLink {
   Acknowledgements& acknowledgements_;
   RequestWindow& window_;
   ReleaseDelay release_delay_;
-  // These three are of the current epoch.
+  MonotonicTime last_send_time_;
+  // These four are of the current epoch.
+  MonotonicTime epoch_start_time_;
   std::uint32_t restoring_count_ = 0;
   bool are_resends_allowed_ = false;
   bool are_adoptions_allowed_ = false;

@@ -56,6 +56,7 @@ struct LockRecord {
   std::uint32_t generation : 25 = 0;  // The upper bits of its LockId.
   bool is_attached : 1 = false;
   bool has_blocked : 1 = false;  // It has had a blocking notice.
+  bool is_persistent : 1 = false;
   bool has_staged_value : 1 = false;
   bool has_unsent_value : 1 = false;
   std::uint32_t version = 0;  // See LockVersion. A request's attempt is the version it created.
@@ -95,6 +96,7 @@ class RequestRecord : public TimeoutHook {
   bool has_lowered_mode = false;
   EventTarget target;
   MonotonicTime start_time;
+  MonotonicTime send_time = kNever;  // The first. It is unique on this node.
   MonotonicTime queued_time;
   std::uint64_t sequence = 0;  // Kept across the death of the master; 0 until first queued.
   std::uint64_t first_waiter_sequence = 0;

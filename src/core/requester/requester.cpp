@@ -15,6 +15,11 @@ Status validate_mode_and_options(Mode mode, const RequestOptions& options) {
   return {};
 }
 
+// The master must then confirm the request.
+bool adds_persistence(const LockRecord& record, const RequestOptions& options) {
+  return options.persistent && !record.is_persistent;
+}
+
 }  // namespace
 
 Status Requester::validate_request(const LockRequest& request) const {
@@ -36,8 +41,9 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
     return make_limit_error(context_, "max_lock_count", limits_.max_lock_count);
   }
   const HashedName name(request.name);
-  const PoolIndex reservation =
-      request.is_adoption ? 0 : grants_.claim_reservation(name, request.mode);
+  const PoolIndex reservation = request.is_adoption || request.options.persistent
+                                    ? 0
+                                    : grants_.claim_reservation(name, request.mode);
   const PoolIndex lock = reservation != 0 ? reservation : table_.create_lock(request.name);
   table_.assign_lock(lock, request,
                      table_.get_transactions().find_transaction(request.transaction));
@@ -59,7 +65,7 @@ Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
     link_.revoke_grant(lock);
   }
   const bool is_reserved = grants_[lock].kind == GrantKind::reservation;
-  const PoolIndex delegation = is_reserved || request.has_flag(kAdoption)
+  const PoolIndex delegation = is_reserved || request.has_flag(kAdoption | kPersistent)
                                    ? 0
                                    : grants_.find_usable_delegation(name, request.mode);
   const std::optional<NodeId> node =
@@ -107,7 +113,8 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   }
   const HoldResult result{table_.get_lock_id(lock), table_[lock].held_mode};
   const Mode mode = combine_modes(result.prior_mode.value_or(Mode::NL), request.mode);
-  if (mode == result.prior_mode && table_[lock].request == 0 && context_.is_lease_valid()) {
+  if (mode == result.prior_mode && table_[lock].request == 0 && context_.is_lease_valid() &&
+      !adds_persistence(table_[lock], request.options)) {
     context_.emit_event(request.target,
                         {.type = EventType::granted, .mode = mode, .lock = result.lock});
     return result;
@@ -128,6 +135,11 @@ Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions&
   if (table_[lock].request != 0) {
     return make_lock_error(id, "already has a pending request");
   }
+  if (const Mode held_mode = table_[lock].held_mode.value_or(Mode::NL);
+      adds_persistence(table_[lock], options) && mode != held_mode &&
+      is_at_least(held_mode, mode)) {
+    return make_lock_error(id, "must become persistent in its held mode before it converts down");
+  }
   completer_.count_request(lock);
   if (table_[lock].binding.get_state() == Binding::covered) {
     notifier_.notify_covered_lock(lock);
@@ -144,7 +156,8 @@ Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions&
 void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& options,
                            EventTarget target) {
   upgrade_predictor_.record_upgrade(table_[lock].held_mode.value_or(Mode::NL));
-  if (grants_.is_usable(lock, GrantKind::upgrade_right)) {
+  if (grants_.is_usable(lock, GrantKind::upgrade_right) &&
+      !adds_persistence(table_[lock], options)) {
     table_.set_held_mode(lock, mode);
     completer_.report_local_conversion(lock, target);
     return;
@@ -164,7 +177,8 @@ void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& op
     table_.commit_staged_value(lock);
     table_.set_held_mode(lock, mode);
   }
-  if (options.acknowledge || needs_fresh_value || !context_.is_lease_valid()) {
+  if (options.acknowledge || needs_fresh_value || !context_.is_lease_valid() ||
+      adds_persistence(table_[lock], options)) {
     RequestRecord& request = table_.begin_request(lock, mode, options, target);
     request.needs_fresh_value = needs_fresh_value;
     request.has_lowered_mode = has_lowered_mode;
@@ -299,7 +313,10 @@ bool Requester::holds_write_lock() const {
   bool has_write_lock = false;
   table_.get_locks().visit_all([&](PoolIndex lock) {
     const Mode mode = table_[lock].held_mode.value_or(Mode::NL);
-    has_write_lock = has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock));
+    has_write_lock =
+        has_write_lock ||
+        ((is_at_least(mode, Mode::CW) || (table_[lock].is_persistent && mode != Mode::NL)) &&
+         table_.is_owned(lock));
   });
   return has_write_lock;
 }

@@ -49,7 +49,9 @@ void Restorer::restore_unbound_locks() {
 bool Restorer::can_restore_more() const {
   const std::uint32_t window =
       stage_ == Stage::blocking_answers ? 1 : kRestorationWindow * context_.slice_size;
-  return stage_ != Stage::flushing && stage_ != Stage::done && link_.get_restoring_count() < window;
+  // No master answers before it has every request, so those need no window.
+  return stage_ == Stage::requests || (stage_ != Stage::flushing && stage_ != Stage::done &&
+                                       link_.get_restoring_count() < window);
 }
 
 void Restorer::run_restoration_slice() {
@@ -57,7 +59,7 @@ void Restorer::run_restoration_slice() {
     stage_ = has_skipped_lock_ ? Stage::null_locks : Stage::done;
     return;
   }
-  stage_ == Stage::requests ? restore_requests() : restore_locks();
+  stage_ <= Stage::holds_of_waiters ? restore_requests() : restore_locks();
   if (!cursor_) {
     stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
     cursor_ = 0;
@@ -69,7 +71,8 @@ void Restorer::restore_requests() {
   for (std::uint32_t count = 0; count < context_.slice_size && cursor_ && can_restore_more();
        ++count) {
     cursor_ = table_.get_requests().scan(*cursor_, 1, [this](PoolIndex request) {
-      resend_request_and_holds(table_.get_requests()[request].lock);
+      const PoolIndex lock = table_.get_requests()[request].lock;
+      stage_ == Stage::requests ? resend_if_lost(lock) : resend_transaction_holds(lock);
     });
   }
 }
@@ -97,13 +100,12 @@ void Restorer::restore_locks() {
 
 // A deadlock consists of pending requests and of the locks of their transactions. Once those are
 // restored, the new master can report its edges, long before the other locks have been scanned.
-void Restorer::resend_request_and_holds(PoolIndex lock) {
+void Restorer::resend_transaction_holds(PoolIndex lock) {
   const PoolIndex transaction = table_[lock].transaction;
   if (transaction != 0 && table_.get_transactions()[transaction].lock_count <= kMaxEarlyLockCount) {
     table_.get_transactions()[transaction].granted_locks.visit_all(
         table_.get_locks(), [this](PoolIndex held_lock) { resend_if_lost(held_lock); });
   }
-  resend_if_lost(lock);
 }
 
 // A delegation ends with its master, and each lock that it covered is restored by itself.

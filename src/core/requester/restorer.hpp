@@ -26,6 +26,7 @@ class Restorer {
   void restore_unbound_locks();
   bool can_restore_more() const;
   void run_restoration_slice();
+  bool have_requests_been_resent() const { return stage_ > Stage::requests; }
   // Whether every lost lock has a master again, apart from NL locks without a request.
   bool is_blocking_restoration_done() const {
     return stage_ > Stage::blocking_answers ||
@@ -44,6 +45,7 @@ class Restorer {
   enum class Stage : std::uint8_t {
     flushing,
     requests,
+    holds_of_waiters,
     blocking_locks,
     blocking_answers,
     null_locks,
@@ -52,7 +54,7 @@ class Restorer {
 
   void restore_requests();
   void restore_locks();
-  void resend_request_and_holds(PoolIndex lock);
+  void resend_transaction_holds(PoolIndex lock);
   void resend_if_lost(PoolIndex lock);
 
   const NodeContext& context_;
