@@ -11,6 +11,11 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kExportKindNames = {"data", "control", "snapshot"};
 
+constexpr std::string_view kIdentityPrefix = "interlock-disk-";
+// A client of version 1 prints the description of a later version as the cause of its refusal.
+constexpr std::string_view kVersionNotice =
+    "(incompatible with other versions: stop and upgrade every process together)";
+
 }  // namespace
 
 // Each parser reads leniently, then accepts only text that equals the formatted result.
@@ -40,8 +45,8 @@ std::optional<ExportName> parse_export_name(std::string_view text) {
 }
 
 std::string format_identity(const ServiceIdentity& identity) {
-  return fmt::format("interlock-disk-2 position {} cache {:016x}",
-                     format_position(identity.position), identity.cache_id);
+  return fmt::format("{}2 position {} cache {:016x} {}", kIdentityPrefix,
+                     format_position(identity.position), identity.cache_id, kVersionNotice);
 }
 
 std::optional<ServiceIdentity> parse_identity(const std::string& text) {
@@ -51,6 +56,13 @@ std::optional<ServiceIdentity> parse_identity(const std::string& text) {
   std::istringstream(text) >> std::hex >> label >> label >> position >> label >> identity.cache_id;
   identity.position = parse_position(position).value_or(ImagePosition{});
   return format_identity(identity) == text ? std::optional(identity) : std::nullopt;
+}
+
+std::string explain_refusal(const std::string& description) {
+  return description.starts_with(kIdentityPrefix)
+             ? fmt::format("the service has the protocol {} {}",
+                           description.substr(0, description.find(' ')), kVersionNotice)
+             : description;
 }
 
 }  // namespace interlock::disk

@@ -46,6 +46,8 @@ struct ServiceIdentity {
 
 std::string format_identity(const ServiceIdentity& identity);
 std::optional<ServiceIdentity> parse_identity(const std::string& text);
+// Returns the cause of a refusal, given a `description` that parse_identity() has rejected.
+std::string explain_refusal(const std::string& description);
 
 // An offset of the control export selects an operation. A write carries one encoded value. A read
 // returns an encoded std::uint32_t size and then the value, truncated or padded with zeros.

@@ -21,5 +21,13 @@ TEST(DiskServiceTest, DelaysDataConnectionsAfterRestart) {
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, DiskService::kDataStartDelay);
 }
 
+TEST(DiskServiceTest, IdentityOfOtherVersionIsExplained) {
+  const std::string description = "interlock-disk-1 image 1 cache 2 revision 3";
+  EXPECT_FALSE(parse_identity(description));
+  EXPECT_EQ(explain_refusal(description),
+            "the service has the protocol interlock-disk-1 (incompatible with other versions: stop "
+            "and upgrade every process together)");
+}
+
 }  // namespace
 }  // namespace interlock::disk

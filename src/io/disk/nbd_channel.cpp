@@ -154,7 +154,7 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   const std::string description = get_export_description(handle_.get());
   const std::optional<ServiceIdentity> identity = parse_identity(description);
   if (!identity) {
-    fail_commands(now, kRefusedError, description);
+    fail_commands(now, kRefusedError, explain_refusal(description));
     return;
   }
   // An incarnation ends with its image, even if an accepted one has no fence for its number.
