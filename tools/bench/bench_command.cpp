@@ -120,6 +120,8 @@ void add_backend_options(CLI::App& command, bench::Options& options) {
       ->type_name("FILE");
   add_number(command, "--valkey-expiry-ms", options.valkey_expiry_ms, 1, 1e9,
              "The PX argument of SET (one day)");
+  add_number(command, "--valkey-shards", options.valkey_shard_count, 1, kMaxNodeCount,
+             "For rows on valkey: each node draws only the names of this many servers (all)");
 }
 
 void add_run_options(CLI::App& command, bench::Options& options) {

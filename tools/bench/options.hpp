@@ -71,6 +71,10 @@ struct Options {
 
   std::filesystem::path valkey_program;  // Empty: valkey-server or redis-server on PATH.
   std::uint32_t valkey_expiry_ms = 86'400'000;
+  // For `rows`: each node draws only the names of this many servers. 0 is all, as a real client
+  // must. Fewer give larger batches and no imbalance: the peer's upper bound. See
+  // journal/benchmark-method.md.
+  std::uint32_t valkey_shard_count = 0;
 };
 
 }  // namespace interlock::bench

@@ -89,6 +89,11 @@ def create_target_cases() -> list[Case]:
         cases += create_bench_cases(
             f"rows/{session_count}", f"--workload rows --duration 2 --sessions {session_count}",
             "request_latency_us.p99 checked_fraction", every_variant)
+        for shard_count in (1, 2):
+            cases += create_bench_cases(
+                f"rows/{session_count}/{shard_count}-shards",
+                f"--workload rows --duration 2 --sessions {session_count} "
+                f"--valkey-shards {shard_count}", "request_latency_us.p99", "valkey")
     return cases
 
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <xxhash.h>
 
 #include <functional>
 #include <interlock/interlock.hpp>
@@ -51,6 +52,11 @@ class Backend {
 
   virtual BackendUsage get_usage() = 0;
 };
+
+// The node that serves `name` on the valkey and none backends.
+inline NodeId get_name_shard(std::string_view name, std::uint32_t node_count) {
+  return XXH3_64bits(name.data(), name.size()) % node_count;
+}
 
 struct InterlockBackendOptions {
   bool receives_membership = true;  // Only one backend of a node can.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <xxhash.h>
-
 #include "bench/backends/backend.hpp"
 #include "bench/backends/connection_set.hpp"
 
@@ -39,9 +37,7 @@ class SocketBackend : public Backend {
   // As ConnectionSet::Receiver.
   virtual void receive_bytes(NodeId node, std::string_view bytes) = 0;
 
-  NodeId get_shard(std::string_view name) const {
-    return XXH3_64bits(name.data(), name.size()) % node_count_;
-  }
+  NodeId get_shard(std::string_view name) const { return get_name_shard(name, node_count_); }
   // Unique in the cluster.
   LockId allocate_lock_id() { return LockId{last_lock_ += kMaxNodeCount}; }
   void complete_request(LockId lock, void* context, StatusCode status) {

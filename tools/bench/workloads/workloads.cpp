@@ -1,6 +1,7 @@
 // The row workloads, and the composition of all.
 #include "bench/workloads/workloads.hpp"
 
+#include "bench/backends/backend.hpp"
 #include "bench/clock.hpp"
 #include "bench/workloads/distinct_indexes.hpp"
 #include "bench/workloads/large_deadlocks.hpp"
@@ -12,6 +13,7 @@ constexpr std::uint64_t kWorkingSetSize = 5000;
 constexpr std::size_t kAffinityRowCount = 4;
 constexpr double kAffinityFraction = 0.9;
 constexpr double kRowsZipfExponent = 0.99;
+constexpr int kShardDrawCount = 1'000'000;
 constexpr std::string_view kHotRowName = "row/hot";
 
 std::unique_ptr<Source> make_affinity_source(const SourceContext& context) {
@@ -49,13 +51,37 @@ std::unique_ptr<Source> make_thrashing_source(const SourceContext& context) {
       context.plan.session_count, generate);
 }
 
+// Returns a sample of `rows` whose names are on the node's valkey_shard_count servers. It is drawn
+// in advance, so that the rejected names cost the load nothing.
+std::vector<std::uint32_t> draw_shard_rows(const SourceContext& context,
+                                           const ZipfDistribution& rows) {
+  const Plan& plan = context.plan;
+  std::vector<std::uint32_t> sample;
+  Random random = context.make_random(UINT64_MAX);
+  for (int count = 0; count < kShardDrawCount; ++count) {
+    const std::uint64_t row = rows.draw_index(random);
+    const NodeId shard = get_name_shard("row/" + std::to_string(row), plan.node_count);
+    if ((shard + plan.node_count - context.node) % plan.node_count <
+        plan.options.valkey_shard_count) {
+      sample.push_back(row);
+    }
+  }
+  return sample;
+}
+
 std::unique_ptr<Source> make_rows_source(const SourceContext& context) {
+  const Options& options = context.plan.options;
   const ZipfDistribution rows(context.plan.resource_count, kRowsZipfExponent);
-  return make_closed_loop(
-      context, context.plan.session_count, [rows](Script& script, Random& random) {
-        script.ownership = Ownership::standalone;
-        script.add_request(StepKind::try_lock, Mode::EX, "row/", rows.draw_index(random));
-      });
+  const bool is_sharded = options.backend == BackendKind::valkey && options.valkey_shard_count != 0;
+  const auto generate = [rows,
+                         sample = is_sharded ? draw_shard_rows(context, rows)
+                                             : std::vector<std::uint32_t>(),
+                         index = std::size_t{0}](Script& script, Random& random) mutable {
+    script.ownership = Ownership::standalone;
+    script.add_request(StepKind::try_lock, Mode::EX, "row/",
+                       sample.empty() ? rows.draw_index(random) : sample[index++ % sample.size()]);
+  };
+  return make_closed_loop(context, context.plan.session_count, generate);
 }
 
 std::unique_ptr<Source> make_hot_row_source(const SourceContext& context) {
