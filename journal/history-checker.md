@@ -86,3 +86,15 @@ meets a conflict. A clean `ticketing` run says little about contention; run the 
   clock reading for a grant and its release.
 - The eviction check first ran on partial directories too. One host's directory has no faults file,
   so every host failure became an eviction without a fault.
+
+## Retained locks and demotions
+
+The checker ended every hold of a failed node at its fence. That stayed sound when read locks began to end there,
+but it could not see a write lock that was granted again while the recovery handler still ran. A `recovery` record now
+extends CW, PW and EX holds to the handler's end. A release or conversion that the evicted client records
+meanwhile still ends the hold, because the call may have preceded the real fence.
+
+One queue-order inference assumes that a grant is never lost, and was suspended only around evictions. A demotion
+also voids undelivered grants, and a client sees only the rebuild that follows. So that one inference, which concerns
+compatible requests, is now also suspended for 10 s before a `rebuild` record. This came from reading the design; no
+run had raised the false alarm.

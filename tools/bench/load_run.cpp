@@ -160,6 +160,7 @@ void LoadRun::handle_events(std::span<const Event> events, MonotonicTime now) {
   }
   for (; !pending_recoveries_.empty() && pending_recoveries_.front().end_time <= now;
        pending_recoveries_.pop_front()) {
+    history_.record_recovery(now, pending_recoveries_.front().incarnation);
     // Fails if this node is fenced, or if another has taken over the recovery.
     std::ignore = node_->complete_recovery(pending_recoveries_.front().incarnation);
   }

@@ -105,6 +105,12 @@ FileSurvey survey_file(const std::filesystem::path& path, std::size_t file_index
       case RecordType::fault:
         survey.faults.push_back({record->time, record->action, record->incarnation.node});
         break;
+      case RecordType::rebuild:
+        survey.rebuild_times.push_back(record->time);
+        break;
+      case RecordType::recovery:
+        survey.recovery_times.try_emplace(record->incarnation, record->time);
+        break;
       case RecordType::close:
         survey.ending = record->ending;
         break;

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -62,6 +63,8 @@ struct FileSurvey {
   std::optional<history::Ending> ending;  // Empty after a crash.
   std::vector<FenceObservation> fences;
   std::vector<Fault> faults;
+  std::vector<MonotonicTime> rebuild_times;
+  std::map<Incarnation, MonotonicTime> recovery_times;
 };
 
 // Inserts in `waiting_transactions` each transaction with a request that may have been queued.

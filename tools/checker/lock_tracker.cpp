@@ -25,8 +25,9 @@ LockTracker::LockTracker(std::uint32_t file_index, const Timeline& timeline,
       next_record_(reader_.read_record()) {}
 
 MonotonicTime LockTracker::get_next_time() const {
-  return std::min(next_record_ ? next_record_->time : kNever,
-                  have_holds_ended_ ? kNever : lifetime_.certain_end);
+  return std::min({next_record_ ? next_record_->time : kNever,
+                   have_holds_ended_ ? kNever : lifetime_.certain_end,
+                   retained_locks_.empty() ? kNever : lifetime_.retention_end});
 }
 
 void LockTracker::advance_to(MonotonicTime end_time) {
@@ -69,8 +70,7 @@ void LockTracker::apply_record(const Record& record) {
     apply_request(record);
   } else if (record.type == RecordType::drained) {
     drained_time_ = record.poll_start_time;
-  } else if (record.type != RecordType::fence && record.type != RecordType::fault &&
-             record.type != RecordType::close) {
+  } else if (record.type <= RecordType::release) {
     apply_lock_record(record);
   }
 }
@@ -90,6 +90,9 @@ void LockTracker::apply_request(const Record& record) {
 }
 
 void LockTracker::apply_lock_record(const Record& record) {
+  if (record.type == RecordType::release || record.type == RecordType::conversion) {
+    end_retained_hold(record.lock, record.time);  // The call may have preceded the fence.
+  }
   const auto entry = locks_.find(record.lock);
   const bool is_found = entry != locks_.end();
   const bool is_pending = is_found && entry->second.request_state != RequestState::none;
@@ -191,14 +194,37 @@ void LockTracker::apply_release(const Record& record, TrackedLock& lock) {
   lock.is_released = true;
 }
 
+// Runs at Lifetime::certain_end, and again at retention_end if it has retained a hold.
 void LockTracker::end_holds() {
+  if (std::exchange(have_holds_ended_, true)) {
+    while (!retained_locks_.empty()) {
+      end_retained_hold(retained_locks_.begin()->first, lifetime_.retention_end);
+    }
+    return;
+  }
   for (const auto& [id, lock] : locks_) {
+    const bool is_retained = is_write_mode(lock.certain_mode) && !lock.is_released &&
+                             lifetime_.retention_end > lifetime_.certain_end;
+    if (is_retained) {
+      retained_locks_.emplace(id, lock);
+    }
     LockEvent event = make_event(LockEventType::lock_ended, lifetime_.certain_end, id, lock);
     event.is_end_of_client = true;
-    make_end_events(event, lock,
-                    [&](const LockEvent& end_event) { emit_resource_event(end_event); });
+    make_end_events(event, lock, [&](const LockEvent& end_event) {
+      if (!is_retained || end_event.type != LockEventType::lock_ended) {
+        emit_resource_event(end_event);
+      }
+    });
   }
-  have_holds_ended_ = true;
+}
+
+void LockTracker::end_retained_hold(LockId id, MonotonicTime time) {
+  if (const auto entry = retained_locks_.extract(id)) {
+    LockEvent event = make_event(LockEventType::lock_ended, time, id, entry.mapped());
+    event.is_end_of_client = true;
+    event.mode_after = Mode::NL;
+    emit_resource_event(event);
+  }
 }
 
 void LockTracker::end_file() {

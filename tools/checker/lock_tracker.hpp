@@ -6,6 +6,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory_resource>
 
 #include "checker/lock_event.hpp"
@@ -30,7 +31,8 @@ class LockTracker {
   MonotonicTime get_progress_time(MonotonicTime now) const;
   bool is_alive() const { return !have_holds_ended_; }
 
-  // Changes of certain holds and queue positions. They stop at Lifetime::certain_end.
+  // Changes of certain holds and queue positions. They stop at Lifetime::certain_end, except for
+  // the ends of retained holds.
   std::span<const LockEvent> get_resource_events(std::size_t partition) const {
     return resource_events_[partition];
   }
@@ -64,6 +66,7 @@ class LockTracker {
   void apply_outcome(const history::Record& record, TrackedLock& lock);
   void apply_release(const history::Record& record, TrackedLock& lock);
   void end_holds();
+  void end_retained_hold(LockId id, MonotonicTime time);
   void end_file();
 
   template <typename Emit>
@@ -93,6 +96,7 @@ class LockTracker {
   MonotonicTime drained_time_;
   bool have_holds_ended_ = false;
   boost::unordered_flat_map<LockId, TrackedLock> locks_;
+  std::map<LockId, TrackedLock> retained_locks_;  // As they were at Lifetime::certain_end.
 
   std::pmr::monotonic_buffer_resource name_storage_;
   std::array<std::vector<LockEvent>, kPartitionCount> resource_events_;

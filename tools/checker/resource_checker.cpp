@@ -164,7 +164,7 @@ void ResourceChecker::mark_overtaken(const LockEvent& grant, const Holders& hold
     Waiter& waiter = waiters.front();
     if (!are_conflicting(waiter.requested_mode, grant.mode_after) &&
         (!find_conflicting_mode(holders, waiter.requested_mode, waiter.held_mode) ||
-         timeline_.has_eviction(waiter.queued_time, grant.time))) {
+         timeline_.may_have_lost_grant(waiter.queued_time, grant.time))) {
       return;
     }
     waiter.overtake = {grant.time, grant.key, grant.mode_after};

@@ -32,6 +32,10 @@ constexpr bool are_conflicting(Mode first, Mode second) {
   return (left.permitted & right.forbidden) != 0 || (right.permitted & left.forbidden) != 0;
 }
 
+constexpr bool is_write_mode(Mode mode) {
+  return (kModeAccess[get_index(mode)].permitted & 2) != 0;
+}
+
 // The strongest mode that both `first` and `second` include. Only CW and PR are incomparable.
 constexpr Mode get_common_mode(Mode first, Mode second) {
   if ((first == Mode::CW && second == Mode::PR) || (first == Mode::PR && second == Mode::CW)) {

@@ -34,6 +34,7 @@ bool does_end_fault(const Fault& later, const Fault& fault) {
 Timeline::Timeline(std::vector<FileSurvey> surveys) : surveys_(std::move(surveys)) {
   for (const FileSurvey& survey : surveys_) {
     faults_.insert(faults_.end(), survey.faults.begin(), survey.faults.end());
+    rebuild_times_.insert(survey.rebuild_times.begin(), survey.rebuild_times.end());
     for (const FenceObservation& observation : survey.fences) {
       add_observation(survey, observation);
     }
@@ -42,6 +43,12 @@ Timeline::Timeline(std::vector<FileSurvey> surveys) : surveys_(std::move(surveys
             [](const Fault& left, const Fault& right) { return left.time < right.time; });
   for (const FileSurvey& survey : surveys_) {
     lifetimes_.push_back(compute_lifetime(survey));
+    // A client that closed its file before the fence may have released its locks unrecorded.
+    const auto eviction = evictions_.find(survey.header.incarnation);
+    if (eviction != evictions_.end() &&
+        (!survey.ending || survey.last_time >= eviction->second.first_report_time)) {
+      lifetimes_.back().retention_end = find_recovery_time(survey.header.incarnation);
+    }
   }
 }
 
@@ -68,6 +75,18 @@ Lifetime Timeline::compute_lifetime(const FileSurvey& survey) const {
   const MonotonicTime certain_end =
       std::max(eviction->second.earliest_time, survey.last_drained_time.value_or(MonotonicTime()));
   return {std::min(certain_end, close_time), std::max(certain_end, eviction->second.latest_time)};
+}
+
+// Returns time 0 if no handler recorded its completion.
+MonotonicTime Timeline::find_recovery_time(Incarnation incarnation) const {
+  MonotonicTime time = kNever;
+  for (const FileSurvey& survey : surveys_) {
+    if (const auto entry = survey.recovery_times.find(incarnation);
+        entry != survey.recovery_times.end()) {
+      time = std::min(time, entry->second);
+    }
+  }
+  return time == kNever ? MonotonicTime() : time;
 }
 
 std::string Timeline::format_lock(LockKey key) const {
@@ -98,6 +117,13 @@ bool Timeline::may_lack_records(MonotonicTime begin, MonotonicTime end) const {
     }
   }
   return false;
+}
+
+// A demotion shows only in the rebuild that follows it.
+bool Timeline::may_have_lost_grant(MonotonicTime begin, MonotonicTime end) const {
+  const auto rebuild_time = rebuild_times_.lower_bound(begin);
+  return has_eviction(begin, end) ||
+         (rebuild_time != rebuild_times_.end() && *rebuild_time <= end + kDelayLimit);
 }
 
 bool Timeline::has_eviction(MonotonicTime begin, MonotonicTime end) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "checker/file_survey.hpp"
@@ -25,6 +26,7 @@ struct LockKey {
 struct Lifetime {
   MonotonicTime certain_end;
   MonotonicTime possible_end;
+  MonotonicTime retention_end;  // Its CW, PW and EX locks excluded others until at least this time.
 };
 
 class Timeline {
@@ -41,7 +43,9 @@ class Timeline {
   std::size_t count_node_failures(MonotonicTime begin, MonotonicTime end) const;
   // Whether a crashed client may have had a request that it did not live to record.
   bool may_lack_records(MonotonicTime begin, MonotonicTime end) const;
-  bool has_eviction(MonotonicTime begin, MonotonicTime end) const;
+  // Whether a master may have been replaced, by an eviction or a demotion, with a grant
+  // undelivered.
+  bool may_have_lost_grant(MonotonicTime begin, MonotonicTime end) const;
 
   // Reports each eviction that no recorded fault explains.
   void check_evictions(Findings& findings) const;
@@ -55,6 +59,8 @@ class Timeline {
   };
 
   void add_observation(const FileSurvey& observer, const FenceObservation& observation);
+  bool has_eviction(MonotonicTime begin, MonotonicTime end) const;
+  MonotonicTime find_recovery_time(Incarnation incarnation) const;
   Lifetime compute_lifetime(const FileSurvey& survey) const;
   MonotonicTime find_fault_end(const Fault& fault) const;
   bool can_explain_eviction(const Fault& fault, Incarnation incarnation, MonotonicTime time) const;
@@ -62,6 +68,7 @@ class Timeline {
   std::vector<FileSurvey> surveys_;
   std::vector<Lifetime> lifetimes_;
   std::vector<Fault> faults_;  // In time order.
+  std::set<MonotonicTime> rebuild_times_;
   std::map<Incarnation, Eviction> evictions_;
 };
 

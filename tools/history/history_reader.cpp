@@ -46,7 +46,7 @@ const Record* HistoryReader::read_record() {
   }
   const auto first_byte = static_cast<std::uint8_t>(read_bytes(1)[0]);
   record_.type =
-      decode_enumerator(first_byte & ((1U << kTypeBitCount) - 1), RecordType::close, "type");
+      decode_enumerator(first_byte & ((1U << kTypeBitCount) - 1), RecordType::recovery, "type");
   record_.time += Duration(read_integer(kMaxTimeNs - record_.time.time_since_epoch().count()));
   decode_fields(first_byte >> kTypeBitCount);
   return &record_;
@@ -75,7 +75,10 @@ void HistoryReader::decode_fields(unsigned detail) {
       record_.poll_start_time =
           record_.time - Duration(read_integer(record_.time.time_since_epoch().count()));
       return;
+    case RecordType::rebuild:
+      return;
     case RecordType::fence:
+    case RecordType::recovery:
       record_.incarnation.node = read_integer(UINT32_MAX);
       record_.incarnation.number = read_integer(UINT32_MAX);
       return;

@@ -122,6 +122,8 @@ void HistoryWriter::record_event(MonotonicTime time, const Event& event) {
       return record_fence(time, event.incarnation);
     case EventType::fenced:
       return record_fence(time, incarnation_);
+    case EventType::rebuild_completed:
+      return file_->append(begin_record(time, RecordType::rebuild, 0).get_bytes());
     default:
       return;
   }
@@ -140,7 +142,16 @@ void HistoryWriter::record_failed(MonotonicTime time, LockId lock, StatusCode st
 }
 
 void HistoryWriter::record_fence(MonotonicTime time, Incarnation incarnation) {
-  Encoder encoder = begin_record(time, RecordType::fence, 0);
+  append_incarnation_record(time, RecordType::fence, incarnation);
+}
+
+void HistoryWriter::record_recovery(MonotonicTime time, Incarnation incarnation) {
+  append_incarnation_record(time, RecordType::recovery, incarnation);
+}
+
+void HistoryWriter::append_incarnation_record(MonotonicTime time, RecordType type,
+                                              Incarnation incarnation) {
+  Encoder encoder = begin_record(time, type, 0);
   encoder.put_integer(incarnation.node);
   encoder.put_integer(incarnation.number);
   file_->append(encoder.get_bytes());

@@ -49,13 +49,15 @@ class HistoryWriter {
   // Also once for each lock, held or pending, of a transaction that is about to end.
   void record_release(MonotonicTime time, LockId lock);
 
-  // Records `queued`, `granted`, `failed`, `member_fenced` and `fenced`; ignores other events.
+  // Records `queued`, `granted`, `failed`, `member_fenced`, `fenced` and `rebuild_completed`.
   // Fence times come from `member_fenced`, so subscribe the queue to membership events.
   void record_event(MonotonicTime time, const Event& event);
   void record_queued(MonotonicTime time, LockId lock);
   void record_granted(MonotonicTime time, LockId lock, Mode mode);
   void record_failed(MonotonicTime time, LockId lock, StatusCode status);
   void record_fence(MonotonicTime time, Incarnation incarnation);
+  // Before complete_recovery(), if no handler released or adopted a retained lock of `incarnation`.
+  void record_recovery(MonotonicTime time, Incarnation incarnation);
 
   // Tells a slow client from a slow lock manager. Call it after recording the events of a poll()
   // that did not fill its buffer, if Node::is_lease_valid(). `poll_start_time` is a clock reading
@@ -85,6 +87,7 @@ class HistoryWriter {
   Encoder begin_record(MonotonicTime time, RecordType type, unsigned detail);
   Encoder begin_lock_record(MonotonicTime time, RecordType type, unsigned detail, LockId lock);
   void append_lock_record(MonotonicTime time, RecordType type, unsigned detail, LockId lock);
+  void append_incarnation_record(MonotonicTime time, RecordType type, Incarnation incarnation);
   bool update_sampled_lock(RecordType type, LockId lock);
 
   std::unique_ptr<RingFile> file_;

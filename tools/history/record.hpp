@@ -22,6 +22,8 @@ enum class RecordType : std::uint8_t {
   fence,       // incarnation
   fault,       // action, incarnation.node
   close,       // ending
+  rebuild,
+  recovery,  // incarnation
 };
 
 enum class FaultAction : std::uint8_t {

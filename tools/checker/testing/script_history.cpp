@@ -92,6 +92,8 @@ class ScriptWriter {
       get_writer(node).record_fence(time, {read_field<NodeId>(line), 1});
     } else if (verb == "blocking") {
       get_writer(node, true);
+    } else if (verb == "recovery") {
+      get_writer(node).record_recovery(time, {read_field<NodeId>(line), 1});
     } else if (verb == "crash") {
       writers_.erase(node);
     } else if (verb == "close" || verb == "finish") {

@@ -6,6 +6,7 @@
 //   wait LOCK MODE NAME [TRANSACTION]      a request and its `queued`
 //   convert LOCK MODE, queued LOCK, granted LOCK MODE, failed LOCK STATUS, release LOCK
 //   drained, fence NODE, close, finish     finish is Ending::outcomes_received
+//   recovery NODE                          the handler completes
 //   crash                                  the file is not closed
 //   blocking                               first for NODE: its file has blocking calls
 //   kill, pause, isolate, stop_disk...     a fault of NODE
