@@ -116,3 +116,48 @@ passed on loopback and failed on 8 machines with a 3 ms round trip, where nodes 
 hosts read the previous run's parameters, or empty values. The likely cause is that a value outlives its
 publisher's lock while a reader has one. Parameters are now addressed to each reader's incarnation, so
 an earlier run cannot have written them, and nothing depends on a value disappearing.
+
+## The peer's best case
+
+The `valkey` backend reached 1.0 million requests/s on `rows`, and a separate hand-tuned client twice that. The
+difference was not the client's code. That client gave each thread two connections and drew only those servers' keys,
+so its batches were four times as large, and the server with the hottest key got no more load than the others.
+`--valkey-shards` does the same. Medians of three interleaved runs on Valkey 9.1.0:
+
+| Client | Sessions | Million requests/s | p99, µs |
+|---|---|---|---|
+| The backend, all 8 servers | 384 | 0.96 | 791 |
+| `--valkey-shards 2` | 512 | 2.01 | 553 |
+| `--valkey-shards 2` | 1,024 | 2.24 | 1,004 |
+| `--valkey-shards 1` | 1,024 | 1.33 | 831 |
+| The separate client, 8 connections per thread | 1,024 | 1.46 | 586 |
+| The separate client, 2 connections per thread | 1,024 | 1.85 | 387 |
+
+Wrong guess: that one server per client would be better still. With the separate client the servers were then
+idle for a quarter of the time: each waits while its only client works. The option is off by default, because a
+database cannot choose which names it locks.
+
+## The cost of a failure
+
+Probes on new names at surviving masters had a p99 of 2.6 ms through a pause, while about 40% of the real transactions
+were blocked. So the report now sums the lock times of the survivors' own transactions (`stall_seconds`).
+
+- **Requests that conflict with nothing.** Deriving them from the history was rejected: a request also waits,
+  rightly, for a failed node's delegation, which no client sees. The report uses the requests that cannot conflict by
+  construction, on `tx/ID` and on the tables. An eighth of the former belong to the failed master. Seats are not covered.
+- **Packet loss** needs no privilege: a socket filter drops a random 5% of a node's incoming TCP packets.
+- **A constant delay is not offered.** The test kernel has no `netem`, and a node listens on the address that it
+  publishes, so a proxy would need support in the product. A periodic `isolate` and `heal` gives a flapping link.
+
+## Comparing with commit abe284a
+
+Both sides must run the same load generator. This builds today's benchmark on that commit's engine. It has no
+`Node::attach`, so the models `processes` and `socket` do not work there, nor does `drain`.
+
+    git worktree add --detach ../baseline abe284a && cd ../baseline
+    git restore --source=main tools/{bench,checker,history,measurement,workloads}
+    git restore tools/bench/backends/{sockets,connection_set}.{c,h}pp
+    sed 's/kBenchDescription/"Benchmark"/' tools/bench/bench_command.cpp > src/cli/bench_command.cpp
+    sed -i /subcommand_program/d tools/*/CMakeLists.txt
+    sed -i -E 's/Node::attach\(([a-z_.]+)\)/Node::open(\1, 0)/' tools/bench/{.,sessions}/*.cpp
+    scripts/build

@@ -18,17 +18,19 @@ ROOT = Path(__file__).parent.parent
 def generate_trace(workload, seed=1):
     return subprocess.check_output(
         [sys.executable, ROOT / "tools/workloads/generate_trace.py", workload, "--nodes", "2",
-         "--duration", "0.2", "--transactions-per-s", "200", "--seed", str(seed)], text=True)
+         "--duration", "0.2", "--transactions-per-s", "200", "--seed", str(seed)],
+        encoding="latin-1")
 
 
 @pytest.mark.parametrize("workload",
-                         ["order-entry", "page-cache", "recalled-table", "shifting-affinity"])
+                         ["order-entry", "page-cache", "recalled-table", "shifting-affinity",
+                          "long-transactions", "tree-index"])
 def test_trace_depends_on_seed_and_replays_without_abort(workload):
     trace = generate_trace(workload)
     assert trace == generate_trace(workload) != generate_trace(workload, seed=2)
     report = json.loads(subprocess.check_output(
         [BINARY, "bench", "--json", "--trace", "/dev/stdin", "--set",
-         "timing.suspicion_timeout_ms=10000"], input=trace, text=True))
+         "timing.suspicion_timeout_ms=10000"], input=trace, encoding="latin-1"))
     assert report["committed_count"] > 0
     assert (report["aborted_count"], report["violation_count"]) == (0, 0)
 

@@ -22,7 +22,7 @@ def parse_options() -> tuple[argparse.Namespace, list[Case]]:
     parser.add_argument("--binary", type=Path,
                         default=Path(__file__).parents[2] / "build/bin/interlock")
     parser.add_argument("--baseline-binary", type=Path,
-                        help="a build of the tag `baseline`; without it, */baseline is skipped")
+                        help="an earlier version; without it, */baseline is skipped")
     options = parser.parse_args()
     cases = create_cases()
     if not options.patterns:

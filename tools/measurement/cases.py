@@ -89,11 +89,10 @@ def create_target_cases() -> list[Case]:
         cases += create_bench_cases(
             f"rows/{session_count}", f"--workload rows --duration 2 --sessions {session_count}",
             "request_latency_us.p99 checked_fraction", every_variant)
-        for shard_count in (1, 2):
-            cases += create_bench_cases(
-                f"rows/{session_count}/{shard_count}-shards",
-                f"--workload rows --duration 2 --sessions {session_count} "
-                f"--valkey-shards {shard_count}", "request_latency_us.p99", "valkey")
+        cases += create_bench_cases(
+            f"rows/{session_count}/2-shards",
+            f"--workload rows --duration 2 --sessions {session_count} --valkey-shards 2",
+            "request_latency_us.p99", "valkey")
     return cases
 
 
@@ -256,8 +255,11 @@ def create_cases() -> list[Case]:
         *create_session_cases(), *create_mechanism_cases(), *create_interface_cases(),
         *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
                (workload, f"--backend {backend}"))
-          for workload in ("order-entry", "page-cache")
+          for workload in ("order-entry", "page-cache", "long-transactions", "tree-index")
           for backend in ("interlock", "valkey", "none")),
+        *(Case(f"busy-host/{variant}", programs.measure_on_busy_host,
+               (f"{TICKETING} --duration 3 --backend {variant.replace('baseline', 'interlock')}",))
+          for variant in ("interlock", "valkey", "baseline")),
         Case("operator/without", programs.measure_bench, (operator_options, "")),
         Case("operator/with", programs.measure_with_operator, (operator_options,)),
         Case("resolver/large-graphs", programs.measure_micro_benchmark,

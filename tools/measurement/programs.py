@@ -1,5 +1,6 @@
 """Runs `interlock bench` and the micro-benchmarks, and selects figures from their reports."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -44,6 +45,16 @@ def measure_bench(binary: Path, options: str, figure_paths: str) -> Figures:
     result = subprocess.run([binary, "bench", "--json", *options.split()], stdout=subprocess.PIPE,
                             text=True, check=False)
     return select_figures(result.stdout, figure_paths)
+
+
+def measure_on_busy_host(binary: Path, options: str) -> Figures:
+    """Runs the benchmark beside 3 CPU-bound processes for every 2 cores."""
+    with contextlib.ExitStack() as stack:
+        for _ in range(len(os.sched_getaffinity(0)) * 3 // 2):
+            process = stack.enter_context(subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]))
+            stack.callback(process.kill)
+        return measure_bench(binary, options, "transaction_lock_time_us.p999 eviction_count")
 
 
 def measure_trace(binary: Path, workload: str, options: str) -> Figures:

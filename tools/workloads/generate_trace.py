@@ -5,6 +5,7 @@ No workload can deadlock: each takes its conflicting locks in one global order.
 """
 
 import argparse
+import hashlib
 import itertools
 import random
 import sys
@@ -13,6 +14,7 @@ from dataclasses import dataclass
 
 WARMUP_US = 1_000_000
 PREFETCH_DEPTH = 16
+NAME_BYTES = bytes(33 + value % 223 for value in range(256))
 
 
 @dataclass(frozen=True)
@@ -109,6 +111,33 @@ def create_shifting_affinity(arrival: Arrival) -> list[str]:
     return [f"L:EX:row/{working_set}/{row}" for row in rows] + ["W:1000"]
 
 
+def hash_name(*key: object) -> str:
+    """Returns 16 pseudorandom bytes above the space character, as Latin-1."""
+    digest = hashlib.blake2b(repr(key).encode(), digest_size=16).digest()
+    return digest.translate(NAME_BYTES).decode("latin-1")
+
+
+def create_long_transaction(arrival: Arrival) -> list[str]:
+    """20 to 100 of 20 million rows, a third of them in EX, with 1 to 5 ms of work after each."""
+    generator = arrival.generator
+    steps = [f"L:CW:{hash_name('table', generator.randrange(20))}"]
+    for row in sorted(generator.sample(range(20_000_000), generator.randint(20, 100))):
+        steps += [f"L:{generator.choice(('PR', 'PR', 'EX'))}:{hash_name('row', row)}",
+                  f"W:{generator.randint(1000, 5000)}"]
+    return steps
+
+
+def create_tree_index(arrival: Arrival) -> list[str]:
+    """Lock coupling down a B-tree of 4 levels and fan-out 100. A fifth write their leaf."""
+    leaf = arrival.generator.randrange(100**3)
+    path = [hash_name("page", level, leaf // 100**level) for level in (3, 2, 1, 0)]
+    modes = ["PR", "PR", "EX" if arrival.generator.random() < 0.2 else "PR"]
+    steps = [f"L:PR:{path[0]}"]
+    for parent, child, mode in zip(path, path[1:], modes):
+        steps += [f"L:{mode}:{child}", f"U:{parent}"]
+    return steps + ["W:200"]
+
+
 @dataclass(frozen=True)
 class Workload:
     create_steps: Callable[[Arrival], list[str]]
@@ -118,6 +147,8 @@ class Workload:
 WORKLOADS = {
     "order-entry": Workload(create_order_entry, 11_000),
     "page-cache": Workload(create_page_cache, 25_000),
+    "long-transactions": Workload(create_long_transaction, 5000),
+    "tree-index": Workload(create_tree_index, 75_000),
     "recalled-table": Workload(create_recalled_table, 50_000),
     "shifting-affinity": Workload(create_shifting_affinity, 75_000),
 }
@@ -152,7 +183,8 @@ def main() -> None:
         workload = Workload(workload.create_steps, options.transactions_per_s)
     if options.duration <= 0 or workload.transactions_per_s <= 0:
         parser.error("--duration and --transactions-per-s must be positive")
-    sys.stdout.writelines(generate_lines(workload, options.nodes, options.duration, options.seed))
+    lines = generate_lines(workload, options.nodes, options.duration, options.seed)
+    sys.stdout.buffer.writelines(line.encode("latin-1") for line in lines)
 
 
 if __name__ == "__main__":
