@@ -63,6 +63,9 @@ void MembershipAgent::advance_time(MonotonicTime now) {
                            poll_interval_ < config_.timing.renewal_interval;
     next_poll_time_ = continues ? now + poll_interval_ : kNever;
   }
+  if (now >= next_peer_heartbeat_time_) {
+    send_peer_heartbeats(now);
+  }
   if (now >= next_tick_time_) {
     run_tick(now);
   }
@@ -215,20 +218,20 @@ void MembershipAgent::observe_time(MonotonicTime now) {
   last_input_time_ = now;
 }
 
+void MembershipAgent::send_peer_heartbeats(MonotonicTime now) {
+  next_peer_heartbeat_time_ =
+      get_next_aligned_time(now, get_wall_time(now), config_.timing.get_peer_heartbeat_interval());
+  const NodeMask peer_nodes = view_.nodes & ~get_node_bit(config_.node);
+  const NodeMask pinged_nodes = responses_.send_pings(now, peer_nodes);
+  outbox_.broadcast(peer_nodes & ~pinged_nodes, PeerHeartbeatMessage{view_.epoch});
+  is_disk_retry_due_ = true;
+}
+
 void MembershipAgent::run_tick(MonotonicTime now) {
-  const MembershipTiming& timing = config_.timing;
-  const WallTime wall_time = get_wall_time(now);
-  next_tick_time_ = get_next_aligned_time(now, wall_time, timing.renewal_interval);
-  const bool is_peer_heartbeat_due = now >= next_peer_heartbeat_time_;
-  if (is_peer_heartbeat_due) {
-    next_peer_heartbeat_time_ =
-        get_next_aligned_time(now, wall_time, timing.get_peer_heartbeat_interval());
-    const NodeMask peer_nodes = view_.nodes & ~get_node_bit(config_.node);
-    const NodeMask pinged_nodes = responses_.send_pings(now, peer_nodes);
-    outbox_.broadcast(peer_nodes & ~pinged_nodes, PeerHeartbeatMessage{view_.epoch});
-  }
+  next_tick_time_ = get_next_aligned_time(now, get_wall_time(now), config_.timing.renewal_interval);
   // A disk that has stopped answering gets requests at the lower rate of the peer heartbeats.
-  if (is_peer_heartbeat_due || now - last_disk_reply_time_ < timing.suspicion_timeout) {
+  if (std::exchange(is_disk_retry_due_, false) ||
+      now - last_disk_reply_time_ < config_.timing.suspicion_timeout) {
     exchange_disk_heartbeats(now);
   }
 }
@@ -327,7 +330,7 @@ void MembershipAgent::run_pending_work(MonotonicTime now) {
   }
   // An expiry that has come stays due until advance_time() has seen it, since the caller looks at
   // are_departures_expired() only then.
-  next_deadline_ = std::min({next_tick_time_, next_poll_time_,
+  next_deadline_ = std::min({next_tick_time_, next_peer_heartbeat_time_, next_poll_time_,
                              eviction_time_ > last_advance_time_ ? eviction_time_ : kNever,
                              fencer_.get_next_deadline()});
 }

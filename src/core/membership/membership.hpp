@@ -138,6 +138,7 @@ class MembershipAgent {
   bool is_stopped() const { return state_ >= MemberState::left; }
   bool has_joined() const { return self_ != MemberId::none; }
   void observe_time(MonotonicTime now);
+  void send_peer_heartbeats(MonotonicTime now);
   void run_tick(MonotonicTime now);
   void exchange_disk_heartbeats(MonotonicTime now);
   HeartbeatSlot make_own_slot(MonotonicTime now) const;
@@ -196,6 +197,7 @@ class MembershipAgent {
   MonotonicTime last_disk_reply_time_;
   MonotonicTime next_tick_time_;
   MonotonicTime next_peer_heartbeat_time_;
+  bool is_disk_retry_due_ = false;
   // A refused connection starts extra heartbeat exchanges, at doubling intervals.
   MonotonicTime next_poll_time_ = kNever;
   Duration poll_interval_{};

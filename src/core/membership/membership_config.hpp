@@ -19,8 +19,10 @@ struct MembershipTiming {
 
   bool operator==(const MembershipTiming&) const = default;
 
+  // Limited, so that silence is noticed in time to bound the delay of a request.
   Duration get_peer_heartbeat_interval() const {
-    return std::max(suspicion_timeout / 4, renewal_interval);
+    return std::min<Duration>(std::max(suspicion_timeout / 4, renewal_interval),
+                              std::chrono::milliseconds(500));
   }
   // A longer gap between the timers or the renewals of a node shows that it was paused.
   Duration get_pause_threshold() const {
