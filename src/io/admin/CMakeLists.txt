@@ -12,7 +12,7 @@ interlock_add_component(admin_client
   SOURCES client/activity_report.cpp client/blocker_graph.cpp client/blocker_tree.cpp
           client/cluster_client.cpp client/diagnosis.cpp client/formatting.cpp
           client/node_exchange.cpp client/record_client.cpp client/report_json.cpp
-          client/text_table.cpp
+          client/settings_comparison.cpp client/text_table.cpp
   LIBRARIES interlock_admin interlock_disk nlohmann_json::nlohmann_json)
 
 interlock_add_test(admin_client SOURCES client/blocker_tree_test.cpp client/diagnosis_test.cpp

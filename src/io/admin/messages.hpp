@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "config/cluster_config.hpp"
 #include "deadlock/deadlock_report.hpp"
 #include "membership/membership.hpp"
 #include "recovery/rebuild_progress.hpp"
@@ -73,7 +74,8 @@ struct NodeReport {
   std::vector<NamedCount> statistics;         // By name, so that versions may differ in the fields.
   std::vector<std::uint64_t> latency_counts;  // See kLatencyBucketCount.
   Duration latency_sum{};
-  std::string key_file_error;  // Empty if its key file is usable.
+  std::string key_file_error;     // Empty if its key file is usable.
+  std::vector<Setting> settings;  // With which it started.
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }
@@ -84,7 +86,7 @@ struct NodeReport {
 struct StatusQuery {
   static constexpr QueryType kType = QueryType::status;
   using Report = NodeReport;
-  // Also reads the key file.
+  // Also reads the key file, and lists the settings.
   bool includes_keys = true;
 };
 

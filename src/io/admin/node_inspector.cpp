@@ -42,6 +42,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
                     .max_transaction_count = config.limits.max_transaction_count};
   if (query.includes_keys) {
     read_keys(config.key_file, report);
+    report.settings = list_shared_settings(config);
   }
   if (const Address& address = config.find_node(node)->metrics_address; address.port != 0) {
     report.metrics_address = format_address(address);

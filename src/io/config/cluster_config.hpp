@@ -88,6 +88,14 @@ Status reserve_local_ports(ClusterConfig& config);
 Result<ClusterConfig> make_local_config(const std::filesystem::path& directory,
                                         std::size_t node_count);
 
+struct Setting {
+  std::string key;    // Such as "timing.lease_period_ms" or, for node ID 3, "node.3.address".
+  std::string value;  // As in the file.
+};
+
+// Returns the settings that hosts should agree on: all but the paths.
+std::vector<Setting> list_shared_settings(ClusterConfig config);
+
 // Writes `config_file` and a new random key in config.key_file. Overwrites neither.
 Status create_config_files(const ClusterConfig& config, const std::filesystem::path& config_file);
 

@@ -23,6 +23,20 @@ class ConfigError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Returns 0 unless `text` is a number and a binary unit that amount to at most `maximum` bytes.
+std::uint64_t parse_byte_count(std::string_view text, std::uint64_t maximum) {
+  int shift = 0;
+  for (const std::string_view unit : {"KiB", "MiB", "GiB", "TiB", "PiB"}) {
+    shift += 10;
+    if (boost::iends_with(text, unit)) {
+      text.remove_suffix(unit.size());
+      text = text.substr(0, text.find_last_not_of(' ') + 1);
+      return parse_number(text, maximum >> shift).value_or(0) << shift;
+    }
+  }
+  return 0;
+}
+
 // The visitor of config_schema.hpp that reads one table. An absent key leaves its field unchanged.
 // Methods throw ConfigError.
 class TableReader {
@@ -75,6 +89,20 @@ class TableReader {
                   std::int64_t maximum) {
     if (const auto value = find_integer(key, minimum, maximum)) {
       field = static_cast<Integer>(*value);
+    }
+  }
+
+  void operator()(std::string_view key, ByteCount field, std::int64_t minimum,
+                  std::int64_t maximum) {
+    if (!table_[key].is_string()) {
+      return (*this)(key, field.value, minimum, maximum);
+    }
+    const std::string expected = fmt::format(
+        "{} to {} bytes, as an integer or as a string with the unit KiB, MiB, GiB, TiB or PiB",
+        minimum, maximum);
+    field.value = parse_byte_count(find_value<std::string>(key, expected).value_or(""), maximum);
+    if (std::cmp_less(field.value, minimum)) {
+      reject_value(key, expected);
     }
   }
 

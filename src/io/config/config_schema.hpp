@@ -16,6 +16,11 @@ namespace interlock {
 inline constexpr std::array<std::string_view, 3> kPlacementNames{"first_requester",
                                                                  "directory_node", "adaptive"};
 
+// Marks a field whose value may have a unit, as in "10GiB".
+struct ByteCount {
+  std::uint64_t& value;
+};
+
 // The values of a node's optional keys, for a configuration file in `directory`.
 NodeConfig make_default_node(const std::filesystem::path& directory, NodeId id);
 // The values of the other optional keys.
@@ -29,7 +34,7 @@ void visit_keys(ClusterConfig& config, auto& visit) {
 void visit_keys(DiskConfig& disk, auto& visit) {
   visit("address", disk.address);
   visit("image_file", disk.image_file);
-  visit("size", disk.size, kMinDiskSize, kMaxDiskSize);
+  visit("size", ByteCount{disk.size}, kMinDiskSize, kMaxDiskSize);
   visit("pid_file", disk.pid_file);
 }
 
@@ -67,6 +72,7 @@ void visit_keys(LockPolicy& policy, auto& visit) {
   visit("delegation_lifetime_ms", policy.delegation_lifetime, 1, 3'600'000);
   visit("max_delegation_count", policy.max_delegation_count, 1, 100'000'000);
   visit("is_local_upgrade_enabled", policy.is_local_upgrade_enabled);
+  visit("is_demotion_enabled", policy.is_demotion_enabled);
   visit("send_thread_threshold_percent", policy.send_thread_threshold_percent, 1, 100);
 }
 

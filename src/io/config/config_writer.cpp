@@ -25,6 +25,7 @@ struct TableFormatter {
     return stream.str();
   }
   static std::string format_value(std::integral auto value) { return fmt::format("{}", value); }
+  static std::string format_value(ByteCount count) { return format_value(count.value); }
   static std::string format_value(Duration duration) {
     return format_value(duration / std::chrono::milliseconds(1));
   }
@@ -76,6 +77,27 @@ std::string format_config(ClusterConfig config, const std::filesystem::path& dir
 }
 
 }  // namespace
+
+std::vector<Setting> list_shared_settings(ClusterConfig config) {
+  std::vector<Setting> settings;
+  const auto add_section = [&settings](std::string_view name, auto& section) {
+    const auto add_key = [&]<typename Field>(std::string_view key, const Field& field, auto...) {
+      if constexpr (!std::is_same_v<Field, std::filesystem::path>) {
+        if (key != "id") {
+          settings.push_back(
+              {fmt::format("{}.{}", name, key), TableFormatter::format_value(field)});
+        }
+      }
+    };
+    visit_keys(section, add_key);
+  };
+  visit_sections(config, add_section);
+  for (NodeConfig& node : config.nodes) {
+    add_section(fmt::format("node.{}", node.id), node);
+  }
+  std::erase_if(settings, [](const Setting& setting) { return setting.value == R"("")"; });
+  return settings;
+}
 
 Status create_config_files(const ClusterConfig& config, const std::filesystem::path& config_file) {
   if (Status status = validate_config(config); !status.is_ok()) {

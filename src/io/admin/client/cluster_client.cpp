@@ -7,7 +7,7 @@
 namespace interlock::admin {
 
 void ClusterClient::survey_cluster(NodeMask selected_nodes) {
-  survey_ = {};
+  survey_ = {.local_settings = list_shared_settings(config_)};
   auto disk = std::async(std::launch::async,
                          [this] { return RecordClient(config_, timeout_).read_record(); });
   for (const NodeConfig& node : config_.nodes) {

@@ -24,6 +24,7 @@ struct Survey {
   // The newest of the disk's record and the nodes' copies. Empty if none answered.
   StoredRecord newest;
   std::map<NodeId, KnownNode> nodes;
+  std::vector<Setting> local_settings;  // Of the file that this command has read.
 
   bool is_member(NodeId node) const { return newest.record.find_member(node) != nullptr; }
 };

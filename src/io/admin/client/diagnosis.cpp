@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/client/formatting.hpp"
+#include "admin/client/settings_comparison.hpp"
 #include "base/text.hpp"
 #include "membership/event_text.hpp"
 #include "membership/node_history.hpp"
@@ -38,6 +39,7 @@ class Diagnoser {
     check_uniformity("mixed_keys", "have different key files", [](const NodeReport& report) {
       return fmt::format("[{}]", fmt::join(report.key_identities, ","));
     });
+    compare_settings(survey_, diagnosis_);
     return std::move(diagnosis_);
   }
 
