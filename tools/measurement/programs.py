@@ -54,7 +54,8 @@ def measure_on_busy_host(binary: Path, options: str) -> Figures:
             process = stack.enter_context(subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]))
             stack.callback(process.kill)
-        return measure_bench(binary, options, "transaction_lock_time_us.p999 eviction_count")
+        figures = measure_bench(binary, options, "transaction_lock_time_us.p999 eviction_count")
+    return figures
 
 
 def measure_trace(binary: Path, workload: str, options: str) -> Figures:
