@@ -46,6 +46,7 @@ ClusterOptions draw_cluster_options(Random& random) {
                          .disk = {disk_delay / 10, disk_delay},
                          .max_clock_drift_ppm = random.draw_choice({0, 100, 10'000})};
   options.engine.membership.has_recovery_handler = random.draw_chance(50);
+  options.engine.membership.demotes_automatically = random.draw_chance(50);
   randomize_engine(random, options.engine);
   if (random.draw_chance(30)) {
     options.customize_engine = [&random](EngineConfig& config) {

@@ -71,6 +71,11 @@ class NameStore {
     name.size_ = 0;
   }
 
+  // Every name that was assigned must be discarded.
+  void clear_all() {
+    std::apply([](auto&... pools) { (pools.clear(), ...); }, pools_);
+  }
+
   void trim_memory(TrimBudget& budget) {
     std::apply([&](auto&... pools) { (pools.trim_memory(budget), ...); }, pools_);
   }

@@ -31,6 +31,12 @@ class NameTable {
     records_.free(index);
   }
 
+  void clear() {
+    index_.clear();
+    records_.clear();
+    names_.clear_all();
+  }
+
   void trim_memory(TrimBudget& budget) {
     records_.trim_memory(budget);
     names_.trim_memory(budget);

@@ -4,9 +4,11 @@
 #include <cassert>
 #include <cstdint>
 #include <optional>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
+#include "base/check.hpp"
 #include "base/index_allocator.hpp"
 #include "base/page_buffer.hpp"
 #include "base/trim_budget.hpp"
@@ -21,8 +23,17 @@ class Pool {
   Pool() = default;
   Pool(const Pool&) = delete;
   Pool& operator=(const Pool&) = delete;
-  ~Pool() {
-    scan(0, end_, [this](PoolIndex index) { free(index); });
+  ~Pool() { clear(); }
+
+  // Frees every record and the pool's memory.
+  void clear() {
+    if constexpr (!std::is_trivially_destructible_v<Record>) {
+      visit_all([this](PoolIndex index) { free(index); });
+    }
+    chunks_.clear();
+    indexes_ = {};
+    end_ = 1;
+    size_ = 0;
   }
 
   // Returns the index of a default-initialized record.
@@ -38,6 +49,7 @@ class Pool {
   }
 
   void free(PoolIndex index) {
+    INTERLOCK_CHECK(contains(index), "index={} is not allocated", index);
     get_record(index).~Record();
     indexes_.free(index);
     chunks_[index / kChunkSize].has_freed_slot = true;

@@ -30,6 +30,12 @@ class SegmentedIndex {
     return segments_[get_segment_index(hash)].erase(Slot{get_tag(hash), index}) != 0;
   }
 
+  void clear() {
+    for (Segment& segment : segments_) {
+      segment.clear();
+    }
+  }
+
   // Shrinks the next few segments, if half of their buckets would leave capacity to grow.
   void trim_memory(TrimBudget& budget) {
     for (std::size_t count = 0; count < kTrimmedSegmentCount && !budget.is_spent(); ++count) {

@@ -7,71 +7,128 @@ DirectoryAnswer Directory::look_up(const HashedName& name) const {
   const Shard& shard = shards_[get_shard(name)];
   const PoolIndex index = get_entry_count() != 0 ? entries_.find(name) : 0;
   const bool has_entry = index != 0 && is_current(entries_[index], shard);
-  if (has_entry && context_.view.contains(entries_[index].master)) {
-    return {Kind::mastered, get_node(entries_[index].master)};
+  if (has_entry && context_.is_serving(entries_[index].master_id)) {
+    return {Kind::mastered, get_node(entries_[index].master_id)};
   }
-  if (shard.state == ShardState::registering || (has_entry && !is_registration_finished_)) {
+  const bool has_orphaned_entry = has_entry && may_have_orphaned_entries_;
+  if (shard.state == ShardState::registering ||
+      (has_orphaned_entry && !is_registration_finished_)) {
     return {Kind::unknown};
   }
-  if (shard.state == ShardState::registered || (has_entry && are_departures_pending_)) {
-    return {Kind::orphaned};
+  if (!has_orphaned_entry) {
+    return {shard.state == ShardState::ready ? Kind::free : Kind::orphaned, 0,
+            shard.witnessed_master};
   }
-  return {Kind::free};
+  return {
+      Kind::orphaned, 0,
+      shard.state == ShardState::ready ? get_witnessed_master(entries_[index]) : MemberId::none};
 }
 
-void Directory::record_master(const HashedName& name, MemberId master) {
+MemberId Directory::get_witnessed_master(const Entry& entry) const {
+  const auto master = witnessed_masters_.find(entry.master_id);
+  return master != witnessed_masters_.end() && !entry.is_assigned ? master->second : MemberId::none;
+}
+
+void Directory::record_master(const HashedName& name, NodeId master, bool is_assigned) {
   PoolIndex index = entries_.find(name);
   if (index == 0) {
     index = entries_.insert(name);
   }
-  entries_[index].master = master;
+  entries_[index].is_assigned = is_assigned;
+  entries_[index].master_id = context_.get_master_id(master);
   entries_[index].epoch = context_.view.epoch;
 }
 
-void Directory::remove_master(const HashedName& name, MemberId master) {
+void Directory::remove_master(const HashedName& name, NodeId master) {
   const PoolIndex index = entries_.find(name);
-  if (index != 0 && entries_[index].master == master) {
+  if (index != 0 && entries_[index].master_id == context_.get_master_id(master)) {
     entries_.erase(index);
   }
 }
 
-std::vector<ShardId> Directory::install_view() {
-  shard_map_.assign_shards(context_.view.nodes);
-  are_departures_pending_ = true;
-  is_registration_finished_ = false;
-  sweep_cursor_.reset();
+std::vector<ShardId> Directory::install_view(const View& previous_view, NodeMask witnessed_nodes) {
+  if (context_.get_changed_masters(previous_view) != 0) {
+    reassign_shards(previous_view, witnessed_nodes);
+    visit_nodes(witnessed_nodes, [&](NodeId node) {
+      witnessed_masters_.emplace(make_member_id(node, previous_view.role_epochs[node]),
+                                 previous_view.members[node]);
+    });
+    may_have_orphaned_entries_ = true;
+    is_registration_finished_ = false;
+    sweep_cursor_.reset();
+  }
   std::vector<ShardId> unregistered_shards;
   for (std::size_t id = 0; id < kShardCount; ++id) {
-    Shard& shard = shards_[id];
-    if (shard_map_.get_owner(id) != context_.get_local_node()) {
-      shard.state = ShardState::foreign;
-    } else if (shard.state == ShardState::foreign) {
-      shard = {ShardState::registering, context_.view.epoch};
-    }
-    if (shard.state == ShardState::registering) {
+    if (shards_[id].state == ShardState::registering) {
       unregistered_shards.push_back(id);
     }
   }
   return unregistered_shards;
 }
 
-void Directory::advance_shards(ShardState from, ShardState to) {
-  for (Shard& shard : shards_) {
-    if (shard.state == from) {
-      shard.state = to;
+void Directory::reassign_shards(const View& previous_view, NodeMask witnessed_nodes) {
+  const NodeId local_node = context_.get_local_node();
+  if ((context_.get_changed_masters(previous_view) & get_node_bit(local_node)) != 0) {
+    shards_ = {};
+    entries_.clear();
+  }
+  const ShardMap previous_map = shard_map_;
+  shard_map_.assign_shards(context_.view.get_serving_nodes());
+  for (std::size_t id = 0; id < kShardCount; ++id) {
+    Shard& shard = shards_[id];
+    if (shard_map_.get_owner(id) != local_node) {
+      shard.state = ShardState::foreign;
+    } else if (shard.state == ShardState::foreign) {
+      const NodeId previous_owner = previous_map.get_owner(id);
+      const bool is_witnessed = (witnessed_nodes & get_node_bit(previous_owner)) != 0 &&
+                                previous_map.find_witness(id, previous_owner) == local_node;
+      shard = {ShardState::registering, context_.view.epoch,
+               is_witnessed ? previous_view.members[previous_owner] : MemberId::none};
     }
   }
 }
 
 void Directory::finish_registration() {
   is_registration_finished_ = true;
-  advance_shards(ShardState::registering, ShardState::registered);
+  for (Shard& shard : shards_) {
+    if (shard.state == ShardState::registering) {
+      shard.state = ShardState::registered;
+    }
+  }
 }
 
-void Directory::resume_lookups() {
-  advance_shards(ShardState::registered, ShardState::ready);
-  are_departures_pending_ = false;
-  sweep_cursor_ = 0;
+void Directory::resume_lookups(const std::function<bool(MemberId)>& is_restored) {
+  if (!may_have_orphaned_entries_) {
+    return;
+  }
+  for (Shard& shard : shards_) {
+    if (shard.state == ShardState::registered && is_restored(shard.witnessed_master)) {
+      shard.state = ShardState::ready;
+    }
+  }
+  if (is_registration_finished_ && is_restored(MemberId::none)) {
+    may_have_orphaned_entries_ = false;
+    witnessed_masters_.clear();
+    sweep_cursor_ = 0;
+  }
+}
+
+void Directory::visit_orphaned_shards(const std::function<void(ShardId, MemberId)>& visit) const {
+  for (std::size_t id = 0; id < kShardCount; ++id) {
+    if (shards_[id].state == ShardState::registering ||
+        shards_[id].state == ShardState::registered) {
+      visit(id, shards_[id].witnessed_master);
+    }
+  }
+}
+
+void Directory::visit_orphaned_entries(
+    const std::function<void(const HashedName&, MemberId)>& visit) const {
+  entries_.get_records().visit_all([&](PoolIndex index) {
+    if (const Entry& entry = entries_[index]; !context_.is_serving(entry.master_id)) {
+      visit(HashedName(entry.name.get_view()), get_witnessed_master(entry));
+    }
+  });
 }
 
 void Directory::run_slice() {
@@ -81,7 +138,7 @@ void Directory::run_slice() {
   sweep_cursor_ =
       entries_.get_records().scan(*sweep_cursor_, context_.slice_size, [this](PoolIndex index) {
         const Entry& entry = entries_[index];
-        if (!context_.view.contains(entry.master) ||
+        if (!context_.is_serving(entry.master_id) ||
             !is_current(entry, shards_[get_shard(HashedName(entry.name.get_view()))])) {
           entries_.erase(index);
         }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <functional>
+#include <map>
 #include <vector>
 
 #include "base/name_table.hpp"
@@ -12,18 +14,19 @@ namespace interlock {
 
 struct DirectoryAnswer {
   enum class Kind : std::uint8_t {
-    mastered,  // By `master`, a member.
-    unknown,   // Its shard has moved here or its master has departed, and registration is
-               // incomplete.
-    orphaned,  // No member masters it, but a departed master's locks may be in force.
+    mastered,  // By `master`, a serving member.
+    unknown,   // Its shard has moved here or its master has ended, and registration is incomplete.
+    orphaned,  // No member masters it, but locks that a former master granted may be in force.
     free,
   };
   Kind kind = Kind::free;
   NodeId master = 0;
+  // For an orphaned name: its former master, if this node has witnessed that one's own locks.
+  MemberId witnessed_master = MemberId::none;
 };
 
 // A name that this node masters itself has no entry: the caller looks in the master's table first.
-// Entries of lost shards and departed masters are ignored at once, and erased in slices.
+// Entries of lost shards and former masters are ignored at once, and erased in slices.
 class Directory {
  public:
   explicit Directory(NodeContext& context) : context_(context) {}
@@ -35,14 +38,22 @@ class Directory {
 
   // These need is_local(name).
   DirectoryAnswer look_up(const HashedName& name) const;
-  void record_master(const HashedName& name, MemberId master);
+  // A master needs no witness for a name that `is_assigned` to it.
+  void record_master(const HashedName& name, NodeId master, bool is_assigned);
   // Does nothing unless the entry names `master`.
-  void remove_master(const HashedName& name, MemberId master);
+  void remove_master(const HashedName& name, NodeId master);
 
-  // The steps of a rebuild. install_view() returns the shards that need registrations.
-  std::vector<ShardId> install_view();
+  // The steps of a rebuild. install_view() returns the shards that need registrations. This node
+  // has complete witness records of the masters on `witnessed_nodes`, which have just ended.
+  std::vector<ShardId> install_view(const View& previous_view, NodeMask witnessed_nodes);
   void finish_registration();
-  void resume_lookups();
+  // Frees the names of each orphaned shard for which is_restored(witnessed_master) holds.
+  void resume_lookups(const std::function<bool(MemberId)>& is_restored);
+
+  // Call visit(shard, witnessed_master) for each shard that is not restored, and
+  // visit(name, witnessed_master) for each entry of a former master.
+  void visit_orphaned_shards(const std::function<void(ShardId, MemberId)>& visit) const;
+  void visit_orphaned_entries(const std::function<void(const HashedName&, MemberId)>& visit) const;
 
   bool has_background_work() const { return sweep_cursor_.has_value(); }
   void run_slice();
@@ -56,24 +67,29 @@ class Directory {
   struct Shard {
     ShardState state = ShardState::foreign;
     std::uint32_t owned_since_epoch = 0;
+    MemberId witnessed_master = MemberId::none;
   };
   struct Entry {
     StoredName name;
-    MemberId master = MemberId::none;
+    bool is_assigned = false;
+    MemberId master_id = MemberId::none;
     std::uint32_t epoch = 0;
   };
 
   static bool is_current(const Entry& entry, const Shard& shard) {
     return shard.state != ShardState::foreign && entry.epoch >= shard.owned_since_epoch;
   }
-  void advance_shards(ShardState from, ShardState to);
+  void reassign_shards(const View& previous_view, NodeMask witnessed_nodes);
+  MemberId get_witnessed_master(const Entry& entry) const;
 
   NodeContext& context_;
   ShardMap shard_map_;
   std::array<Shard, kShardCount> shards_;
   NameTable<Entry> entries_;
   bool is_registration_finished_ = false;
-  bool are_departures_pending_ = true;
+  bool may_have_orphaned_entries_ = true;
+  // The members behind the master IDs of orphaned entries that this node has witnessed.
+  std::map<MemberId, MemberId> witnessed_masters_;
   ScanCursor sweep_cursor_;
 };
 

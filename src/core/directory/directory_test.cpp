@@ -21,6 +21,17 @@ TEST(ShardMapTest, MovesOnlyShardsOfChangedNode) {
   EXPECT_NEAR(moved_count, kShardCount / 8.0, 60);
 }
 
+TEST(ShardMapTest, SelectsNextOwnerAsWitness) {
+  ShardMap with_node;
+  ShardMap without_node;
+  with_node.assign_shards(0xff);
+  without_node.assign_shards(0xf7);
+  for (std::size_t shard = 0; shard < kHashedShardCount; ++shard) {
+    EXPECT_EQ(with_node.find_witness(shard, 3), without_node.get_owner(shard));
+  }
+  EXPECT_EQ(with_node.find_witness(kHashedShardCount + 3, 3), std::nullopt);
+}
+
 TEST(ShardMapTest, RecognizesOnlyCanonicalHomePrefix) {
   EXPECT_EQ(get_shard(HashedName("@0/")), kHashedShardCount);
   EXPECT_EQ(get_shard(HashedName("@63/tx/1")), kHashedShardCount + 63);
@@ -31,18 +42,19 @@ TEST(ShardMapTest, RecognizesOnlyCanonicalHomePrefix) {
 
 class DirectoryTest : public testing::Test {
  protected:
-  void install_view(std::initializer_list<NodeId> nodes) {
-    view_ = {.epoch = view_.epoch + 1};
+  void install_view(std::initializer_list<NodeId> nodes, NodeMask witnessed_nodes = 0) {
+    const View previous_view = std::exchange(view_, {.epoch = view_.epoch + 1});
     for (const NodeId node : nodes) {
       view_.nodes |= get_node_bit(node);
       view_.members[node] = make_member_id(node, 1);
+      view_.role_epochs[node] = 1;
     }
-    directory_.install_view();
+    directory_.install_view(previous_view, witnessed_nodes);
   }
 
   void complete_rebuild() {
     directory_.finish_registration();
-    directory_.resume_lookups();
+    directory_.resume_lookups([](MemberId) { return true; });
   }
 
   View view_;
@@ -58,15 +70,15 @@ TEST_F(DirectoryTest, AnswersOnlyAfterRegistrationAndRecovery) {
   EXPECT_EQ(directory_.look_up(name_).kind, Kind::unknown);
   directory_.finish_registration();
   EXPECT_EQ(directory_.look_up(name_).kind, Kind::orphaned);
-  directory_.resume_lookups();
+  complete_rebuild();
   EXPECT_EQ(directory_.look_up(name_).kind, Kind::free);
 }
 
 TEST_F(DirectoryTest, OrphansOnlyNamesOfDepartedMaster) {
   install_view({0, 1, 2});
   complete_rebuild();
-  directory_.record_master(name_, make_member_id(1, 1));
-  directory_.remove_master(name_, make_member_id(2, 1));
+  directory_.record_master(name_, 1, true);
+  directory_.remove_master(name_, 2);
   EXPECT_EQ(directory_.look_up(name_).master, 1U);
 
   install_view({0, 2});
@@ -78,6 +90,19 @@ TEST_F(DirectoryTest, OrphansOnlyNamesOfDepartedMaster) {
   EXPECT_EQ(directory_.look_up(name_).kind, Kind::free);
   directory_.run_slice();
   EXPECT_EQ(directory_.get_entry_count(), 0U);
+}
+
+TEST_F(DirectoryTest, WitnessesRegisteredNameUnlessAssigned) {
+  const HashedName assigned_name("@0/assigned");
+  install_view({0, 1});
+  complete_rebuild();
+  directory_.record_master(name_, 1, false);
+  directory_.record_master(assigned_name, 1, true);
+
+  install_view({0}, get_node_bit(1));
+  directory_.finish_registration();
+  EXPECT_EQ(directory_.look_up(name_).witnessed_master, make_member_id(1, 1));
+  EXPECT_EQ(directory_.look_up(assigned_name).witnessed_master, MemberId::none);
 }
 
 }  // namespace

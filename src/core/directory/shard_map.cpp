@@ -1,7 +1,8 @@
 #include "directory/shard_map.hpp"
 
+#include <algorithm>
 #include <charconv>
-#include <optional>
+#include <tuple>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -23,21 +24,22 @@ std::optional<NodeId> parse_home_node(std::string_view name) {
   return node;
 }
 
-NodeId select_owner(std::size_t shard, NodeMask nodes) {
+// Returns the owner and its successor.
+std::pair<NodeId, NodeId> select_nodes(std::size_t shard, NodeMask nodes) {
   if (shard >= kHashedShardCount && (nodes & get_node_bit(shard - kHashedShardCount)) != 0) {
-    return shard - kHashedShardCount;
+    return {shard - kHashedShardCount, shard - kHashedShardCount};
   }
-  NodeId owner = 0;
-  std::uint64_t highest_weight = 0;
+  using WeightedNode = std::optional<std::pair<std::uint64_t, NodeId>>;
+  WeightedNode first;
+  WeightedNode second;
   visit_nodes(nodes, [&](NodeId node) {
     const std::uint32_t pair = shard * kMaxNodeCount + node;
-    const std::uint64_t weight = XXH3_64bits(&pair, sizeof(pair));
-    if (weight >= highest_weight) {
-      highest_weight = weight;
-      owner = node;
-    }
+    const WeightedNode candidate({XXH3_64bits(&pair, sizeof(pair)), node});
+    second = std::max(second, std::min(first, candidate));
+    first = std::max(first, candidate);
   });
-  return owner;
+  const NodeId owner = first ? first->second : 0;
+  return {owner, second ? second->second : owner};
 }
 
 }  // namespace
@@ -49,7 +51,7 @@ ShardId get_shard(const HashedName& name) {
 
 void ShardMap::assign_shards(NodeMask nodes) {
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    owners_[shard] = select_owner(shard, nodes);
+    std::tie(owners_[shard], successors_[shard]) = select_nodes(shard, nodes);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/name.hpp"
 #include "protocol/view.hpp"
@@ -18,15 +19,22 @@ inline constexpr std::size_t kShardCount = kHashedShardCount + kMaxNodeCount;
 ShardId get_shard(const HashedName& name);
 
 // Rendezvous hashing over node IDs, so a membership change moves only the shards of the nodes that
-// left or joined. A home shard belongs to its node whenever that is a member.
+// left or joined. A home shard belongs to its node whenever that is in `nodes`.
 class ShardMap {
  public:
   void assign_shards(NodeMask nodes);
   NodeId get_owner(ShardId shard) const { return owners_[shard]; }
   NodeId get_directory_node(const HashedName& name) const { return get_owner(get_shard(name)); }
+  // The owner that `shard` would have without `master`. There is none if `master` is the only node,
+  // and none for its home shard.
+  std::optional<NodeId> find_witness(ShardId shard, NodeId master) const {
+    const NodeId witness = owners_[shard] != master ? owners_[shard] : successors_[shard];
+    return witness != master ? std::optional(witness) : std::nullopt;
+  }
 
  private:
   std::array<std::uint8_t, kShardCount> owners_{};
+  std::array<std::uint8_t, kShardCount> successors_{};  // The owner itself if it has no witness.
 };
 
 }  // namespace interlock

@@ -207,7 +207,7 @@ Statistics Engine::get_statistics() const {
   statistics.idle_resource_count = resources.get_idle_count();
   statistics.live_resource_count = resources.get_records().get_size() - resources.get_idle_count();
   statistics.mastered_lock_count = components.master.get_lock_count();
-  statistics.directory_entry_count = components.directory.get_entry_count();
+  statistics.directory_entry_count = components.serving.directory.get_entry_count();
   return statistics;
 }
 

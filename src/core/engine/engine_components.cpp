@@ -12,11 +12,17 @@ constexpr std::uint32_t kSliceSizePerInlineLock = 4;
 
 constexpr std::size_t kMaxIdleEventCount = 8192;
 
+template <typename... Messages>
+bool is_one_of(MessageType type) {
+  return ((type == Messages::kType) || ...);
+}
+
 // Passes the payload to `role` if `type` is that of one of Messages. Returns whether it was.
 template <typename... Messages, typename Role>
 bool dispatch_to(Role& role, MemberId sender, MessageType type, std::string_view payload) {
-  return ((type == Messages::kType && (role.handle(sender, decode<Messages>(payload)), true)) ||
-          ...);
+  return (
+      (type == Messages::kType && (role.handle_message(sender, decode<Messages>(payload)), true)) ||
+      ...);
 }
 
 // The same for the messages that `handlers` take.
@@ -38,22 +44,21 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
               .events = events,
               .slice_size = config.slice_size,
               .now = now},
-      directory(context),
-      master(context, config.policy, directory.get_shard_map()),
-      router(context, config.policy, directory, master),
+      serving(context, config.policy),
+      router(context, config.policy, serving),
       requester(
           context, config.limits, config.policy, router,
           {static_cast<std::uint32_t>(config.membership.random_seed * 0x9e3779b97f4a7c15U >> 33),
            config.first_transaction_sequence}),
-      locator(context, directory.get_shard_map()),
+      locator(context, serving.directory.get_shard_map()),
       wait_source(requester),
       detector(context.view, outbox, wait_source,
                {.wall_clock_offset = config.membership.wall_clock_offset,
                 .max_unfiltered_wait_count = config.slice_size / kSliceSizePerUnfilteredWait,
                 .max_inline_lock_count = config.slice_size / kSliceSizePerInlineLock,
                 .job_executor = config.job_executor}),
-      rebuild(context, membership, {requester, locator, directory, master}),
-      stall_monitor(context, membership, rebuild, {requester, locator, directory, master}) {
+      rebuild(context, membership, {requester, locator, serving}),
+      stall_monitor(context, membership, rebuild, {requester, locator, serving}) {
   outbox.set_local_node(config.membership.node);
 }
 
@@ -73,9 +78,31 @@ void Engine::Components::dispatch_message(MemberId sender, MessageType type,
     return;
   } else if (type >= kFirstDeadlockMessageType) {
     detector.receive_message(context.now, get_node(sender), type, payload);
-  } else {
+  } else if (!is_outdated(sender, type)) {
     dispatch_lock_message(sender, type, payload);
   }
+}
+
+// Whether the message is from or for a master that has since ended, or for an earlier witness.
+bool Engine::Components::is_outdated(MemberId sender, MessageType type) const {
+  const std::uint32_t epoch = serving.reports.get_sender_epoch(get_node(sender));
+  const auto has_ended = [&](NodeId node) {
+    return context.view.is_demoted(node) || epoch < context.view.role_epochs[node];
+  };
+  if (is_one_of<GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage,
+                ReleasedMessage, RecallMessage, LocatedMessage, RemoveMessage, RegisterMessage,
+                UnbindMessage, ReleasePreparedMessage>(type)) {
+    return has_ended(get_node(sender));
+  }
+  if (is_one_of<UpdateMessage, ReleaseMessage, SplitMessage, PrepareReleaseMessage>(type)) {
+    return has_ended(context.get_local_node());
+  }
+  if (is_one_of<WitnessRecordMessage, WitnessAcknowledgementMessage, WitnessCompleteMessage>(
+          type)) {
+    return epoch != context.view.epoch;
+  }
+  return type == AssignMessage::kType &&
+         (has_ended(get_node(sender)) || has_ended(context.get_local_node()));
 }
 
 void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type,
@@ -92,8 +119,13 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
                   &AnswerHandler::handle_recall, &AnswerHandler::handle_release_prepared) ||
       dispatch_to(requester.get_restorer(), sender, {type, payload}, &Restorer::handle_unbind) ||
       dispatch_to(locator, sender, {type, payload}, &Locator::handle_located) ||
-      dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage>(
-          rebuild, sender, type, payload);
+      dispatch_to<WitnessRecordMessage, WitnessCompleteMessage>(serving.witness, sender, type,
+                                                                payload) ||
+      dispatch_to<WitnessAcknowledgementMessage>(master.get_witness_link(), sender, type,
+                                                 payload) ||
+      dispatch_to<InvalidationMarkMessage>(serving.marks, sender, type, payload) ||
+      dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, BlockingLocksRestoredMessage,
+                  RestorationDoneMessage>(rebuild, sender, type, payload);
   if (!is_known) {
     throw ProtocolError(fmt::format("message_type={} is unknown", type));
   }
@@ -101,6 +133,7 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
 
 void Engine::Components::process_local_messages() {
   const NodeId node = config.membership.node;
+  serving.witness.send_acknowledgements();
   while (true) {
     if (is_active_ && !rebuild.is_complete()) [[unlikely]] {
       rebuild.update_phase();
@@ -119,37 +152,36 @@ void Engine::Components::process_local_messages() {
   }
 }
 
-// A message that this node sent or parked was refused, so there is no session to end. Some member
+// A message that this node sent or deferred was refused, so there is no session to end. Some member
 // broke the protocol earlier, and the locks here can no longer be trusted.
 void Engine::Components::stop_after_contradiction(const ProtocolError& error) {
   membership.fail(fmt::format("a member broke the lock protocol: {}", error.what()));
   context.lease_expiry = membership.get_lease_expiry();
 }
 
-bool Engine::Components::can_release_parked_messages() const {
-  return router.has_parked_messages() && rebuild.get_progress().phase >= RebuildPhase::restoring;
+bool Engine::Components::can_route_deferred_messages() const {
+  return router.has_deferred_messages() && rebuild.get_progress().phase >= RebuildPhase::restoring;
 }
 
 // Needs no deadline of its own, since each lease renewal calls advance().
 void Engine::Components::trim_memory() {
   next_trim_time_ = context.now + kTrimInterval;
   TrimBudget budget;
-  master.trim_memory(budget);
+  serving.trim_memory(budget);
   requester.trim_memory(budget);
-  directory.trim_memory(budget);
   if (events.capacity() > kMaxIdleEventCount) {
     events.shrink_to_fit();
   }
 }
 
 bool Engine::Components::has_rebuild_work() const {
-  return rebuild.has_background_work() || can_release_parked_messages();
+  return rebuild.has_background_work() || can_route_deferred_messages();
 }
 
 void Engine::Components::run_rebuild_slice() {
   rebuild.run_slice();
-  if (can_release_parked_messages()) {
-    router.release_parked_messages();
+  if (can_route_deferred_messages()) {
+    router.route_deferred_messages();
   }
 }
 
@@ -172,7 +204,7 @@ void Engine::Components::advance() {
     }
     master.continue_serving();
     master.get_resources().expire_idle_resources();
-    stall_monitor.advance();
+    stall_monitor.run_timers();
     if (detector.get_next_deadline() <= context.now) {
       detector.advance_time(context.now);
     }
@@ -197,17 +229,15 @@ void Engine::Components::handle_view_change(const View& previous_view) {
     context.self = membership.get_self();
     is_active_ = true;
   }
-  if (!is_active_ || previous_view.epoch == context.view.epoch) {
+  if (!is_active_) {
     return;
   }
-  report_member_changes(previous_view);
-  bool has_lost_member = false;
-  visit_nodes(previous_view.nodes, [&](NodeId node) {
-    has_lost_member = has_lost_member || !context.view.contains(previous_view.members[node]);
-  });
-  router.install_view();
-  rebuild.begin_epoch(has_lost_member);
-  detector.handle_epoch_change(context.now, context.self);
+  rebuild.install_view(previous_view);
+  if (previous_view.epoch != context.view.epoch) {
+    report_member_changes(previous_view);
+    router.install_view();
+    detector.handle_epoch_change(context.now, context.self);
+  }
 }
 
 void Engine::Components::report_member_changes(const View& previous_view) {

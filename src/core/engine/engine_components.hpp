@@ -50,8 +50,8 @@ class Engine::Components final : private MembershipListener {
   std::vector<ControlRequest> control_requests;
   MembershipAgent membership;
   NodeContext context;
-  Directory directory;
-  Master master;
+  ServingRoles serving;
+  Master& master = serving.master;
   Router router;
   Requester requester;
   Locator locator;
@@ -67,9 +67,10 @@ class Engine::Components final : private MembershipListener {
 
   void dispatch_message(MemberId sender, MessageType type, std::string_view payload);
   void dispatch_lock_message(MemberId sender, MessageType type, std::string_view payload);
+  bool is_outdated(MemberId sender, MessageType type) const;
   void report_member_changes(const View& previous_view);
   void stop_after_contradiction(const ProtocolError& error);
-  bool can_release_parked_messages() const;
+  bool can_route_deferred_messages() const;
   void trim_memory();
   bool has_rebuild_work() const;
   // Throws ProtocolError.

@@ -20,7 +20,9 @@ NodeId Router::find_route(const HashedName& name) const {
     return context_.get_local_node();
   }
   const std::optional<NodeId> master = route_cache_.find(name);
-  return master && (context_.view.nodes & get_node_bit(*master)) != 0 ? *master : directory_node;
+  return master && (context_.view.get_serving_nodes() & get_node_bit(*master)) != 0
+             ? *master
+             : directory_node;
 }
 
 void Router::record_route(const HashedName& name, NodeId master) {
@@ -53,33 +55,61 @@ void Router::route_message(const Message& message) {
   if (answer.kind == DirectoryAnswer::Kind::mastered) {
     context_.outbox.send(answer.master, message);
   } else if (answer.kind == DirectoryAnswer::Kind::unknown) {
-    parked_messages_.push_back({Message::kType, encode(message)});
+    deferred_messages_.push_back({Message::kType, encode(message)});
   } else {
-    handle_unmastered(answer.kind == DirectoryAnswer::Kind::orphaned, name, message);
+    handle_unmastered(answer, name, message);
   }
 }
 
-void Router::handle(MemberId /*sender*/, const AcquireMessage& message) { route_message(message); }
-void Router::handle(MemberId /*sender*/, const RestoreMessage& message) { route_message(message); }
-void Router::handle(MemberId /*sender*/, const LocateMessage& message) { route_message(message); }
+void Router::handle_message(MemberId /*sender*/, const AcquireMessage& message) {
+  route_message(message);
+}
+void Router::handle_message(MemberId /*sender*/, const RestoreMessage& message) {
+  route_message(message);
+}
+void Router::handle_message(MemberId /*sender*/, const LocateMessage& message) {
+  route_message(message);
+}
 
 void Router::handle_mastered(PoolIndex resource, const HashedName& name,
                              const AcquireMessage& message) {
   ResourceTable& resources = master_.get_resources();
   const MemberId origin = message.route.origin;
-  if (policy_.placement == Placement::adaptive && origin != context_.self &&
+  if (policy_.placement == Placement::adaptive && can_assign_to(origin) &&
       resources[resource].usage.is_about_to_dominate(get_node(origin), policy_) &&
-      resources.can_erase(resource) && directory_.is_local(name)) {
+      resources.can_erase(resource) && directory_.is_local(name) &&
+      directory_.look_up(name).kind == DirectoryAnswer::Kind::free) {
     resources.erase(resource);
     assign_master(name, message);
     return;
   }
-  master_.handle(resource, message);
+  deliver_request(resource, name, message);
 }
 
-void Router::handle_mastered(PoolIndex resource, const HashedName& /*name*/,
+void Router::deliver_request(PoolIndex resource, const HashedName& name,
+                             const AcquireMessage& message) {
+  serving_.takeover.initialize_value(resource, name);
+  if (message.request.has_flag(kAdoption)) [[unlikely]] {
+    handle_adoption(resource, message);
+  } else {
+    master_.handle_acquire(resource, message);
+  }
+}
+
+void Router::handle_adoption(PoolIndex resource, const AcquireMessage& message) {
+  if (!serving_.takeover.are_live_locks_known(resource) ||
+      serving_.retained_locks.has_unexpired_holder(master_.get_resources()[resource],
+                                                   message.request.mode)) {
+    deferred_adoptions_.push_back({AcquireMessage::kType, encode(message)});
+  } else if (!serving_.retained_locks.decide_adoption(resource, message)) {
+    master_.handle_acquire(resource, message);
+  }
+}
+
+void Router::handle_mastered(PoolIndex resource, const HashedName& name,
                              const RestoreMessage& message) {
-  master_.handle(resource, message);
+  serving_.takeover.initialize_value(resource, name);
+  serving_.takeover.restore_lock(resource, message);
 }
 
 void Router::handle_mastered(PoolIndex /*resource*/, const HashedName& /*name*/,
@@ -87,39 +117,40 @@ void Router::handle_mastered(PoolIndex /*resource*/, const HashedName& /*name*/,
   context_.send(message.route.origin, LocatedMessage{message.query, context_.get_local_node()});
 }
 
-void Router::handle_unmastered(bool is_orphaned, const HashedName& name,
+PoolIndex Router::create_resource(const DirectoryAnswer& answer, const HashedName& name) {
+  return answer.kind == DirectoryAnswer::Kind::orphaned
+             ? serving_.takeover.create_resource(name, answer.witnessed_master)
+             : master_.get_resources().create(name);
+}
+
+void Router::handle_unmastered(const DirectoryAnswer& answer, const HashedName& name,
                                const AcquireMessage& message) {
-  if (is_orphaned) {
-    master_.handle(master_.create_frozen_resource(name), message);
-  } else if (policy_.placement == Placement::first_requester &&
-             message.route.origin != context_.self) {
+  if (policy_.placement == Placement::first_requester && can_assign_to(message.route.origin) &&
+      answer.kind == DirectoryAnswer::Kind::free) {
     assign_master(name, message);
   } else {
-    master_.handle(master_.get_resources().create(name), message);
+    deliver_request(create_resource(answer, name), name, message);
   }
 }
 
-void Router::handle_unmastered(bool is_orphaned, const HashedName& name,
+void Router::handle_unmastered(const DirectoryAnswer& answer, const HashedName& name,
                                const RestoreMessage& message) {
-  if (!is_orphaned) {
-    throw ProtocolError("a restored lock names a resource whose master has not departed");
-  }
-  master_.handle(master_.create_frozen_resource(name), message);
+  handle_mastered(create_resource(answer, name), name, message);
 }
 
-void Router::handle_unmastered(bool /*is_orphaned*/, const HashedName& /*name*/,
+void Router::handle_unmastered(const DirectoryAnswer& /*answer*/, const HashedName& /*name*/,
                                const LocateMessage& message) {
   context_.send(message.route.origin, LocatedMessage{message.query, std::nullopt});
 }
 
 void Router::assign_master(const HashedName& name, const AcquireMessage& message) {
   ++context_.statistics.remastered_resource_count;
-  directory_.record_master(name, message.route.origin);
+  directory_.record_master(name, get_node(message.route.origin), true);
   context_.send(message.route.origin, AssignMessage{message});
 }
 
 // The resource is created even if the request's epoch is over, since the sender has recorded it.
-void Router::handle(MemberId /*sender*/, const AssignMessage& message) {
+void Router::handle_message(MemberId /*sender*/, const AssignMessage& message) {
   const HashedName name = parse_name(message.acquire.route.name);
   ResourceTable& resources = master_.get_resources();
   if (resources.find(name) != 0) {
@@ -133,28 +164,35 @@ void Router::handle(MemberId /*sender*/, const AssignMessage& message) {
   }
 }
 
-void Router::handle(MemberId sender, const RemoveMessage& message) {
-  directory_.remove_master(HashedName(message.name), sender);
+void Router::handle_message(MemberId sender, const RemoveMessage& message) {
+  directory_.remove_master(HashedName(message.name), get_node(sender));
 }
 
-void Router::handle(MemberId sender, const RegisterMessage& message) {
+void Router::handle_message(MemberId sender, const RegisterMessage& message) {
   const HashedName name = parse_name(message.name);
   if (message.epoch == context_.view.epoch && directory_.is_local(name) &&
       sender != context_.self) {
-    directory_.record_master(name, sender);
+    directory_.record_master(name, get_node(sender), message.is_assigned);
   }
 }
 
-void Router::release_parked_messages() {
-  for (std::uint32_t count = 0; count < context_.slice_size && has_parked_messages(); ++count) {
-    const ParkedMessage parked = std::move(parked_messages_.front());
-    parked_messages_.pop_front();
-    if (parked.type == AcquireMessage::kType) {
-      route_message(decode<AcquireMessage>(parked.payload));
-    } else if (parked.type == RestoreMessage::kType) {
-      route_message(decode<RestoreMessage>(parked.payload));
+void Router::route_deferred_messages() {
+  if (can_retry_adoptions()) {
+    adoption_version_ = serving_.takeover.get_applied_version();
+    std::move(deferred_adoptions_.begin(), deferred_adoptions_.end(),
+              std::back_inserter(deferred_messages_));
+    deferred_adoptions_.clear();
+  }
+  for (std::uint32_t count = 0; count < context_.slice_size && !deferred_messages_.empty();
+       ++count) {
+    const DeferredMessage deferred = std::move(deferred_messages_.front());
+    deferred_messages_.pop_front();
+    if (deferred.type == AcquireMessage::kType) {
+      route_message(decode<AcquireMessage>(deferred.payload));
+    } else if (deferred.type == RestoreMessage::kType) {
+      route_message(decode<RestoreMessage>(deferred.payload));
     } else {
-      route_message(decode<LocateMessage>(parked.payload));
+      route_message(decode<LocateMessage>(deferred.payload));
     }
   }
 }

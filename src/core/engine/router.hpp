@@ -4,9 +4,8 @@
 #include <deque>
 #include <string>
 
-#include "directory/directory.hpp"
 #include "directory/route_cache.hpp"
-#include "master/master.hpp"
+#include "recovery/serving_roles.hpp"
 #include "requester/route_resolver.hpp"
 
 namespace interlock {
@@ -15,27 +14,33 @@ namespace interlock {
 // which passes it to the recorded master or chooses one. There is no separate lookup.
 class Router final : public RouteResolver {
  public:
-  Router(NodeContext& context, const LockPolicy& policy, Directory& directory, Master& master)
-      : context_(context), policy_(policy), directory_(directory), master_(master) {}
+  Router(NodeContext& context, const LockPolicy& policy, ServingRoles& serving)
+      : context_(context), policy_(policy), serving_(serving) {}
 
   NodeId find_route(const HashedName& name) const override;
   void record_route(const HashedName& name, NodeId master) override;
+  void record_lost_invalidation(const HashedName& name) override { serving_.marks.mark_name(name); }
 
-  void handle(MemberId sender, const AcquireMessage& message);
-  void handle(MemberId sender, const RestoreMessage& message);
-  void handle(MemberId sender, const LocateMessage& message);
-  void handle(MemberId sender, const AssignMessage& message);
-  void handle(MemberId sender, const RemoveMessage& message);
-  void handle(MemberId sender, const RegisterMessage& message);
+  void handle_message(MemberId sender, const AcquireMessage& message);
+  void handle_message(MemberId sender, const RestoreMessage& message);
+  void handle_message(MemberId sender, const LocateMessage& message);
+  void handle_message(MemberId sender, const AssignMessage& message);
+  void handle_message(MemberId sender, const RemoveMessage& message);
+  void handle_message(MemberId sender, const RegisterMessage& message);
 
-  // Drops the messages that wait for a shard's registrations. Their origins send them again.
-  void install_view() { parked_messages_.clear(); }
-  bool has_parked_messages() const { return !parked_messages_.empty(); }
+  // Drops the deferred messages. Their origins send them again.
+  void install_view() {
+    deferred_messages_.clear();
+    deferred_adoptions_.clear();
+  }
+  bool has_deferred_messages() const {
+    return !deferred_messages_.empty() || can_retry_adoptions();
+  }
   // Routes one slice of them again. Needs the registrations to be complete.
-  void release_parked_messages();
+  void route_deferred_messages();
 
  private:
-  struct ParkedMessage {
+  struct DeferredMessage {
     MessageType type = 0;
     std::string payload;
   };
@@ -45,18 +50,36 @@ class Router final : public RouteResolver {
   void handle_mastered(PoolIndex resource, const HashedName& name, const AcquireMessage& message);
   void handle_mastered(PoolIndex resource, const HashedName& name, const RestoreMessage& message);
   void handle_mastered(PoolIndex resource, const HashedName& name, const LocateMessage& message);
-  void handle_unmastered(bool is_orphaned, const HashedName& name, const AcquireMessage& message);
-  void handle_unmastered(bool is_orphaned, const HashedName& name, const RestoreMessage& message);
-  void handle_unmastered(bool is_orphaned, const HashedName& name, const LocateMessage& message);
+  void handle_unmastered(const DirectoryAnswer& answer, const HashedName& name,
+                         const AcquireMessage& message);
+  void handle_unmastered(const DirectoryAnswer& answer, const HashedName& name,
+                         const RestoreMessage& message);
+  void handle_unmastered(const DirectoryAnswer& answer, const HashedName& name,
+                         const LocateMessage& message);
+  bool can_assign_to(MemberId member) const {
+    return member != context_.self && !context_.view.is_demoted(get_node(member));
+  }
   void assign_master(const HashedName& name, const AcquireMessage& message);
+  void deliver_request(PoolIndex resource, const HashedName& name, const AcquireMessage& message);
+  void handle_adoption(PoolIndex resource, const AcquireMessage& message);
+  bool can_retry_adoptions() const {
+    return !deferred_adoptions_.empty() &&
+           adoption_version_ != serving_.takeover.get_applied_version();
+  }
+  PoolIndex create_resource(const DirectoryAnswer& answer, const HashedName& name);
 
   NodeContext& context_;
   const LockPolicy& policy_;
-  Directory& directory_;
-  Master& master_;
+  ServingRoles& serving_;
+  Directory& directory_ = serving_.directory;
+  Master& master_ = serving_.master;
   RouteCache route_cache_;
-  // Bounded by the members' limits on unanswered requests and restores.
-  std::deque<ParkedMessage> parked_messages_;
+  // They wait for the registrations of their shard. Bounded by the members' limits on unanswered
+  // requests and restores.
+  std::deque<DeferredMessage> deferred_messages_;
+  // They wait for a report or a lease, and are retried after each pass of the takeover.
+  std::deque<DeferredMessage> deferred_adoptions_;
+  std::uint64_t adoption_version_ = 0;
 };
 
 }  // namespace interlock

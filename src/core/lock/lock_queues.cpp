@@ -26,7 +26,9 @@ void LockQueues::withdraw_request(QueueHeads& heads, PoolIndex lock) {
   }
   Contention& contention = contentions_[heads.contention];
   const std::size_t mode_index = get_mode_index(requests_[pending].request.mode);
-  if (requests_[pending].sequence == 0) {
+  if (requests_[pending].is_suspended) {
+    contention.suspended.erase(requests_, pending);
+  } else if (requests_[pending].sequence == 0) {
     contention.deferred.erase(requests_, pending);
   } else if (locks_[lock].held_mode) {
     contention.converting.erase(requests_, pending);
@@ -37,12 +39,23 @@ void LockQueues::withdraw_request(QueueHeads& heads, PoolIndex lock) {
   }
   requests_.free(pending);
   if (contention.converting.is_empty() && contention.waiting.is_empty() &&
-      contention.deferred.is_empty()) {
+      contention.deferred.is_empty() && contention.suspended.is_empty()) {
     contentions_.free(std::exchange(heads.contention, 0));
   }
 }
 
-void LockQueues::set_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_recallable) {
+void LockQueues::set_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_revocable) {
+  INTERLOCK_CHECK(is_compatible_with_others(heads, lock, mode) ||
+                      is_at_least(locks_[lock].held_mode.value_or(Mode::NL), mode),
+                  "incompatible grant: lock={} mode={} held_modes={:#b}", lock, get_mode_name(mode),
+                  get_held_modes(heads));
+  INTERLOCK_CHECK(!is_revocable || mode != Mode::NL, "lock={} is revocable in NL", lock);
+  force_held_mode(heads, lock, mode, is_revocable);
+}
+
+void LockQueues::force_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_revocable) {
+  // The held mode selects the queue of the lock's request.
+  INTERLOCK_CHECK(locks_[lock].held_mode || !is_queued(lock), "lock={} is still waiting", lock);
   MasterLock& record = locks_[lock];
   if (record.held_mode) {
     heads.holders[get_mode_index(*record.held_mode)].erase(locks_, lock);
@@ -51,9 +64,9 @@ void LockQueues::set_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, boo
     record.notified_modes = 0;
   }
   record.held_mode = mode;
-  record.is_recallable = is_recallable;
+  record.is_revocable = is_revocable;
   auto& holders = heads.holders[get_mode_index(mode)];
-  if (is_recallable) {
+  if (is_revocable) {
     holders.push_front(locks_, lock);
   } else {
     holders.push_back(locks_, lock);
@@ -78,7 +91,8 @@ bool LockQueues::is_compatible_with_others(const QueueHeads& heads, PoolIndex lo
   return (other_modes & get_conflict_mask(mode)) == 0;
 }
 
-bool LockQueues::can_grant(const QueueHeads& heads, PoolIndex lock, Mode mode) const {
+bool LockQueues::can_grant(const QueueHeads& heads, PoolIndex lock, Mode mode,
+                           ModeMask excluded_modes) const {
   const std::optional<Mode> held_mode = locks_[lock].held_mode;
   if (is_at_least(held_mode.value_or(Mode::NL), mode)) {
     return true;
@@ -89,26 +103,26 @@ bool LockQueues::can_grant(const QueueHeads& heads, PoolIndex lock, Mode mode) c
       return false;
     }
   }
-  return is_compatible_with_others(heads, lock, mode);
+  return (excluded_modes & get_mode_bit(mode)) == 0 && is_compatible_with_others(heads, lock, mode);
 }
 
-bool LockQueues::has_firm_conflict(const QueueHeads& heads, Mode mode) const {
+bool LockQueues::has_irrevocable_conflict(const QueueHeads& heads, Mode mode) const {
   bool has_conflict = false;
   visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
     const PoolIndex last = heads.holders[get_mode_index(held_mode)].get_back(locks_);
-    has_conflict = has_conflict || !locks_[last].is_recallable;
+    has_conflict = has_conflict || !locks_[last].is_revocable;
   });
   return has_conflict;
 }
 
-bool LockQueues::has_recallable_lock(const QueueHeads& heads) const {
-  // NL is never recallable, and skipping it saves a cache miss.
+bool LockQueues::has_revocable_lock(const QueueHeads& heads) const {
+  // NL is never revocable, and skipping it saves a cache miss.
   return std::any_of(heads.holders.begin() + 1, heads.holders.end(), [this](const auto& holders) {
-    return !holders.is_empty() && locks_[holders.get_front()].is_recallable;
+    return !holders.is_empty() && locks_[holders.get_front()].is_revocable;
   });
 }
 
-void LockQueues::grant(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+void LockQueues::grant_request(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
   // PR and CW are incomparable, and the converter holds the old one until its grant arrives. PW
   // covers both meanwhile, and is grantable in the same cases.
   const Mode old_mode = locks_[lock].held_mode.value_or(Mode::NL);
@@ -118,11 +132,12 @@ void LockQueues::grant(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
     return;
   }
   set_held_mode(heads, lock, request.mode);
-  listener_.handle_grant(lock, request, take_owed_notices(heads, lock));
+  listener_.handle_grant(lock, request, take_pending_notices(heads, lock));
 }
 
 PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                                      std::uint64_t sequence) {
+  INTERLOCK_CHECK(locks_[lock].request == 0, "lock={} already has a request", lock);
   if (!has_requests(heads)) {
     heads.contention = contentions_.allocate();
   }
@@ -142,7 +157,10 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
   return pending;
 }
 
-void LockQueues::enqueue(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+void LockQueues::enqueue_request(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+  INTERLOCK_CHECK(!has_revocable_lock(heads),
+                  "a local grant could overtake the queued request of lock={}", lock);
+  INTERLOCK_CHECK(!request.has_flag(kNoWait), "lock={} queues a try-lock", lock);
   const PoolIndex pending = insert_request(heads, lock, request, ++last_sequence_);
   const Contention& contention = contentions_[heads.contention];
   report_queued(contention, pending);
@@ -181,7 +199,8 @@ void LockQueues::report_queued(const Contention& contention, PoolIndex pending) 
                                                                 : last_sequence_ + 1);
 }
 
-std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_count) {
+std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_count,
+                                       ModeMask excluded_modes) {
   std::uint32_t count = 0;
   for (; count < max_count && has_requests(heads); ++count) {
     const Contention& contention = contentions_[heads.contention];
@@ -191,38 +210,39 @@ std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_coun
       break;
     }
     const PendingRequest pending = requests_[front];
-    if (!is_compatible_with_others(heads, pending.lock, pending.request.mode)) {
+    if ((excluded_modes & get_mode_bit(pending.request.mode)) != 0 ||
+        !is_compatible_with_others(heads, pending.lock, pending.request.mode)) {
       break;
     }
     withdraw_request(heads, pending.lock);
-    grant(heads, pending.lock, pending.request);
+    grant_request(heads, pending.lock, pending.request);
   }
   return count;
 }
 
-ModeMask LockQueues::take_owed_notices(const QueueHeads& heads, PoolIndex lock) {
+ModeMask LockQueues::take_pending_notices(const QueueHeads& heads, PoolIndex lock) {
   MasterLock& record = locks_[lock];
-  if (!has_requests(heads) || !record.held_mode || record.is_recallable) {
+  if (!has_requests(heads) || !record.held_mode || record.is_revocable) {
     return 0;
   }
   const Contention& contention = contentions_[heads.contention];
   const bool is_converting = is_queued(lock);
-  ModeMask owed_modes = 0;
+  ModeMask blocked_modes = 0;
   for (std::size_t index = kModeCount - 1; index != 0; --index) {
     const Mode mode = kAllModes[index];
     const std::uint32_t own_count =
         is_converting && requests_[record.request].request.mode == mode ? 1 : 0;
     if (contention.converting_counts[index] + contention.waiting_counts[index] > own_count &&
         (get_conflict_mask(*record.held_mode) & ~record.notified_modes & get_mode_bit(mode)) != 0) {
-      owed_modes |= get_mode_bit(mode);
+      blocked_modes |= get_mode_bit(mode);
       record.notified_modes |= get_modes_up_to(mode);
     }
   }
-  return owed_modes;
+  return blocked_modes;
 }
 
 void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
-  visit_modes(take_owed_notices(heads, lock),
+  visit_modes(take_pending_notices(heads, lock),
               [&](Mode mode) { listener_.handle_blocking(lock, mode); });
 }
 
@@ -236,7 +256,7 @@ void LockQueues::notify_blockers(const QueueHeads& heads, PoolIndex requester, M
   });
 }
 
-void LockQueues::defer(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+void LockQueues::defer_request(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
   insert_request(heads, lock, request, 0);
   if (can_wait(lock, request)) {
     contentions_[heads.contention].deferred_modes |= get_mode_bit(request.mode);
@@ -248,12 +268,12 @@ bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
          !is_at_least(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
 }
 
-void LockQueues::postpone(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+void LockQueues::defer_or_enqueue_request(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
   if (!can_wait(lock, request) || can_grant(heads, lock, request.mode)) {
-    defer(heads, lock, request);
+    defer_request(heads, lock, request);
   } else {
     enqueue_deferred(heads);
-    enqueue(heads, lock, request);
+    enqueue_request(heads, lock, request);
   }
 }
 
@@ -268,7 +288,7 @@ void LockQueues::enqueue_deferred(QueueHeads& heads) {
   for (const PendingRequest& pending : deferred) {
     if (can_wait(pending.lock, pending.request)) {
       withdraw_request(heads, pending.lock);
-      enqueue(heads, pending.lock, pending.request);
+      enqueue_request(heads, pending.lock, pending.request);
     }
   }
 }
@@ -282,13 +302,25 @@ std::optional<PendingRequest> LockQueues::take_deferred(QueueHeads& heads) {
   return pending;
 }
 
-void LockQueues::restore_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode) {
-  set_held_mode(heads, lock, mode);
-  if (has_requests(heads) &&
-      (contentions_[heads.contention].deferred_modes & get_conflict_mask(mode)) != 0) {
+void LockQueues::suspend_request(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
+  const PoolIndex pending = insert_request(heads, lock, request, 0);
+  contentions_[heads.contention].deferred.erase(requests_, pending);
+  contentions_[heads.contention].suspended.push_back(requests_, pending);
+  requests_[pending].is_suspended = true;
+}
+
+void LockQueues::enqueue_blocked_deferred(QueueHeads& heads) {
+  if (!has_requests(heads)) {
+    return;
+  }
+  const Contention& contention = contentions_[heads.contention];
+  bool is_blocked = !contention.converting.is_empty() || !contention.waiting.is_empty();
+  visit_modes(get_held_modes(heads), [&](Mode mode) {
+    is_blocked = is_blocked || (contention.deferred_modes & get_conflict_mask(mode)) != 0;
+  });
+  if (is_blocked) {
     enqueue_deferred(heads);
   }
-  notify_holder(heads, lock);
 }
 
 void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
@@ -296,7 +328,12 @@ void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest 
   reserve_sequences(sequence);
   insert_request(heads, lock, request, sequence);
   notify_blockers_of_new_request(heads, lock, request.mode);
-  enqueue_deferred(heads);
+}
+
+void LockQueues::clear() {
+  locks_.clear();
+  requests_.clear();
+  contentions_.clear();
 }
 
 void LockQueues::sort_queue(RequestList& queue) {
@@ -311,13 +348,18 @@ void LockQueues::sort_queue(RequestList& queue) {
   }
 }
 
-void LockQueues::resume(QueueHeads& heads) {
+void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes) {
   if (!has_requests(heads)) {
     return;
   }
   sort_queue(contentions_[heads.contention].converting);
   sort_queue(contentions_[heads.contention].waiting);
-  grant_queued(heads);
+  while (const PoolIndex pending = contentions_[heads.contention].suspended.get_front()) {
+    contentions_[heads.contention].suspended.erase(requests_, pending);
+    contentions_[heads.contention].deferred.push_back(requests_, pending);
+    requests_[pending].is_suspended = false;
+  }
+  grant_queued(heads, UINT32_MAX, excluded_modes);
   if (!has_requests(heads)) {
     return;
   }

@@ -20,26 +20,30 @@ struct MasterLock {
   PoolIndex request = 0;
   std::optional<Mode> held_mode;
   // The blocked modes that need no further notice while held_mode stays the same.
-  ModeMask notified_modes = 0;
-  // held_mode is an upper bound, which the owner lowers to the true mode when asked.
-  bool is_recallable : 1 = false;
-  // Its owner has departed, and an adoption has already invalidated the value block for it.
-  bool is_adopted : 1 = false;
+  ModeMask notified_modes : kModeCount = 0;
+  // held_mode is an upper bound, which the owner lowers to the actual mode after a recall.
+  bool is_revocable : 1 = false;
   bool is_delegation : 1 = false;
+  bool is_persistent : 1 = false;  // See kPersistent.
+  // Its owner has departed, and the value block has already been invalidated for it.
+  bool has_invalidated_value : 1 = false;
+  bool is_witnessed : 1 = false;  // A witness may have a record of it.
   // Writes of the value block, modulo 16. At most two are ever in flight.
   std::uint8_t write_count : 4 = 0;
 };
+static_assert(sizeof(MasterLock) == 32);
 
 struct PendingRequest {
   ModeRequest request;
   PoolIndex lock = 0;
   ListLinks links;
-  std::uint64_t sequence = 0;  // 0 while deferred.
+  bool is_suspended = false;
+  std::uint64_t sequence = 0;  // 0 while deferred or suspended.
 };
 
 // The part of the queues that every resource stores.
 struct QueueHeads {
-  std::array<IndexList<MasterLock>, kModeCount> holders;  // Recallable locks come first.
+  std::array<IndexList<MasterLock>, kModeCount> holders;  // Revocable locks come first.
   PoolIndex contention = 0;                               // 0 unless a request is pending.
 };
 
@@ -47,7 +51,7 @@ class QueueListener {
  public:
   virtual ~QueueListener() = default;
 
-  // The lock now holds `request.mode`, or a recallable PW if it converted between PR and CW.
+  // The lock now holds `request.mode`, or a revocable PW if it converted between PR and CW.
   // `blocked_modes` are the notices that follow the grant.
   virtual void handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_modes) = 0;
   virtual void handle_queued(const PendingRequest& pending,
@@ -58,9 +62,13 @@ class QueueListener {
 };
 
 // Invariants:
-//   1. Held modes are pairwise compatible, apart from locks adopted from a departed owner.
+//   1. Held modes are pairwise compatible, unless force_held_mode() has recorded one.
 //   2. A converting lock keeps its held mode.
-//   3. Sequence numbers rise along each queue, except between restore_request() and resume().
+//   3. Sequence numbers rise along each queue, except between restore_request() and
+//   resume_granting().
+//   4. No request is queued while a lock is revocable, except by restore_request().
+//
+// `excluded_modes` are modes that must not be granted, although no recorded lock need block them.
 //
 // Conflict checks read six list heads, so 50,000 holders cost the same as one. Only the first
 // queued request for a mode visits holders, and only those that block it. A deferred request has
@@ -73,45 +81,54 @@ class LockQueues {
   // Removals never grant; call grant_queued() after them.
   void destroy_lock(QueueHeads& heads, PoolIndex lock);
   void withdraw_request(QueueHeads& heads, PoolIndex lock);
-  void set_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_recallable = false);
+  // `mode` must be compatible with the other holders, or no stronger than the lock's held mode.
+  void set_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_revocable = false);
+  // For a mode that may conflict with the lock of a departed owner, or is that of such a lock.
+  void force_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode, bool is_revocable = false);
 
   // Whether the grant rule grants `mode` to `lock` at once.
-  bool can_grant(const QueueHeads& heads, PoolIndex lock, Mode mode) const;
-  // Whether a lock that is not recallable conflicts with `mode`.
-  bool has_firm_conflict(const QueueHeads& heads, Mode mode) const;
-  bool has_recallable_lock(const QueueHeads& heads) const;
-  void grant(QueueHeads& heads, PoolIndex lock, ModeRequest request);
-  void enqueue(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  bool can_grant(const QueueHeads& heads, PoolIndex lock, Mode mode,
+                 ModeMask excluded_modes = 0) const;
+  bool is_compatible_with_others(const QueueHeads& heads, PoolIndex lock, Mode mode) const;
+  // Whether a lock that is not revocable conflicts with `mode`.
+  bool has_irrevocable_conflict(const QueueHeads& heads, Mode mode) const;
+  bool has_revocable_lock(const QueueHeads& heads) const;
+  void grant_request(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  void enqueue_request(QueueHeads& heads, PoolIndex lock, ModeRequest request);
   // Grants from the front of the queues for as long as the grant rule allows, and at most
   // `max_count` requests. Returns their number.
-  std::uint32_t grant_queued(QueueHeads& heads, std::uint32_t max_count = UINT32_MAX);
+  std::uint32_t grant_queued(QueueHeads& heads, std::uint32_t max_count = UINT32_MAX,
+                             ModeMask excluded_modes = 0);
 
-  // Sends the notices that `lock` is owed.
+  // Sends the pending notices of `lock`.
   void notify_holder(const QueueHeads& heads, PoolIndex lock);
   // Sends a notice for `mode` to each holder but `requester` that blocks it and has had none.
   void notify_blockers(const QueueHeads& heads, PoolIndex requester, Mode mode);
 
-  void defer(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  void defer_request(QueueHeads& heads, PoolIndex lock, ModeRequest request);
   // For a resource that must not grant yet. Defers the request as long as none is blocked, and
   // otherwise queues all that can wait, in arrival order, so that their deadlocks can be found.
-  void postpone(QueueHeads& heads, PoolIndex lock, ModeRequest request);
+  void defer_or_enqueue_request(QueueHeads& heads, PoolIndex lock, ModeRequest request);
   // Queues each deferred request that can wait, in arrival order. Try-locks stay deferred.
   void enqueue_deferred(QueueHeads& heads);
   // Removes and returns the oldest deferred request.
   std::optional<PendingRequest> take_deferred(QueueHeads& heads);
+  // Keeps a try-lock out of every queue. resume_granting() makes it a deferred request.
+  void suspend_request(QueueHeads& heads, PoolIndex lock, ModeRequest request);
 
   // Later requests get positions above `sequence`.
   void reserve_sequences(std::uint64_t sequence) {
     last_sequence_ = std::max(last_sequence_, sequence);
   }
-  // Records a mode that an earlier master granted, and queues the postponed requests if it blocks
-  // one of them.
-  void restore_held_mode(QueueHeads& heads, PoolIndex lock, Mode mode);
+  // Queues the deferred requests if a held mode or a queued request blocks one of them.
+  void enqueue_blocked_deferred(QueueHeads& heads);
   // Queues a request at the position that an earlier master gave it. Positions take effect in
-  // resume(), which also grants, and reports each queued request again.
+  // resume_granting(), which also grants, and reports each queued request again.
   void restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                        std::uint64_t sequence);
-  void resume(QueueHeads& heads);
+  void resume_granting(QueueHeads& heads, ModeMask excluded_modes = 0);
+  // Forgets the locks of all resources.
+  void clear();
 
   // Calls visit(lock) for each holder of one of `modes`. `visit` must not change the holders.
   template <typename Visitor>
@@ -120,11 +137,11 @@ class LockQueues {
                 [&](Mode mode) { heads.holders[get_mode_index(mode)].visit_all(locks_, visit); });
   }
 
-  // Calls visit(lock) for each recallable lock, and touches no other holder.
+  // Calls visit(lock) for each revocable lock, and touches no other holder.
   template <typename Visitor>
-  void visit_recallable(const QueueHeads& heads, Visitor&& visit) const {
+  void visit_revocable(const QueueHeads& heads, Visitor&& visit) const {
     for (const auto& holders : heads.holders) {
-      for (PoolIndex lock = holders.get_front(); lock != 0 && locks_[lock].is_recallable;
+      for (PoolIndex lock = holders.get_front(); lock != 0 && locks_[lock].is_revocable;
            lock = holders.get_next(locks_, lock)) {
         visit(lock);
       }
@@ -157,19 +174,19 @@ class LockQueues {
     RequestList converting;
     RequestList waiting;
     RequestList deferred;
+    RequestList suspended;
     ModeMask deferred_modes = 0;  // Covers the deferred requests that can wait.
     std::array<std::uint32_t, kModeCount> converting_counts{};  // By requested mode.
     std::array<std::uint32_t, kModeCount> waiting_counts{};
   };
 
-  bool is_compatible_with_others(const QueueHeads& heads, PoolIndex lock, Mode mode) const;
   PoolIndex insert_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                            std::uint64_t sequence);
   bool can_wait(PoolIndex lock, ModeRequest request) const;
   void notify_blockers_of_new_request(const QueueHeads& heads, PoolIndex lock, Mode mode);
   void sort_queue(RequestList& queue);
   void report_queued(const Contention& contention, PoolIndex pending);
-  ModeMask take_owed_notices(const QueueHeads& heads, PoolIndex lock);
+  ModeMask take_pending_notices(const QueueHeads& heads, PoolIndex lock);
 
   QueueListener& listener_;
   Pool<MasterLock> locks_;

@@ -5,7 +5,7 @@
 #include <deque>
 #include <set>
 
-#include "lock/queue_test_driver.hpp"
+#include "lock/testing/queue_test_driver.hpp"
 
 namespace interlock {
 namespace {

@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
 
-#include "lock/queue_test_driver.hpp"
+#include "lock/testing/queue_test_driver.hpp"
 
 namespace interlock {
 namespace {

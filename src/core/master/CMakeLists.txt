@@ -1,2 +1,3 @@
-interlock_add_component(master SOURCES master.cpp master_prefetch.cpp master_rebuild.cpp resource_table.cpp
-                        LIBRARIES interlock_directory interlock_lock)
+interlock_add_component(master
+  SOURCES invalidation_marks.cpp master.cpp resource_table.cpp witness_link.cpp witness_table.cpp
+  LIBRARIES interlock_directory interlock_lock)

@@ -1,4 +1,3 @@
-// The master's handling of requests, conversions and releases.
 #include "master/master.hpp"
 
 namespace interlock {
@@ -10,11 +9,44 @@ constexpr std::uint32_t kServedCountPerMessage = 2;
 
 }  // namespace
 
-Master::Master(NodeContext& context, const LockPolicy& policy, const ShardMap& shard_map)
+Master::Master(NodeContext& context, const LockPolicy& policy, const ShardMap& shard_map,
+               const ReportTable& reports, InvalidationMarks& marks)
     : context_(context),
       policy_(policy),
+      reports_(reports),
+      marks_(marks),
       resources_(context, policy, shard_map),
-      notices_(context) {}
+      witness_link_(context, shard_map, resources_, queues_),
+      notices_(context, witness_link_) {}
+
+void Master::clear() {
+  resources_.clear();
+  queues_.clear();
+  values_.clear_all();
+  serving_resources_.clear();
+  deferred_acknowledgements_.clear();
+}
+
+PoolIndex Master::create_lock(PoolIndex resource, MemberId owner, LockId id, bool is_persistent) {
+  const PoolIndex lock = queues_.create_lock(resource, owner, id);
+  queues_.get_lock(lock).is_persistent = is_persistent;
+  resources_.mark_busy(resource);
+  return lock;
+}
+
+void Master::destroy_lock(PoolIndex lock) {
+  witness_link_.report_release(lock);
+  queues_.destroy_lock(resources_[queues_.get_lock(lock).resource].queues, lock);
+}
+
+void Master::write_value(PoolIndex resource, const ValueField& value) {
+  values_.assign(resources_[resource].value, value);
+  if (!value) {
+    marks_.mark_name(resources_.get_name(resource));
+  } else if (!marks_.is_empty()) {
+    marks_.unmark_name(resources_.get_name(resource));
+  }
+}
 
 PoolIndex Master::find_lock(MemberId owner, MasterHandle handle, LockId id) const {
   const Pool<MasterLock>& locks = queues_.get_locks();
@@ -29,17 +61,14 @@ PoolIndex Master::get_held_lock(MemberId owner, MasterHandle handle, LockId id) 
   return handle;
 }
 
-void Master::handle(PoolIndex resource_index, const AcquireMessage& message) {
+void Master::handle_acquire(PoolIndex resource_index, const AcquireMessage& message) {
   Resource& resource = resources_[resource_index];
   const MemberId origin = message.route.origin;
-  const PoolIndex lock = queues_.create_lock(resource_index, origin, message.lock);
-  resources_.mark_busy(resource_index);
-  if (message.request.has_flag(kDelegation)) {
-    decide_delegation(resource, lock, message.request);
-  } else if (message.request.has_flag(kReservation)) {
-    decide_reservation(resource, lock, message.request);
-  } else if (!message.request.has_flag(kAdoption) ||
-             !decide_adoption(resource, lock, message.request)) {
+  const PoolIndex lock =
+      create_lock(resource_index, origin, message.lock, message.request.has_flag(kPersistent));
+  if (message.request.has_flag(kDelegation | kReservation)) {
+    decide_revocable_request(resource, lock, message.request);
+  } else {
     resource.usage.record_request(get_node(origin), policy_);
     if (!admit_request(resource, lock, message.request)) {
       context_.send(origin, BoundMessage{lock, message.lock});
@@ -49,7 +78,7 @@ void Master::handle(PoolIndex resource_index, const AcquireMessage& message) {
   finish_operation(resource_index);
 }
 
-void Master::handle(MemberId sender, const UpdateMessage& message) {
+void Master::handle_message(MemberId sender, const UpdateMessage& message) {
   if (find_lock(sender, message.handle, message.lock) == 0) {
     return;  // It crossed an UnbindMessage, so the requester repeats it to the next master.
   }
@@ -61,11 +90,16 @@ void Master::handle(MemberId sender, const UpdateMessage& message) {
                                     get_mode_name(message.held_mode)));
   }
   if (message.written_value) {
-    values_.assign(resource.value, *message.written_value);
+    write_value(resource_index, *message.written_value);
     ++queues_.get_lock(lock).write_count;
   }
   queues_.withdraw_request(resource.queues, lock);
   queues_.set_held_mode(resource.queues, lock, message.held_mode);
+  if (!message.request) {
+    witness_link_.report_change(lock);
+  } else if (message.request->has_flag(kPersistent)) {
+    queues_.get_lock(lock).is_persistent = true;
+  }
 
   // An acknowledged down-conversion is answered before the notices of its new mode.
   const bool is_acknowledgement = message.request && message.request->mode == message.held_mode;
@@ -80,27 +114,67 @@ void Master::handle(MemberId sender, const UpdateMessage& message) {
   finish_operation(resource_index);
 }
 
-void Master::handle(MemberId sender, const ReleaseMessage& message) {
+void Master::handle_message(MemberId sender, const ReleaseMessage& message) {
+  bool acknowledge = message.acknowledge;
   // The lock is unknown if this release crossed its refusal or its UnbindMessage.
   if (const PoolIndex lock = find_lock(sender, message.handle, message.lock)) {
     const PoolIndex resource_index = queues_.get_lock(lock).resource;
     Resource& resource = resources_[resource_index];
     if (message.written_value) {
-      values_.assign(resource.value, *message.written_value);
+      write_value(resource_index, *message.written_value);
     }
     if (can_write_value(message.held_mode)) {
       resource.usage.record_write();
     }
-    queues_.destroy_lock(resource.queues, lock);
+    if (acknowledge && must_defer_acknowledgement(resource_index)) [[unlikely]] {
+      acknowledge = false;
+      deferred_acknowledgements_.push_back({resource_index, sender, message.lock});
+    }
+    destroy_lock(lock);
     serve_requests(resource_index);
     finish_operation(resource_index);
   }
-  if (message.acknowledge) {
+  if (acknowledge) {
     context_.send(sender, ReleasedMessage{message.lock});
   }
 }
 
-void Master::handle(MemberId sender, const SplitMessage& message) {
+// A frozen resource may have had no witness. A demoted member that does not know of the takeover
+// can then still get a conflict or a value from the former master.
+bool Master::must_defer_acknowledgement(PoolIndex resource) const {
+  const Pool<Resource>& resources = resources_.get_records();
+  return reports_.has_unflushed_member() && resources.contains(resource) &&
+         resources[resource].is_frozen;
+}
+
+void Master::send_deferred_acknowledgements() {
+  std::erase_if(deferred_acknowledgements_, [this](const DeferredAcknowledgement& release) {
+    if (must_defer_acknowledgement(release.resource)) {
+      return false;
+    }
+    context_.send(release.owner, ReleasedMessage{release.lock});
+    return true;
+  });
+}
+
+// A refusal needs no answer: the release then awaits its acknowledgement as usual.
+void Master::handle_message(MemberId sender, const PrepareReleaseMessage& message) {
+  if (find_lock(sender, message.handle, message.lock) == 0) {
+    return;  // It crossed an UnbindMessage.
+  }
+  const PoolIndex lock = get_held_lock(sender, message.handle, message.lock);
+  const MasterLock& record = queues_.get_lock(lock);
+  Resource& resource = resources_[record.resource];
+  if (record.is_revocable || !can_make_revocable(resource, lock)) {
+    return;
+  }
+  if (const Mode mode = record.held_mode.value_or(Mode::NL); mode != Mode::NL) {
+    queues_.set_held_mode(resource.queues, lock, mode, true);
+  }
+  witness_link_.send_to_owner(sender, record.resource, ReleasePreparedMessage{message.lock});
+}
+
+void Master::handle_message(MemberId sender, const SplitMessage& message) {
   const MasterLock delegation =
       queues_.get_lock(get_held_lock(sender, message.delegation_handle, message.delegation));
   const Mode mode = delegation.held_mode.value_or(Mode::NL);
@@ -108,9 +182,10 @@ void Master::handle(MemberId sender, const SplitMessage& message) {
     throw ProtocolError(fmt::format("a split names a lock in mode={}", get_mode_name(mode)));
   }
   Resource& resource = resources_[delegation.resource];
-  const PoolIndex lock = queues_.create_lock(delegation.resource, sender, message.lock);
+  const PoolIndex lock = create_lock(delegation.resource, sender, message.lock, false);
   queues_.set_held_mode(resource.queues, lock, mode);
   queues_.get_lock(lock).notified_modes = message.notified_modes;
+  witness_link_.report_change(lock);
   context_.send(sender, BoundMessage{lock, message.lock});
   queues_.notify_holder(resource.queues, lock);
   finish_operation(delegation.resource);
@@ -118,15 +193,14 @@ void Master::handle(MemberId sender, const SplitMessage& message) {
 
 bool Master::admit_request(Resource& resource, PoolIndex lock, ModeRequest request) {
   if (resource.is_frozen) [[unlikely]] {
-    queues_.postpone(resource.queues, lock, request);
+    queues_.defer_or_enqueue_request(resource.queues, lock, request);
     return queues_.is_queued(lock);
   }
   if (must_defer(resource, lock, request)) {
-    queues_.defer(resource.queues, lock, request);
+    queues_.defer_request(resource.queues, lock, request);
     return false;
   }
-  decide_request(resource, lock, request);
-  return true;
+  return decide_request(resource, lock, request);
 }
 
 bool Master::must_defer(Resource& resource, PoolIndex lock, ModeRequest request) {
@@ -134,103 +208,142 @@ bool Master::must_defer(Resource& resource, PoolIndex lock, ModeRequest request)
   if (is_at_least(held_mode.value_or(Mode::NL), request.mode)) {
     return false;
   }
-  if (resource.is_serving || !queues_.has_recallable_lock(resource.queues)) {
+  if (resource.is_serving || !queues_.has_revocable_lock(resource.queues)) {
     return resource.is_serving;
   }
   if (!held_mode && request.has_flag(kNoWait) && !request.has_flag(kNotifyBlockers) &&
-      queues_.has_firm_conflict(resource.queues, request.mode)) {
+      queues_.has_irrevocable_conflict(resource.queues, request.mode)) {
     return false;  // No answer to a recall could save this try-lock.
   }
   // PW also ends CR delegations, since they hand out a copy of the value block.
   const Mode recorded_mode = combine_modes(held_mode.value_or(Mode::NL), request.mode);
   if (!resource.is_recalling &&
-      (can_write_value(recorded_mode) || !queues_.can_grant(resource.queues, lock, request.mode))) {
+      (can_write_value(recorded_mode) ||
+       !queues_.can_grant(resource.queues, lock, request.mode, resource.excluded_modes))) {
     start_recall(resource);
   }
   return resource.is_recalling;
 }
 
-void Master::decide_request(Resource& resource, PoolIndex lock, ModeRequest request) {
-  if (queues_.can_grant(resource.queues, lock, request.mode)) {
-    queues_.grant(resource.queues, lock, request);
+bool Master::decide_request(Resource& resource, PoolIndex lock, ModeRequest request) {
+  if (queues_.can_grant(resource.queues, lock, request.mode, resource.excluded_modes)) {
+    queues_.grant_request(resource.queues, lock, request);
   } else if (!request.has_flag(kNoWait)) {
-    queues_.enqueue(resource.queues, lock, request);
+    queues_.enqueue_request(resource.queues, lock, request);
+  } else if (resource.excluded_modes != 0 &&
+             queues_.is_compatible_with_others(resource.queues, lock, request.mode)) {
+    queues_.suspend_request(resource.queues, lock, request);
+    return false;
   } else {
     if (request.has_flag(kNotifyBlockers)) {
       queues_.notify_blockers(resource.queues, lock, request.mode);
     }
-    refuse_request(resource, lock, request);
+    refuse_request(lock, request);
+  }
+  return true;
+}
+
+void Master::refuse_request(PoolIndex lock, ModeRequest request) {
+  const MasterLock& record = queues_.get_lock(lock);
+  queues_.withdraw_request(resources_[record.resource].queues, lock);
+  witness_link_.send_decision(lock, RefusedMessage{record.id, request.attempt});
+  if (!record.held_mode) {
+    destroy_lock(lock);
   }
 }
 
-void Master::decide_delegation(Resource& resource, PoolIndex lock, ModeRequest request) {
-  const ModeMask excluded_modes = get_conflict_mask(request.mode) | get_mode_bit(Mode::PW);
-  if (!is_shared_mode(request.mode) || !can_add_recallable_lock(resource) ||
-      (LockQueues::get_held_modes(resource.queues) & excluded_modes) != 0) {
-    refuse_request(resource, lock, request);
+// A demoted owner would be slow to answer the recall.
+bool Master::can_make_revocable(const Resource& resource, PoolIndex lock) const {
+  return !resource.is_frozen && !resource.is_recalling &&
+         !LockQueues::has_requests(resource.queues) &&
+         !context_.view.is_demoted(get_node(queues_.get_locks()[lock].owner));
+}
+
+// The rule for delegations, reservations and upgrade rights. The owner hands out its copy of the
+// value block, so no writer may hold the resource, and a writer may not join other copies. The
+// death of a writer's node invalidates the block, so one in use rules a writer out.
+bool Master::can_grant_revocably(Resource& resource, PoolIndex lock, Mode mode) {
+  constexpr ModeMask kExcludedByWriter = get_conflict_mask(Mode::PW);
+  const bool may_have_writer =
+      (LockQueues::get_held_modes(resource.queues) & get_mode_bit(Mode::PW)) != 0 ||
+      (resource.excluded_modes & kExcludedByWriter) == kExcludedByWriter;
+  return can_make_revocable(resource, lock) && !may_have_writer &&
+         queues_.can_grant(resource.queues, lock, mode, resource.excluded_modes) &&
+         (!can_write_value(mode) ||
+          (!queues_.has_revocable_lock(resource.queues) && !has_bytes(resource.value) &&
+           resource.usage.take_upgrade_right()));
+}
+
+// NL is recorded as CR, which a later writer recalls.
+void Master::decide_revocable_request(Resource& resource, PoolIndex lock, ModeRequest request) {
+  const bool is_delegation = request.has_flag(kDelegation);
+  const Mode mode = combine_modes(request.mode, Mode::CR);
+  if ((is_delegation && !is_shared_mode(request.mode)) ||
+      !can_grant_revocably(resource, lock, mode)) {
+    refuse_request(lock, request);
     return;
   }
-  queues_.set_held_mode(resource.queues, lock, request.mode, true);
+  queues_.set_held_mode(resource.queues, lock, mode, true);
   MasterLock& record = queues_.get_lock(lock);
-  record.is_delegation = true;
-  context_.send(record.owner, GrantedMessage{.handle = lock,
-                                             .lock = record.id,
-                                             .attempt = request.attempt,
-                                             .value = values_.get_field(resource.value)});
+  record.is_delegation = is_delegation;
+  GrantFlags flags = 0;
+  if (!is_delegation) {
+    resource.usage.record_request(get_node(record.owner), policy_);
+    flags = offer_delegation(resource, request.mode);
+  }
+  witness_link_.send_decision(lock, GrantedMessage{lock, record.id, request.attempt, flags, 0,
+                                                   values_.get_field(resource.value)});
 }
 
-void Master::refuse_request(Resource& resource, PoolIndex lock, ModeRequest request) {
-  const MasterLock& record = queues_.get_lock(lock);
-  context_.send(record.owner, RefusedMessage{record.id, request.attempt});
-  if (record.held_mode) {
-    queues_.withdraw_request(resource.queues, lock);
-  } else {
-    queues_.destroy_lock(resource.queues, lock);
-  }
+GrantFlags Master::offer_delegation(Resource& resource, Mode mode) {
+  return is_shared_mode(mode) && policy_.is_delegation_enabled &&
+                 resource.usage.record_shared_grant(context_.now, policy_)
+             ? kDelegationOffered
+             : 0;
 }
 
 GrantFlags Master::extend_grant(Resource& resource, PoolIndex lock, ModeRequest request) {
-  if (queues_.get_lock(lock).is_recallable) {
+  if (queues_.get_lock(lock).is_revocable) {
     resource.is_recalling = true;  // The requester answers without being asked.
     return kProvisional;
   }
   if (can_write_value(request.mode)) {
     resource.usage.record_write();
   }
-  if (!is_shared_mode(request.mode) || !can_add_recallable_lock(resource)) {
+  if (!is_shared_mode(request.mode) || !can_make_revocable(resource, lock)) {
     return 0;
   }
-  if (policy_.is_delegation_enabled && resource.usage.record_shared_grant(context_.now, policy_)) {
-    return kDelegationOffered;
-  }
-  // The death of an upgradable holder invalidates the value block, so one in use rules it out.
-  if (request.has_flag(kUpgradeExpected) && !has_bytes(resource.value) &&
-      queues_.can_grant(resource.queues, lock, Mode::EX) && resource.usage.take_upgrade_right()) {
+  const GrantFlags flags = offer_delegation(resource, request.mode);
+  if (flags == 0 && request.has_flag(kUpgradeExpected) &&
+      can_grant_revocably(resource, lock, Mode::EX)) {
     queues_.set_held_mode(resource.queues, lock, Mode::EX, true);
     return kUpgradable;
   }
-  return 0;
+  return flags;
 }
 
 void Master::handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_modes) {
   const MasterLock& record = queues_.get_lock(lock);
   Resource& resource = resources_[record.resource];
+  INTERLOCK_CHECK(!resource.is_frozen || request.has_flag(kAdoption),
+                  "lock={} is granted on a frozen resource", lock);
   const GrantFlags flags = extend_grant(resource, lock, request);
-  context_.send(record.owner, GrantedMessage{lock, record.id, request.attempt, flags, blocked_modes,
+  witness_link_.send_decision(lock,
+                              GrantedMessage{lock, record.id, request.attempt, flags, blocked_modes,
                                              values_.get_field(resource.value)});
 }
 
 void Master::handle_queued(const PendingRequest& pending, std::uint64_t first_waiter_sequence) {
   const MasterLock& record = queues_.get_lock(pending.lock);
-  const bool is_frozen = resources_[record.resource].is_frozen;
-  context_.send(record.owner,
-                QueuedMessage{pending.lock, record.id, pending.request.attempt, pending.sequence,
-                              is_frozen ? 0 : first_waiter_sequence, is_frozen});
+  const Resource& resource = resources_[record.resource];
+  witness_link_.send_decision(
+      pending.lock,
+      QueuedMessage{pending.lock, record.id, pending.request.attempt, pending.sequence,
+                    resource.is_frozen ? 0 : first_waiter_sequence, resource.is_restricted()});
 }
 
 void Master::handle_blocking(PoolIndex lock, Mode blocked_mode) {
-  const MasterLock& record = queues_.get_lock(lock);
-  notices_.add_notice(record.owner, record.id, blocked_mode);
+  notices_.add_notice(queues_.get_lock(lock), blocked_mode);
 }
 
 void Master::start_recall(Resource& resource) {
@@ -241,9 +354,9 @@ void Master::start_recall(Resource& resource) {
   } else {
     resource.usage.record_delegation_recall(context_.now);
   }
-  queues_.visit_recallable(resource.queues, [this](PoolIndex lock) {
+  queues_.visit_revocable(resource.queues, [this](PoolIndex lock) {
     const MasterLock& record = queues_.get_lock(lock);
-    context_.send(record.owner, RecallMessage{record.id});
+    witness_link_.send_to_owner(record.owner, record.resource, RecallMessage{record.id});
   });
 }
 
@@ -260,19 +373,16 @@ void Master::serve_slice(Resource& resource, std::uint32_t max_count) {
   if (resource.is_frozen) {
     return;
   }
-  if (resource.is_recalling && !queues_.has_recallable_lock(resource.queues)) {
+  if (resource.is_recalling && !queues_.has_revocable_lock(resource.queues)) {
     resource.is_recalling = false;
   }
-  if (awaits_only_departed_nodes(resource)) [[unlikely]] {
-    queues_.enqueue_deferred(resource.queues);
-  }
-  std::uint32_t count = queues_.grant_queued(resource.queues, max_count);
+  std::uint32_t count = queues_.grant_queued(resource.queues, max_count, resource.excluded_modes);
   for (; count < max_count && !resource.is_recalling; ++count) {
     const std::optional<PendingRequest> pending = queues_.take_deferred(resource.queues);
     if (!pending) {
       break;
     }
-    // Nothing is recallable here: no delegation or upgrade right is given while a request waits.
+    // Nothing is revocable here: no delegation or upgrade right is given while a request waits.
     decide_request(resource, pending->lock, pending->request);
   }
   resource.is_serving = count == max_count && LockQueues::has_requests(resource.queues);
@@ -301,7 +411,7 @@ void Master::serve_next_resource() {
 void Master::finish_operation(PoolIndex resource_index) {
   notices_.send_all();
   Resource& resource = resources_[resource_index];
-  if (LockQueues::is_empty(resource.queues) && !resource.is_frozen) {
+  if (LockQueues::is_empty(resource.queues) && !resource.is_restricted()) {
     values_.clear(resource.value);
     resources_.mark_idle(resource_index);
   }

@@ -4,6 +4,8 @@
 #include <deque>
 
 #include "base/slice_pacer.hpp"
+#include "directory/report_table.hpp"
+#include "master/invalidation_marks.hpp"
 #include "master/notice_batch.hpp"
 #include "master/resource_table.hpp"
 
@@ -11,9 +13,12 @@ namespace interlock {
 
 // A frozen resource grants nothing, but queues blocked requests and sends notices. Any other
 // request is deferred, with no position, while its resource is frozen or recalling. Delegations and
-// upgrade rights are recallable locks, given only while no request is pending and recalled before
-// one is queued, unless their owner's lease has ended. So no local grant ever overtakes a queued
+// upgrade rights are revocable locks, given only while no request is pending and recalled before
+// one is queued. So no local grant ever overtakes a queued
 // request.
+//
+// A request that only Resource::excluded_modes blocks is queued provisionally. If it is a try-lock,
+// it is suspended, since the bound may stand for no actual lock.
 //
 // A long queue is granted in slices, and requests that arrive meanwhile are deferred too. So they
 // get the same answers as if the whole queue had been granted at once.
@@ -21,19 +26,14 @@ namespace interlock {
 // Handlers throw ProtocolError for a message that contradicts the queues.
 class Master final : private QueueListener {
  public:
-  Master(NodeContext& context, const LockPolicy& policy, const ShardMap& shard_map);
+  Master(NodeContext& context, const LockPolicy& policy, const ShardMap& shard_map,
+         const ReportTable& reports, InvalidationMarks& marks);
 
-  ResourceTable& get_resources() { return resources_; }
-  const ResourceTable& get_resources() const { return resources_; }
-  // Creates a resource for a name that a departed node may have mastered.
-  PoolIndex create_frozen_resource(const HashedName& name);
-
-  void handle(PoolIndex resource, const AcquireMessage& message);
-  void handle(PoolIndex resource, const RestoreMessage& message);
-  void handle(MemberId sender, const UpdateMessage& message);
-  void handle(MemberId sender, const ReleaseMessage& message);
-  void handle(MemberId sender, const SplitMessage& message);
-  void handle(MemberId sender, const PrepareReleaseMessage& message);
+  void handle_acquire(PoolIndex resource, const AcquireMessage& message);
+  void handle_message(MemberId sender, const UpdateMessage& message);
+  void handle_message(MemberId sender, const ReleaseMessage& message);
+  void handle_message(MemberId sender, const SplitMessage& message);
+  void handle_message(MemberId sender, const PrepareReleaseMessage& message);
 
   // Continues to serve the resources that have more grantable requests than fit in one slice.
   void continue_serving();
@@ -42,21 +42,8 @@ class Master final : private QueueListener {
   // Returns whether a conversion deadlock has arrived since the last call.
   bool take_conversion_deadlock() { return std::exchange(has_conversion_deadlock_, false); }
 
-  // The steps of a rebuild, in master_rebuild.cpp. install_view() starts to withdraw departed
-  // nodes' requests. resume_granting() starts to purge their locks and to unfreeze resources.
-  void install_view(bool has_lost_member);
-  // Called between the two, once every departed node's lease has expired.
-  void begin_recovery();
-  void resume_granting();
-  // Needs every member's highest sequence before the epoch's first frozen resource is created.
-  void reserve_sequences(std::uint64_t sequence) { queues_.reserve_sequences(sequence); }
-  // Has the holders of a quiet resource restore their locks at its new directory node, and erases
-  // it. Returns false, and changes nothing, if the resource must stay.
-  bool relinquish_resource(PoolIndex resource);
-  bool has_background_work() const;
-  void run_slice();
-  // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`.
-  void refuse_stalled_requests(NodeMask silent_nodes);
+  // Forgets every resource and lock, as a demoted node does.
+  void clear();
 
   void trim_memory(TrimBudget& budget) {
     resources_.trim_memory(budget);
@@ -65,6 +52,26 @@ class Master final : private QueueListener {
   }
 
   std::uint32_t get_lock_count() const { return queues_.get_locks().get_size(); }
+
+  // The tables and steps with which a rebuild changes resources.
+  ResourceTable& get_resources() { return resources_; }
+  const ResourceTable& get_resources() const { return resources_; }
+  LockQueues& get_queues() { return queues_; }
+  ValueStore& get_values() { return values_; }
+  WitnessLink& get_witness_link() { return witness_link_; }
+  const WitnessLink& get_witness_link() const { return witness_link_; }
+  PoolIndex create_lock(PoolIndex resource, MemberId owner, LockId id, bool is_persistent);
+  void destroy_lock(PoolIndex lock);
+  // A writer's change of the value block. An invalid value then outlives the resource.
+  void write_value(PoolIndex resource, const ValueField& value);
+  // Answers with `conflict`, and destroys the lock unless it holds a mode.
+  void refuse_request(PoolIndex lock, ModeRequest request);
+  // Grants what a change has made grantable, and admits deferred requests if their wait is over.
+  void serve_requests(PoolIndex resource);
+  // Ends each operation on a resource, and may erase it.
+  void finish_operation(PoolIndex resource);
+  // Acknowledges the releases that no longer have to wait for a demoted member.
+  void send_deferred_acknowledgements();
 
  private:
   void handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_modes) override;
@@ -76,52 +83,42 @@ class Master final : private QueueListener {
   PoolIndex find_lock(MemberId owner, MasterHandle handle, LockId id) const;
   PoolIndex get_held_lock(MemberId owner, MasterHandle handle, LockId id) const;
 
-  // Returns whether the request was granted, queued or refused, and so has had an answer.
+  // These two return whether the request has had an answer.
   bool admit_request(Resource& resource, PoolIndex lock, ModeRequest request);
+  bool decide_request(Resource& resource, PoolIndex lock, ModeRequest request);
   bool must_defer(Resource& resource, PoolIndex lock, ModeRequest request);
-  void decide_request(Resource& resource, PoolIndex lock, ModeRequest request);
-  void decide_delegation(Resource& resource, PoolIndex lock, ModeRequest request);
-  void decide_reservation(Resource& resource, PoolIndex lock, ModeRequest request);
-  bool take_writer_reservation(Resource& resource);
-  static bool can_add_recallable_lock(const Resource& resource);
-  // Returns false if the resource holds nothing that `lock` could adopt.
-  bool decide_adoption(Resource& resource, PoolIndex lock, ModeRequest request);
-  void refuse_request(Resource& resource, PoolIndex lock, ModeRequest request);
-  GrantFlags extend_grant(Resource& resource, PoolIndex lock, ModeRequest request);
 
+  bool can_make_revocable(const Resource& resource, PoolIndex lock) const;
+  bool can_grant_revocably(Resource& resource, PoolIndex lock, Mode mode);
+  void decide_revocable_request(Resource& resource, PoolIndex lock, ModeRequest request);
+  GrantFlags offer_delegation(Resource& resource, Mode mode);
+  GrantFlags extend_grant(Resource& resource, PoolIndex lock, ModeRequest request);
   void start_recall(Resource& resource);
-  // Grants what a change has made grantable, and admits deferred requests if their wait is over.
-  void serve_requests(PoolIndex resource);
+
   void serve_slice(Resource& resource, std::uint32_t max_count);
   void serve_next_resource();
-  // Ends each operation on a resource, and may erase it.
-  void finish_operation(PoolIndex resource);
+  bool must_defer_acknowledgement(PoolIndex resource) const;
 
-  // A holder on one of `silent_nodes` counts as departed.
-  bool has_departed_holder(const Resource& resource, ModeMask modes,
-                           NodeMask silent_nodes = 0) const;
-  std::vector<PoolIndex> list_movable_locks(const Resource& resource) const;
-  bool awaits_only_departed_nodes(const Resource& resource) const;
-  void revisit_request(PoolIndex pending);
-  void purge_departed_lock(PoolIndex lock);
-  void unfreeze_resource(PoolIndex resource);
+  struct DeferredAcknowledgement {
+    PoolIndex resource = 0;
+    MemberId owner = MemberId::none;
+    LockId lock = LockId::none;
+  };
 
   NodeContext& context_;
   const LockPolicy& policy_;
+  const ReportTable& reports_;
+  InvalidationMarks& marks_;
   ResourceTable resources_;
   LockQueues queues_{*this};
   ValueStore values_;
+  WitnessLink witness_link_;
   NoticeBatch notices_;
   bool has_conversion_deadlock_ = false;
   // Contains each resource that is_serving, and possibly resources that no longer are or exist.
   std::deque<PoolIndex> serving_resources_;
   SlicePacer serving_pacer_;
-
-  std::deque<PoolIndex> frozen_resources_;
-  bool is_recovering_ = false;  // From begin_recovery() until resume_granting() or a new view.
-  bool is_granting_resumed_ = false;
-  ScanCursor request_cursor_;
-  ScanCursor purge_cursor_;
+  std::vector<DeferredAcknowledgement> deferred_acknowledgements_;
 };
 
 }  // namespace interlock

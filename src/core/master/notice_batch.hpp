@@ -3,27 +3,29 @@
 
 #include <array>
 
-#include "protocol/lock_messages.hpp"
-#include "protocol/node_context.hpp"
+#include "master/witness_link.hpp"
 
 namespace interlock {
 
 class NoticeBatch {
  public:
-  explicit NoticeBatch(NodeContext& context) : context_(context) {}
+  NoticeBatch(NodeContext& context, WitnessLink& witness_link)
+      : context_(context), witness_link_(witness_link) {}
 
-  void add_notice(MemberId owner, LockId lock, Mode blocked_mode) {
-    if (!context_.view.contains(owner)) {
+  // The locks between two calls of send_all() must be on one resource.
+  void add_notice(const MasterLock& lock, Mode blocked_mode) {
+    if (!context_.view.contains(lock.owner)) {
       return;
     }
-    const NodeId node = get_node(owner);
+    resource_ = lock.resource;
+    const NodeId node = get_node(lock.owner);
     BlockingMessage& message = messages_[node];
     if (!message.locks.empty() &&
         (message.blocked_mode != blocked_mode || message.locks.size() == kMaxLockCount)) {
       send_message(node);
     }
     message.blocked_mode = blocked_mode;
-    message.locks.push_back(lock);
+    message.locks.push_back(lock.id);
     pending_nodes_ |= get_node_bit(node);
   }
 
@@ -35,11 +37,13 @@ class NoticeBatch {
   static constexpr std::size_t kMaxLockCount = 16384;
 
   void send_message(NodeId node) {
-    context_.outbox.send(node, messages_[node]);
+    witness_link_.send_to_owner(context_.view.members[node], resource_, messages_[node]);
     messages_[node].locks.clear();
   }
 
   NodeContext& context_;
+  WitnessLink& witness_link_;
+  PoolIndex resource_ = 0;
   std::array<BlockingMessage, kMaxNodeCount> messages_;
   NodeMask pending_nodes_ = 0;
 };

@@ -47,7 +47,10 @@ void ResourceTable::mark_idle(PoolIndex index) {
 }
 
 void ResourceTable::erase(PoolIndex index) {
-  const HashedName name(resources_[index].name.get_view());
+  const HashedName name = get_name(index);
+  INTERLOCK_CHECK(
+      LockQueues::is_empty(resources_[index].queues) && !resources_[index].is_restricted(),
+      "resource={} is erased while in use", index);
   const NodeId directory_node = shard_map_.get_directory_node(name);
   if (directory_node != context_.get_local_node()) {
     context_.outbox.send(directory_node, RemoveMessage{name.bytes});
@@ -60,9 +63,16 @@ void ResourceTable::erase(PoolIndex index) {
   resources_.erase(index);
 }
 
+void ResourceTable::clear() {
+  resources_.clear();
+  expiry_queue_.clear();
+  assigned_counts_ = {};
+  idle_count_ = 0;
+}
+
 void ResourceTable::schedule_expiry(PoolIndex index) {
   Resource& resource = resources_[index];
-  last_ticket_ = last_ticket_ % UINT16_MAX + 1;
+  last_ticket_ = last_ticket_ % kMaxTicket + 1;
   resource.expiry_ticket = last_ticket_;
   resource.was_used = false;
   expiry_queue_.push_back({context_.now + policy_.idle_resource_lifetime, index, last_ticket_});

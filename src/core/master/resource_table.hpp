@@ -18,19 +18,25 @@ struct Resource {
   StoredValue value = StoredValue::empty;
   ResourceUsage usage;
   // Matches the resource's entry in the expiry queue, or is 0 if it has none.
-  std::uint16_t expiry_ticket = 0;
+  std::uint16_t expiry_ticket : 10 = 0;
+  // Bounds on a former master's unreported locks rule out grants in these modes.
+  std::uint16_t excluded_modes : kModeCount = 0;
   StoredName name;
-  // Locks of a departed master may be unreported or still in force, so nothing is granted.
+  // Locks of a former master may be unreported or still in force, so nothing is granted.
   bool is_frozen : 1 = false;
   bool has_restored_lock : 1 = false;
-  // Each recallable lock has been asked for its true mode. New requests wait for the answers.
+  // Each revocable lock has been asked for its actual mode. New requests wait for the answers.
   bool is_recalling : 1 = false;
   // A slice has ended before all pending requests were served. New requests wait for the rest.
   bool is_serving : 1 = false;
   bool is_idle : 1 = true;
   bool was_used : 1 = false;     // Since it was last put in the expiry queue.
   bool is_assigned : 1 = false;  // A directory node made this node its master.
+
+  // A restricted resource is never idle, so it keeps its index.
+  bool is_restricted() const { return is_frozen || excluded_modes != 0; }
 };
+static_assert(sizeof(Resource) == 64);
 
 // An idle resource expires after one to two lifetimes, or earlier when there are too many.
 class ResourceTable {
@@ -44,6 +50,9 @@ class ResourceTable {
     return assigned_counts_[get_filter_index(name)] != 0;
   }
   Resource& operator[](PoolIndex index) { return resources_[index]; }
+  HashedName get_name(PoolIndex index) const {
+    return HashedName(resources_[index].name.get_view());
+  }
   const Pool<Resource>& get_records() const { return resources_.get_records(); }
 
   // The new resource is idle. The caller follows with mark_busy() or mark_idle().
@@ -54,8 +63,10 @@ class ResourceTable {
   void mark_idle(PoolIndex index);
   // Needs a resource without locks or value. Tells the directory node, if that is another node.
   void erase(PoolIndex index);
+  // Forgets every resource, and tells no directory node.
+  void clear();
   bool can_erase(PoolIndex index) const {
-    return is_erasure_allowed_ && resources_[index].is_idle && !resources_[index].is_frozen;
+    return is_erasure_allowed_ && resources_[index].is_idle && !resources_[index].is_restricted();
   }
 
   // Erasure stops while shards change owners, since a removal could go to the wrong owner.
@@ -74,6 +85,7 @@ class ResourceTable {
   };
 
   static constexpr std::size_t kFilterSize = 1 << 15;
+  static constexpr std::uint16_t kMaxTicket = 1023;
 
   static std::size_t get_filter_index(const HashedName& name) { return name.hash >> 49; }
   bool is_over_limit() const {

@@ -59,6 +59,8 @@ class ValueStore {
     value = StoredValue::empty;
   }
 
+  // Every stored value must be discarded.
+  void clear_all() { blocks_.clear(); }
   void trim_memory(TrimBudget& budget) { blocks_.trim_memory(budget); }
 
  private:

@@ -2,28 +2,38 @@
 
 #include <algorithm>
 
+#include "base/sparse_scan.hpp"
+
 namespace interlock {
 
-void Rebuild::begin_epoch(bool has_lost_member) {
+void Rebuild::install_view(const View& previous_view) {
+  std::erase_if(started_recoveries_, [this](MemberId member) {
+    return std::none_of(context_.view.departures.begin(), context_.view.departures.end(),
+                        [member](const Departure& other) { return other.member == member; });
+  });
+  if (previous_view.epoch == context_.view.epoch) {
+    roles_.serving.finish_departures();
+    return;
+  }
   if (is_complete()) {
     start_time_ = context_.now;
   }
   phase_ = RebuildPhase::flushing;
-  flushed_nodes_ = registered_nodes_ = restored_nodes_ = 0;
-  has_reported_registration_ = has_reported_restoration_ = false;
+  registered_nodes_ = 0;
+  next_report_ = Report::registration;
   unregistered_shards_.reset();
   registration_cursor_.reset();
 
   roles_.requester.begin_rebuild();
-  roles_.master.install_view(has_lost_member);
-  roles_.master.get_resources().set_erasure_allowed(false);
+  const std::vector<ShardId> unregistered_shards = roles_.serving.install_view(previous_view);
   context_.outbox.broadcast(
       context_.view.nodes,
-      FlushMarkerMessage{context_.view.epoch, roles_.directory.install_view(),
+      FlushMarkerMessage{context_.view.epoch, unregistered_shards,
                          roles_.requester.get_answer_handler().get_highest_sequence()});
 }
 
-void Rebuild::handle(MemberId sender, const FlushMarkerMessage& message) {
+void Rebuild::handle_message(MemberId sender, const FlushMarkerMessage& message) {
+  reports_.record_flush_marker(sender, message.epoch);
   if (message.epoch != context_.view.epoch) {
     return;
   }
@@ -33,153 +43,182 @@ void Rebuild::handle(MemberId sender, const FlushMarkerMessage& message) {
     }
     unregistered_shards_.set(shard);
   }
-  roles_.master.reserve_sequences(message.highest_sequence);
-  flushed_nodes_ |= get_node_bit(get_node(sender));
+  roles_.serving.master.get_queues().reserve_sequences(message.highest_sequence);
 }
 
-void Rebuild::handle(MemberId sender, const RegistrationDoneMessage& message) {
+void Rebuild::handle_message(MemberId sender, const RegistrationDoneMessage& message) {
   registered_nodes_ |= message.epoch == context_.view.epoch ? get_node_bit(get_node(sender)) : 0;
 }
 
-void Rebuild::handle(MemberId sender, const RestorationDoneMessage& message) {
-  restored_nodes_ |= message.epoch == context_.view.epoch ? get_node_bit(get_node(sender)) : 0;
+void Rebuild::handle_message(MemberId sender, const BlockingLocksRestoredMessage& message) {
+  reports_.record_report(sender, RestorationStage::blocking_locks, message.epoch);
+}
+
+void Rebuild::handle_message(MemberId sender, const RestorationDoneMessage& message) {
+  reports_.record_report(sender, RestorationStage::all_locks, message.epoch);
 }
 
 RebuildProgress Rebuild::get_progress() const {
-  NodeMask finished_nodes = context_.view.nodes;
+  const NodeMask serving_nodes = context_.view.get_serving_nodes();
+  NodeMask awaited_nodes = 0;
   if (phase_ == RebuildPhase::flushing) {
-    finished_nodes = flushed_nodes_;
+    awaited_nodes = get_barrier_nodes() & ~reports_.get_flushed_nodes();
   } else if (phase_ == RebuildPhase::registering) {
-    finished_nodes = registered_nodes_;
+    awaited_nodes = serving_nodes & ~registered_nodes_;
   } else if (phase_ == RebuildPhase::restoring) {
-    finished_nodes = restored_nodes_;
+    awaited_nodes = get_barrier_nodes() & ~reports_.get_restored_nodes();
+  } else if (phase_ == RebuildPhase::fencing) {
+    awaited_nodes = context_.view.demoted_nodes & ~reports_.get_restored_nodes();
   }
-  return {phase_, context_.view.nodes & ~finished_nodes, start_time_};
+  return {phase_, awaited_nodes, start_time_};
 }
 
 bool Rebuild::is_phase_finished() const {
   switch (phase_) {
     case RebuildPhase::fencing:
-      return membership_.are_departures_expired(context_.now);
+      return are_departures_expired_ && get_progress().awaited_nodes == 0;
     case RebuildPhase::recovering:
       return context_.view.departures.empty();
     case RebuildPhase::resuming:
-      return !roles_.master.has_background_work();
+      return !roles_.serving.has_background_work();
     default:
       return get_progress().awaited_nodes == 0;
   }
 }
 
 void Rebuild::update_phase() {
-  if (membership_.are_departures_expired(context_.now)) {
+  expire_departures();
+  if (are_departures_expired_ && !reports_.has_unflushed_member()) {
     roles_.requester.get_answer_handler().handle_expired_departures();
   }
   while (!is_complete() && is_phase_finished()) {
     enter_phase(static_cast<RebuildPhase>(static_cast<int>(phase_) + 1));
   }
-  if (phase_ == RebuildPhase::registering || phase_ == RebuildPhase::restoring) {
+  if (phase_ >= RebuildPhase::fencing) {
+    start_recoveries();
+  } else if (phase_ != RebuildPhase::flushing) {
     report_local_progress();
+  }
+}
+
+void Rebuild::expire_departures() {
+  are_departures_expired_ = true;
+  for (const Departure& departure : context_.view.departures) {
+    if (reports_.is_expired(departure.member)) {
+      continue;
+    }
+    if (membership_.is_departure_expired(context_.now, departure.member)) {
+      roles_.serving.expire_departure(departure.member);
+    } else {
+      are_departures_expired_ = false;
+    }
   }
 }
 
 void Rebuild::enter_phase(RebuildPhase phase) {
   phase_ = phase;
-  switch (phase) {
-    case RebuildPhase::flushing:
-      break;
-    case RebuildPhase::registering:
-      if (unregistered_shards_.any()) {
-        registration_cursor_ = 0;
-      }
-      // Restores run beside the registrations. A directory node holds back those that come early.
-      roles_.requester.get_restorer().begin_restoration();
-      roles_.locator.resend_lost_queries();
-      break;
-    case RebuildPhase::restoring:
-      roles_.directory.finish_registration();
-      roles_.requester.get_restorer().restore_unbound_locks();
-      break;
-    case RebuildPhase::fencing:
-      roles_.master.get_resources().set_erasure_allowed(true);
-      break;
-    case RebuildPhase::recovering:
-      roles_.master.begin_recovery();
-      roles_.requester.get_restorer().allow_adoptions();
-      start_recoveries();
-      break;
-    case RebuildPhase::resuming:
-      started_recoveries_.clear();
-      roles_.directory.resume_lookups();
-      roles_.master.resume_granting();
-      break;
-    case RebuildPhase::complete:
-      roles_.requester.get_gate().end_rebuild();
-      ++context_.statistics.rebuild_count;
-      context_.emit_node_event(EventType::rebuild_completed, context_.self);
-      break;
+  if (phase == RebuildPhase::registering) {
+    if (unregistered_shards_.any()) {
+      registration_cursor_ = 0;
+    }
+    // Restores run beside the registrations. A directory node defers those that come early.
+    restorer_.begin_restoration();
+    roles_.locator.resend_lost_queries();
+  } else if (phase == RebuildPhase::restoring) {
+    roles_.serving.directory.finish_registration();
+    restorer_.restore_unbound_locks();
+  } else if (phase == RebuildPhase::fencing) {
+    roles_.serving.master.get_resources().set_erasure_allowed(true);
+    restorer_.allow_adoptions();
+  } else if (phase == RebuildPhase::complete) {
+    roles_.requester.get_gate().end_rebuild();
+    ++context_.statistics.rebuild_count;
+    context_.emit_node_event(EventType::rebuild_completed, context_.self);
   }
 }
 
 void Rebuild::report_local_progress() {
   const View& view = context_.view;
-  if (!has_reported_registration_ && !registration_cursor_) {
-    has_reported_registration_ = true;
+  if (next_report_ == Report::registration && !registration_cursor_) {
+    next_report_ = Report::blocking_locks;
     context_.outbox.broadcast(view.nodes, RegistrationDoneMessage{view.epoch});
   }
   // Until every registration is in, a master may still unbind locks.
-  if (!has_reported_restoration_ && phase_ == RebuildPhase::restoring &&
-      roles_.requester.get_restorer().is_restoration_done()) {
-    has_reported_restoration_ = true;
+  if (next_report_ == Report::blocking_locks && phase_ == RebuildPhase::restoring &&
+      restorer_.is_blocking_restoration_done()) {
+    next_report_ = Report::all_locks;
+    context_.outbox.broadcast(view.nodes, BlockingLocksRestoredMessage{view.epoch});
+    if (!context_.is_demoted()) {
+      roles_.serving.master.get_witness_link().begin_synchronization();
+    }
+  }
+  if (next_report_ == Report::all_locks && restorer_.is_restoration_done()) {
+    next_report_ = Report::none;
     context_.outbox.broadcast(view.nodes, RestorationDoneMessage{view.epoch});
   }
 }
 
 bool Rebuild::has_background_work() const {
-  return registration_cursor_ || roles_.requester.get_restorer().can_restore_more() ||
-         roles_.master.has_background_work() || roles_.directory.has_background_work();
+  return registration_cursor_ || restorer_.can_restore_more() ||
+         roles_.serving.has_background_work();
 }
 
 void Rebuild::run_slice() {
-  if (roles_.requester.get_restorer().can_restore_more()) {
-    roles_.requester.get_restorer().run_restoration_slice();
+  if (restorer_.can_restore_more()) {
+    restorer_.run_restoration_slice();
   }
-  if (registration_cursor_) {
-    registration_cursor_ = roles_.master.get_resources().get_records().scan(
-        *registration_cursor_, context_.slice_size,
-        [this](PoolIndex resource) { register_resource(resource); });
-  }
-  roles_.master.run_slice();
-  roles_.directory.run_slice();
+  register_resources();
+  roles_.serving.run_slice();
 }
 
-void Rebuild::register_resource(PoolIndex resource) {
-  const HashedName name(roles_.master.get_resources()[resource].name.get_view());
-  const ShardId shard = get_shard(name);
-  const NodeId owner = roles_.directory.get_shard_map().get_owner(shard);
-  if (!unregistered_shards_.test(shard) || owner == context_.get_local_node()) {
-    return;
-  }
-  // A moved resource is frozen until the rebuild ends, which after a failure would take too long.
-  if (!context_.view.departures.empty() || !roles_.master.relinquish_resource(resource)) {
-    context_.outbox.send(owner, RegisterMessage{context_.view.epoch, name.bytes});
-  }
+void Rebuild::register_resources() {
+  ResourceTable& resources = roles_.serving.master.get_resources();
+  const auto register_resource = [&](PoolIndex resource) {
+    const HashedName name = resources.get_name(resource);
+    const ShardId shard = get_shard(name);
+    const NodeId owner = roles_.serving.directory.get_shard_map().get_owner(shard);
+    if (!unregistered_shards_.test(shard) || owner == context_.get_local_node()) {
+      return false;
+    }
+    if (!roles_.serving.takeover.relinquish_resource(resource)) {
+      context_.outbox.send(
+          owner, RegisterMessage{context_.view.epoch, name.bytes, resources[resource].is_assigned});
+    }
+    return true;
+  };
+  registration_cursor_ = run_sparse_scan(resources.get_records(), registration_cursor_,
+                                         context_.slice_size, register_resource);
+}
+
+bool Rebuild::needs_recovery_handler(const Departure& departure) const {
+  return departure.needs_recovery &&
+         (departure.had_recovery_handler || context_.view.nodes_with_recovery_handler != 0);
 }
 
 // The oldest candidate is elected, so only its own departure elects another, and that one starts
-// only after the first is fenced.
-void Rebuild::start_recoveries() {
+// only after the lease of the first has expired. Younger departures delay nothing, so a crash loop
+// cannot starve a recovery.
+bool Rebuild::can_start_recovery(const Departure& departure) const {
   const View& view = context_.view;
-  const std::vector<Departure> departures = view.departures;
-  for (const Departure& departure : departures) {
-    const bool needs_handler = departure.needs_recovery && (departure.had_recovery_handler ||
-                                                            view.nodes_with_recovery_handler != 0);
-    const NodeMask candidates = needs_handler ? view.nodes_with_recovery_handler : view.nodes;
-    if (view.get_oldest_member(candidates) != context_.self ||
-        std::count(started_recoveries_.begin(), started_recoveries_.end(), departure.member) != 0) {
+  const NodeMask candidates =
+      needs_recovery_handler(departure) ? view.nodes_with_recovery_handler : view.nodes;
+  return view.get_oldest_member(candidates) == context_.self &&
+         std::count(started_recoveries_.begin(), started_recoveries_.end(), departure.member) ==
+             0 &&
+         reports_.is_expired(departure.member) &&
+         std::all_of(view.departures.begin(), view.departures.end(),
+                     [this](const Departure& other) {
+                       return other.member > context_.self || reports_.is_expired(other.member);
+                     });
+}
+
+void Rebuild::start_recoveries() {
+  for (const Departure& departure : context_.view.departures) {
+    if (!can_start_recovery(departure)) {
       continue;
     }
     started_recoveries_.push_back(departure.member);
-    if (needs_handler) {
+    if (needs_recovery_handler(departure)) {
       context_.emit_node_event(EventType::recovery_requested, departure.member);
     } else {
       membership_.finish_departure(context_.now, departure.member);

@@ -4,10 +4,9 @@
 #include <bitset>
 #include <vector>
 
-#include "directory/directory.hpp"
-#include "master/master.hpp"
 #include "membership/membership.hpp"
 #include "recovery/rebuild_progress.hpp"
+#include "recovery/serving_roles.hpp"
 #include "requester/locator.hpp"
 #include "requester/requester.hpp"
 
@@ -16,22 +15,23 @@ namespace interlock {
 struct Roles {
   Requester& requester;
   Locator& locator;
-  Directory& directory;
-  Master& master;
+  ServingRoles& serving;
 };
 
 // A new epoch restarts the steps, whatever the phase. Work already done stays valid: a restored
 // lock is an ordinary lock of a frozen resource, and a shard that lacks registrations asks again.
-// So no node needs to know whether the others finished an earlier rebuild.
+// So no node needs to know whether the others finished an earlier rebuild. No step before `fencing`
+// waits for a demoted member, and Takeover resumes granting independently of the phases.
 class Rebuild {
  public:
   Rebuild(NodeContext& context, MembershipAgent& membership, Roles roles)
       : context_(context), membership_(membership), roles_(roles) {}
 
-  void begin_epoch(bool has_lost_member);
-  void handle(MemberId sender, const FlushMarkerMessage& message);
-  void handle(MemberId sender, const RegistrationDoneMessage& message);
-  void handle(MemberId sender, const RestorationDoneMessage& message);
+  void install_view(const View& previous_view);
+  void handle_message(MemberId sender, const FlushMarkerMessage& message);
+  void handle_message(MemberId sender, const RegistrationDoneMessage& message);
+  void handle_message(MemberId sender, const BlockingLocksRestoredMessage& message);
+  void handle_message(MemberId sender, const RestorationDoneMessage& message);
   Status complete_recovery(MemberId member);
 
   // Takes every step whose condition now holds. Call it after each batch of input.
@@ -43,22 +43,30 @@ class Rebuild {
   RebuildProgress get_progress() const;
 
  private:
+  enum class Report : std::uint8_t { registration, blocking_locks, all_locks, none };
+
+  NodeMask get_barrier_nodes() const {
+    return context_.view.get_serving_nodes() | get_node_bit(context_.get_local_node());
+  }
   bool is_phase_finished() const;
   void enter_phase(RebuildPhase phase);
   void report_local_progress();
-  void register_resource(PoolIndex resource);
+  void register_resources();
+  void expire_departures();
+  bool needs_recovery_handler(const Departure& departure) const;
+  bool can_start_recovery(const Departure& departure) const;
   void start_recoveries();
 
   NodeContext& context_;
   MembershipAgent& membership_;
   Roles roles_;
+  ReportTable& reports_ = roles_.serving.reports;
+  Restorer& restorer_ = roles_.requester.get_restorer();
   RebuildPhase phase_ = RebuildPhase::complete;
   MonotonicTime start_time_;
-  NodeMask flushed_nodes_ = 0;
   NodeMask registered_nodes_ = 0;
-  NodeMask restored_nodes_ = 0;
-  bool has_reported_registration_ = false;
-  bool has_reported_restoration_ = false;
+  Report next_report_ = Report::none;
+  bool are_departures_expired_ = false;
   std::bitset<kShardCount> unregistered_shards_;
   ScanCursor registration_cursor_;
   std::vector<MemberId> started_recoveries_;

@@ -9,12 +9,12 @@
 namespace interlock {
 
 enum class RebuildPhase : std::uint8_t {
-  flushing,     // Waiting for each member's flush marker.
+  flushing,     // Waiting for each serving member's flush marker.
   registering,  // Masters register their resources with the new owners of directory shards.
-  restoring,    // Requesters report the locks of departed masters.
-  fencing,      // Waiting for the fences and leases of departed incarnations.
+  restoring,    // Requesters report the locks of former masters.
+  fencing,      // Waiting for the leases of departed incarnations, and demoted members' reports.
   recovering,   // Waiting for the recovery handler.
-  resuming,     // Purging departed incarnations' locks and granting again.
+  resuming,     // Ending retained locks, and unfreezing the remaining resources.
   complete,
 };
 

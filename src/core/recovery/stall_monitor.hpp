@@ -6,7 +6,7 @@
 
 namespace interlock {
 
-// The cluster is disturbed while a member is silent or a rebuild is incomplete. Once that has
+// The cluster is degraded while a member is silent or a rebuild is incomplete. Once that has
 // lasted kStallTimeout, delayed requests get the retryable error. With the time to notice the
 // silence, that is well inside the promised 10 s from the failure.
 class StallMonitor {
@@ -17,7 +17,7 @@ class StallMonitor {
 
   MonotonicTime get_next_deadline() const { return next_check_time_; }
 
-  void advance() {
+  void run_timers() {
     if (context_.now < next_check_time_) {
       return;
     }
@@ -26,15 +26,15 @@ class StallMonitor {
     const Duration silence_threshold = membership_.get_record().timing.suspicion_timeout * 3 / 5;
     const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, silence_threshold);
     if (silent_nodes == 0 && rebuild_.is_complete()) {
-      disturbed_since_ = kNever;
+      degraded_since_ = kNever;
       return;
     }
-    disturbed_since_ = std::min(disturbed_since_, context_.now);
-    if (context_.now - disturbed_since_ >= kStallTimeout) {
+    degraded_since_ = std::min(degraded_since_, context_.now);
+    if (context_.now - degraded_since_ >= kStallTimeout) {
       roles_.requester.get_restorer().fail_stalled_requests(context_.now - kMinimumAge,
                                                             silent_nodes);
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
-      roles_.master.refuse_stalled_requests(silent_nodes);
+      roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
     }
   }
 
@@ -49,7 +49,7 @@ class StallMonitor {
   const Rebuild& rebuild_;
   Roles roles_;
   MonotonicTime next_check_time_;
-  MonotonicTime disturbed_since_ = kNever;
+  MonotonicTime degraded_since_ = kNever;
 };
 
 }  // namespace interlock

@@ -259,12 +259,16 @@ bool MasterLink::is_lost(PoolIndex lock) const {
                                : context_.is_serving(binding.get_master()));
 }
 
+void MasterLink::record_lost_release(PoolIndex lock) {
+  if (table_[lock].binding.invalidates_value) {
+    routes_.record_lost_invalidation(HashedName(table_[lock].name.get_view()));
+  }
+}
+
 void MasterLink::resend_lock(PoolIndex lock) {
   const LockRecord& record = table_[lock];
   if (record.owner == LockOwner::none) {
-    if (record.binding.invalidates_value) {
-      routes_.record_lost_invalidation(HashedName(record.name.get_view()));
-    }
+    record_lost_release(lock);
     table_.take_unsent_value(lock);
     // A demoted master may still record the lock, so only its successor can confirm the release.
     const bool needs_master =

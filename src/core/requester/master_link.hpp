@@ -58,6 +58,8 @@ class MasterLink {
   bool is_lost(PoolIndex lock) const;
   // Sends a lost lock to its name's directory node.
   void resend_lock(PoolIndex lock);
+  // No master will apply the release of `lock`.
+  void record_lost_release(PoolIndex lock);
 
   std::uint32_t get_restoring_count() const { return restoring_count_; }
   ReleaseDelay& get_release_delay() { return release_delay_; }

@@ -1,12 +1,12 @@
 #include "requester/restorer.hpp"
 
+#include "base/sparse_scan.hpp"
+
 namespace interlock {
 namespace {
 
 // Restores in flight, in slices. The bound keeps other requests from queueing behind them.
 constexpr std::uint32_t kRestorationWindow = 2;
-// A slice that sends nothing visits this many times as many records.
-constexpr std::uint32_t kScanFactor = 16;
 // The locks of a larger transaction are not restored early, since that would lengthen the slice.
 constexpr std::uint32_t kMaxEarlyLockCount = 32;
 
@@ -28,8 +28,11 @@ void Restorer::begin_restoration() {
 
 void Restorer::handle_unbind(MemberId sender, const UnbindMessage& message) {
   const PoolIndex lock = table_.find_record(message.lock);
-  if (lock == 0 || table_[lock].owner == LockOwner::none) {
+  if (lock == 0) {
     return;  // Its release is in flight.
+  }
+  if (table_[lock].owner == LockOwner::none) {
+    return link_.record_lost_release(lock);
   }
   const MasterBinding& binding = table_[lock].binding;
   if (binding.get_state() != Binding::bound || table_[lock].owner == LockOwner::node ||
@@ -78,24 +81,21 @@ void Restorer::restore_requests() {
 }
 
 void Restorer::restore_locks() {
-  std::uint32_t sent_count = 0;
-  const auto visit_lock = [&](PoolIndex lock) {
-    if (!link_.is_lost(lock)) {
-      if (context_.is_demoted() && table_[lock].revocable_grant != 0) {
-        ++sent_count;
-        link_.revoke_grant(lock);  // A recall from this node could be slow.
-      }
-    } else if (stage_ == Stage::blocking_locks && is_idle_null_lock(table_[lock])) {
-      has_skipped_lock_ = true;
-    } else {
-      ++sent_count;
-      resend_if_lost(lock);
-    }
-  };
-  for (std::uint32_t count = 0;
-       count < kScanFactor && cursor_ && sent_count * kScanFactor < context_.slice_size; ++count) {
-    cursor_ = table_.get_locks().scan(*cursor_, context_.slice_size, visit_lock);
-  }
+  cursor_ =
+      run_sparse_scan(table_.get_locks(), cursor_, context_.slice_size, [this](PoolIndex lock) {
+        if (!link_.is_lost(lock)) {
+          if (!context_.is_demoted() || table_[lock].revocable_grant == 0) {
+            return false;
+          }
+          link_.revoke_grant(lock);  // A recall from this node could be slow.
+        } else if (stage_ == Stage::blocking_locks && is_idle_null_lock(table_[lock])) {
+          has_skipped_lock_ = true;
+          return false;
+        } else {
+          resend_if_lost(lock);
+        }
+        return true;
+      });
 }
 
 // A deadlock consists of pending requests and of the locks of their transactions. Once those are

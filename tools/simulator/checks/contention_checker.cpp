@@ -40,7 +40,8 @@ class ContentionChecker : public Checker {
   // An evicted member no longer hears of releases.
   void handle_failure(const Lock& lock, const Request& request, StatusCode status) override {
     if (status == StatusCode::conflict && request.kind != RequestKind::adoption &&
-        lock.owner->is_live() && !could_be_blocked(lock, request)) {
+        lock.owner->is_live() && !could_be_blocked(lock, request) &&
+        !may_meet_retained_grant(request)) {
       throw Violation("contention", "{} conflicted although nothing could block it",
                       format_lock(lock));
     }
@@ -86,6 +87,11 @@ class ContentionChecker : public Checker {
         claim.withdrawn = model_.now;
       }
     }
+  }
+
+  // A fenced member's revocable grants are retained, since it may have used them.
+  bool may_meet_retained_grant(const Request& request) const {
+    return model_.last_retention_step > request.submitted.step;
   }
 
   bool has_ended(const Claim& claim, Instant instant) const {

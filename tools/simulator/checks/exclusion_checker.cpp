@@ -21,7 +21,7 @@ class ExclusionChecker : public Checker {
       if (holder == &lock || !holder->blocks(request.mode)) {
         continue;
       }
-      if (const auto reason = find_reason_to_exclude(*holder->owner, request)) {
+      if (const auto reason = find_reason_to_exclude(*holder, request)) {
         throw Violation("exclusion", "{} was granted against {}, whose owner {}", format_lock(lock),
                         format_lock(*holder), *reason);
       }
@@ -29,9 +29,10 @@ class ExclusionChecker : public Checker {
   }
 
  private:
-  // Empty if the locks of `holder` no longer exclude `request`.
-  std::optional<std::string_view> find_reason_to_exclude(const Member& holder,
+  // Empty if `lock` no longer excludes `request`.
+  std::optional<std::string_view> find_reason_to_exclude(const Lock& lock,
                                                          const Request& request) const {
+    const Member& holder = *lock.owner;
     if (!holder.fence_time) {
       return "is not fenced";
     }
@@ -39,7 +40,7 @@ class ExclusionChecker : public Checker {
         *holder.fence_time + model_.get_min_true_duration(model_.options.lease_period)) {
       return "was fenced less than a lease period ago";
     }
-    if (model_.options.has_recovery_handlers && !holder.is_recovered &&
+    if (model_.options.has_recovery_handlers && !holder.is_recovered && lock.is_retained() &&
         request.kind != RequestKind::adoption) {
       return "is not recovered";
     }

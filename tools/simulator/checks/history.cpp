@@ -122,7 +122,7 @@ void History::record_queued(Lock& lock, std::uint64_t sequence) {
 
 void History::record_sent_grant(Lock& lock, MemberId master) {
   // Before `queued` has arrived, the grant may be that of an earlier request of the lock.
-  if (lock.request && lock.request->queued) {
+  if (lock.request && lock.request->queued && get_member(master).is_serving()) {
     lock.request->grantor = &get_member(master);
   }
 }
@@ -184,6 +184,7 @@ void History::record_view(MemberId installer, std::uint32_t epoch,
                           const std::vector<MemberId>& members) {
   begin_step();
   get_member(installer).has_installed_view = true;
+  get_member(installer).installed_epoch = epoch;
   model_.faults.record_convergence(model_.now.time, false);
   model_.epoch = std::max(model_.epoch, epoch);
   for (const MemberId member : members) {
@@ -195,6 +196,24 @@ void History::record_view(MemberId installer, std::uint32_t epoch,
       record_eviction(id);
     }
   }
+}
+
+void History::record_role(MemberId id, std::uint32_t epoch, bool is_demoted) {
+  Member& member = get_member(id);
+  if (epoch <= member.role_epoch) {
+    return;
+  }
+  const bool was_demoted = std::exchange(member.is_demoted, is_demoted);
+  member.role_epoch = epoch;
+  if (epoch == get_incarnation_number(id) || was_demoted) {
+    return;
+  }
+  visit_locks([&](Lock& lock) {
+    if (lock.request && lock.request->grantor == &member) {
+      lock.request->grantor = nullptr;
+    }
+  });
+  record_departure();
 }
 
 void History::record_eviction(MemberId id) {
@@ -218,6 +237,7 @@ void History::record_fence(MemberId member) {
   for (auto& [id, other] : model_.members) {
     if (get_node(id) == get_node(member) && id <= member && !other.fence_time) {
       other.fence_time = model_.now.time;
+      has_recent_fence_ = true;
     }
   }
 }
@@ -255,7 +275,7 @@ void History::check_deadlines(bool is_converged) {
   begin_step();
   model_.faults.record_convergence(model_.now.time, is_converged);
   if (has_recent_failure_ && model_.faults.get_stable_since()) {
-    has_recent_failure_ = false;
+    has_recent_failure_ = has_recent_fence_ = false;
     visit_locks([this](Lock& lock) {
       if (lock.owner->has_exited) {
         end_departed_lock(lock, false);
@@ -270,6 +290,9 @@ void History::begin_step() {
   model_.now = {model_.now.step + 1, scheduler_.get_time()};
   if (has_recent_failure_) {
     model_.last_failure_step = model_.now.step;
+  }
+  if (has_recent_fence_) {
+    model_.last_retention_step = model_.now.step;
   }
 }
 

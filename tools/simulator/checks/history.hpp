@@ -36,6 +36,8 @@ class History {
   void record_notice(const Lock& lock, Mode blocked_mode);
 
   void record_view(MemberId installer, std::uint32_t epoch, const std::vector<MemberId>& members);
+  // `member` joined, was demoted or was promoted in `epoch`.
+  void record_role(MemberId member, std::uint32_t epoch, bool is_demoted);
   void record_eviction(MemberId member);
   void record_lease_lapse(MemberId member);
   void record_fence(MemberId member);
@@ -77,6 +79,7 @@ class History {
   std::vector<std::unique_ptr<Checker>> checkers_;
   TransactionNumber transaction_count_ = 0;
   bool has_recent_failure_ = false;
+  bool has_recent_fence_ = false;
 };
 
 }  // namespace interlock::simulator

@@ -36,8 +36,16 @@ struct Member {
   // The latest time at which it was paused, or waited only for its lease.
   TrueTime suspended_time{};
   std::optional<TrueTime> fence_time;
+  bool is_demoted = false;
+  std::uint32_t role_epoch = 0;       // Of its latest join, demotion or promotion.
+  std::uint32_t installed_epoch = 0;  // Of its own view.
 
   bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
+  bool is_serving() const { return !is_demoted && installed_epoch >= role_epoch; }
+  // Whether the others may have rebuilt resources in `epoch` without waiting for it.
+  bool is_unaware_of_demotion(std::uint32_t epoch) const {
+    return !is_serving() && installed_epoch < epoch;
+  }
 };
 
 // How long a request with a timeout of 0 awaits its master's answer.
@@ -88,6 +96,8 @@ struct Lock {
   std::optional<Request> request;
   std::optional<std::string> staged_value;
 
+  // Whether it outlasts the lease of a departed owner.
+  bool is_retained() const { return held_mode && is_as_strong_as(*held_mode, Mode::CW); }
   bool blocks(Mode mode) const { return held_mode && are_in_conflict(*held_mode, mode); }
 };
 
@@ -114,8 +124,10 @@ struct Model {
   std::deque<Resource> resources;
   std::deque<Lock> locks;
   FaultLog faults;
-  // From the departure of a member until the cluster is stable again, this equals now.step.
+  // From the departure or demotion of a member until the cluster is stable again, this equals
+  // now.step.
   Step last_failure_step = 0;
+  Step last_retention_step = 0;  // The same, from a fence.
   std::uint32_t epoch = 0;
 
   // The bounds of the true duration in which a drifting clock advances by `duration`.

@@ -18,7 +18,8 @@ class OrderChecker : public Checker {
   void handle_queued(const Lock& lock, const Request& request) override {
     visit_queued_rivals(lock, [&](const Lock& rival, const Request& earlier) {
       if (earlier.kind == request.kind && earlier.queued->step < request.submitted.step &&
-          earlier.sequence >= request.sequence) {
+          earlier.sequence >= request.sequence &&
+          (earlier.queued_event || !lock.owner->is_unaware_of_demotion(model_.epoch))) {
         throw Violation("order", "{} got a position ahead of {}", format_lock(lock),
                         format_lock(rival));
       }
@@ -31,6 +32,9 @@ class OrderChecker : public Checker {
       return;
     }
     check_reported_rivals(lock, request);
+    if (lock.owner->is_unaware_of_demotion(model_.epoch)) {
+      return;  // Until it knows of the takeover, only `queued` events bind it.
+    }
     visit_queued_rivals(lock, [&](const Lock& rival, const Request& earlier) {
       if (was_ahead_at_grant(earlier, request) &&
           (are_in_conflict(earlier.mode, request.mode) || has_live_blocker(rival, earlier.mode))) {

@@ -15,6 +15,8 @@ struct Version {
   Mode writer_mode = Mode::NL;
   // Requests submitted after this step see this version or a later one.
   Step visible_step = UINT64_MAX;
+  // Set if a writer left the value invalid: the epoch in which it did.
+  std::optional<std::uint32_t> invalidation_epoch;
 };
 
 struct ValueState {
@@ -38,7 +40,9 @@ class ValueChecker : public Checker {
                .written_step = lock.owner->is_live() ? model_.now.step : lock.held_since.step,
                .recorded_time = model_.now.time,
                .writer = &lock,
-               .writer_mode = held_mode});
+               .writer_mode = held_mode,
+               .invalidation_epoch =
+                   invalidates_value ? std::optional(model_.epoch) : std::nullopt});
     }
   }
 
@@ -47,7 +51,8 @@ class ValueChecker : public Checker {
       get_state(*lock.resource)
           .versions.push_back({.written_step = lock.held_since.step,
                                .recorded_time = model_.now.time,
-                               .writer_mode = held_mode});
+                               .writer_mode = held_mode,
+                               .invalidation_epoch = model_.epoch});
     }
   }
 
@@ -87,6 +92,19 @@ class ValueChecker : public Checker {
            model_.has_propagated(version.recorded_time, request.submitted.time);
   }
 
+  // A writer's invalidation outlives the locks, through any one failure that leaves a member.
+  bool must_remain_invalid(const ValueState& state, const Request& request) const {
+    const Version& version =
+        *std::find_if(state.versions.rbegin(), state.versions.rend(),
+                      [](const Version& other) { return other.bytes || other.invalidation_epoch; });
+    return version.invalidation_epoch && must_be_visible(version, request) &&
+           model_.faults.has_at_most_one_node_failure_since(version.recorded_time) &&
+           std::any_of(model_.members.begin(), model_.members.end(), [&](const auto& entry) {
+             return entry.second.is_live() &&
+                    get_incarnation_number(entry.first) <= version.invalidation_epoch;
+           });
+  }
+
   void check_read(const Lock& lock, const Request& request,
                   const std::optional<std::string>& bytes) {
     ValueState& state = get_state(*lock.resource);
@@ -97,13 +115,23 @@ class ValueChecker : public Checker {
     const auto match = std::find_if(oldest, state.versions.end(),
                                     [&](const Version& version) { return version.bytes == bytes; });
     const bool may_be_reset = !state.is_held || state.last_unheld_step >= oldest->written_step;
-    const bool may_be_lost = model_.last_failure_step > oldest->written_step;
-    if (match == state.versions.end() && !(bytes ? bytes->empty() && may_be_reset : may_be_lost)) {
+    // An invalidation mark may be outdated, and after a failure it may cover a whole shard.
+    const bool may_be_marked =
+        model_.last_failure_step != 0 ||
+        std::any_of(state.versions.begin(), state.versions.end(),
+                    [](const Version& version) { return version.invalidation_epoch.has_value(); });
+    const bool may_be_lost =
+        model_.last_failure_step > oldest->written_step || (may_be_reset && may_be_marked);
+    const bool may_be_empty = may_be_reset && !must_remain_invalid(state, request);
+    if (match == state.versions.end() && !(bytes ? bytes->empty() && may_be_empty : may_be_lost)) {
       throw Violation("value", "{} read {}, expected {} or later", format_lock(lock),
                       format_value(bytes), format_value(oldest->bytes));
     }
     if (request.kind == RequestKind::down_conversion) {
       return;  // It may have read its own write, which the master has not seen yet.
+    }
+    if (!bytes && match == state.versions.end()) {
+      return;  // A demoted member may yet restore the value that its master has lost.
     }
     if (are_in_conflict(request.mode, Mode::PW)) {
       // No writer is concurrent, so this is the current state.

@@ -4,7 +4,7 @@
 
 #include "base/text.hpp"
 #include "deadlock/messages.hpp"
-#include "protocol/lock_messages.hpp"
+#include "protocol/takeover_messages.hpp"
 #include "simulator/cluster/scheduler.hpp"
 
 namespace interlock::simulator {
@@ -67,15 +67,19 @@ std::string format_message(std::string_view bytes) {
       GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
-      PrepareReleaseMessage, ReleasePreparedMessage, ConversionAlert, RoundRequest, WaitQuery,
-      WaitReport, HoldQuery, HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand,
-      CancelReport, OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest,
-      Vote>(static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
+      PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
+      WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
+      InvalidationMarkMessage, ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery,
+      HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport,
+      OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest, Vote>(
+      static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
 }
 
 std::string format_view(const View& view) {
   std::string text = fmt::format("epoch {}, members", view.epoch);
-  visit_nodes(view.nodes, [&](NodeId node) { text += " " + format_member(view.members[node]); });
+  visit_nodes(view.nodes, [&](NodeId node) {
+    text += " " + format_member(view.members[node]) + (view.is_demoted(node) ? " (demoted)" : "");
+  });
   for (const Departure& departure : view.departures) {
     text += ", departure " + format_member(departure.member);
   }

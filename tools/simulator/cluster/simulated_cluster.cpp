@@ -118,6 +118,7 @@ bool SimulatedCluster::is_converged() const {
     const MembershipAgent& membership = get_engine(node).get_membership();
     if (!is_active_member(node) || nodes_[node].phase != RebuildPhase::complete ||
         !membership.get_view().departures.empty() ||
+        membership.get_record_revision() < disk_.get_storage().get_revision() ||
         read_clock(node) >= membership.get_lease_expiry()) {
       return false;
     }

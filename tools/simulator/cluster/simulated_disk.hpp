@@ -39,6 +39,7 @@ class SimulatedDisk {
   void add_reply_loss(int percent) { reply_loss_percent_ += percent; }
 
   MemoryControlDisk& get_storage() { return storage_; }
+  const MemoryControlDisk& get_storage() const { return storage_; }
 
  private:
   struct Connection {

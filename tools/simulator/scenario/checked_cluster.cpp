@@ -102,6 +102,9 @@ void CheckedCluster::handle_epoch_change(NodeId node, const View& view) {
   std::vector<MemberId> members;
   visit_nodes(view.nodes, [&](NodeId peer) { members.push_back(view.members[peer]); });
   history_.record_view(view.members[node], view.epoch, members);
+  visit_nodes(view.nodes, [&](NodeId peer) {
+    history_.record_role(view.members[peer], view.role_epochs[peer], view.is_demoted(peer));
+  });
 }
 
 void CheckedCluster::handle_fence(MemberId member) { history_.record_fence(member); }

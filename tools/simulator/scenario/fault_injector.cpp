@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "membership/record_changes.hpp"
+
 namespace interlock::simulator {
 namespace {
 
@@ -90,6 +92,21 @@ void FaultInjector::pause_node(NodeId node, Duration duration) {
   });
   record_pause(true);
   cluster_.pause_node(node);
+}
+
+void FaultInjector::demote_node(NodeId node) { change_record("demotion", node, drain_node); }
+void FaultInjector::promote_node(NodeId node) { change_record("promotion", node, undrain_node); }
+
+void FaultInjector::change_record(std::string_view name, NodeId node,
+                                  bool (*change)(MembershipRecord&, NodeId, WallTime)) {
+  MemoryControlDisk& storage = cluster_.get_disk().get_storage();
+  MembershipRecord record = decode_record(storage.get_record_bytes());
+  if (change(record, node, WallTime(1'000'000s + cluster_.get_scheduler().get_time()))) {
+    record_fault(name, {FaultSeverity::benign}, {});
+    storage.execute({.operation = ControlOperation::swap_record,
+                     .revision = storage.get_revision(),
+                     .bytes = encode_record(record)});
+  }
 }
 
 void FaultInjector::cut_links(NodeMask sources, NodeMask destinations, bool is_two_way,

@@ -16,6 +16,9 @@ class FaultInjector {
   void start_node(NodeId node);
   void leave_cluster(NodeId node);
   void pause_node(NodeId node, Duration duration);
+  // As `interlock drain` and `undrain` do. The members notice at their next renewal.
+  void demote_node(NodeId node);
+  void promote_node(NodeId node);
 
   // Stalls the links from `sources` to `destinations`, and with `is_two_way` those back too.
   void cut_links(NodeMask sources, NodeMask destinations, bool is_two_way, Duration duration);
@@ -35,6 +38,9 @@ class FaultInjector {
   NodeMask get_all_nodes() const { return get_node_bit(cluster_.get_node_count()) - 1; }
 
  private:
+  void change_record(std::string_view name, NodeId node,
+                     bool (*change)(MembershipRecord&, NodeId, WallTime));
+
   CheckedCluster& cluster_;
   Random& random_;
   Duration total_link_delay_{};

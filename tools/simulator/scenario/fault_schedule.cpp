@@ -14,9 +14,12 @@ enum class FaultClass : std::uint8_t {
   missed_view,
   connection_resets,
   network,
-  disk
+  disk,
+  demotion,
+  demotion_series,
+  crash_loop
 };
-constexpr std::array<std::uint32_t, 9> kFaultWeights{30, 12, 8, 5, 2, 8, 15, 28, 15};
+constexpr std::array<std::uint32_t, 12> kFaultWeights{30, 12, 8, 5, 2, 8, 15, 28, 15, 45, 8, 3};
 
 }  // namespace
 
@@ -76,12 +79,14 @@ void FaultSchedule::handle_process_exit(NodeId node, const Engine&) {
 // waits for no lease.
 void FaultSchedule::inject_phase_fault(NodeId node) {
   const NodeId peer = draw_node();
-  const std::uint32_t kind = random_.draw_index(4);
+  const std::uint32_t kind = random_.draw_index(5);
   if (kind == 0 && peer != node) {
     injector_.cut_links(get_node_bit(node), get_node_bit(peer), false,
                         random_.draw_duration({}, 700ms));
   } else if (kind == 1) {
     injector_.leave_cluster(node);
+  } else if (kind == 2) {
+    inject_demotion(node);
   } else {
     inject_fault(node);
   }
@@ -114,6 +119,48 @@ void FaultSchedule::inject_fault(NodeId node) {
       return inject_network_fault(node);
     case FaultClass::disk:
       return inject_disk_fault(node);
+    case FaultClass::demotion:
+      return inject_demotion(node);
+    case FaultClass::demotion_series:
+      return repeat_action("demotion_series", [this, node] {
+        const NodeId target = random_.draw_chance(70) ? node : draw_node();
+        random_.draw_chance(50) ? injector_.demote_node(target) : injector_.promote_node(target);
+      });
+    case FaultClass::crash_loop:
+      return repeat_action("crash_loop", [this, node] {
+        cluster_.is_running(node) ? injector_.crash_node(node, true) : injector_.start_node(node);
+      });
+  }
+}
+
+// The demoted node is healthy, is paused, or runs on without learning of its demotion.
+void FaultSchedule::inject_demotion(NodeId node) {
+  const Duration duration =
+      random_.draw_chance(60) ? random_.draw_duration(60ms, 400ms) : draw_fault_duration();
+  const NodeMask others = injector_.get_all_nodes() & ~get_node_bit(node);
+  const std::uint32_t kind = random_.draw_index(4);
+  workload_.raise_rate(200ms);
+  if (kind == 0) {
+    injector_.pause_node(node, duration);
+  } else if (kind != 1 && others != 0) {
+    cluster_.increment_counter("fault", "unnoticed_demotion");
+    injector_.disconnect_from_disk(node, duration);
+    injector_.cut_links(others, get_node_bit(node), kind == 2, duration);
+  }
+  injector_.demote_node(node);
+  if (random_.draw_chance(80)) {
+    injector_.record_fault("demoted_period", {FaultSeverity::benign},
+                           random_.draw_duration({}, random_.draw_choice({100ms, 2000ms})),
+                           [this, node] { injector_.promote_node(node); });
+  }
+}
+
+void FaultSchedule::repeat_action(std::string_view name, const std::function<void()>& action) {
+  const Duration duration = random_.draw_duration(300ms, 1500ms);
+  workload_.raise_rate(duration);
+  injector_.record_fault(name, {FaultSeverity::benign}, duration);
+  for (Duration delay{}; delay < duration; delay += random_.draw_duration(1ms, 150ms)) {
+    cluster_.get_scheduler().schedule_after(delay, action);
   }
 }
 

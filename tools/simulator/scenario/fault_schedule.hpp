@@ -21,6 +21,8 @@ class FaultSchedule : private ClusterObserver {
   void draw_target_phase();
   void inject_phase_fault(NodeId node);
   void inject_fault(NodeId node);
+  void inject_demotion(NodeId node);
+  void repeat_action(std::string_view name, const std::function<void()>& action);
   void inject_missed_view(NodeId node);
   void toggle_membership(NodeId node);
   void inject_network_fault(NodeId node);

@@ -112,7 +112,7 @@ TEST_F(RegressionTest, SeesNoCycleThroughModeThatWithheldConversionGivesUp) {
 }
 
 TEST_F(RecoveryRegressionTest, KeepsStalledRequestAheadUntilItsOwnerKnowsOfRefusal) {
-  acquire_row(1, Mode::PR);
+  acquire_row(1, Mode::CW);
   const ClientLock& waiter = cluster_.queue_lock(cluster_.begin_transaction(0), kRow, Mode::EX);
   injector_.crash_node(1, true);
   const auto count_messages_in_flight = [&] {
@@ -122,7 +122,7 @@ TEST_F(RecoveryRegressionTest, KeepsStalledRequestAheadUntilItsOwnerKnowsOfRefus
   while (waiter.is_pending()) {
     cluster_.wait_until([&] { return count_messages_in_flight() != 0; });
     ClientTransaction& transaction = cluster_.begin_transaction(2);
-    ASSERT_EQ(cluster_.request_lock(transaction, kRow, Mode::PR, {.no_wait = true}).outcome,
+    ASSERT_EQ(cluster_.request_lock(transaction, kRow, Mode::CR, {.no_wait = true}).outcome,
               StatusCode::conflict);
     client_.end_transaction(transaction);
     cluster_.wait_until([&] { return count_messages_in_flight() == 0; });

@@ -18,11 +18,11 @@ class QueueTestDriver final : private QueueListener {
   void request_mode(int number, Mode mode, bool no_wait = false) {
     const PoolIndex lock = get_or_create_lock(number);
     if (queues_.can_grant(heads_, lock, mode)) {
-      queues_.grant(heads_, lock, {.mode = mode});
+      queues_.grant_request(heads_, lock, {.mode = mode});
     } else if (no_wait) {
       cancel_request(number);
     } else {
-      queues_.enqueue(heads_, lock, {.mode = mode});
+      queues_.enqueue_request(heads_, lock, {.mode = mode});
     }
     serve_queues();
   }
@@ -45,7 +45,8 @@ class QueueTestDriver final : private QueueListener {
                     std::uint64_t sequence) {
     const PoolIndex lock = get_or_create_lock(number);
     if (held_mode) {
-      queues_.restore_held_mode(heads_, lock, *held_mode);
+      queues_.set_held_mode(heads_, lock, *held_mode);
+      queues_.notify_holder(heads_, lock);
     }
     if (requested_mode) {
       queues_.restore_request(heads_, lock, {.mode = *requested_mode}, sequence);
@@ -53,7 +54,7 @@ class QueueTestDriver final : private QueueListener {
   }
 
   void resume_granting() {
-    queues_.resume(heads_);
+    queues_.resume_granting(heads_);
     serve_queues();
   }
 
@@ -116,7 +117,7 @@ class QueueTestDriver final : private QueueListener {
   }
 
   void handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_modes) override {
-    if (queues_.get_lock(lock).is_recallable) {
+    if (queues_.get_lock(lock).is_revocable) {
       ++provisional_grant_count_;
       provisional_grants_.emplace_back(lock, request.mode);
     }

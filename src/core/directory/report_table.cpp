@@ -1,0 +1,92 @@
+#include "directory/report_table.hpp"
+
+#include <algorithm>
+
+namespace interlock {
+
+void ReportTable::install_view(bool has_master_change) {
+  const View& view = context_.view;
+  std::vector<Entry> entries;
+  const auto add_entry = [&](MemberId member) {
+    const Entry* entry = find_entry(member);
+    const std::uint32_t join_epoch = get_incarnation_number(member);
+    entries.push_back(entry != nullptr ? *entry : Entry{member, {join_epoch, join_epoch}});
+  };
+  visit_nodes(view.nodes, [&](NodeId node) { add_entry(view.members[node]); });
+  for (const Departure& departure : view.departures) {
+    add_entry(departure.member);
+  }
+  entries_ = std::move(entries);
+  if (std::exchange(epoch_, view.epoch) != view.epoch) {
+    flushed_nodes_ = restored_nodes_ = 0;
+  }
+  if (has_master_change) {
+    master_change_epoch_ = view.epoch;
+  }
+  ++version_;
+}
+
+void ReportTable::record_flush_marker(MemberId sender, std::uint32_t epoch) {
+  sender_epochs_[get_node(sender)] = epoch;
+  flushed_nodes_ |= epoch == epoch_ ? get_node_bit(get_node(sender)) : 0;
+  ++version_;
+}
+
+void ReportTable::record_report(MemberId sender, RestorationStage stage, std::uint32_t epoch) {
+  for (Entry& entry : entries_) {
+    if (entry.member == sender) {
+      entry.report_epochs[static_cast<std::size_t>(stage)] = epoch;
+    }
+  }
+  if (stage == RestorationStage::all_locks && epoch == epoch_) {
+    restored_nodes_ |= get_node_bit(get_node(sender));
+  }
+  ++version_;
+}
+
+void ReportTable::record_expiry(MemberId member) {
+  for (Entry& entry : entries_) {
+    entry.is_expired = entry.is_expired || entry.member == member;
+  }
+  ++version_;
+}
+
+const ReportTable::Entry* ReportTable::find_entry(MemberId member) const {
+  const auto entry = std::find_if(entries_.begin(), entries_.end(),
+                                  [member](const Entry& other) { return other.member == member; });
+  return entry != entries_.end() ? &*entry : nullptr;
+}
+
+bool ReportTable::is_expired(MemberId member) const {
+  const Entry* entry = find_entry(member);
+  return entry == nullptr || entry->is_expired;
+}
+
+bool ReportTable::has_reported(MemberId member, RestorationStage stage) const {
+  const Entry* entry = find_entry(member);
+  return entry == nullptr || has_reported(*entry, stage);
+}
+
+bool ReportTable::have_all_reported(RestorationStage stage, MemberId exempt_member) const {
+  return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return has_reported(entry, stage) || entry.member == exempt_member;
+  });
+}
+
+bool ReportTable::have_all_reported_or_expired(RestorationStage stage) const {
+  return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return has_reported(entry, stage) || entry.is_expired;
+  });
+}
+
+NodeMask ReportTable::get_unreported_members(RestorationStage stage) const {
+  NodeMask nodes = 0;
+  for (const Entry& entry : entries_) {
+    if (context_.view.contains(entry.member) && !has_reported(entry, stage)) {
+      nodes |= get_node_bit(get_node(entry.member));
+    }
+  }
+  return nodes;
+}
+
+}  // namespace interlock

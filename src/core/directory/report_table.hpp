@@ -1,0 +1,70 @@
+// Which incarnations may hold locks that no serving master knows.
+#pragma once
+
+#include <vector>
+
+#include "protocol/node_context.hpp"
+
+namespace interlock {
+
+// A requester restores the locks that can block a request first, and its NL locks afterwards.
+enum class RestorationStage : std::uint8_t { blocking_locks, all_locks };
+
+// An incarnation has reported once it has finished a restoration in the epoch of the latest change
+// of masters, or in a later one. One that joined since then has nothing to report. A departed one
+// stays in the table until it is recovered. So an epoch that changes no master undoes no report.
+class ReportTable {
+ public:
+  explicit ReportTable(const NodeContext& context) : context_(context) {}
+
+  void install_view(bool has_master_change);
+  void record_flush_marker(MemberId sender, std::uint32_t epoch);
+  void record_report(MemberId sender, RestorationStage stage, std::uint32_t epoch);
+  // The lease of the departed `member` has expired.
+  void record_expiry(MemberId member);
+
+  // Rises with each of the calls above.
+  std::uint64_t get_version() const { return version_; }
+
+  // The epoch in which `node` sent the message that is being handled.
+  std::uint32_t get_sender_epoch(NodeId node) const { return sender_epochs_[node]; }
+  // The members whose flush marker of the current epoch has arrived.
+  NodeMask get_flushed_nodes() const { return flushed_nodes_; }
+  // Whether a member may still act as, or use, a master that has ended. It may have been demoted
+  // and promoted without noticing.
+  bool has_unflushed_member() const { return (context_.view.nodes & ~flushed_nodes_) != 0; }
+
+  // Whether `member` is neither a member nor a departure any more.
+  bool is_recovered(MemberId member) const { return find_entry(member) == nullptr; }
+  // These two are also true for a recovered incarnation.
+  bool is_expired(MemberId member) const;
+  bool has_reported(MemberId member, RestorationStage stage) const;
+  bool have_all_reported(RestorationStage stage, MemberId exempt_member = MemberId::none) const;
+  bool have_all_reported_or_expired(RestorationStage stage) const;
+  NodeMask get_unreported_members(RestorationStage stage) const;
+  // The members that have finished the restoration of the current epoch.
+  NodeMask get_restored_nodes() const { return restored_nodes_; }
+
+ private:
+  struct Entry {
+    MemberId member = MemberId::none;
+    std::array<std::uint32_t, 2> report_epochs{};  // By RestorationStage.
+    bool is_expired = false;
+  };
+
+  const Entry* find_entry(MemberId member) const;
+  bool has_reported(const Entry& entry, RestorationStage stage) const {
+    return entry.report_epochs[static_cast<std::size_t>(stage)] >= master_change_epoch_;
+  }
+
+  const NodeContext& context_;
+  std::vector<Entry> entries_;
+  std::array<std::uint32_t, kMaxNodeCount> sender_epochs_{};
+  NodeMask flushed_nodes_ = 0;
+  NodeMask restored_nodes_ = 0;
+  std::uint32_t epoch_ = 0;
+  std::uint32_t master_change_epoch_ = 0;
+  std::uint64_t version_ = 0;
+};
+
+}  // namespace interlock

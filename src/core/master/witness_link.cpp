@@ -1,0 +1,94 @@
+#include "master/witness_link.hpp"
+
+#include "base/sparse_scan.hpp"
+
+namespace interlock {
+
+// The directory entry of an assigned name is its bound.
+std::optional<NodeId> WitnessLink::find_witness(PoolIndex resource) const {
+  const ShardId shard = get_shard(resources_.get_name(resource));
+  if (resources_[resource].is_assigned &&
+      shard_map_.get_owner(shard) != context_.get_local_node()) {
+    return std::nullopt;
+  }
+  return shard_map_.find_witness(shard, context_.get_local_node());
+}
+
+LockBound WitnessLink::get_bound(PoolIndex lock) const {
+  const MasterLock& record = queues_.get_lock(lock);
+  return {record.held_mode.value_or(Mode::NL), record.is_revocable, record.is_persistent,
+          queues_.is_queued(lock)};
+}
+
+void WitnessLink::send_record(PoolIndex lock, LockBound bound, bool acknowledge) {
+  MasterLock& record = queues_.get_lock(lock);
+  if (bound.is_empty() && !record.is_witnessed && !acknowledge) {
+    return;
+  }
+  const std::optional<NodeId> witness = find_witness(record.owner, record.resource);
+  if (!witness) {
+    return;
+  }
+  record.is_witnessed = !bound.is_empty();
+  const WitnessRecordMessage message{
+      lock, bound, acknowledge,
+      bound.is_empty() ? std::string_view() : resources_[record.resource].name.get_view()};
+  if (acknowledge) {
+    context_.outbox.send(*witness, message);
+    links_[*witness].answer_sizes.push_back(0);
+    awaited_nodes_ |= get_node_bit(*witness);
+  } else {
+    context_.outbox.send_held(*witness, message);
+  }
+}
+
+void WitnessLink::handle_message(MemberId sender, const WitnessAcknowledgementMessage& message) {
+  Link& link = links_[get_node(sender)];
+  if (message.count > link.answer_sizes.size()) {
+    throw ProtocolError(fmt::format("a witness acknowledges count={} of {} records", message.count,
+                                    link.answer_sizes.size()));
+  }
+  std::size_t size = 0;
+  for (std::uint32_t index = 0; index < message.count; ++index) {
+    size += link.answer_sizes.front();
+    link.answer_sizes.pop_front();
+  }
+  context_.outbox.send_bytes(context_.get_local_node(), link.answers.get_bytes().substr(0, size));
+  link.answers.consume(size);
+  if (link.answer_sizes.empty()) {
+    awaited_nodes_ &= ~get_node_bit(get_node(sender));
+  }
+}
+
+void WitnessLink::install_view() {
+  visit_nodes(std::exchange(awaited_nodes_, 0), [this](NodeId node) {
+    context_.outbox.send_bytes(context_.get_local_node(), links_[node].answers.get_bytes());
+    links_[node].answers.clear();
+    links_[node].answer_sizes.clear();
+  });
+  is_active_ = false;
+  cursor_.reset();
+}
+
+void WitnessLink::begin_synchronization() {
+  is_active_ = true;
+  cursor_ = 0;
+}
+
+void WitnessLink::run_slice() {
+  if (!cursor_) {
+    return;
+  }
+  cursor_ =
+      run_sparse_scan(queues_.get_locks(), cursor_, context_.slice_size, [this](PoolIndex lock) {
+        report_change(lock);
+        return queues_.get_lock(lock).is_witnessed;
+      });
+  if (!cursor_) {
+    context_.outbox.broadcast(
+        context_.view.get_serving_nodes() & ~get_node_bit(context_.get_local_node()),
+        WitnessCompleteMessage{context_.view.epoch});
+  }
+}
+
+}  // namespace interlock

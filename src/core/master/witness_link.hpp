@@ -1,0 +1,93 @@
+// Makes the locks that this node holds at its own master known to a second node.
+#pragma once
+
+#include <deque>
+
+#include "master/resource_table.hpp"
+#include "protocol/takeover_messages.hpp"
+
+namespace interlock {
+
+// An answer to the local requester waits until the witness has acknowledged every earlier record.
+// So a witness that stops acknowledging has an upper bound on all that this node can ever use.
+//
+// Records last for one epoch, and a witness trusts them only after WitnessCompleteMessage. Until
+// this node begins to send them again, nobody relies on them, and no answer waits.
+class WitnessLink {
+ public:
+  WitnessLink(NodeContext& context, const ShardMap& shard_map, ResourceTable& resources,
+              LockQueues& queues)
+      : context_(context), shard_map_(shard_map), resources_(resources), queues_(queues) {}
+
+  // Sends `message` about a lock on `resource` to its owner, in order with earlier ones.
+  template <typename Message>
+  void send_to_owner(MemberId owner, PoolIndex resource, const Message& message) {
+    const std::optional<NodeId> witness =
+        awaited_nodes_ != 0 ? find_witness(owner, resource) : std::nullopt;
+    if (!witness || links_[*witness].answer_sizes.empty()) {
+      context_.send(owner, message);
+      return;
+    }
+    Link& link = links_[*witness];
+    const std::size_t previous_size = link.answers.get_size();
+    append_message(link.answers, message);
+    link.answer_sizes.back() += link.answers.get_size() - previous_size;
+  }
+
+  // Sends a message that tells the owner of `lock` a grant, a position or a conflict.
+  template <typename Message>
+  void send_decision(PoolIndex lock, const Message& message) {
+    const MasterLock& record = queues_.get_lock(lock);
+    if (record.owner == context_.self) {
+      send_record(lock, get_bound(lock), true);
+    }
+    send_to_owner(record.owner, record.resource, message);
+  }
+
+  // For a change that lets the owner do nothing new.
+  void report_change(PoolIndex lock) {
+    if (queues_.get_lock(lock).owner == context_.self) {
+      send_record(lock, get_bound(lock), false);
+    }
+  }
+  void report_release(PoolIndex lock) {
+    if (queues_.get_lock(lock).is_witnessed) {
+      send_record(lock, {}, false);
+    }
+  }
+
+  // Takes only messages of the current epoch. Throws ProtocolError.
+  void handle_message(MemberId sender, const WitnessAcknowledgementMessage& message);
+
+  // Sends every waiting answer.
+  void install_view();
+  // Begins to send all records. Needs this node's blocking locks to be restored.
+  void begin_synchronization();
+  bool has_background_work() const { return cursor_.has_value(); }
+  void run_slice();
+
+ private:
+  struct Link {
+    ByteQueue answers;
+    // For each unacknowledged record, the size of the answers that follow it.
+    std::deque<std::uint32_t> answer_sizes;
+  };
+
+  std::optional<NodeId> find_witness(MemberId owner, PoolIndex resource) const {
+    return owner == context_.self && is_active_ ? find_witness(resource) : std::nullopt;
+  }
+  std::optional<NodeId> find_witness(PoolIndex resource) const;
+  LockBound get_bound(PoolIndex lock) const;
+  void send_record(PoolIndex lock, LockBound bound, bool acknowledge);
+
+  NodeContext& context_;
+  const ShardMap& shard_map_;
+  ResourceTable& resources_;
+  LockQueues& queues_;
+  std::array<Link, kMaxNodeCount> links_;
+  NodeMask awaited_nodes_ = 0;
+  bool is_active_ = false;
+  ScanCursor cursor_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,82 @@
+// The witness role: upper bounds on the locks that other masters hold on their own resources.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/name.hpp"
+#include "base/name_store.hpp"
+#include "base/page_containers.hpp"
+#include "protocol/node_context.hpp"
+#include "protocol/takeover_messages.hpp"
+
+namespace interlock {
+
+// The bounds of one master.
+class BoundSet {
+ public:
+  explicit BoundSet(MemberId master) : master_(master) {}
+
+  MemberId get_master() const { return master_; }
+  std::uint32_t get_size() const { return records_.get_size(); }
+  void apply_record(const WitnessRecordMessage& message);
+
+  // Prepares the two calls below. No record may follow.
+  void index_by_name();
+  // The modes in which a grant on `name` could violate exclusion, order or a copy of the value.
+  ModeMask get_excluded_modes(const HashedName& name) const;
+  // Visits the bounds in the next `slot_count` slots. Returns false after the last.
+  bool visit_next_bounds(std::uint32_t slot_count,
+                         const std::function<void(const HashedName&, LockBound)>& visit);
+  void visit_all_bounds(const std::function<void(const HashedName&, LockBound)>& visit) const;
+
+  void trim_memory(TrimBudget& budget);
+
+ private:
+  struct Record {
+    StoredName name;
+    LockBound bound;
+  };
+
+  MemberId master_;
+  Pool<Record> records_;
+  NameStore names_;
+  PageHashMap<MasterHandle, PoolIndex> indexes_;
+  PageHashMap<std::uint64_t, ModeMask> excluded_modes_;  // By name hash.
+  ScanCursor cursor_ = 0;
+};
+
+class WitnessTable {
+ public:
+  explicit WitnessTable(NodeContext& context) : context_(context) {}
+
+  // These take only messages of the current epoch. They throw ProtocolError.
+  void handle_message(MemberId sender, const WitnessRecordMessage& message);
+  void handle_message(MemberId sender, const WitnessCompleteMessage& message);
+  // Ends each batch of messages, so that one acknowledgement serves all its records.
+  void send_acknowledgements() {
+    visit_nodes(std::exchange(unacknowledged_nodes_, 0), [this](NodeId node) {
+      context_.outbox.send(
+          node, WitnessAcknowledgementMessage{std::exchange(unacknowledged_counts_[node], 0)});
+    });
+  }
+
+  // Empties the table. Returns the bounds of each master that has ended since `previous_view`, if
+  // they are certain to be complete.
+  std::vector<std::unique_ptr<BoundSet>> install_view(const View& previous_view);
+
+  std::uint32_t get_record_count() const;
+  void trim_memory(TrimBudget& budget);
+
+ private:
+  BoundSet& get_bounds(MemberId master);
+
+  NodeContext& context_;
+  std::array<std::unique_ptr<BoundSet>, kMaxNodeCount> bounds_;
+  NodeMask complete_nodes_ = 0;
+  std::array<std::uint32_t, kMaxNodeCount> unacknowledged_counts_{};
+  NodeMask unacknowledged_nodes_ = 0;
+};
+
+}  // namespace interlock

@@ -1,0 +1,141 @@
+#include "recovery/retained_locks.hpp"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/sparse_scan.hpp"
+
+namespace interlock {
+namespace {
+
+constexpr ModeMask kWriterModes = get_mode_bit(Mode::PW) | get_mode_bit(Mode::EX);
+
+}  // namespace
+
+template <typename Predicate>
+bool RetainedLocks::has_holder(const Resource& resource, ModeMask modes,
+                               Predicate&& matches_owner) const {
+  bool has_match = false;
+  queues_.visit_holders(resource.queues, modes, [&](PoolIndex lock) {
+    has_match = has_match || matches_owner(queues_.get_lock(lock).owner);
+  });
+  return has_match;
+}
+
+bool RetainedLocks::has_member_holder(const Resource& resource, ModeMask modes) const {
+  return has_holder(resource, modes,
+                    [this](MemberId owner) { return context_.view.contains(owner); });
+}
+
+bool RetainedLocks::has_unexpired_holder(const Resource& resource, Mode mode) const {
+  return has_holder(resource, get_conflict_mask(mode), [this](MemberId owner) {
+    return !context_.view.contains(owner) && !reports_.is_expired(owner);
+  });
+}
+
+void RetainedLocks::run_slice() {
+  cursor_ =
+      run_sparse_scan(queues_.get_locks(), cursor_, context_.slice_size, [this](PoolIndex lock) {
+        const bool is_departed = !context_.view.contains(queues_.get_lock(lock).owner);
+        if (is_departed) {
+          update_lock(lock);
+        }
+        return is_departed;
+      });
+}
+
+// Only once, since an adopter may write the value before the lock ends.
+void RetainedLocks::invalidate_value(PoolIndex lock) {
+  MasterLock& record = queues_.get_lock(lock);
+  if (can_write_value(record.held_mode.value_or(Mode::NL)) && !record.has_invalidated_value &&
+      !context_.view.contains(record.owner)) {
+    record.has_invalidated_value = true;
+    master_.write_value(record.resource, std::nullopt);
+  }
+}
+
+void RetainedLocks::update_lock(PoolIndex lock) {
+  const MasterLock record = queues_.get_lock(lock);
+  QueueHeads& heads = resources_[record.resource].queues;
+  queues_.withdraw_request(heads, lock);
+  invalidate_value(lock);
+  const bool is_expired = reports_.is_expired(record.owner);
+  if (!record.held_mode || reports_.is_recovered(record.owner) ||
+      (is_expired && !is_retained(*record.held_mode, record.is_persistent))) {
+    master_.destroy_lock(lock);
+  } else if (is_expired && record.is_revocable) {
+    queues_.set_held_mode(heads, lock, *record.held_mode);
+  }
+  master_.serve_requests(record.resource);
+  master_.finish_operation(record.resource);
+}
+
+void RetainedLocks::retain_bound(PoolIndex resource, MemberId owner, LockBound bound) {
+  Mode mode = Mode::NL;
+  visit_modes(get_modes_up_to(bound.mode), [&](Mode candidate) {
+    if (!has_member_holder(resources_[resource], get_conflict_mask(candidate))) {
+      mode = combine_modes(mode, candidate);
+    }
+  });
+  if (is_retained(mode, bound.is_persistent)) {
+    const PoolIndex lock = master_.create_lock(resource, owner, LockId::none, bound.is_persistent);
+    queues_.force_held_mode(resources_[resource].queues, lock, mode);
+    invalidate_value(lock);
+  }
+  master_.finish_operation(resource);
+}
+
+bool RetainedLocks::decide_adoption(PoolIndex resource_index, const AcquireMessage& message) {
+  Resource& resource = resources_[resource_index];
+  const ModeRequest request = message.request;
+  ModeMask covering_modes = 0;
+  for (const Mode mode : kAllModes) {
+    covering_modes |= is_at_least(mode, request.mode) ? get_mode_bit(mode) : 0;
+  }
+  const auto is_departed = [this](MemberId owner) { return !context_.view.contains(owner); };
+  if (!resource.is_frozen && !has_holder(resource, covering_modes, is_departed)) {
+    return false;
+  }
+  const PoolIndex lock = master_.create_lock(resource_index, message.route.origin, message.lock,
+                                             request.has_flag(kPersistent));
+  if (has_member_holder(resource, get_conflict_mask(request.mode))) {
+    master_.refuse_request(lock, request);
+  } else {
+    queues_.visit_holders(resource.queues, kWriterModes,
+                          [this](PoolIndex holder) { invalidate_value(holder); });
+    if (can_write_value(request.mode)) {
+      master_.write_value(resource_index, std::nullopt);
+    } else if (resource.is_frozen && !resource.has_restored_lock) {
+      master_.get_values().assign(resource.value, std::nullopt);
+    }
+    resource.has_restored_lock = true;
+    queues_.force_held_mode(resource.queues, lock, request.mode);
+    queues_.grant_request(resource.queues, lock, request);
+  }
+  master_.finish_operation(resource_index);
+  return true;
+}
+
+// A request keeps its position until its owner withdraws it. Otherwise a later request could be
+// granted while the owner still believes that it waits.
+void RetainedLocks::refuse_stalled_requests(NodeMask silent_nodes) {
+  const auto is_unreachable = [&](MemberId owner) {
+    return !context_.view.contains(owner) || (silent_nodes & get_node_bit(get_node(owner))) != 0;
+  };
+  boost::unordered_flat_map<PoolIndex, bool> is_resource_stalled;
+  queues_.get_requests().visit_all([&](PoolIndex pending_index) {
+    const PendingRequest& pending = queues_.get_requests()[pending_index];
+    const MasterLock& record = queues_.get_lock(pending.lock);
+    const Resource& resource = resources_[record.resource];
+    const auto [entry, is_new] = is_resource_stalled.try_emplace(record.resource);
+    if (is_new) {
+      entry->second = resource.is_restricted() ||
+                      has_holder(resource, get_conflict_mask(Mode::EX), is_unreachable);
+    }
+    if (entry->second) {
+      master_.get_witness_link().send_to_owner(
+          record.owner, record.resource, RefusedMessage{record.id, pending.request.attempt, true});
+    }
+  });
+}
+
+}  // namespace interlock

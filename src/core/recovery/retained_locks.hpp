@@ -1,0 +1,54 @@
+// The locks of departed owners at this master.
+#pragma once
+
+#include "master/master.hpp"
+
+namespace interlock {
+
+// Whether a lock outlasts its owner's lease. A holder of CW, PW or EX may have left data half
+// written.
+constexpr bool is_retained(Mode mode, bool is_persistent) {
+  return is_at_least(mode, Mode::CW) || (is_persistent && mode != Mode::NL);
+}
+
+// A departed owner's requests end at once. When its lease has expired, its other locks end unless
+// they are retained, and a revocable lock is retained in its upper bound. Retained locks end with
+// the owner's recovery, and the recovery handler may adopt them before.
+class RetainedLocks {
+ public:
+  RetainedLocks(NodeContext& context, Master& master, const ReportTable& reports)
+      : context_(context), master_(master), reports_(reports) {}
+
+  // An owner has departed, its lease has expired, or it is recovered.
+  void begin_scan() { cursor_ = 0; }
+  bool has_background_work() const { return cursor_.has_value(); }
+  void run_slice();
+
+  // Records as much of a witnessed bound of `owner` as the members' locks leave possible.
+  void retain_bound(PoolIndex resource, MemberId owner, LockBound bound);
+
+  bool has_member_holder(const Resource& resource, ModeMask modes) const;
+  // Whether a departed owner may still use a lock that conflicts with `mode`.
+  bool has_unexpired_holder(const Resource& resource, Mode mode) const;
+  // Grants or refuses an adoption. Returns false, and changes nothing, if there is nothing to
+  // adopt.
+  bool decide_adoption(PoolIndex resource, const AcquireMessage& message);
+
+  // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`.
+  void refuse_stalled_requests(NodeMask silent_nodes);
+
+ private:
+  template <typename Predicate>
+  bool has_holder(const Resource& resource, ModeMask modes, Predicate&& matches_owner) const;
+  void invalidate_value(PoolIndex lock);
+  void update_lock(PoolIndex lock);
+
+  NodeContext& context_;
+  Master& master_;
+  ResourceTable& resources_ = master_.get_resources();
+  LockQueues& queues_ = master_.get_queues();
+  const ReportTable& reports_;
+  ScanCursor cursor_;
+};
+
+}  // namespace interlock

@@ -1,0 +1,71 @@
+#include "recovery/serving_roles.hpp"
+
+namespace interlock {
+namespace {
+
+// A demoted member may hold a position that no flush marker reveals. So each epoch starts its
+// positions at a multiple of 2^38. A master that needs more simply continues into the next range.
+constexpr int kSequenceEpochShift = 64 - std::bit_width(kMaxEpoch);
+
+}  // namespace
+
+std::vector<ShardId> ServingRoles::install_view(const View& previous_view) {
+  const NodeMask changed_masters = context.get_changed_masters(previous_view);
+  master.get_witness_link().install_view();
+  if ((changed_masters & get_node_bit(context.get_local_node())) != 0) {
+    master.clear();
+    takeover.clear();
+  }
+  master.get_resources().set_erasure_allowed(false);
+  master.get_queues().reserve_sequences(std::uint64_t{context.view.epoch} << kSequenceEpochShift);
+
+  std::vector<std::unique_ptr<BoundSet>> bounds = witness.install_view(previous_view);
+  NodeMask witnessed_nodes = 0;
+  for (const std::unique_ptr<BoundSet>& bound_set : bounds) {
+    witnessed_nodes |= get_node_bit(get_node(bound_set->get_master()));
+  }
+  const ShardMap previous_map = directory.get_shard_map();
+  std::vector<ShardId> unregistered_shards = directory.install_view(previous_view, witnessed_nodes);
+  reports.install_view(changed_masters != 0 || !unregistered_shards.empty());
+  marks.send_marks(previous_view, previous_map, directory.get_shard_map());
+  takeover.install_view(previous_view, std::move(bounds));
+
+  bool has_departure_change = !previous_view.departures.empty();
+  visit_nodes(previous_view.nodes, [&](NodeId node) {
+    has_departure_change |= !context.view.contains(previous_view.members[node]);
+  });
+  if (has_departure_change) {
+    retained_locks.begin_scan();
+  }
+  return unregistered_shards;
+}
+
+void ServingRoles::finish_departures() {
+  reports.install_view(false);
+  retained_locks.begin_scan();
+}
+
+void ServingRoles::expire_departure(MemberId member) {
+  reports.record_expiry(member);
+  retained_locks.begin_scan();
+}
+
+bool ServingRoles::has_background_work() const {
+  return takeover.has_background_work() || retained_locks.has_background_work() ||
+         master.get_witness_link().has_background_work() || directory.has_background_work();
+}
+
+void ServingRoles::run_slice() {
+  takeover.run_slice();
+  retained_locks.run_slice();
+  master.get_witness_link().run_slice();
+  directory.run_slice();
+}
+
+void ServingRoles::trim_memory(TrimBudget& budget) {
+  master.trim_memory(budget);
+  directory.trim_memory(budget);
+  witness.trim_memory(budget);
+}
+
+}  // namespace interlock

@@ -1,0 +1,32 @@
+// The roles of a member that is not demoted: directory node, master and witness.
+#pragma once
+
+#include "recovery/takeover.hpp"
+
+namespace interlock {
+
+struct ServingRoles {
+  ServingRoles(NodeContext& node_context, const LockPolicy& policy)
+      : context(node_context), master(context, policy, directory.get_shard_map(), reports, marks) {}
+
+  // Begins an epoch, and returns the shards that need registrations.
+  std::vector<ShardId> install_view(const View& previous_view);
+  // Within an epoch, the view has lost departures.
+  void finish_departures();
+  void expire_departure(MemberId member);
+
+  bool has_background_work() const;
+  void run_slice();
+  void trim_memory(TrimBudget& budget);
+
+  NodeContext& context;
+  ReportTable reports{context};
+  InvalidationMarks marks{context};
+  Directory directory{context};
+  Master master;
+  WitnessTable witness{context};
+  RetainedLocks retained_locks{context, master, reports};
+  Takeover takeover{context, directory, master, reports, marks, retained_locks};
+};
+
+}  // namespace interlock

@@ -1,0 +1,273 @@
+#include "recovery/takeover.hpp"
+
+#include <algorithm>
+
+namespace interlock {
+namespace {
+
+constexpr std::size_t kMaxMovedLockCount = 16;
+
+}  // namespace
+
+bool Takeover::must_freeze(MemberId witnessed_master) const {
+  return !reports_.have_all_reported(
+      are_values_unknown_ ? RestorationStage::blocking_locks : RestorationStage::all_locks,
+      witnessed_master);
+}
+
+ModeMask Takeover::get_excluded_modes(const HashedName& name) const {
+  ModeMask modes = 0;
+  for (const std::unique_ptr<BoundSet>& bounds : bounds_) {
+    modes |= bounds->get_excluded_modes(name);
+  }
+  return modes;
+}
+
+PoolIndex Takeover::create_resource(const HashedName& name, MemberId witnessed_master) {
+  const PoolIndex index = resources_.create(name);
+  Resource& resource = resources_[index];
+  resource.is_frozen = must_freeze(witnessed_master);
+  resource.excluded_modes = get_excluded_modes(name);
+  if (resource.is_restricted()) {
+    restricted_resources_.push_back({index, witnessed_master});
+  }
+  return index;
+}
+
+void Takeover::invalidate_unknown_value(PoolIndex resource, const HashedName& name) {
+  // The shard of a resource that was taken over may have moved again.
+  const bool may_have_unreported_lock =
+      are_values_unknown_ && !resources_[resource].is_assigned &&
+      (!directory_.is_local(name) || directory_.look_up(name).kind != DirectoryAnswer::Kind::free);
+  if (may_have_unreported_lock || marks_.contains(name)) {
+    master_.get_values().assign(resources_[resource].value, std::nullopt);
+  }
+}
+
+void Takeover::restore_lock(PoolIndex resource_index, const RestoreMessage& message) {
+  Resource& resource = resources_[resource_index];
+  const bool has_position = message.queued_request && message.sequence != 0;
+  const Mode held_mode = message.held_mode.value_or(Mode::NL);
+  const bool is_within_bounds = (get_conflict_mask(held_mode) & ~resource.excluded_modes) == 0 &&
+                                (!has_position || resource.excluded_modes != 0);
+  if ((!resource.is_frozen && !is_within_bounds) || (!message.held_mode && !has_position) ||
+      retained_locks_.has_member_holder(resource, get_conflict_mask(held_mode))) {
+    master_.finish_operation(resource_index);
+    throw ProtocolError("a restored lock contradicts the queues of its resource");
+  }
+  // The value is invalid unless some lock proves that its copy is the latest.
+  if (resource.is_frozen ? message.value || !resource.has_restored_lock
+                         : message.value && held_mode > Mode::CR) {
+    master_.get_values().assign(resource.value, message.value);
+  }
+  if (!resource.has_restored_lock) {
+    resource.has_restored_lock = true;
+    ++context_.statistics.rebuilt_resource_count;
+  }
+  const PoolIndex lock = master_.create_lock(resource_index, message.route.origin, message.lock,
+                                             message.is_persistent);
+  context_.send(message.route.origin, BoundMessage{lock, message.lock});
+  if (message.held_mode) {
+    queues_.force_held_mode(resource.queues, lock, held_mode);
+    queues_.notify_holder(resource.queues, lock);
+  }
+  if (has_position) {
+    queues_.restore_request(resource.queues, lock, *message.queued_request, message.sequence);
+  }
+  if (resource.is_frozen) {
+    queues_.enqueue_blocked_deferred(resource.queues);
+  }
+  master_.finish_operation(resource_index);
+}
+
+bool Takeover::are_live_locks_known(PoolIndex resource) const {
+  return !resources_[resource].is_restricted() ||
+         (resources_[resource].excluded_modes == 0 &&
+          reports_.have_all_reported_or_expired(RestorationStage::blocking_locks));
+}
+
+// Returns every lock of the resource, or none if it must stay. A writer must be alone, since its
+// release could cross the move with a value that the other holders would never learn.
+std::vector<PoolIndex> Takeover::list_movable_locks(const Resource& resource) const {
+  if (resource.is_assigned || resource.is_restricted() ||
+      LockQueues::has_requests(resource.queues)) {
+    return {};
+  }
+  const Pool<MasterLock>& records = queues_.get_locks();
+  std::vector<PoolIndex> locks;
+  bool has_writer = false;
+  for (const Mode mode : kAllModes) {
+    const IndexList<MasterLock>& holders = resource.queues.holders[get_mode_index(mode)];
+    for (PoolIndex lock = holders.get_front(); lock != 0; lock = holders.get_next(records, lock)) {
+      const MasterLock& record = records[lock];
+      if (record.is_revocable || record.is_delegation || !context_.view.contains(record.owner) ||
+          locks.size() == kMaxMovedLockCount) {
+        return {};
+      }
+      has_writer = has_writer || can_write_value(mode);
+      locks.push_back(lock);
+    }
+  }
+  return has_writer && locks.size() > 1 ? std::vector<PoolIndex>() : locks;
+}
+
+bool Takeover::relinquish_resource(PoolIndex resource_index) {
+  Resource& resource = resources_[resource_index];
+  // A moved resource is frozen until every incarnation has reported.
+  const std::vector<PoolIndex> locks =
+      is_failure_free() ? list_movable_locks(resource) : std::vector<PoolIndex>();
+  if (locks.empty()) {
+    return false;
+  }
+  ValueStore& values = master_.get_values();
+  for (const PoolIndex lock : locks) {
+    const MasterLock& record = queues_.get_lock(lock);
+    context_.send(record.owner,
+                  UnbindMessage{record.id, record.write_count, values.get_field(resource.value)});
+    master_.destroy_lock(lock);
+  }
+  values.clear(resource.value);
+  resources_.erase(resource_index);
+  return true;
+}
+
+void Takeover::clear() {
+  bounds_.clear();
+  restricted_resources_.clear();
+  unvisited_count_ = 0;
+}
+
+void Takeover::install_view(const View& previous_view,
+                            std::vector<std::unique_ptr<BoundSet>> bounds) {
+  std::move(bounds.begin(), bounds.end(), std::back_inserter(bounds_));
+  are_values_unknown_ = (are_values_unknown_ || !is_failure_free()) &&
+                        !reports_.have_all_reported_or_expired(RestorationStage::all_locks);
+  const bool has_master_change = context_.get_changed_masters(previous_view) != 0;
+  for (const Departure& departure : context_.view.departures) {
+    if (departure.needs_recovery &&
+        (has_master_change || previous_view.contains(departure.member)) &&
+        !reports_.has_reported(departure.member, RestorationStage::blocking_locks)) {
+      mark_possible_writes(departure.member);
+    }
+  }
+}
+
+// Marks each name on which `departed` may have been a writer that no serving master knows.
+void Takeover::mark_possible_writes(MemberId departed) {
+  directory_.visit_orphaned_shards([&](ShardId shard, MemberId witnessed_master) {
+    if (witnessed_master != departed) {
+      marks_.mark_shard(shard);
+    }
+  });
+  directory_.visit_orphaned_entries([&](const HashedName& name, MemberId witnessed_master) {
+    if (witnessed_master != departed) {
+      marks_.mark_name(name);
+    }
+  });
+  for (const std::unique_ptr<BoundSet>& bounds : bounds_) {
+    bounds->visit_all_bounds([&](const HashedName& name, LockBound bound) {
+      if (bounds->get_master() == departed && can_write_value(bound.mode)) {
+        marks_.mark_name(name);
+      }
+    });
+  }
+}
+
+void Takeover::run_slice() {
+  if (!has_background_work()) {
+    return;
+  }
+  if (unvisited_count_ == 0) {
+    if (convert_expired_bounds()) {
+      return;
+    }
+    begin_pass();
+  }
+  for (std::uint32_t count = 0; count < context_.slice_size && unvisited_count_ != 0; ++count) {
+    const RestrictedResource restricted = restricted_resources_.front();
+    restricted_resources_.pop_front();
+    --unvisited_count_;
+    update_restriction(restricted);
+  }
+  if (unvisited_count_ == 0) {
+    applied_version_ = pass_version_;
+    master_.send_deferred_acknowledgements();
+  }
+}
+
+// The serving members' locks come first, since they show which bounds are outdated.
+bool Takeover::convert_expired_bounds() {
+  const auto bounds = std::find_if(bounds_.begin(), bounds_.end(), [this](const auto& candidate) {
+    return reports_.is_expired(candidate->get_master());
+  });
+  if (bounds == bounds_.end() ||
+      (reports_.get_unreported_members(RestorationStage::blocking_locks) &
+       context_.view.get_serving_nodes()) != 0) {
+    return false;
+  }
+  const auto retain = [&](const HashedName& name, LockBound bound) {
+    retain_bound((*bounds)->get_master(), name, bound);
+  };
+  if (!(*bounds)->visit_next_bounds(context_.slice_size, retain)) {
+    bounds_.erase(bounds);
+  }
+  return true;
+}
+
+void Takeover::retain_bound(MemberId owner, const HashedName& name, LockBound bound) {
+  if (!is_retained(bound.mode, bound.is_persistent) || reports_.is_recovered(owner)) {
+    return;
+  }
+  PoolIndex resource = resources_.find(name);
+  if (resource == 0) {
+    const DirectoryAnswer answer =
+        directory_.is_local(name) ? directory_.look_up(name) : DirectoryAnswer();
+    if (answer.kind != DirectoryAnswer::Kind::orphaned) {
+      return;  // The bound is outdated, or the shard has moved to a node that keeps it frozen.
+    }
+    resource = create_resource(name, answer.witnessed_master);
+  }
+  initialize_value(resource, name);
+  retained_locks_.retain_bound(resource, owner, bound);
+}
+
+void Takeover::begin_pass() {
+  pass_version_ = reports_.get_version();
+  unvisited_count_ = restricted_resources_.size();
+  std::erase_if(bounds_, [this](const std::unique_ptr<BoundSet>& bounds) {
+    return reports_.has_reported(bounds->get_master(), RestorationStage::blocking_locks);
+  });
+  if (bounds_.empty() && reports_.have_all_reported_or_expired(RestorationStage::all_locks)) {
+    are_values_unknown_ = false;
+    directory_.resume_lookups([this](MemberId witnessed_master) {
+      return reports_.have_all_reported(RestorationStage::all_locks, witnessed_master);
+    });
+  }
+}
+
+// A restriction only ever weakens: this node is the master now, so a later failure loses no lock.
+void Takeover::update_restriction(const RestrictedResource& restricted) {
+  Resource& resource = resources_[restricted.index];
+  const bool is_frozen = resource.is_frozen && must_freeze(restricted.witnessed_master);
+  const ModeMask excluded_modes =
+      resource.excluded_modes != 0
+          ? resource.excluded_modes & get_excluded_modes(resources_.get_name(restricted.index))
+          : 0;
+  const bool has_changed =
+      is_frozen != resource.is_frozen || excluded_modes != resource.excluded_modes;
+  if (is_frozen != resource.is_frozen && !resource.has_restored_lock) {
+    invalidate_unknown_value(restricted.index, resources_.get_name(restricted.index));
+  }
+  resource.is_frozen = is_frozen;
+  resource.excluded_modes = excluded_modes;
+  if (resource.is_restricted()) {
+    restricted_resources_.push_back(restricted);
+  }
+  if (has_changed && !is_frozen) {
+    queues_.resume_granting(resource.queues, excluded_modes);
+    master_.serve_requests(restricted.index);
+    master_.finish_operation(restricted.index);
+  }
+}
+
+}  // namespace interlock

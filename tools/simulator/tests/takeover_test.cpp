@@ -1,0 +1,387 @@
+// A failed or demoted master's resources are served again at once, and no promise is lost.
+#include <gtest/gtest.h>
+
+#include "directory/shard_map.hpp"
+#include "simulator/scenario/scripted_cluster.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr NodeId kNodeCount = 4;
+constexpr NodeId kFailingNode = 3;
+
+class TakeoverTest : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options{.node_count = kNodeCount};
+    options.engine.membership.has_recovery_handler = true;
+    options.engine.membership.demotes_automatically = false;
+    options.engine.policy.placement = Placement::directory_node;
+    return options;
+  }
+  explicit TakeoverTest(const ClusterOptions& options = make_options()) : cluster_(options) {}
+
+  // Returns a new name that `master` masters, and that `witness` would take over.
+  std::string make_name(NodeId master = kFailingNode, NodeId witness = 0) {
+    ShardMap map;
+    map.assign_shards(injector_.get_all_nodes());
+    while (true) {
+      std::string name = fmt::format("row/{}", name_count_++);
+      const ShardId shard = get_shard(HashedName(name));
+      if (map.get_owner(shard) == master && map.find_witness(shard, master) == witness) {
+        return name;
+      }
+    }
+  }
+
+  ClientLock& acquire_lock(NodeId node, std::string_view name, Mode mode) {
+    return cluster_.acquire_lock(cluster_.begin_transaction(node), name, mode);
+  }
+  ClientLock& request_lock(NodeId node, std::string_view name, Mode mode,
+                           const RequestOptions& options = {}) {
+    return cluster_.request_lock(cluster_.begin_transaction(node), name, mode, options);
+  }
+  ClientLock& queue_lock(NodeId node, std::string_view name, Mode mode) {
+    return cluster_.queue_lock(cluster_.begin_transaction(node), name, mode);
+  }
+  bool is_granted_at_once(NodeId node, std::string_view name, Mode mode) {
+    ClientLock& lock = request_lock(node, name, mode);
+    cluster_.run_for(5ms);
+    const bool is_granted = lock.outcome == StatusCode::ok;
+    client_.release_lock(lock);
+    return is_granted;
+  }
+  std::optional<std::string> read_value(NodeId node, std::string_view name) {
+    ClientLock& lock = acquire_lock(node, name, Mode::CR);
+    const ValueBlock value = *cluster_.read_value(node, lock.id);
+    client_.release_lock(lock);
+    return value.is_valid ? std::optional(std::string(value.get_bytes())) : std::nullopt;
+  }
+  void write_value(NodeId node, std::string_view name, std::string_view bytes) {
+    ClientLock& lock = acquire_lock(node, name, Mode::PW);
+    client_.set_value(lock, bytes);
+    client_.release_lock(lock, {.acknowledge = true});
+    cluster_.run_for(5ms);
+  }
+  void obtain_delegation(NodeId node, std::string_view name, Mode mode) {
+    while (cluster_.get_engine(node).get_statistics().delegation_count == 0) {
+      client_.release_lock(acquire_lock(node, name, mode));
+    }
+    cluster_.run_for(5ms);
+  }
+
+  void expire_resources() {
+    cluster_.run_for(9s);
+    EXPECT_EQ(cluster_.get_engine(0).get_statistics().idle_resource_count, 0U);
+  }
+
+  const View& get_view() const { return cluster_.get_engine(0).get_membership().get_view(); }
+  void demote_node() {
+    injector_.demote_node(kFailingNode);
+    cluster_.wait_until([this] { return get_view().is_demoted(kFailingNode); });
+    cluster_.run_for(5ms);
+  }
+  void pause_and_demote_node(Duration duration) {
+    injector_.pause_node(kFailingNode, duration);
+    demote_node();
+  }
+  // For 200 ms the node keeps its lease and sends, but receives nothing.
+  void demote_node_unnoticed() {
+    injector_.disconnect_from_disk(kFailingNode, 200ms);
+    injector_.cut_links(0b0111, get_node_bit(kFailingNode), false, 200ms);
+    demote_node();
+  }
+  // Returns when the recovery handler may start.
+  MemberId crash_node(NodeId node = kFailingNode) {
+    const MemberId member = cluster_.get_member(node);
+    injector_.crash_node(node, true);
+    cluster_.wait_until([this] {
+      return cluster_.get_engine(0).get_rebuild_progress().phase == RebuildPhase::recovering;
+    });
+    cluster_.run_for(20ms);
+    return member;
+  }
+  void recover_member(MemberId member) {
+    client_.complete_recovery(0, member);
+    cluster_.wait_until_stable();
+  }
+
+  ScriptedCluster cluster_;
+  Client& client_ = cluster_.get_client();
+  FaultInjector& injector_ = cluster_.get_injector();
+  std::uint32_t name_count_ = 0;
+  const std::string name_ = make_name();
+};
+
+TEST_F(TakeoverTest, DelaysOnlyConflictsWithPausedMaster) {
+  ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::PR);
+  pause_and_demote_node(600ms);
+
+  EXPECT_TRUE(is_granted_at_once(1, make_name(), Mode::EX));
+  EXPECT_TRUE(is_granted_at_once(1, name_, Mode::PR));
+  const ClientLock& writer = queue_lock(1, name_, Mode::EX);
+  cluster_.wait_until_stable();
+  EXPECT_EQ(holder.blocked_modes, std::vector{Mode::EX});
+  client_.release_lock(holder);
+  EXPECT_EQ(cluster_.wait_for_outcome(writer), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, RetainsOnlyWriteLocksDuringRecovery) {
+  std::vector<std::pair<std::string, Mode>> locks;
+  for (const Mode mode : {Mode::CR, Mode::CW, Mode::PR, Mode::PW, Mode::EX}) {
+    for (const NodeId master : {kFailingNode, NodeId{1}}) {
+      acquire_lock(kFailingNode, locks.emplace_back(make_name(master), mode).first, mode);
+    }
+  }
+  const MemberId member = crash_node();
+
+  for (const auto& [name, mode] : locks) {
+    EXPECT_EQ(is_granted_at_once(2, name, Mode::EX), mode == Mode::CR || mode == Mode::PR) << name;
+    EXPECT_EQ(is_granted_at_once(2, name, Mode::CR), mode != Mode::EX) << name;
+  }
+  recover_member(member);
+  for (const auto& [name, mode] : locks) {
+    EXPECT_TRUE(is_granted_at_once(2, name, Mode::EX)) << name;
+  }
+}
+
+TEST_F(TakeoverTest, FreezesHomeNamesUntilTheirNodeReports) {
+  acquire_lock(kFailingNode, "@3/held", Mode::EX);
+  pause_and_demote_node(600ms);
+
+  EXPECT_FALSE(is_granted_at_once(1, "@3/held", Mode::EX));
+  cluster_.wait_until_stable();
+  EXPECT_EQ(cluster_.try_lock(1, "@3/held", Mode::EX), StatusCode::conflict);
+  EXPECT_EQ(cluster_.try_lock(1, "@3/free", Mode::EX), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, AwaitsDemotedHolderWhenItsMasterFailsToo) {
+  const std::string name = make_name(2);
+  acquire_lock(kFailingNode, name, Mode::EX);
+  pause_and_demote_node(700ms);
+  injector_.leave_cluster(2);
+  cluster_.run_for(100ms);
+
+  EXPECT_FALSE(is_granted_at_once(1, name, Mode::EX));
+  cluster_.wait_until_stable();
+  EXPECT_EQ(cluster_.try_lock(1, name, Mode::EX), StatusCode::conflict);
+}
+
+TEST_F(TakeoverTest, AwaitsDemotedHolderWhenItsWitnessFails) {
+  const std::string name = make_name(kFailingNode, 2);
+  acquire_lock(kFailingNode, name, Mode::EX);
+  pause_and_demote_node(700ms);
+  injector_.leave_cluster(2);
+  cluster_.run_for(100ms);
+
+  EXPECT_FALSE(is_granted_at_once(1, name, Mode::EX));
+}
+
+TEST_F(TakeoverTest, VoidsGrantThatNoWitnessAcknowledged) {
+  demote_node_unnoticed();
+  const ClientLock& unwitnessed = request_lock(kFailingNode, name_, Mode::EX);
+  ClientLock& holder = acquire_lock(1, name_, Mode::EX);
+  cluster_.wait_until_stable();
+
+  EXPECT_TRUE(unwitnessed.is_queued());
+  client_.release_lock(holder);
+  EXPECT_EQ(cluster_.wait_for_outcome(unwitnessed), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, KeepsWitnessedPositionAndDropsUnwitnessedOne) {
+  ClientLock& holder = acquire_lock(1, name_, Mode::PR);
+  ClientLock& first = queue_lock(kFailingNode, name_, Mode::EX);
+  demote_node_unnoticed();
+  client_.release_lock(holder);
+  ClientLock& second = request_lock(2, name_, Mode::PR);
+  cluster_.run_for(5ms);
+  const ClientLock& third = request_lock(kFailingNode, name_, Mode::EX);
+  cluster_.wait_until_stable();
+
+  EXPECT_EQ(first.outcome, StatusCode::ok);
+  client_.release_lock(first);
+  EXPECT_EQ(cluster_.wait_for_outcome(second), StatusCode::ok);
+  EXPECT_TRUE(third.is_queued());
+}
+
+TEST_F(TakeoverTest, NumbersNewPositionsAfterUnreportedOnes) {
+  ClientLock& holder = acquire_lock(1, name_, Mode::EX);
+  for (int count = 0; count < 5; ++count) {
+    client_.release_lock(queue_lock(kFailingNode, name_, Mode::EX));
+  }
+  const ClientLock& first = queue_lock(kFailingNode, name_, Mode::EX);
+  pause_and_demote_node(300ms);
+  queue_lock(2, name_, Mode::EX);
+  cluster_.wait_until_stable();
+
+  client_.release_lock(holder);
+  EXPECT_EQ(cluster_.wait_for_outcome(first), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, DelaysWriterAndItsQueuedEventBesideUnreportedDelegation) {
+  obtain_delegation(kFailingNode, name_, Mode::CR);
+  demote_node_unnoticed();
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::PW));
+  const ClientLock& writer = request_lock(1, name_, Mode::EX);
+  cluster_.run_for(5ms);
+  EXPECT_FALSE(writer.is_queued());
+  EXPECT_TRUE(is_granted_at_once(kFailingNode, name_, Mode::CR));
+  EXPECT_EQ(cluster_.wait_for_outcome(writer), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, GivesNoValueOrConflictFromOutdatedMaster) {
+  acquire_lock(2, name_, Mode::NL);
+  ClientLock& writer = acquire_lock(1, name_, Mode::EX);
+  demote_node_unnoticed();
+  client_.set_value(writer, "new");
+  client_.release_lock(writer, {.acknowledge = true});
+  cluster_.run_for(5ms);
+  ASSERT_FALSE(client_.has_unanswered_query());
+
+  const ClientLock& try_lock = request_lock(kFailingNode, name_, Mode::PR, {.no_wait = true});
+  const ClientLock& reader = acquire_lock(kFailingNode, name_, Mode::NL);
+  EXPECT_EQ(cluster_.read_value(kFailingNode, reader.id)->get_bytes(), "new");
+  EXPECT_EQ(cluster_.wait_for_outcome(try_lock), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, AcknowledgesReleaseOfHomeNameOnlyAfterItsMasterHasStopped) {
+  ClientLock& holder = acquire_lock(1, "@3/row", Mode::EX);
+  demote_node_unnoticed();
+  client_.release_lock(holder, {.acknowledge = true});
+  cluster_.wait_until([this] { return !client_.has_unanswered_query(); });
+
+  EXPECT_EQ(cluster_.try_lock(kFailingNode, "@3/row", Mode::EX), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, ReadsNoEmptyValueBeforeNullLockIsRestored) {
+  acquire_lock(kFailingNode, name_, Mode::NL);
+  write_value(1, name_, "sold");
+  pause_and_demote_node(300ms);
+
+  EXPECT_EQ(read_value(2, name_), std::nullopt);
+}
+
+TEST_F(TakeoverTest, ReportsNoConflictForOutdatedBound) {
+  ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::EX);
+  injector_.cut_links(get_node_bit(kFailingNode), get_node_bit(0), false, 200ms);
+  client_.release_lock(holder, {.acknowledge = true});
+  acquire_lock(1, name_, Mode::PR);
+  demote_node();
+
+  EXPECT_EQ(cluster_.try_lock(2, name_, Mode::PR), StatusCode::ok);
+}
+
+TEST_F(TakeoverTest, TakesOverResourceThatStayedAfterPromotion) {
+  const std::string name = make_name(2, kFailingNode);
+  injector_.demote_node(2);
+  cluster_.wait_until_stable();
+  obtain_delegation(kFailingNode, name, Mode::CW);
+  const ClientLock& holder = acquire_lock(kFailingNode, name, Mode::CW);
+  injector_.promote_node(2);
+  cluster_.wait_until_stable();
+  ASSERT_EQ(cluster_.get_master(holder), kFailingNode);
+  crash_node();
+
+  EXPECT_TRUE(is_granted_at_once(1, name, Mode::CW));
+  EXPECT_FALSE(is_granted_at_once(1, name, Mode::PR));
+}
+
+TEST_F(TakeoverTest, TrustsNoWitnessThatLacksRecords) {
+  injector_.leave_cluster(2);
+  cluster_.wait_until_stable();
+  acquire_lock(kFailingNode, name_, Mode::EX);
+  injector_.cut_links(get_node_bit(kFailingNode), get_node_bit(0), false, 400ms);
+  injector_.demote_node(2);
+  injector_.start_node(2);
+  cluster_.wait_until([this] { return get_view().is_demoted(2); });
+  demote_node();
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::EX));
+}
+
+TEST_F(TakeoverTest, KeepsInvalidationThroughExpiryAndMasterFailureUntilNextWrite) {
+  client_.release_lock(acquire_lock(1, name_, Mode::EX), {.invalidate_value = true});
+  EXPECT_EQ(read_value(2, name_), std::nullopt);
+  expire_resources();
+  EXPECT_EQ(read_value(2, name_), std::nullopt);
+  recover_member(crash_node());
+  EXPECT_EQ(read_value(2, name_), std::nullopt);
+  injector_.start_node(kFailingNode);
+  expire_resources();
+  EXPECT_EQ(read_value(2, name_), std::nullopt);
+
+  write_value(1, name_, "repaired");
+  EXPECT_EQ(read_value(2, name_), "");
+}
+
+TEST_F(TakeoverTest, KeepsInvalidationThatWasInFlightToFailedMaster) {
+  ClientLock& writer = acquire_lock(1, name_, Mode::EX);
+  injector_.pause_node(kFailingNode, 10ms);
+  client_.release_lock(writer, {.invalidate_value = true});
+  recover_member(crash_node());
+
+  EXPECT_EQ(read_value(2, name_), std::nullopt);
+}
+
+TEST_F(TakeoverTest, InvalidatesOnlyValuesThatFencedNodeMayHaveWritten) {
+  const std::array names{name_, make_name(1), std::string("@3/row")};
+  for (const std::string& name : names) {
+    acquire_lock(kFailingNode, name, Mode::EX);
+  }
+  recover_member(crash_node());
+  expire_resources();
+
+  for (const std::string& name : names) {
+    EXPECT_EQ(read_value(2, name), std::nullopt) << name;
+  }
+  EXPECT_EQ(read_value(2, make_name()), "");
+}
+
+class DefaultTakeoverTest : public TakeoverTest {
+ protected:
+  static ClusterOptions make_default_options() {
+    ClusterOptions options{.node_count = kNodeCount};
+    options.engine.membership.demotes_automatically = true;
+    return options;
+  }
+  DefaultTakeoverTest() : TakeoverTest(make_default_options()) {}
+};
+
+TEST_F(DefaultTakeoverTest, KeepsInvalidationThroughRemastering) {
+  const std::string name = make_name(1);
+  client_.release_lock(acquire_lock(2, name, Mode::EX), {.invalidate_value = true});
+  while (cluster_.get_engine(1).get_statistics().remastered_resource_count == 0) {
+    EXPECT_EQ(read_value(kFailingNode, name), std::nullopt);
+  }
+  write_value(kFailingNode, name, "repaired");
+  ASSERT_EQ(cluster_.get_master(acquire_lock(kFailingNode, name, Mode::EX)), kFailingNode);
+  injector_.crash_node(kFailingNode, true);
+
+  EXPECT_EQ(read_value(2, name), std::nullopt);
+}
+
+TEST_F(DefaultTakeoverTest, ServesFreeNameOfPausedMasterLongBeforeEviction) {
+  cluster_.run_for(3s);
+  injector_.pause_node(kFailingNode, 3s);
+  const ClientLock& lock = request_lock(1, name_, Mode::EX);
+  cluster_.run_for(100ms);
+
+  EXPECT_EQ(lock.outcome, StatusCode::ok);
+}
+
+TEST_F(DefaultTakeoverTest, RecoversLocksDuringCrashLoop) {
+  acquire_lock(kFailingNode, name_, Mode::EX);
+  const ClientLock& waiter = queue_lock(1, name_, Mode::EX);
+  for (int count = 0; count < 5; ++count) {
+    injector_.crash_node(kFailingNode, true);
+    cluster_.run_for(50ms);
+    injector_.start_node(kFailingNode);
+    cluster_.run_for(150ms);
+    EXPECT_TRUE(is_granted_at_once(2, make_name(), Mode::EX));
+  }
+  EXPECT_EQ(waiter.outcome, StatusCode::ok);
+}
+
+}  // namespace
+}  // namespace interlock::simulator
