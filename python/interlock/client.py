@@ -46,16 +46,19 @@ class Client:
         return self._connection.create_handle(client_calls.begin_transaction(join_id), Transaction)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                     timeout: float | None = None) -> Lock:
+                     timeout: float | None = None, persistent: bool = False,
+                     fail_if_retained: bool = False) -> Lock:
         """Requests a lock outside any transaction, and returns at once."""
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None)
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, None)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                timeout: float | None = None) -> Lock:
+                timeout: float | None = None, persistent: bool = False,
+                fail_if_retained: bool = False) -> Lock:
         """Blocks until a lock outside any transaction is granted. `timeout` is in seconds."""
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None,
-                                       self._connection.get_scope())
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, None, self._connection.get_scope())
         return self._connection.create_handle(call, Lock._get_handle)
 
     def is_lease_valid(self) -> bool:

@@ -6,7 +6,7 @@ class InterlockError(Exception):
 
 
 class ConflictError(InterlockError):
-    """A request with no_wait=True would have had to wait."""
+    """A request with no_wait=True or fail_if_retained=True would have had to wait."""
 
 
 class LockTimeoutError(InterlockError):

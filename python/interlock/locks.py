@@ -46,16 +46,19 @@ class Lock(LockHandle[Connection]):
         return self._connection.run_call(lock_calls.wait_until_queued(self._state))
 
     def request_conversion(self, mode: Mode | str, *, no_wait: bool = False,
-                           timeout: float | None = None) -> None:
+                           timeout: float | None = None, persistent: bool = False,
+                           fail_if_retained: bool = False) -> None:
         """Starts a conversion, and returns at once."""
-        self._connection.run_call(
-            lock_calls.request_conversion(self._state, Request(mode, no_wait, timeout)))
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        self._connection.run_call(lock_calls.request_conversion(self._state, request))
 
     def convert(self, mode: Mode | str, *, no_wait: bool = False,
-                timeout: float | None = None) -> None:
+                timeout: float | None = None, persistent: bool = False,
+                fail_if_retained: bool = False) -> None:
         """Blocks until the conversion is granted. After a failure the lock keeps its mode."""
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         self._connection.run_call(lock_calls.request_conversion(
-            self._state, Request(mode, no_wait, timeout), self._connection.get_scope()))
+            self._state, request, self._connection.get_scope()))
 
     def cancel(self) -> bool:
         """Returns whether a request was pending. It then ends with CancelledError."""

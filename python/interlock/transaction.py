@@ -30,23 +30,27 @@ class Transaction(TransactionHandle[Connection]):
                                      has_failed=error is not None)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                     timeout: float | None = None) -> Lock:
+                     timeout: float | None = None, persistent: bool = False,
+                     fail_if_retained: bool = False) -> Lock:
         """Requests a new lock, and returns at once."""
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state)
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, self._state)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                timeout: float | None = None) -> Lock:
+                timeout: float | None = None, persistent: bool = False,
+                fail_if_retained: bool = False) -> Lock:
         """Blocks until a new lock is granted. `timeout` is in seconds."""
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state,
-                                       self._connection.get_scope())
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, self._state, self._connection.get_scope())
         return self._connection.create_handle(call, Lock._get_handle)
 
     def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                      timeout: float | None = None) -> tuple[Lock, Mode | None]:
+                      timeout: float | None = None, persistent: bool = False,
+                      fail_if_retained: bool = False) -> tuple[Lock, Mode | None]:
         """Reuses or converts the transaction's lock on `name`. Returns it and its prior mode."""
-        call = lock_calls.hold_at_least(name, Request(mode, no_wait, timeout), self._state,
-                                        self._connection.get_scope())
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.hold_at_least(name, request, self._state, self._connection.get_scope())
         return self._connection.create_handle(
             call, lambda connection, hold: (Lock._get_handle(connection, hold[0]), hold[1]))
 

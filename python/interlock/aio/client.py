@@ -40,14 +40,18 @@ class Client:
 
     @allow_async_with
     async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                           timeout: float | None = None) -> Lock:
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None)
+                           timeout: float | None = None, persistent: bool = False,
+                           fail_if_retained: bool = False) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, None)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     @allow_async_with
     async def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                      timeout: float | None = None) -> Lock:
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), None,
+                      timeout: float | None = None, persistent: bool = False,
+                      fail_if_retained: bool = False) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, None,
                                        self._connection.get_scope())
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 

@@ -35,14 +35,18 @@ class Lock(LockHandle[Connection]):
         return await self._connection.run_call(lock_calls.wait_until_queued(self._state))
 
     async def request_conversion(self, mode: Mode | str, *, no_wait: bool = False,
-                                 timeout: float | None = None) -> None:
+                                 timeout: float | None = None, persistent: bool = False,
+                                 fail_if_retained: bool = False) -> None:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         await self._connection.run_call(
-            lock_calls.request_conversion(self._state, Request(mode, no_wait, timeout)))
+            lock_calls.request_conversion(self._state, request))
 
     async def convert(self, mode: Mode | str, *, no_wait: bool = False,
-                      timeout: float | None = None) -> None:
+                      timeout: float | None = None, persistent: bool = False,
+                      fail_if_retained: bool = False) -> None:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         await self._connection.run_call(lock_calls.request_conversion(
-            self._state, Request(mode, no_wait, timeout), self._connection.get_scope()))
+            self._state, request, self._connection.get_scope()))
 
     async def cancel(self) -> bool:
         return await self._connection.run_call(client_calls.run_query(bool, "CANCEL", self.id))

@@ -26,21 +26,27 @@ class Transaction(TransactionHandle[Connection]):
 
     @allow_async_with
     async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                           timeout: float | None = None) -> Lock:
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state)
+                           timeout: float | None = None, persistent: bool = False,
+                           fail_if_retained: bool = False) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, self._state)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     @allow_async_with
     async def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                      timeout: float | None = None) -> Lock:
-        call = lock_calls.request_lock(name, Request(mode, no_wait, timeout), self._state,
+                      timeout: float | None = None, persistent: bool = False,
+                      fail_if_retained: bool = False) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        call = lock_calls.request_lock(name, request, self._state,
                                        self._connection.get_scope())
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
-                            timeout: float | None = None) -> tuple[Lock, Mode | None]:
+                            timeout: float | None = None, persistent: bool = False,
+                            fail_if_retained: bool = False) -> tuple[Lock, Mode | None]:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         state, prior_mode = await self._connection.run_call(lock_calls.hold_at_least(
-            name, Request(mode, no_wait, timeout), self._state, self._connection.get_scope()))
+            name, request, self._state, self._connection.get_scope()))
         return Lock._get_handle(self._connection, state), prior_mode
 
     async def set_label(self, label: str) -> None:

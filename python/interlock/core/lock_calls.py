@@ -26,11 +26,14 @@ class Request(NamedTuple):
     mode: Mode | str
     no_wait: bool
     timeout: float | None
+    persistent: bool
+    fail_if_retained: bool
 
     def encode_arguments(self) -> list[Argument]:
         arguments: list[Argument] = [self.mode, "ASYNC"]
-        if self.no_wait:
-            arguments.append("NOWAIT")
+        flags = {"NOWAIT": self.no_wait, "PERSISTENT": self.persistent,
+                 "FAILRETAINED": self.fail_if_retained}
+        arguments += [keyword for keyword, is_set in flags.items() if is_set]
         if self.timeout is not None:
             if not 0 <= self.timeout < math.inf:
                 raise ValueError(

@@ -24,13 +24,18 @@ Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments&
     request.options.no_wait = true;
   } else if (matches_keyword(text, "NOTIFY")) {
     request.options.notify_blockers = true;
+  } else if (matches_keyword(text, "PERSISTENT")) {
+    request.options.persistent = true;
+  } else if (matches_keyword(text, "FAILRETAINED")) {
+    request.options.fail_if_retained = true;
   } else if (syntax.allows_notxn && matches_keyword(text, "NOTXN")) {
     request.is_transactional = false;
   } else if (matches_keyword(text, "ASYNC")) {
     request.is_async = true;
   } else {
     return {StatusCode::invalid_argument,
-            fmt::format("unknown option {}: expected ASYNC, {}NOWAIT, NOTIFY or TIMEOUT ms",
+            fmt::format("unknown option {}: expected ASYNC, FAILRETAINED, {}NOWAIT, NOTIFY, "
+                        "PERSISTENT or TIMEOUT ms",
                         quote_argument(text), syntax.allows_notxn ? "NOTXN, " : "")};
   }
   return {};

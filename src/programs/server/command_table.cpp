@@ -34,14 +34,16 @@ constexpr std::size_t kAny = kMaxArgumentCount;
 
 // The most frequent commands come first.
 constexpr auto kCommands = std::to_array<Command>({
-    {"LOCK", " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [NOTXN] [ASYNC]", 2, kAny, run_lock,
-     Requirement::request, prefetch_lock},
+    {"LOCK",
+     " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [NOTXN] [ASYNC]", 2,
+     kAny, run_lock, Requirement::request, prefetch_lock},
     {"UNLOCK", " lock_id", 1, 1, run_unlock, Requirement::member, prefetch_unlock},
     {"UNLOCKALL", "", 0, 0, run_unlock_all},
-    {"CONVERT", " lock_id mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [ASYNC]", 2, kAny, run_convert,
-     Requirement::request},
+    {"CONVERT", " lock_id mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]",
+     2, kAny, run_convert, Requirement::request},
     {"PING", " [message]", 0, 1, run_ping, Requirement::none},
-    {"LOCK.ATLEAST", " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [ASYNC]", 2, kAny,
+    {"LOCK.ATLEAST",
+     " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]", 2, kAny,
      run_lock_at_least, Requirement::request},
     {"LOCK.GROUP", " pending_lock_id [TXN] [lock_id]...", 1, kAny, run_lock_group},
     {"CANCEL", " lock_id", 1, 1, run_cancel},

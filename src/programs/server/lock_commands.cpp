@@ -92,10 +92,11 @@ Progress run_lock(ClientSession& session, Arguments arguments) {
   return session.await_request({.type = ReplyType::lock_id, .lock = *lock}, request->is_async);
 }
 
-// An ASYNC request does not delay the next command, so it gains nothing from a prefetch.
+// An ASYNC request does not delay the next command, so it gains nothing from a prefetch. A
+// persistent one uses no reservation.
 void prefetch_lock(ClientSession& session, Arguments arguments) {
   const auto request = parse_request_arguments(arguments.subspan(1), kLockSyntax);
-  if (request.is_ok() && !request->is_async) {
+  if (request.is_ok() && !request->is_async && !request->options.persistent) {
     static_cast<void>(session.get_service().node.prefetch_lock(arguments[0], request->mode));
   }
 }
