@@ -126,6 +126,8 @@ class Client : private ClusterObserver {
   std::deque<ClientLock> locks_;
   std::deque<Query> queries_;
   boost::unordered_flat_map<std::pair<MemberId, LockId>, ClientLock*> locks_by_id_;
+  // The epoch of the latest flush marker from one member to another.
+  boost::unordered_flat_map<std::pair<MemberId, MemberId>, std::uint32_t> link_epochs_;
 };
 
 }  // namespace interlock::simulator

@@ -32,8 +32,14 @@ void Client::handle_end_of_events(NodeId node) {
 }
 
 void Client::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
+  const View& view = cluster_.get_engine(get_node(sender)).get_membership().get_view();
+  std::uint32_t& epoch = link_epochs_[{sender, receiver}];
   for (; !bytes.empty(); bytes.remove_prefix(get_message_size(bytes))) {
-    if (bytes.front() != GrantedMessage::kType) {
+    if (bytes.front() == FlushMarkerMessage::kType) {
+      Decoder(bytes.substr(kMessageHeaderSize)).read(epoch);
+    }
+    // A grant from before the sender's demotion is void.
+    if (bytes.front() != GrantedMessage::kType || epoch < view.role_epochs[get_node(sender)]) {
       continue;
     }
     GrantedMessage message;
