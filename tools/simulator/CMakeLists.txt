@@ -29,7 +29,8 @@ interlock_add_test(simulator_regression SOURCES tests/rare_schedule_test.cpp tes
 interlock_add_test(transcript SOURCES tests/transcript_test.cpp LIBRARIES interlock_simulator)
 set_source_files_properties(tests/transcript_test.cpp PROPERTIES COMPILE_DEFINITIONS
   INTERLOCK_TRANSCRIPT_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/tests/transcripts")
-interlock_add_test(takeover SOURCES tests/takeover_test.cpp LIBRARIES interlock_simulator)
+interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order_test.cpp
+                   LIBRARIES interlock_simulator)
 interlock_add_test(simulation SOURCES tests/simulation_test.cpp LIBRARIES interlock_simulator)
 set(seed_count 5000)
 if(INTERLOCK_SANITIZER)

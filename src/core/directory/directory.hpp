@@ -47,6 +47,7 @@ class Directory {
   // has complete witness records of the masters on `witnessed_nodes`, which have just ended.
   std::vector<ShardId> install_view(const View& previous_view, NodeMask witnessed_nodes);
   void finish_registration();
+  bool is_registration_finished() const { return is_registration_finished_; }
   // Frees the names of each orphaned shard for which is_restored(witnessed_master) holds.
   void resume_lookups(const std::function<bool(MemberId)>& is_restored);
 

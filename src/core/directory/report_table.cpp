@@ -28,6 +28,7 @@ void ReportTable::install_view(bool has_master_change) {
 
 void ReportTable::record_flush_marker(MemberId sender, std::uint32_t epoch) {
   sender_epochs_[get_node(sender)] = epoch;
+  flush_times_[get_node(sender)] = context_.now;
   flushed_nodes_ |= epoch == epoch_ ? get_node_bit(get_node(sender)) : 0;
   ++version_;
 }

@@ -28,6 +28,8 @@ class ReportTable {
 
   // The epoch in which `node` sent the message that is being handled.
   std::uint32_t get_sender_epoch(NodeId node) const { return sender_epochs_[node]; }
+  // When the latest flush marker of `node` arrived.
+  MonotonicTime get_flush_time(NodeId node) const { return flush_times_[node]; }
   // The members whose flush marker of the current epoch has arrived.
   NodeMask get_flushed_nodes() const { return flushed_nodes_; }
   // Whether a member may still act as, or use, a master that has ended. It may have been demoted
@@ -60,6 +62,7 @@ class ReportTable {
   const NodeContext& context_;
   std::vector<Entry> entries_;
   std::array<std::uint32_t, kMaxNodeCount> sender_epochs_{};
+  std::array<MonotonicTime, kMaxNodeCount> flush_times_{};
   NodeMask flushed_nodes_ = 0;
   NodeMask restored_nodes_ = 0;
   std::uint32_t epoch_ = 0;

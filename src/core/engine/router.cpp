@@ -3,6 +3,9 @@
 namespace interlock {
 namespace {
 
+// Keeps the age that a peer reports from overflowing a time.
+constexpr Duration kMaxRequestAge = std::chrono::years(1);
+
 HashedName parse_name(std::string_view name) {
   if (name.empty() || name.size() > kMaxNameSize) {
     throw ProtocolError(fmt::format("a message has a name of invalid size={}", name.size()));
@@ -34,7 +37,7 @@ void Router::record_route(const HashedName& name, NodeId master) {
 }
 
 template <typename Message>
-void Router::route_message(const Message& message) {
+void Router::receive_message(const Message& message) {
   const Route& route = message.route;
   if (route.epoch != context_.view.epoch) {
     return;
@@ -42,7 +45,30 @@ void Router::route_message(const Message& message) {
   if (!context_.view.contains(route.origin)) {
     throw ProtocolError("a routed message has an unknown origin");
   }
-  const HashedName name = parse_name(route.name);
+  if (!deferred_messages_.empty() && directory_.is_registration_finished()) [[unlikely]] {
+    parse_name(route.name);
+    defer_message(message);  // It must not overtake those that are being routed in slices.
+  } else {
+    route_message(message);
+  }
+}
+
+// A flush marker leaves its sender as the epoch begins, so it relates the two clocks.
+template <typename Message>
+void Router::defer_message(const Message& message) {
+  MonotonicTime time = context_.now;
+  if constexpr (!std::is_same_v<Message, LocateMessage>) {
+    if (message.age) {
+      time = serving_.reports.get_flush_time(get_node(message.route.origin)) -
+             std::clamp(*message.age, -kMaxRequestAge, kMaxRequestAge);
+    }
+  }
+  deferred_messages_.emplace(time, DeferredMessage{Message::kType, encode(message)});
+}
+
+template <typename Message>
+void Router::route_message(const Message& message) {
+  const HashedName name = parse_name(message.route.name);
   if (const PoolIndex resource = master_.get_resources().find(name)) {
     handle_mastered(resource, name, message);
     return;
@@ -55,20 +81,20 @@ void Router::route_message(const Message& message) {
   if (answer.kind == DirectoryAnswer::Kind::mastered) {
     context_.outbox.send(answer.master, message);
   } else if (answer.kind == DirectoryAnswer::Kind::unknown) {
-    deferred_messages_.push_back({Message::kType, encode(message)});
+    defer_message(message);
   } else {
     handle_unmastered(answer, name, message);
   }
 }
 
 void Router::handle_message(MemberId /*sender*/, const AcquireMessage& message) {
-  route_message(message);
+  receive_message(message);
 }
 void Router::handle_message(MemberId /*sender*/, const RestoreMessage& message) {
-  route_message(message);
+  receive_message(message);
 }
 void Router::handle_message(MemberId /*sender*/, const LocateMessage& message) {
-  route_message(message);
+  receive_message(message);
 }
 
 void Router::handle_mastered(PoolIndex resource, const HashedName& name,
@@ -153,8 +179,9 @@ void Router::assign_master(const HashedName& name, const AcquireMessage& message
 void Router::handle_message(MemberId /*sender*/, const AssignMessage& message) {
   const HashedName name = parse_name(message.acquire.route.name);
   ResourceTable& resources = master_.get_resources();
-  if (resources.find(name) != 0) {
-    throw ProtocolError("an assignment names a resource that this node already masters");
+  if (resources.find(name) != 0 || message.acquire.route.origin != context_.self) {
+    throw ProtocolError(
+        "an assignment is for another node, or for a resource that this node masters");
   }
   const PoolIndex resource = resources.create_assigned(name);
   if (message.acquire.route.epoch == context_.view.epoch) {
@@ -179,14 +206,14 @@ void Router::handle_message(MemberId sender, const RegisterMessage& message) {
 void Router::route_deferred_messages() {
   if (can_retry_adoptions()) {
     adoption_version_ = serving_.takeover.get_applied_version();
-    std::move(deferred_adoptions_.begin(), deferred_adoptions_.end(),
-              std::back_inserter(deferred_messages_));
-    deferred_adoptions_.clear();
+    for (DeferredMessage& adoption : std::exchange(deferred_adoptions_, {})) {
+      deferred_messages_.emplace(context_.now, std::move(adoption));
+    }
   }
   for (std::uint32_t count = 0; count < context_.slice_size && !deferred_messages_.empty();
        ++count) {
-    const DeferredMessage deferred = std::move(deferred_messages_.front());
-    deferred_messages_.pop_front();
+    const DeferredMessage deferred =
+        std::move(deferred_messages_.extract(deferred_messages_.begin()).mapped());
     if (deferred.type == AcquireMessage::kType) {
       route_message(decode<AcquireMessage>(deferred.payload));
     } else if (deferred.type == RestoreMessage::kType) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 
 #include "directory/route_cache.hpp"
@@ -46,6 +47,10 @@ class Router final : public RouteResolver {
   };
 
   template <typename Message>
+  void receive_message(const Message& message);
+  template <typename Message>
+  void defer_message(const Message& message);
+  template <typename Message>
   void route_message(const Message& message);
   void handle_mastered(PoolIndex resource, const HashedName& name, const AcquireMessage& message);
   void handle_mastered(PoolIndex resource, const HashedName& name, const RestoreMessage& message);
@@ -74,9 +79,10 @@ class Router final : public RouteResolver {
   Directory& directory_ = serving_.directory;
   Master& master_ = serving_.master;
   RouteCache route_cache_;
-  // They wait for the registrations of their shard. Bounded by the members' limits on unanswered
-  // requests and restores.
-  std::deque<DeferredMessage> deferred_messages_;
+  // They wait for the registrations of their shard, which follow the requests that are sent again.
+  // The key is the time of submission. Bounded by the members' limits on unanswered requests and
+  // restores.
+  std::multimap<MonotonicTime, DeferredMessage> deferred_messages_;
   // They wait for a report or a lease, and are retried after each pass of the takeover.
   std::deque<DeferredMessage> deferred_adoptions_;
   std::uint64_t adoption_version_ = 0;

@@ -115,6 +115,21 @@ bool LockQueues::has_irrevocable_conflict(const QueueHeads& heads, Mode mode) co
   return has_conflict;
 }
 
+std::uint64_t LockQueues::find_first_sequence(const QueueHeads& heads, bool is_conversion,
+                                              ModeMask modes) const {
+  if (has_requests(heads)) {
+    const Contention& contention = contentions_[heads.contention];
+    const RequestList& queue = is_conversion ? contention.converting : contention.waiting;
+    for (PoolIndex index = queue.get_front(); index != 0;
+         index = queue.get_next(requests_, index)) {
+      if ((modes & get_mode_bit(requests_[index].request.mode)) != 0) {
+        return requests_[index].sequence;
+      }
+    }
+  }
+  return UINT64_MAX;
+}
+
 bool LockQueues::has_revocable_lock(const QueueHeads& heads) const {
   // NL is never revocable, and skipping it saves a cache miss.
   return std::any_of(heads.holders.begin() + 1, heads.holders.end(), [this](const auto& holders) {

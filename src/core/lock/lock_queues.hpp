@@ -92,6 +92,9 @@ class LockQueues {
   bool is_compatible_with_others(const QueueHeads& heads, PoolIndex lock, Mode mode) const;
   // Whether a lock that is not revocable conflicts with `mode`.
   bool has_irrevocable_conflict(const QueueHeads& heads, Mode mode) const;
+  // The position of the first queued conversion, or new request, for one of `modes`, or UINT64_MAX.
+  std::uint64_t find_first_sequence(const QueueHeads& heads, bool is_conversion,
+                                    ModeMask modes) const;
   bool has_revocable_lock(const QueueHeads& heads) const;
   void grant_request(QueueHeads& heads, PoolIndex lock, ModeRequest request);
   void enqueue_request(QueueHeads& heads, PoolIndex lock, ModeRequest request);

@@ -192,6 +192,9 @@ void Master::handle_message(MemberId sender, const SplitMessage& message) {
 }
 
 bool Master::admit_request(Resource& resource, PoolIndex lock, ModeRequest request) {
+  if (request.has_flag(kFailIfRetained) && !context_.view.departures.empty()) [[unlikely]] {
+    fail_fast_locks_.push_back(lock);
+  }
   if (resource.is_frozen) [[unlikely]] {
     queues_.defer_or_enqueue_request(resource.queues, lock, request);
     return queues_.is_queued(lock);

@@ -64,6 +64,11 @@ class Master final : private QueueListener {
   void destroy_lock(PoolIndex lock);
   // A writer's change of the value block. An invalid value then outlives the resource.
   void write_value(PoolIndex resource, const ValueField& value);
+  // Returns whether the request has had an answer. If not, the caller calls serve_requests().
+  bool admit_request(Resource& resource, PoolIndex lock, ModeRequest request);
+  // The locks whose requests with kFailIfRetained have arrived during a departure. The caller
+  // clears it.
+  std::vector<PoolIndex>& get_fail_fast_locks() { return fail_fast_locks_; }
   // Answers with `conflict`, and destroys the lock unless it holds a mode.
   void refuse_request(PoolIndex lock, ModeRequest request);
   // Grants what a change has made grantable, and admits deferred requests if their wait is over.
@@ -83,8 +88,7 @@ class Master final : private QueueListener {
   PoolIndex find_lock(MemberId owner, MasterHandle handle, LockId id) const;
   PoolIndex get_held_lock(MemberId owner, MasterHandle handle, LockId id) const;
 
-  // These two return whether the request has had an answer.
-  bool admit_request(Resource& resource, PoolIndex lock, ModeRequest request);
+  // Returns whether the request has had an answer.
   bool decide_request(Resource& resource, PoolIndex lock, ModeRequest request);
   bool must_defer(Resource& resource, PoolIndex lock, ModeRequest request);
 
@@ -118,6 +122,7 @@ class Master final : private QueueListener {
   // Contains each resource that is_serving, and possibly resources that no longer are or exist.
   std::deque<PoolIndex> serving_resources_;
   SlicePacer serving_pacer_;
+  std::vector<PoolIndex> fail_fast_locks_;
   std::vector<DeferredAcknowledgement> deferred_acknowledgements_;
 };
 

@@ -44,9 +44,9 @@ struct RestoreMessage {
   Route route;
   LockId lock = LockId::none;
   std::optional<Mode> held_mode;
-  std::optional<ModeRequest> queued_request;
-  std::uint64_t sequence = 0;
-  ValueField value;  // Present only if the held mode proves that it is the latest.
+  std::optional<ModeRequest> request;
+  std::uint64_t sequence = 0;  // 0 for a conversion that has no position yet.
+  ValueField value;            // Present only if the held mode proves that it is the latest.
   bool is_persistent = false;
   RequestAge age;
 };

@@ -1,3 +1,3 @@
 interlock_add_component(recovery
-  SOURCES rebuild.cpp retained_locks.cpp serving_roles.cpp takeover.cpp
+  SOURCES rebuild.cpp retained_lock_service.cpp retained_locks.cpp serving_roles.cpp takeover.cpp
   LIBRARIES interlock_master interlock_membership interlock_requester)

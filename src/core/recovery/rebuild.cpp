@@ -139,7 +139,8 @@ void Rebuild::enter_phase(RebuildPhase phase) {
 
 void Rebuild::report_local_progress() {
   const View& view = context_.view;
-  if (next_report_ == Report::registration && !registration_cursor_) {
+  if (next_report_ == Report::registration && !registration_cursor_ &&
+      restorer_.have_requests_been_resent()) {
     next_report_ = Report::blocking_locks;
     context_.outbox.broadcast(view.nodes, RegistrationDoneMessage{view.epoch});
   }
@@ -226,14 +227,21 @@ void Rebuild::start_recoveries() {
   }
 }
 
-Status Rebuild::complete_recovery(MemberId member) {
+Status Rebuild::validate_recovery(MemberId member) const {
   if (std::count(started_recoveries_.begin(), started_recoveries_.end(), member) == 0) {
     return {StatusCode::invalid_argument,
             fmt::format("this node is not recovering node {} incarnation {}", get_node(member),
                         get_incarnation_number(member))};
   }
-  membership_.finish_departure(context_.now, member);
   return {};
+}
+
+Status Rebuild::complete_recovery(MemberId member) {
+  Status status = validate_recovery(member);
+  if (status.is_ok()) {
+    membership_.finish_departure(context_.now, member);
+  }
+  return status;
 }
 
 }  // namespace interlock

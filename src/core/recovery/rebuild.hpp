@@ -32,6 +32,8 @@ class Rebuild {
   void handle_message(MemberId sender, const RegistrationDoneMessage& message);
   void handle_message(MemberId sender, const BlockingLocksRestoredMessage& message);
   void handle_message(MemberId sender, const RestorationDoneMessage& message);
+  // Fails unless this node runs the recovery handler for `member`.
+  Status validate_recovery(MemberId member) const;
   Status complete_recovery(MemberId member);
 
   // Takes every step whose condition now holds. Call it after each batch of input.

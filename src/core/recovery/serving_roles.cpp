@@ -52,12 +52,14 @@ void ServingRoles::expire_departure(MemberId member) {
 
 bool ServingRoles::has_background_work() const {
   return takeover.has_background_work() || retained_locks.has_background_work() ||
+         retained_lock_service.has_background_work() ||
          master.get_witness_link().has_background_work() || directory.has_background_work();
 }
 
 void ServingRoles::run_slice() {
   takeover.run_slice();
   retained_locks.run_slice();
+  retained_lock_service.run_slice();
   master.get_witness_link().run_slice();
   directory.run_slice();
 }

@@ -46,7 +46,7 @@ void Takeover::invalidate_unknown_value(PoolIndex resource, const HashedName& na
 
 void Takeover::restore_lock(PoolIndex resource_index, const RestoreMessage& message) {
   Resource& resource = resources_[resource_index];
-  const bool has_position = message.queued_request && message.sequence != 0;
+  const bool has_position = message.request && message.sequence != 0;
   const Mode held_mode = message.held_mode.value_or(Mode::NL);
   const bool is_within_bounds = (get_conflict_mask(held_mode) & ~resource.excluded_modes) == 0 &&
                                 (!has_position || resource.excluded_modes != 0);
@@ -72,7 +72,9 @@ void Takeover::restore_lock(PoolIndex resource_index, const RestoreMessage& mess
     queues_.notify_holder(resource.queues, lock);
   }
   if (has_position) {
-    queues_.restore_request(resource.queues, lock, *message.queued_request, message.sequence);
+    queues_.restore_request(resource.queues, lock, *message.request, message.sequence);
+  } else if (message.request && !master_.admit_request(resource, lock, *message.request)) {
+    master_.serve_requests(resource_index);
   }
   if (resource.is_frozen) {
     queues_.enqueue_blocked_deferred(resource.queues);

@@ -305,14 +305,16 @@ void MasterLink::send_restore(PoolIndex lock) {
   if (!is_released && (record.held_mode > Mode::CR || record.binding.has_latest_value)) {
     message.value = table_.get_value(record.value);
   }
-  if (table_.has_request(lock, RequestState::queued)) {
-    message.queued_request = table_.get_request(lock).request;
+  if (table_.has_request(lock, RequestState::queued) ||
+      (record.request != 0 && !record.has_unsent_value &&
+       record.held_mode != table_.get_request(lock).request.mode)) {
+    message.request = table_.get_request(lock).request;
     message.sequence = table_.get_request(lock).sequence;
   }
   // An update would cost a queued request its position. None is needed for one, since it was
   // queued in answer to the latest update.
   get_binding(lock).has_unsent_change =
-      !message.queued_request && (record.request != 0 || record.has_unsent_value);
+      !message.request && (record.request != 0 || record.has_unsent_value);
   context_.outbox.send(node, message);
 }
 

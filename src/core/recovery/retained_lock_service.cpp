@@ -1,0 +1,136 @@
+#include "recovery/retained_lock_service.hpp"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+namespace interlock {
+namespace {
+
+// With names of kMaxNameSize, a report stays below kMaxPayloadSize.
+constexpr std::size_t kMaxReportedLockCount = 512;
+// One report covers this many slices of records, most of which are only read.
+constexpr std::uint32_t kScannedSliceCount = 8;
+
+}  // namespace
+
+bool RetainedLockService::can_answer_query() const {
+  return !queries_.empty() && (queries_.front().second.epoch != context_.view.epoch ||
+                               reports_.is_expired(queries_.front().second.owner));
+}
+
+bool RetainedLockService::has_background_work() const {
+  return (can_answer_query() || request_cursor_ || !master_.get_fail_fast_locks().empty() ||
+          (!context_.view.departures.empty() && checked_version_ != reports_.get_version())) &&
+         !takeover_.has_background_work() && !retained_locks_.has_background_work() &&
+         (reports_.get_unreported_members(RestorationStage::blocking_locks) &
+          context_.view.get_serving_nodes()) == 0;
+}
+
+void RetainedLockService::run_slice() {
+  if (!has_background_work()) {
+    return;
+  }
+  if (can_answer_query()) {
+    if (const auto& [sender, query] = queries_.front(); query.epoch == context_.view.epoch) {
+      answer_query(sender, query);
+    }
+    queries_.pop_front();
+  }
+  check_requests();
+}
+
+void RetainedLockService::answer_query(MemberId sender, const RetainedLockQuery& query) {
+  RetainedLockReport report{query.epoch, query.query};
+  if (query.released_name.empty()) {
+    report.next_cursor = query.cursor;
+  } else if (const PoolIndex resource = resources_.find(HashedName(query.released_name))) {
+    release_locks(query.owner, resource);
+  }
+  for (std::uint32_t count = 0; count < kScannedSliceCount * context_.slice_size &&
+                                report.next_cursor && report.locks.size() < kMaxReportedLockCount;
+       ++count) {
+    report.next_cursor = queues_.get_locks().scan(*report.next_cursor, 1, [&](PoolIndex lock) {
+      if (const MasterLock& record = queues_.get_lock(lock); record.owner == query.owner) {
+        report.locks.push_back({std::string(resources_[record.resource].name.get_view()),
+                                record.held_mode.value_or(Mode::NL), record.is_persistent});
+      }
+    });
+  }
+  context_.send(sender, report);
+}
+
+void RetainedLockService::release_locks(MemberId owner, PoolIndex resource) {
+  std::vector<PoolIndex> locks;
+  queues_.visit_holders(resources_[resource].queues, get_conflict_mask(Mode::EX),
+                        [&](PoolIndex lock) {
+                          if (queues_.get_lock(lock).owner == owner) {
+                            locks.push_back(lock);
+                          }
+                        });
+  for (const PoolIndex lock : locks) {
+    master_.destroy_lock(lock);
+  }
+  if (!locks.empty()) {
+    master_.serve_requests(resource);
+    master_.finish_operation(resource);
+  }
+}
+
+void RetainedLockService::check_requests() {
+  boost::unordered_flat_map<PoolIndex, Blockage> blockages;
+  const auto check_request = [&](PoolIndex index) {
+    const PendingRequest& pending = queues_.get_requests()[index];
+    const MasterLock& record = queues_.get_lock(pending.lock);
+    if (!pending.request.has_flag(kFailIfRetained) ||
+        is_at_least(record.held_mode.value_or(Mode::NL), pending.request.mode)) {
+      return;
+    }
+    const auto [entry, is_new] = blockages.try_emplace(record.resource);
+    const Blockage& blockage =
+        is_new ? entry->second = find_blockage(record.resource) : entry->second;
+    const std::uint64_t sequence = pending.sequence != 0 ? pending.sequence : UINT64_MAX;
+    const bool is_behind_blocked_request =
+        record.held_mode
+            ? blockage.conversion_sequence < sequence
+            : blockage.conversion_sequence != UINT64_MAX || blockage.waiter_sequence < sequence;
+    if (is_behind_blocked_request || (blockage.modes & get_mode_bit(pending.request.mode)) != 0) {
+      master_.get_witness_link().send_to_owner(
+          record.owner, record.resource, RetainedLockConflict{record.id, pending.request.attempt});
+    }
+  };
+  for (const PoolIndex lock : std::exchange(master_.get_fail_fast_locks(), {})) {
+    if (queues_.get_locks().contains(lock) && queues_.get_lock(lock).request != 0) {
+      check_request(queues_.get_lock(lock).request);
+    }
+  }
+  if (!request_cursor_ &&
+      std::exchange(checked_version_, reports_.get_version()) != reports_.get_version()) {
+    request_cursor_ = 0;
+  }
+  if (request_cursor_) {
+    request_cursor_ =
+        queues_.get_requests().scan(*request_cursor_, context_.slice_size, check_request);
+  }
+}
+
+RetainedLockService::Blockage RetainedLockService::find_blockage(PoolIndex resource_index) const {
+  const Resource& resource = resources_[resource_index];
+  Blockage blockage;
+  if (resource.is_frozen && !reports_.have_all_reported(RestorationStage::blocking_locks) &&
+      reports_.have_all_reported_or_expired(RestorationStage::blocking_locks)) {
+    blockage.modes = kAllModesMask;  // A failed incarnation may have had any lock on it.
+  }
+  queues_.visit_holders(resource.queues, get_conflict_mask(Mode::EX), [&](PoolIndex lock) {
+    const MasterLock& record = queues_.get_lock(lock);
+    if (!context_.view.contains(record.owner) && reports_.is_expired(record.owner)) {
+      blockage.modes |= get_conflict_mask(record.held_mode.value_or(Mode::NL));
+    }
+  });
+  if (blockage.modes != 0) {
+    blockage.conversion_sequence =
+        queues_.find_first_sequence(resource.queues, true, blockage.modes);
+    blockage.waiter_sequence = queues_.find_first_sequence(resource.queues, false, blockage.modes);
+  }
+  return blockage;
+}
+
+}  // namespace interlock

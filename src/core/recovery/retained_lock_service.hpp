@@ -1,0 +1,55 @@
+// A master's answers about its retained locks.
+#pragma once
+
+#include "protocol/retained_lock_messages.hpp"
+#include "recovery/takeover.hpp"
+
+namespace interlock {
+
+// Serves the recovery handler's queries, and reports each request with kFailIfRetained that waits
+// for a recovery. Both wait until this master knows which locks are retained.
+class RetainedLockService {
+ public:
+  RetainedLockService(NodeContext& context, Master& master, const ReportTable& reports,
+                      const RetainedLocks& retained_locks, const Takeover& takeover)
+      : context_(context),
+        master_(master),
+        reports_(reports),
+        retained_locks_(retained_locks),
+        takeover_(takeover) {}
+
+  void handle_query(MemberId sender, const RetainedLockQuery& query) {
+    queries_.emplace_back(sender, query);
+  }
+  bool has_background_work() const;
+  void run_slice();
+
+ private:
+  // The part of a resource that waits for a recovery.
+  struct Blockage {
+    ModeMask modes = 0;
+    // The positions of the first queued conversion and new request for one of `modes`.
+    std::uint64_t conversion_sequence = UINT64_MAX;
+    std::uint64_t waiter_sequence = UINT64_MAX;
+  };
+
+  bool can_answer_query() const;
+  void answer_query(MemberId sender, const RetainedLockQuery& query);
+  void release_locks(MemberId owner, PoolIndex resource);
+  void check_requests();
+  Blockage find_blockage(PoolIndex resource) const;
+
+  NodeContext& context_;
+  Master& master_;
+  ResourceTable& resources_ = master_.get_resources();
+  LockQueues& queues_ = master_.get_queues();
+  const ReportTable& reports_;
+  const RetainedLocks& retained_locks_;
+  const Takeover& takeover_;
+  std::deque<std::pair<MemberId, RetainedLockQuery>> queries_;
+  std::uint64_t checked_version_ =
+      0;  // Of `reports_`, at the start of the latest scan of requests.
+  ScanCursor request_cursor_;
+};
+
+}  // namespace interlock
