@@ -1,5 +1,6 @@
 #include "simulator/simulation.hpp"
 
+#include "membership/testing/later_version.hpp"
 #include "simulator/scenario/fault_schedule.hpp"
 #include "simulator/scenario/recovery_handler.hpp"
 
@@ -51,6 +52,9 @@ ClusterOptions draw_cluster_options(Random& random) {
   if (random.draw_chance(30)) {
     options.customize_engine = [&random](EngineConfig& config) {
       randomize_engine(random, config);
+      if (config.membership.random_seed % 2 == 0) {
+        config.membership.protocol_range = kLaterProtocolRange;
+      }
     };
   }
   return options;

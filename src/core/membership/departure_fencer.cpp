@@ -54,6 +54,10 @@ std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId 
     entry.expiry_time = now;
     if (!entry.departure.is_graceful) {
       entry.expiry_time += get_lease_wait(entry.departure);
+      if (heartbeats_.get_last_renewal(get_node(member)).member == member) {
+        entry.read_request_id = channel_.send_request(
+            now, {.operation = ControlOperation::read_heartbeats}, disk_revision);
+      }
       evicted_members.push_back(member);
     }
   }

@@ -24,6 +24,12 @@ TEST_P(FailureDetectionTest, EvictsCrashedNodeWithFewSwaps) {
   EXPECT_GE(event.phases.until_lease_expired, 245ms);
 }
 
+TEST_P(FailureDetectionTest, LeaseWaitOverlapsDetection) {
+  form_cluster();
+  cluster_.set_paused(0x04, true);
+  expect_members_within(0xfb, 1130ms);
+}
+
 TEST_P(FailureDetectionTest, WaitsOutWholeLeaseWhenDiskRestartHidesLastRenewal) {
   form_cluster(0x03);
   cluster_.set_paused(0x01, true);

@@ -11,11 +11,12 @@ class ExclusionChecker : public Checker {
     if (request.kind == RequestKind::down_conversion) {
       return;
     }
-    const std::optional<TrueTime> fence_time = lock.owner->fence_time;
-    if (fence_time &&
-        model_.now.time > *fence_time + model_.get_max_true_duration(model_.options.lease_period)) {
-      throw Violation("lease", "{} was granted {:.3f} s after its fence", format_lock(lock),
-                      get_seconds(model_.now.time - *fence_time));
+    if (const Member& owner = *lock.owner; owner.fence_time) {
+      const Duration lease_age = model_.now.time - owner.renewal_time.value_or(*owner.fence_time);
+      if (lease_age > model_.get_max_true_duration(model_.options.lease_period)) {
+        throw Violation("lease", "{} was granted after its fence, {:.3f} s after its last renewal",
+                        format_lock(lock), get_seconds(lease_age));
+      }
     }
     for (const Lock* holder : lock.resource->locks) {
       if (holder == &lock || !holder->blocks(request.mode)) {
@@ -36,9 +37,9 @@ class ExclusionChecker : public Checker {
     if (!holder.fence_time) {
       return "is not fenced";
     }
-    if (model_.now.time <
-        *holder.fence_time + model_.get_min_true_duration(model_.options.lease_period)) {
-      return "was fenced less than a lease period ago";
+    if (model_.now.time < holder.renewal_time.value_or(*holder.fence_time) +
+                              model_.get_min_true_duration(model_.options.lease_period)) {
+      return "renewed less than a lease period ago";
     }
     if (model_.options.has_recovery_handlers && !holder.is_recovered && lock.is_retained() &&
         request.kind != RequestKind::adoption) {

@@ -231,6 +231,11 @@ void History::record_lease_lapse(MemberId member) {
   get_member(member).suspended_time = scheduler_.get_time();
 }
 
+void History::record_renewal(MemberId member) {
+  begin_step();
+  get_member(member).renewal_time = model_.now.time;
+}
+
 void History::record_fence(MemberId member) {
   begin_step();
   get_member(member);

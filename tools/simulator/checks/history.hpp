@@ -40,6 +40,7 @@ class History {
   void record_role(MemberId member, std::uint32_t epoch, bool is_demoted);
   void record_eviction(MemberId member);
   void record_lease_lapse(MemberId member);
+  void record_renewal(MemberId member);
   void record_fence(MemberId member);
   void record_pause(MemberId member, bool is_paused);
   void record_leave(MemberId member);

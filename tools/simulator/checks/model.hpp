@@ -35,6 +35,7 @@ struct Member {
   TrueTime resume_time{};
   // The latest time at which it was paused, or waited only for its lease.
   TrueTime suspended_time{};
+  std::optional<TrueTime> renewal_time;  // When the disk last accepted its heartbeat.
   std::optional<TrueTime> fence_time;
   bool is_demoted = false;
   std::uint32_t role_epoch = 0;       // Of its latest join, demotion or promotion.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "membership/testing/later_version.hpp"
 #include "simulator/cluster/message_text.hpp"
 
 namespace interlock::simulator {
@@ -61,6 +62,7 @@ void SimulatedCluster::start_node(NodeId node) {
   if (options_.customize_engine) {
     options_.customize_engine(config);
   }
+  state.is_later_version = config.membership.protocol_range.maximum > kMaxProtocolVersion;
   state.engine = std::make_unique<Engine>(config, read_clock(node));
   collect_output(node);
 }
@@ -227,6 +229,10 @@ void SimulatedCluster::handle_disk_effect(const ControlRequest& request) {
   if (request.operation == ControlOperation::swap_record) {
     INTERLOCK_TRACE(scheduler_, "disk: {} writes revision {}", format_member(request.issuer),
                     request.revision + 1);
+  } else if (request.operation == ControlOperation::write_heartbeat) {
+    for (ClusterObserver* observer : observers_) {
+      observer->handle_renewal(request.issuer);
+    }
   } else if (request.operation == ControlOperation::fence) {
     INTERLOCK_TRACE(scheduler_, "disk: {} fences {}", format_member(request.issuer),
                     format_member(request.target));
@@ -297,7 +303,8 @@ void SimulatedCluster::send_messages(NodeId node) {
     const MemberId receiver = engine.get_membership().get_view().members[peer];
     const std::string_view bytes = engine.get_outbox().take_bytes(peer);
     if (receiver != MemberId::none && peer != node) {
-      network_.send_messages(get_member(node), receiver, bytes);
+      network_.send_messages(get_member(node), receiver,
+                             nodes_[node].is_later_version ? extend_messages(bytes) : bytes);
       for (ClusterObserver* observer : observers_) {
         observer->handle_send(get_member(node), receiver, bytes);
       }
@@ -308,6 +315,9 @@ void SimulatedCluster::send_messages(NodeId node) {
 void SimulatedCluster::send_control_requests(NodeId node) {
   std::vector<ControlRequest>& requests = nodes_[node].engine->get_control_requests();
   for (ControlRequest& request : requests) {
+    if (nodes_[node].is_later_version) {
+      extend_control_request(request);
+    }
     disk_.submit_request(node, std::move(request),
                          [this, node, count = nodes_[node].start_count](ControlReply reply) {
                            deliver_input(node, count, [moved = std::move(reply)](Engine& engine) {

@@ -24,7 +24,8 @@ struct ClusterOptions {
   std::uint64_t seed = 0;
   // The cluster sets the node, address, cluster ID, seed, wall clock and minimum revision.
   EngineConfig engine;
-  // If set, adjusts the configuration of each new incarnation.
+  // If set, adjusts the configuration of each new incarnation. With kLaterProtocolRange it appends
+  // unknown fields to all that it sends and stores.
   std::function<void(EngineConfig&)> customize_engine;
   NetworkOptions network;
   DiskOptions disk;
@@ -48,6 +49,8 @@ class ClusterObserver {
   // `node` installed a view with a new epoch. Precedes the events of that view.
   virtual void handle_epoch_change(NodeId /*node*/, const View& /*view*/) {}
   virtual void handle_phase_change(NodeId /*node*/, RebuildPhase /*phase*/) {}
+  // The disk accepts a heartbeat of `member`.
+  virtual void handle_renewal(MemberId /*member*/) {}
   // The disk refuses `member`, and every earlier incarnation of its node, from now on.
   virtual void handle_fence(MemberId /*member*/) {}
   // The process crashed, or its engine reached a final state. The engine is destroyed next.
@@ -118,6 +121,7 @@ class SimulatedCluster : private NetworkEndpoints {
     std::unique_ptr<Engine> engine;
     std::uint32_t start_count = 0;
     bool is_paused = false;
+    bool is_later_version = false;
     bool refuses_connections = false;
     Duration clock_offset{};
     std::int64_t clock_drift_ppm = 0;

@@ -107,6 +107,26 @@ TEST_F(HistoryTest, RejectsGrantAfterFenceAndLease) {
   EXPECT_VIOLATION(hold_lock(kSecond, Mode::PR), "after its fence");
 }
 
+TEST_F(HistoryTest, CountsLeaseFromLastRenewal) {
+  hold_lock(kSecond, Mode::EX);
+  history_.record_renewal(kSecond);
+  advance_time(200ms, false);
+  crash_second_member();
+  history_.record_recovery(kSecond);
+  Lock& lock = request_lock(kFirst, Mode::EX);
+  advance_time(99ms, false);
+  EXPECT_VIOLATION(history_.record_grant(lock, Mode::EX), "less than a lease period");
+  advance_time(1ms, false);
+  EXPECT_NO_THROW(history_.record_grant(lock, Mode::EX));
+}
+
+TEST_F(HistoryTest, RejectsGrantAfterLeaseOfLastRenewal) {
+  history_.record_renewal(kSecond);
+  advance_time(301ms, false);
+  history_.record_fence(kSecond);
+  EXPECT_VIOLATION(hold_lock(kSecond, Mode::PR), "after its last renewal");
+}
+
 TEST_F(HistoryTest, RejectsSecondOutcome) {
   Lock& lock = hold_lock(kFirst, Mode::EX);
   EXPECT_VIOLATION(history_.record_failure(lock, StatusCode::timeout), "no request pending");
