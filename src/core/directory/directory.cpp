@@ -72,15 +72,19 @@ void Directory::reassign_shards(const View& previous_view, NodeMask witnessed_no
     shards_ = {};
     entries_.clear();
   }
+  // A second master that ends before it has registered may have had locks of the witnessed one.
+  const bool is_only_loss = std::has_single_bit(context_.get_changed_masters(previous_view) &
+                                                previous_view.get_serving_nodes());
   const ShardMap previous_map = shard_map_;
   shard_map_.assign_shards(context_.view.get_serving_nodes());
   for (std::size_t id = 0; id < kShardCount; ++id) {
     Shard& shard = shards_[id];
     if (shard_map_.get_owner(id) != local_node) {
       shard.state = ShardState::foreign;
-    } else if (shard.state == ShardState::foreign) {
+    } else if (shard.state == ShardState::foreign || shard.state == ShardState::registering) {
       const NodeId previous_owner = previous_map.get_owner(id);
-      const bool is_witnessed = (witnessed_nodes & get_node_bit(previous_owner)) != 0 &&
+      const bool is_witnessed = is_only_loss &&
+                                (witnessed_nodes & get_node_bit(previous_owner)) != 0 &&
                                 previous_map.find_witness(id, previous_owner) == local_node;
       shard = {ShardState::registering, context_.view.epoch,
                is_witnessed ? previous_view.members[previous_owner] : MemberId::none};

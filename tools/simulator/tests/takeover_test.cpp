@@ -287,6 +287,25 @@ TEST_F(TakeoverTest, TakesOverResourceThatStayedAfterPromotion) {
   EXPECT_FALSE(is_granted_at_once(1, name, Mode::PR));
 }
 
+TEST_F(TakeoverTest, AwaitsDirectoryNodeWhoseLockWasAtSecondFailedMaster) {
+  const std::string name = make_name(kFailingNode, 0);
+  injector_.demote_node(0);
+  demote_node();
+  cluster_.wait_until_stable();
+  const NodeId master = cluster_.get_master(acquire_lock(kFailingNode, name, Mode::EX)).value_or(0);
+  acquire_lock(0, name, Mode::NL);  // A writer among several holders does not move.
+  injector_.promote_node(0);
+  injector_.promote_node(kFailingNode);
+  cluster_.wait_until_stable();
+  const MemberId master_member = cluster_.get_member(master);
+  injector_.crash_node(master, false);
+  crash_node();
+  client_.complete_recovery(0, master_member);
+  cluster_.run_for(100ms);
+
+  EXPECT_FALSE(is_granted_at_once(0, name, Mode::CW));
+}
+
 TEST_F(TakeoverTest, TrustsNoWitnessThatLacksRecords) {
   injector_.leave_cluster(2);
   cluster_.wait_until_stable();
