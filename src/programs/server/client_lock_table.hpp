@@ -46,6 +46,7 @@ class ClientLockTable {
   // `lock` must not be in the table.
   ClientLock& insert_record(LockId lock, ConnectionId connection, std::string_view name);
   void erase_record(ClientLock& record);
+  void trim_memory(TrimBudget& budget) { names_.trim_memory(budget); }
 
   void set_indexed(ClientLock& record, bool is_indexed);
   bool has_indexed_record(ConnectionId connection, std::string_view name) const;

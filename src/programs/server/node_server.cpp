@@ -69,6 +69,7 @@ class NodeServer {
       accept_connections();
       connections_.run_round();
       check_idle_transactions();
+      trim_memory();
       check_fence();
     }
     stop_serving();
@@ -150,6 +151,14 @@ class NodeServer {
     joiner_.emplace(
         JoinOptions{options_.config_file, options_.node_id, log_.get_logger(), state_.registry},
         std::move(state_.service));
+  }
+
+  void trim_memory() {
+    if (state_.service && now_ >= next_trim_time_) {
+      next_trim_time_ = now_ + kTrimInterval;
+      TrimBudget budget;
+      state_.service->locks.trim_memory(budget);
+    }
   }
 
   // While the membership is unconfirmed, a command may wait for the node.
@@ -245,6 +254,7 @@ class NodeServer {
   MonotonicTime confirmation_deadline_;
   MonotonicTime next_accept_time_ = kNever;
   MonotonicTime next_idle_check_time_;
+  MonotonicTime next_trim_time_;
   MonotonicTime next_socket_poll_time_;
   bool is_stop_requested_ = false;
   Status result_;
