@@ -7,6 +7,7 @@
 #include "deadlock/messages.hpp"
 #include "fuzzer.hpp"
 #include "protocol/lock_messages.hpp"
+#include "protocol/takeover_messages.hpp"
 #include "stepped_cluster.hpp"
 
 namespace interlock::fuzz {

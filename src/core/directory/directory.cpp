@@ -60,6 +60,7 @@ std::vector<ShardId> Directory::install_view(const View& previous_view, NodeMask
   std::vector<ShardId> unregistered_shards;
   for (std::size_t id = 0; id < kShardCount; ++id) {
     if (shards_[id].state == ShardState::registering) {
+      shards_[id].owned_since_epoch = context_.view.epoch;  // Voids an incomplete registration.
       unregistered_shards.push_back(id);
     }
   }

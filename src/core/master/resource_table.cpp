@@ -48,15 +48,19 @@ void ResourceTable::mark_idle(PoolIndex index) {
 
 void ResourceTable::erase(PoolIndex index) {
   const HashedName name = get_name(index);
-  INTERLOCK_CHECK(
-      LockQueues::is_empty(resources_[index].queues) && !resources_[index].is_restricted(),
-      "resource={} is erased while in use", index);
   const NodeId directory_node = shard_map_.get_directory_node(name);
   if (directory_node != context_.get_local_node()) {
     context_.outbox.send(directory_node, RemoveMessage{name.bytes});
   }
+  erase_unregistered(index);
+}
+
+void ResourceTable::erase_unregistered(PoolIndex index) {
+  INTERLOCK_CHECK(
+      LockQueues::is_empty(resources_[index].queues) && !resources_[index].is_restricted(),
+      "resource={} is erased while in use", index);
   if (resources_[index].is_assigned) {
-    std::uint8_t& count = assigned_counts_[get_filter_index(name)];
+    std::uint8_t& count = assigned_counts_[get_filter_index(get_name(index))];
     count -= count != UINT8_MAX ? 1 : 0;
   }
   idle_count_ -= resources_[index].is_idle ? 1 : 0;

@@ -63,6 +63,8 @@ class ResourceTable {
   void mark_idle(PoolIndex index);
   // Needs a resource without locks or value. Tells the directory node, if that is another node.
   void erase(PoolIndex index);
+  // The same for a resource that its directory node does not know.
+  void erase_unregistered(PoolIndex index);
   // Forgets every resource, and tells no directory node.
   void clear();
   bool can_erase(PoolIndex index) const {

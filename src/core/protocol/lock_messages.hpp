@@ -201,6 +201,7 @@ struct UnbindMessage {
   LockId lock = LockId::none;
   std::uint8_t write_count = 0;
   ValueField value;
+  bool is_value_lost = false;  // It ended with a master, so an NL lock has nothing to carry.
 };
 
 // Asks the master to make a held lock recallable, so that its release needs no acknowledgement.

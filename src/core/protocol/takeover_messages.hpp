@@ -37,7 +37,8 @@ struct WitnessCompleteMessage {
   std::uint32_t epoch = 0;
 };
 
-// Like RestorationDoneMessage, except for NL locks without a request.
+// Like RestorationDoneMessage, except for NL locks without a request. Sent only if some of those
+// remain.
 struct BlockingLocksRestoredMessage {
   static constexpr MessageType kType = 35;
   std::uint32_t epoch = 0;

@@ -52,9 +52,11 @@ void Rebuild::handle_message(MemberId sender, const RegistrationDoneMessage& mes
 
 void Rebuild::handle_message(MemberId sender, const BlockingLocksRestoredMessage& message) {
   reports_.record_report(sender, RestorationStage::blocking_locks, message.epoch);
+  roles_.serving.takeover.expect_null_locks();
 }
 
 void Rebuild::handle_message(MemberId sender, const RestorationDoneMessage& message) {
+  reports_.record_report(sender, RestorationStage::blocking_locks, message.epoch);
   reports_.record_report(sender, RestorationStage::all_locks, message.epoch);
 }
 
@@ -148,7 +150,9 @@ void Rebuild::report_local_progress() {
   if (next_report_ == Report::blocking_locks && phase_ == RebuildPhase::restoring &&
       restorer_.is_blocking_restoration_done()) {
     next_report_ = Report::all_locks;
-    context_.outbox.broadcast(view.nodes, BlockingLocksRestoredMessage{view.epoch});
+    if (!restorer_.is_restoration_done()) {
+      context_.outbox.broadcast(view.nodes, BlockingLocksRestoredMessage{view.epoch});
+    }
     if (!context_.is_demoted()) {
       roles_.serving.master.get_witness_link().begin_synchronization();
     }

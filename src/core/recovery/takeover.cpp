@@ -10,9 +10,7 @@ constexpr std::size_t kMaxMovedLockCount = 16;
 }  // namespace
 
 bool Takeover::must_freeze(MemberId witnessed_master) const {
-  return !reports_.have_all_reported(
-      are_values_unknown_ ? RestorationStage::blocking_locks : RestorationStage::all_locks,
-      witnessed_master);
+  return !reports_.have_all_reported(RestorationStage::blocking_locks, witnessed_master);
 }
 
 ModeMask Takeover::get_excluded_modes(const HashedName& name) const {
@@ -122,14 +120,16 @@ bool Takeover::relinquish_resource(PoolIndex resource_index) {
     return false;
   }
   ValueStore& values = master_.get_values();
+  const bool is_value_lost = resource.value == StoredValue::invalid &&
+                             !marks_.contains(resources_.get_name(resource_index));
   for (const PoolIndex lock : locks) {
     const MasterLock& record = queues_.get_lock(lock);
-    context_.send(record.owner,
-                  UnbindMessage{record.id, record.write_count, values.get_field(resource.value)});
+    context_.send(record.owner, UnbindMessage{record.id, record.write_count,
+                                              values.get_field(resource.value), is_value_lost});
     master_.destroy_lock(lock);
   }
   values.clear(resource.value);
-  resources_.erase(resource_index);
+  resources_.erase_unregistered(resource_index);
   return true;
 }
 
@@ -142,8 +142,9 @@ void Takeover::clear() {
 void Takeover::install_view(const View& previous_view,
                             std::vector<std::unique_ptr<BoundSet>> bounds) {
   std::move(bounds.begin(), bounds.end(), std::back_inserter(bounds_));
-  are_values_unknown_ = (are_values_unknown_ || !is_failure_free()) &&
-                        !reports_.have_all_reported_or_expired(RestorationStage::all_locks);
+  if (!is_failure_free()) {
+    expect_null_locks();
+  }
   const bool has_master_change = context_.get_changed_masters(previous_view) != 0;
   for (const Departure& departure : context_.view.departures) {
     if (departure.needs_recovery &&

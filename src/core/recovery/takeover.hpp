@@ -47,6 +47,11 @@ class Takeover {
   void clear();
   // Follows the directory's install_view(). `bounds` are those of the masters that have just ended.
   void install_view(const View& previous_view, std::vector<std::unique_ptr<BoundSet>> bounds);
+  // Some member may restore NL locks after its blocking locks.
+  void expect_null_locks() {
+    are_values_unknown_ =
+        are_values_unknown_ || !reports_.have_all_reported_or_expired(RestorationStage::all_locks);
+  }
   // Whether the report table has changed since the last completed pass over the resources.
   bool has_background_work() const { return applied_version_ != reports_.get_version(); }
   void run_slice();
@@ -58,7 +63,6 @@ class Takeover {
     MemberId witnessed_master = MemberId::none;
   };
 
-  // Without a failure, resources move with their values, so even NL locks are awaited.
   bool is_failure_free() const {
     return context_.view.departures.empty() && context_.view.demoted_nodes == 0;
   }

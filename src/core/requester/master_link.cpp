@@ -221,7 +221,7 @@ void MasterLink::unbind_lock(PoolIndex lock, const UnbindMessage& message) {
   if (message.write_count == binding.write_count) {
     table_.set_value(lock, message.value);
   }
-  binding.has_latest_value = true;
+  binding.has_latest_value = !message.is_value_lost || message.write_count != binding.write_count;
   binding.set_state(Binding::unbound);
 }
 

@@ -33,7 +33,8 @@ class Restorer {
            (stage_ == Stage::blocking_answers && link_.get_restoring_count() == 0);
   }
   bool is_restoration_done() const {
-    return stage_ == Stage::done && link_.get_restoring_count() == 0;
+    return (stage_ == Stage::done || (stage_ == Stage::blocking_answers && !has_skipped_lock_)) &&
+           link_.get_restoring_count() == 0;
   }
   void allow_adoptions() { link_.allow_adoptions(); }
   // Fails, as retryable, what began by `start_time` and has no position at a reachable master.

@@ -262,6 +262,29 @@ TEST_F(TakeoverTest, ReadsNoEmptyValueBeforeNullLockIsRestored) {
   EXPECT_EQ(read_value(2, name_), std::nullopt);
 }
 
+TEST_F(TakeoverTest, GrantsBeforeNullLocksHaveMoved) {
+  constexpr std::uint64_t kLockCount = 20'000;
+  for (std::uint64_t index = 0; index < kLockCount; ++index) {
+    const std::string name = make_name();
+    ASSERT_TRUE(cluster_
+                    .call_engine(1,
+                                 [&](Engine& engine) {
+                                   return engine.request_lock({.name = name, .mode = Mode::NL});
+                                 })
+                    .is_ok());
+    cluster_.run_for(10us);
+  }
+  for (const NodeId master : {NodeId{0}, kFailingNode}) {
+    cluster_.wait_until_stable();
+    const std::uint32_t epoch = get_view().epoch;
+    master == 0 ? injector_.demote_node(kFailingNode) : injector_.promote_node(kFailingNode);
+    cluster_.wait_until([&] { return get_view().epoch != epoch; });
+
+    EXPECT_EQ(cluster_.get_master(acquire_lock(0, make_name(), Mode::EX)), master);
+    EXPECT_LT(cluster_.get_engine(master).get_statistics().mastered_lock_count, kLockCount * 3 / 4);
+  }
+}
+
 TEST_F(TakeoverTest, ReportsNoConflictForOutdatedBound) {
   ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::EX);
   injector_.cut_links(get_node_bit(kFailingNode), get_node_bit(0), false, 200ms);
