@@ -52,7 +52,7 @@ class ValueChecker : public Checker {
           .versions.push_back({.written_step = lock.held_since.step,
                                .recorded_time = model_.now.time,
                                .writer_mode = held_mode,
-                               .invalidation_epoch = model_.epoch});
+                               .invalidation_epoch = lock.owner->installed_epoch});
     }
   }
 
