@@ -70,3 +70,21 @@ def test_cycle_whose_master_fails_loses_one_request(fault, open_cycle, moment, m
             clients.remove(finished_client)
             outcomes = wait_until(lambda: take_final_outcomes(clients), "a request is granted")
             assert [outcome[1:] for outcome in outcomes] == [("granted", "EX")]
+
+
+def test_paused_resolver_is_replaced_without_its_eviction():
+    with start_fault_cluster(4, "[timing]\nsuspicion_timeout_ms = 30000\n") as cluster:
+        resolver_id, *other_ids = cluster.list_nodes_by_age()
+        clients, closing_command = open_ring(cluster, other_ids[0], other_ids)
+        cluster.pause_node(resolver_id)
+        clients[-1].run_command(*closing_command)
+        outcomes = wait_until(lambda: take_final_outcomes(clients), "the cycle is broken")
+        cluster.resume_node(resolver_id)
+
+        # A cycle through the former resolver shows that it has caught up, and is still a member.
+        other_clients, closing_command = open_conversions(cluster, other_ids[0],
+                                                          [resolver_id, other_ids[0]])
+        other_clients[-1].run_command(*closing_command)
+        wait_until(lambda: take_final_outcomes(other_clients), "the second cycle is broken")
+        outcomes += take_final_outcomes(clients)
+        assert [outcome[1:] for outcome in outcomes] == [("failed", "DEADLOCK")]

@@ -16,7 +16,7 @@ if(INTERLOCK_BUILD_TESTS)
                      LIBRARIES interlock_deadlock_testing rapidcheck)
   set_tests_properties(deadlock_property PROPERTIES ENVIRONMENT "RC_PARAMS=max_success=5000")
   interlock_add_test(deadlock_engine SOURCES deadlock_engine_test.cpp
-                     LIBRARIES interlock_deadlock_testing interlock_simulator)
+                     LIBRARIES interlock_deadlock_testing interlock_posix interlock_simulator)
   add_executable(deadlock_benchmark testing/deadlock_benchmark.cpp)
   target_link_libraries(deadlock_benchmark PRIVATE interlock_deadlock_testing benchmark::benchmark)
 endif()

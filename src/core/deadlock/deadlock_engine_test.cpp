@@ -5,6 +5,7 @@
 #include <map>
 
 #include "deadlock/testing/scenario.hpp"
+#include "posix/job_thread.hpp"
 #include "simulator/cluster/simulated_cluster.hpp"
 
 namespace interlock::deadlock {
@@ -19,7 +20,9 @@ constexpr std::size_t kMaxUnansweredCount = 10'000;
 
 class DeadlockEngineTest : public ::testing::Test, private simulator::ClusterObserver {
  protected:
-  DeadlockEngineTest() {
+  explicit DeadlockEngineTest(std::function<void(EngineConfig&)> customize_engine = {})
+      : cluster_(
+            {.node_count = kScenarioNodeCount, .customize_engine = std::move(customize_engine)}) {
     cluster_.add_observer(*this);
     cluster_.start_cluster();
   }
@@ -27,7 +30,7 @@ class DeadlockEngineTest : public ::testing::Test, private simulator::ClusterObs
   // Returns once the held modes of `scenario` are granted. Its requests are not yet submitted.
   void acquire_holds(const Scenario& scenario) {
     for (const LockSpec& spec : scenario) {
-      Lock& lock = locks_.emplace_back(Lock{spec});
+      Lock& lock = locks_.emplace_back(Lock{spec, locks_.size()});
       if (spec.held_mode) {
         request_mode(lock, *spec.held_mode);
       }
@@ -57,12 +60,14 @@ class DeadlockEngineTest : public ::testing::Test, private simulator::ClusterObs
     EXPECT_EQ(victims_.size(), count);
   }
 
-  simulator::SimulatedCluster cluster_{{.node_count = kScenarioNodeCount}};
+  simulator::SimulatedCluster cluster_;
   std::multiset<std::uint64_t> victims_;  // Their transactions.
+  IndexSet victim_indexes_;
 
  private:
   struct Lock {
     LockSpec spec;
+    std::size_t index = 0;
     LockId id = LockId::none;
     bool is_unanswered = false;
   };
@@ -76,6 +81,7 @@ class DeadlockEngineTest : public ::testing::Test, private simulator::ClusterObs
     unanswered_count_ -= std::exchange(lock.is_unanswered, false) ? 1 : 0;
     if (event.type == EventType::failed) {
       EXPECT_EQ(event.status, StatusCode::deadlock);
+      victim_indexes_.insert(lock.index);
       victims_.insert(lock.spec.transaction);
     }
   }
@@ -158,6 +164,39 @@ TEST_F(DeadlockEngineTest, ResolvesConversionGroupBeside20000Waiters) {
   queue_requests();
   expect_victim_count(7, 10ms);
   EXPECT_THAT(victims_, ElementsAre(30'001, 30'002, 30'003, 30'004, 30'005, 30'006, 30'007));
+}
+
+// The jobs run on real threads, as in the runtime.
+class DeadlockJobThreadTest : public DeadlockEngineTest {
+ protected:
+  DeadlockJobThreadTest()
+      : DeadlockEngineTest(
+            [](EngineConfig& config) { config.job_executor = posix::make_thread_executor(); }) {}
+};
+
+TEST_F(DeadlockJobThreadTest, TakesAMinimalSetOfVictimsFromADenseDeadlock) {
+  constexpr std::size_t kRowCount = 12;
+  Scenario scenario = make_dense_waits({100, 3, kRowCount});
+  for (LockSpec& lock : scenario) {
+    lock.node = 1;  // So that the requests are queued in their order.
+  }
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    scenario.push_back(make_hold(1001, fmt::format("row/{}", row)));
+  }
+  acquire_holds(scenario);
+  queue_requests();
+  ASSERT_TRUE(cluster_.get_scheduler().run_until([this] { return !victims_.empty(); }, 1h));
+  cluster_.get_scheduler().run_for(1s);
+
+  for (const std::size_t victim : victim_indexes_) {
+    scenario[victim].requested_mode.reset();
+  }
+  EXPECT_THAT(list_requests_on_cycles(scenario), ::testing::IsEmpty());
+  for (const std::size_t victim : victim_indexes_) {
+    scenario[victim].requested_mode = Mode::EX;
+    EXPECT_TRUE(list_requests_on_cycles(scenario).contains(victim)) << "victim=" << victim;
+    scenario[victim].requested_mode.reset();
+  }
 }
 
 // Node 0 is the resolver. It also masters both resources, which its NL locks create.

@@ -1,1 +1,2 @@
 interlock_add_component(posix SOURCES files.cpp LIBRARIES interlock_base)
+interlock_add_test(job_thread SOURCES job_thread_test.cpp LIBRARIES interlock_posix)
