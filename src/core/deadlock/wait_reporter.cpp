@@ -11,6 +11,11 @@ namespace {
 
 // A cancel also makes an application run.
 constexpr std::uint64_t kCancelStepCount = 4 * kRecordStepCount;
+// The rollbacks of many victims at once would delay the node's other transactions. So the first
+// cancels of a general round are spread out, which adds at most 32 ms to it.
+constexpr std::uint32_t kMaxPacedCancelCount = 2048;
+constexpr std::uint32_t kCancelBatchSize = 16;
+constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
 
 std::uint64_t hash_name(RoundId round, std::string_view name) {
   return XXH3_64bits_withSeed(name.data(), name.size(), round.number);
@@ -45,19 +50,27 @@ void WaitReporter::advance_time(MonotonicTime now) {
     earliest_request_time_ = now + kWaitThreshold;
     request_round(now, false);
   }
-  for (TaskQueue& tasks : task_queues_) {
-    if (!tasks.empty()) {
-      tasks.front().run_slice();
-      if (tasks.front().is_finished()) {
-        tasks.pop_front();
-      }
+  work_time_ = now;
+  run_slice(conversion_tasks_);
+  if (now >= resume_time_) {
+    run_slice(general_tasks_);
+  }
+}
+
+void WaitReporter::run_slice(TaskQueue& tasks) {
+  if (!tasks.empty()) {
+    tasks.front().run_slice();
+    if (tasks.front().is_finished()) {
+      tasks.pop_front();
     }
   }
 }
 
 MonotonicTime WaitReporter::get_next_deadline() const {
-  const bool has_work = !task_queues_[0].empty() || !task_queues_[1].empty();
-  return has_work ? work_time_ : get_request_time();
+  if (!conversion_tasks_.empty()) {
+    return work_time_;
+  }
+  return general_tasks_.empty() ? get_request_time() : std::max(work_time_, resume_time_);
 }
 
 MonotonicTime WaitReporter::get_request_time() const {
@@ -88,6 +101,7 @@ void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
   context_.election.monitor_resolver(now);
   context_.confirmations.expire_queries(query.oldest_round_number, query.nodes_in_term);
   if (query.is_complete) {
+    cancel_count_ = 0;
     covered_change_count_ = context_.source.get_edge_change_count();
     has_cluster_waits_ = false;
   }
@@ -121,7 +135,7 @@ void WaitReporter::receive_message(MonotonicTime now, CancelCommand command) {
 
 SliceRunner& WaitReporter::add_task(MonotonicTime now, RoundId round) {
   work_time_ = now;
-  return task_queues_[round.is_conversion_only ? 0 : 1].emplace_back();
+  return (round.is_conversion_only ? conversion_tasks_ : general_tasks_).emplace_back();
 }
 
 template <typename Record>
@@ -247,6 +261,11 @@ Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
       report.uncancelled_victims.push_back(victim);
     }
     co_await runner.count_steps(kCancelStepCount);
+    if (!command.round.is_conversion_only && ++cancel_count_ <= kMaxPacedCancelCount &&
+        cancel_count_ % kCancelBatchSize == 0) {
+      resume_time_ = work_time_ + kCancelBatchInterval;
+      co_await runner.end_slice();
+    }
   }
   context_.outbox.send(resolver_, report);
 }

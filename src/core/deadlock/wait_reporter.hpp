@@ -6,7 +6,6 @@
 // that round, and the node of that wait sends the request.
 #pragma once
 
-#include <array>
 #include <deque>
 
 #include "deadlock/confirmation_log.hpp"
@@ -53,6 +52,7 @@ class WaitReporter {
  private:
   using TaskQueue = std::deque<SliceRunner>;
 
+  static void run_slice(TaskQueue& tasks);
   MonotonicTime get_request_time() const;
   void request_round(MonotonicTime now, bool is_conversion_only);
   SliceRunner& add_task(MonotonicTime now, RoundId round);
@@ -74,9 +74,12 @@ class WaitReporter {
   bool has_cluster_waits_ = false;
   MonotonicTime earliest_request_time_;
   MonotonicTime work_time_;  // A time that has come, for get_next_deadline().
-  // Queries in progress: those of conversion-only rounds, then the others. The resolver's limit on
-  // concurrent rounds bounds them.
-  std::array<TaskQueue, 2> task_queues_;
+  // Queries in progress, by the kind of their round. The resolver's limit on concurrent rounds
+  // bounds them.
+  TaskQueue conversion_tasks_;
+  TaskQueue general_tasks_;
+  MonotonicTime resume_time_ = MonotonicTime::min();  // Of general_tasks_.
+  std::uint32_t cancel_count_ = 0;                    // Since the latest complete round began.
 };
 
 }  // namespace interlock::deadlock
