@@ -79,9 +79,10 @@ def test_paused_resolver_is_replaced_without_its_eviction():
         cluster.pause_node(resolver_id)
         clients[-1].run_command(*closing_command)
         outcomes = wait_until(lambda: take_final_outcomes(clients), "the cycle is broken")
+        assert resolver_id in cluster.get_member_ids(other_ids[0])
         cluster.resume_node(resolver_id)
 
-        # A cycle through the former resolver shows that it has caught up, and is still a member.
+        # A cycle through the former resolver shows that it has caught up.
         other_clients, closing_command = open_conversions(cluster, other_ids[0],
                                                           [resolver_id, other_ids[0]])
         other_clients[-1].run_command(*closing_command)

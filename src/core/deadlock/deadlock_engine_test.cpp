@@ -177,11 +177,13 @@ class DeadlockJobThreadTest : public DeadlockEngineTest {
 TEST_F(DeadlockJobThreadTest, TakesAMinimalSetOfVictimsFromADenseDeadlock) {
   constexpr std::size_t kRowCount = 12;
   Scenario scenario = make_dense_waits({100, 3, kRowCount});
-  for (LockSpec& lock : scenario) {
-    lock.node = 1;  // So that the requests are queued in their order.
-  }
   for (std::size_t row = 0; row < kRowCount; ++row) {
     scenario.push_back(make_hold(1001, fmt::format("row/{}", row)));
+  }
+  // On their own master, the requests are queued in their order and before any round.
+  for (LockSpec& lock : scenario) {
+    lock.node = 1;
+    lock.name = "@1/" + lock.name;
   }
   acquire_holds(scenario);
   queue_requests();

@@ -72,6 +72,22 @@ TEST(ResolverElectionTest, KeepsTheResolverIfOnlyOneMemberFindsItSlow) {
   EXPECT_EQ(cluster.get_detector(3).get_term(), term);
 }
 
+TEST(ResolverElectionTest, VotesOnlyWhileItsOwnProbeIsOverdue) {
+  FakeCluster cluster;
+  const auto request_vote = [&cluster] {
+    DeadlockDetector& voter = cluster.get_detector(1);
+    voter.receive_message(cluster.get_time(), 3, VoteRequest::kType,
+                          encode(VoteRequest{voter.get_term(), 99}));
+    voter.request_immediate_round(cluster.get_time());  // Makes the cluster take its outbox.
+    cluster.run_for(200ms);
+    return cluster.get_delivery_count(Vote::kType, 3);
+  };
+  EXPECT_EQ(request_vote(), 0);
+  cluster.pause_node(0, 1s);
+  EXPECT_EQ(request_vote(), 0);
+  EXPECT_EQ(request_vote(), 1);
+}
+
 TEST(ResolverElectionTest, KeepsTheResolverIfAllLinksAreSlow) {
   FakeCluster cluster;
   const Term term = cluster.get_detector(0).get_term();

@@ -1,6 +1,7 @@
 #include "deadlock/victim_selector.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -259,6 +260,11 @@ bool VictimSelector::restore_redundant_candidates(const VertexList& component) {
       return false;  // Each of its remaining cycles has a cheaper request.
     }
   }
+  // These would take further rounds, whose victims can make those of this round redundant.
+  if (std::any_of(cycles.begin(), cycles.end(),
+                  std::bind_front(&VictimSelector::needs_other_victim, this))) {
+    return false;
+  }
   std::move(cycles.begin(), cycles.end(), std::back_inserter(cycles_));
   return true;
 }
@@ -329,11 +335,16 @@ VertexList VictimSelector::order_requests(const std::vector<VertexList>& compone
 }
 
 // Cancelling a request also deletes the edges that its requested mode caused.
+bool VictimSelector::needs_other_victim(const Cycle& cycle) const {
+  return std::any_of(cycle.begin(), cycle.end(), [&](Vertex vertex) {
+    return search_.needs_removed_mode(vertex, cycle.front());
+  });
+}
+
+// A cycle can still need the victim of another component.
 void VictimSelector::omit_dependent_cycles() {
   std::erase_if(cycles_, [this](const Cycle& cycle) {
-    const bool is_dependent = std::any_of(cycle.begin(), cycle.end(), [&](Vertex vertex) {
-      return search_.needs_removed_mode(vertex, cycle.front());
-    });
+    const bool is_dependent = needs_other_victim(cycle);
     search_.set_removed(cycle.front(), !is_dependent);
     return is_dependent;
   });

@@ -58,6 +58,7 @@ class VictimSelector {
 
   VertexList select_in_bulk(std::vector<VertexList>& components);
   VertexList order_requests(const std::vector<VertexList>& components) const;
+  bool needs_other_victim(const Cycle& cycle) const;
   void omit_dependent_cycles();
   void trace_some_cycles(const VertexList& component);
 
