@@ -93,6 +93,7 @@ took 0.58 s, in a short pause, and 0.17 s with no fault.
 
 A cycle that closes as the resolver is paused or cut off waits for the eviction, 1.05 to 1.4 s, and then
 for one round. A second resolver that takes over earlier would need its own proof of one victim per cycle.
+[The election](deadlock-election.md) has since added both.
 
 With one node paused at the peak load on one host, the p99 of unaffected requests was 9.6 and 10.4 ms
 before these changes, and 11.7 to 15.3 ms after them and the other commits of that hour. Longer bursts

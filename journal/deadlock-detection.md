@@ -106,6 +106,9 @@ They halved the search's share of the profile, from 27% to 14%. Run side by side
 noise. The profile is now flat. Half of the steps at 40,000 are confirmations, of cycles with 107
 members on average.
 
+[Dense deadlocks](deadlock-dense.md) has since replaced these batches, the confirmation per cycle and the
+coroutines in the graph code. [The election](deadlock-election.md) has replaced the wait for every member.
+
 ## Planted bugs
 
 Eight guards were removed one at a time: the version comparison, the name comparison, the epoch
