@@ -60,3 +60,18 @@ lock by then, and detection cannot see an unsent request, so any blocking notice
 row thrashing behind a permanent holder closed the gate. They fell to 0 commits/s: the other sessions, which are far more,
 took their credits. That needs a session's identity or a prediction of its rows, and remains a limit. Sessions that
 start during the stall do run, because the newest goes first, and waiters that block nobody never close the gate.
+
+## On a running cluster
+
+`scripts/benchmark 'thrashing/*'` on an idle 32-vCPU host, with the runtime of abe284a and without the gate's suspension;
+three runs. Offered 300,000 transactions/s, all commit. Offered 600,000: 414,000 to 518,000, where abe284a commits under
+15. Offered 2 million: 431,000 to 472,000.
+
+**The gate's suspension was removed.** It stopped admissions for 200 µs per chained wait, which load control now does
+more selectively. In the 100 ms after 5,000 cycles close, the p99 of other transactions was 8.3, 12.4 and 17.4 ms with it,
+and 4.4, 4.9 and 5.7 ms without. With load control off as well it was 3.6, 4.0 and 5.7 ms.
+
+**Wrong guess: that delaying is always better than refusing.** In `overload/phases` the backlog of load control took all
+40,000 sessions, so the completion queue never congested and little was refused. Arrivals then waited 11 s for a session,
+also after the load had fallen, and the cluster carried 1.7 to 2.0 million requests/s. So a backlog that moves but has not
+drained in 500 ms now refuses as the gate does. A stalled one does not, since a slow holder is no overload.

@@ -1,14 +1,14 @@
-// Bounds the delay that a failure causes when its rebuild cannot finish, as when the disk is down
-// too or a recovery handler hangs.
+// Bounds the delay that a lasting failure causes, as when the disk is down or a recovery handler
+// hangs.
 #pragma once
 
 #include "recovery/rebuild.hpp"
 
 namespace interlock {
 
-// The cluster is degraded while a member is silent or a rebuild is incomplete. Once that has
-// lasted kStallTimeout, delayed requests get the retryable error. With the time to notice the
-// silence, that is well inside the promised 10 s from the failure.
+// The cluster is degraded while a member is silent, a rebuild is incomplete or this node has no
+// lease. Once that has lasted kStallTimeout, delayed requests get the retryable error. With the
+// time to notice the silence, that is inside the promised 10 s from the failure.
 class StallMonitor {
  public:
   StallMonitor(NodeContext& context, const MembershipAgent& membership, const Rebuild& rebuild,
@@ -22,17 +22,22 @@ class StallMonitor {
       return;
     }
     next_check_time_ = context_.now + kCheckInterval;
+    Restorer& restorer = roles_.requester.get_restorer();
+    restorer.fail_unqueued_requests(context_.now - kAnswerTimeout);
     // Longer than two intervals between peer heartbeats.
-    const Duration silence_threshold = membership_.get_record().timing.suspicion_timeout * 3 / 5;
+    const Duration silence_threshold =
+        membership_.get_record().timing.get_peer_heartbeat_interval() * 12 / 5;
+    // Without a lease no master can serve this node, and any holder may be an undelivered grant.
     const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, silence_threshold);
-    if (silent_nodes == 0 && rebuild_.is_complete()) {
+    const NodeMask unusable_masters =
+        context_.is_lease_valid() ? silent_nodes : context_.view.nodes;
+    if (unusable_masters == 0 && rebuild_.is_complete()) {
       degraded_since_ = kNever;
       return;
     }
     degraded_since_ = std::min(degraded_since_, context_.now);
     if (context_.now - degraded_since_ >= kStallTimeout) {
-      roles_.requester.get_restorer().fail_stalled_requests(context_.now - kMinimumAge,
-                                                            silent_nodes);
+      restorer.fail_stalled_requests(context_.now - kMinimumAge, unusable_masters);
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
       roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
     }
@@ -41,6 +46,8 @@ class StallMonitor {
  private:
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
   static constexpr Duration kStallTimeout = std::chrono::milliseconds(7500);
+  // For a request that no master has queued, whatever the cause, such as a flapping node.
+  static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(8500);
   // A younger request may simply be in flight to a healthy master.
   static constexpr Duration kMinimumAge = std::chrono::milliseconds(500);
 

@@ -79,8 +79,7 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
     throw ProtocolError("a queued request has sequence=0");
   }
   RequestRecord& request = table_.get_request(lock);
-  const bool is_new_wait = request.sequence == 0;
-  request.is_queued_event_pending |= is_new_wait;
+  request.is_queued_event_pending |= request.sequence == 0;
   if (!message.is_provisional || are_departures_expired_) {
     completer_.report_queued(lock);
   }
@@ -88,9 +87,6 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
   request.first_waiter_sequence = message.first_waiter_sequence;
   highest_sequence_ = std::max(highest_sequence_, message.sequence);
   table_.set_request_state(lock, RequestState::queued);
-  if (is_new_wait) {
-    flow_control_.record_wait(request);
-  }
 }
 
 void AnswerHandler::handle_expired_departures() {

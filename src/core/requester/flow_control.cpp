@@ -17,11 +17,16 @@ FlowControl::Progress FlowControl::classify_request(PoolIndex lock) const {
 }
 
 // A try-lock never waits, and a joined transaction may hold locks on another node.
+bool FlowControl::can_throttle_request(PoolIndex lock) const {
+  return limits_.is_load_control_enabled &&
+         !table_.get_transactions()[table_[lock].transaction].is_joined &&
+         !table_.get_request(lock).request.has_flag(kNoWait);
+}
+
 bool FlowControl::throttle_request(PoolIndex lock, Progress progress) {
   const PoolIndex index = table_[lock].transaction;
   TransactionRecord& transaction = table_.get_transactions()[index];
-  if (!limits_.is_load_control_enabled || transaction.is_joined ||
-      table_.get_request(lock).request.has_flag(kNoWait)) {
+  if (!can_throttle_request(lock)) {
     return false;
   }
   if (transaction.load.is_throttled()) {
@@ -89,6 +94,11 @@ Result<bool> FlowControl::admit_request(PoolIndex lock, std::optional<NodeId> no
           limits_.max_unanswered_request_count) {
     return make_limit_error(context_, "max_unanswered_request_count",
                             limits_.max_unanswered_request_count);
+  }
+  if (is_new && progress == Progress::first_request && load_control_.get_backlog_size() != 0 &&
+      can_throttle_request(lock) && load_control_.try_refuse_transaction()) {
+    return make_overload_error(
+        context_, "the cluster is overloaded: transactions wait for each other's locks");
   }
   if (is_gated) [[unlikely]] {
     if (progress == Progress::first_request && gate_.try_refuse_transaction(queue)) {

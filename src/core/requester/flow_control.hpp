@@ -44,13 +44,6 @@ class FlowControl {
     window_.admit_backlogs(visit_if_pending);
   }
 
-  // A master has queued the request for the first time.
-  void record_wait(const RequestRecord& request) {
-    if (!request.is_leaf_wait && gate_.must_wait(request.target.queue)) [[unlikely]] {
-      gate_.record_chained_wait(request.target.queue);
-    }
-  }
-
   TransactionGate& get_gate() { return gate_; }
   RequestWindow& get_window() { return window_; }
 
@@ -67,6 +60,7 @@ class FlowControl {
   using LockVisitor = std::function<void(PoolIndex)>;
 
   Progress classify_request(PoolIndex lock) const;
+  bool can_throttle_request(PoolIndex lock) const;
   // Returns whether the request must wait for load control.
   bool throttle_request(PoolIndex lock, Progress progress);
   void resume_throttled_transactions(const LockVisitor& visit, const LockVisitor& refuse);

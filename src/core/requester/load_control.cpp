@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "requester/transaction_gate.hpp"
+
 namespace interlock {
 namespace {
 
@@ -56,6 +58,23 @@ void LoadControl::add_credit(double amount) {
 void LoadControl::accrue_credit() {
   add_credit(get_accrual_rate() * Seconds(context_.now - accrual_time_).count());
   accrual_time_ = context_.now;
+  if (is_stalled() || !context_.is_lease_valid()) {
+    backlog_start_time_ = overload_end_time_ = context_.now;
+  } else if (backlog_.empty()) {
+    backlog_start_time_ = context_.now;
+  }
+}
+
+bool LoadControl::try_refuse_transaction() {
+  accrue_credit();
+  const bool is_sustained = context_.now < overload_end_time_ ||
+                            context_.now - backlog_start_time_ > TransactionGate::kOverloadOnset;
+  if (backlog_.empty() || !is_sustained ||
+      context_.now - backlog_.front().time <= TransactionGate::kMaxOverloadWait) {
+    return false;
+  }
+  overload_end_time_ = context_.now + TransactionGate::kOverloadExpiry;
+  return true;
 }
 
 bool LoadControl::try_admit_transaction(TransactionHandle transaction, TransactionLoad& load) {

@@ -47,6 +47,8 @@ class LoadControl {
 
   explicit LoadControl(const NodeContext& context) : context_(context) {}
 
+  // Returns whether a new transaction is refused, because the backlog moves but does not drain.
+  bool try_refuse_transaction();
   // Returns whether the transaction may start. If not, it joins the backlog.
   bool try_admit_transaction(TransactionHandle transaction, TransactionLoad& load);
   // Ends the pacing of every transaction in the backlog, without changing their order.
@@ -95,6 +97,8 @@ class LoadControl {
   std::uint32_t chained_count_ = 0;
   MonotonicTime progress_time_;  // When a transaction last ceased to be chained.
   std::deque<BacklogEntry> backlog_;
+  MonotonicTime backlog_start_time_;  // When the backlog was last empty or unable to move.
+  MonotonicTime overload_end_time_;
   std::size_t flushed_count_ = 0;  // Entries at the front of backlog_ that need no credit.
 };
 

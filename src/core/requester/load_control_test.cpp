@@ -116,7 +116,13 @@ class Application : public ClusterObserver {
                               .mode = step.second,
                               .target = {.context = &session, .queue = 1}};
     const auto request_lock = [&](Engine& engine) { return engine.request_lock(request); };
-    ASSERT_TRUE(cluster_.call_engine(session.node, request_lock).is_ok());
+    if (const Result<LockId> lock = cluster_.call_engine(session.node, request_lock);
+        !lock.is_ok()) {
+      EXPECT_EQ(lock.get_status().get_code(), StatusCode::retryable);
+      EXPECT_EQ(session.step_index, 1);
+      ++session.group->retryable_count;
+      end_transaction(session);
+    }
   }
 
   void end_transaction(Session& session) {
@@ -265,8 +271,11 @@ TEST_F(UnrelatedWorkTest, StartsBesideThrottledSessions) {
   application_.request_exclusive_lock("row/0");
   start_load();
   EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
-  application_.start_sessions(unrelated_, kNodeCount, 1ms);
-  EXPECT_GT(application_.measure_commit_rate(unrelated_, 0s), 0.9 * initial_rate_);
+  SessionGroup late_group{unrelated_.make_steps, unrelated_.max_think_time};
+  application_.start_sessions(late_group, kNodeCount, 1ms);
+  constexpr Duration kProbeInterval = 200ms;
+  EXPECT_GT(application_.measure_commit_rate(late_group, kProbeInterval), 0.95 * initial_rate_);
+  EXPECT_LT(late_group.max_first_answer_delay, kProbeInterval + 5ms);
 }
 
 }  // namespace

@@ -14,10 +14,10 @@ namespace interlock {
 // journal/overload.md.
 //
 // The end of a rebuild resumes thousands of stalled transactions at once, with the same effect. So
-// their next requests wait too. They hold locks, so they precede new transactions, ignore
-// suspensions, are never refused, and wait at most kMaxBurstWait.
+// their next requests wait too. They hold locks, so they precede new transactions, and are never
+// refused.
 //
-// A queue has an entry from its congestion until it has no waiting request, suspension or overload.
+// A queue has an entry from its congestion until it has no waiting request or overload.
 // Not thread-safe.
 class TransactionGate {
  public:
@@ -30,10 +30,6 @@ class TransactionGate {
   static constexpr Duration kOverloadExpiry = std::chrono::milliseconds(100);
   // Requests that one admit_requests() takes from each FIFO.
   static constexpr std::size_t kAdmissionBatchSize = 64;
-  // What each chained wait adds to the suspension of admissions, and its limit, which counts from
-  // the latest admission.
-  static constexpr Duration kSuspensionPerChainedWait = std::chrono::microseconds(200);
-  static constexpr Duration kMaxSuspension = std::chrono::milliseconds(20);
   // A request that overlaps a rebuild and takes longer than this has stalled its transaction.
   static constexpr Duration kMinStallTime = std::chrono::milliseconds(20);
 
@@ -79,14 +75,6 @@ class TransactionGate {
   void add_resumed_request(std::uint32_t queue, LockId lock) {
     backlogs_.at(queue).resumed_requests.push_back({context_.now, lock});
   }
-  // A chained wait is one whose transaction may block others. Blocked transactions produce no
-  // events, so without this the gate would open as soon as the load thrashes.
-  void record_chained_wait(std::uint32_t queue) {
-    Backlog& backlog = backlogs_.at(queue);
-    backlog.resume_time =
-        std::min(std::max(backlog.resume_time, context_.now) + kSuspensionPerChainedWait,
-                 backlog.admission_time + kMaxSuspension);
-  }
 
   MonotonicTime get_next_deadline() const {
     MonotonicTime deadline = kNever;
@@ -94,7 +82,7 @@ class TransactionGate {
       if (!backlog.resumed_requests.empty()) {
         deadline = std::min(deadline, std::max(get_resumption_time(backlog), context_.now));
       } else if (backlog.get_admissible_count() != 0) {
-        deadline = std::min(deadline, std::max(backlog.resume_time, context_.now));
+        deadline = context_.now;
       }
       deadline = std::min(deadline, std::max(get_overdue_time(backlog), context_.now));
     }
@@ -115,11 +103,10 @@ class TransactionGate {
       }
       for (std::size_t count = backlog.resumed_requests.empty() ? backlog.get_admissible_count()
                                                                 : 0;
-           count != 0 && context_.now >= backlog.resume_time; --count) {
+           count != 0; --count) {
         admit(backlog.requests.front().lock);
         backlog.requests.pop_front();
         backlog.has_credit = false;
-        backlog.admission_time = context_.now;
       }
       for (std::size_t count = 0;
            count < kAdmissionBatchSize && get_overdue_time(backlog) <= context_.now; ++count) {
@@ -138,9 +125,7 @@ class TransactionGate {
   };
   struct Backlog {
     MonotonicTime start_time;
-    MonotonicTime admission_time = start_time;  // Of the latest request.
     MonotonicTime overload_end_time;
-    MonotonicTime resume_time;
     bool is_congested = false;
     bool has_credit = false;
     std::deque<WaitingRequest> requests;
@@ -166,7 +151,7 @@ class TransactionGate {
   }
   bool is_expired(const Backlog& backlog) const {
     return !backlog.is_congested && backlog.requests.empty() && backlog.resumed_requests.empty() &&
-           !is_overloaded(backlog) && context_.now >= backlog.resume_time;
+           !is_overloaded(backlog);
   }
 
   const NodeContext& context_;

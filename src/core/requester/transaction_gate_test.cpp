@@ -83,32 +83,13 @@ TEST_F(TransactionGateTest, AppliesOverloadLimitsUntilRefusalsEnd) {
   EXPECT_FALSE(gate_.try_refuse_transaction(kQueue));
 }
 
-TEST_F(TransactionGateTest, ChainedWaitsSuspendAdmissionsForBoundedTime) {
-  gate_.set_congested(kQueue, false);
-  gate_.record_chained_wait(kQueue);
-  gate_.record_chained_wait(kQueue);
-  EXPECT_EQ(gate_.get_next_deadline(),
-            context_.now + 2 * TransactionGate::kSuspensionPerChainedWait);
-  for (const MonotonicTime end_time = context_.now + TransactionGate::kMaxSuspension;
-       context_.now < end_time; context_.now += TransactionGate::kSuspensionPerChainedWait / 2) {
-    gate_.record_chained_wait(kQueue);
-    EXPECT_TRUE(admit_requests().empty());
-  }
-  gate_.record_chained_wait(kQueue);
-  EXPECT_EQ(admit_requests(), std::vector{LockId{1}});
-}
-
-TEST_F(TransactionGateTest, ResumedRequestsPrecedeNewOnesAndIgnoreSuspension) {
+TEST_F(TransactionGateTest, ResumedRequestsPrecedeNewOnes) {
   gate_.add_resumed_request(kQueue, LockId{2});
   EXPECT_TRUE(admit_requests().empty());
   gate_.set_congested(kQueue, false);
-  gate_.record_chained_wait(kQueue);
-  EXPECT_EQ(gate_.get_next_deadline(), context_.now);
-  EXPECT_EQ(admit_requests(), std::vector{LockId{2}});
-
-  context_.now += TransactionGate::kMaxSuspension;
   gate_.add_resumed_request(kQueue, LockId{3});
-  EXPECT_EQ(admit_requests(), (std::vector{LockId{3}, LockId{1}}));
+  EXPECT_EQ(gate_.get_next_deadline(), context_.now);
+  EXPECT_EQ(admit_requests(), (std::vector{LockId{2}, LockId{3}, LockId{1}}));
 }
 
 TEST_F(TransactionGateTest, ResumedRequestWaitsForBoundedTime) {

@@ -1,0 +1,99 @@
+// The 10 s bound, for each kind of delay and at the extremes of the valid timing settings.
+#include <gtest/gtest.h>
+
+#include "simulator/cluster/simulated_cluster.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr NodeId kNodeCount = 3;
+
+class StallMonitorTest : public testing::TestWithParam<MembershipTiming> {
+ protected:
+  void SetUp() override { cluster_.start_cluster(); }
+
+  LockId request_lock(NodeId node, std::string_view name, const RequestOptions& options = {}) {
+    const LockId lock = *cluster_.call_engine(node, [&](Engine& engine) {
+      return engine.request_lock(
+          {.name = name, .mode = Mode::EX, .options = options, .target = {.queue = 1}});
+    });
+    run_for(5ms);
+    return lock;
+  }
+
+  // Returns the outcomes of the requests of `node` since the previous call.
+  std::vector<StatusCode> take_outcomes(NodeId node) {
+    std::vector<StatusCode> outcomes;
+    for (const auto& [queue, event] : cluster_.take_events(node)) {
+      if (event.type == EventType::granted || event.type == EventType::failed) {
+        outcomes.push_back(event.status);
+      }
+    }
+    return outcomes;
+  }
+
+  void set_disk_available(bool is_available) {
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      is_available ? cluster_.get_disk().reconnect_node(node)
+                   : cluster_.get_disk().disconnect_node(node);
+    }
+  }
+
+  void run_for(Duration duration) { cluster_.get_scheduler().run_for(duration); }
+
+  SimulatedCluster cluster_{
+      {.node_count = kNodeCount, .engine = {.membership = {.timing = GetParam()}}}};
+};
+
+TEST_P(StallMonitorTest, RefusesEveryRequestInLongDiskOutage) {
+  request_lock(1, "held");
+  request_lock(0, "held");
+  set_disk_available(false);
+  run_for(GetParam().lease_period);
+  request_lock(0, "@0/free", {.no_wait = true});
+  for (int count = 0; count < 50; ++count) {
+    request_lock(0, "@2/free");
+  }
+  run_for(9s);
+  EXPECT_EQ(take_outcomes(0), std::vector(52, StatusCode::retryable));
+
+  set_disk_available(true);
+  run_for(25s);
+  request_lock(0, "held", {.no_wait = true});
+  request_lock(0, "@2/free", {.no_wait = true});
+  EXPECT_EQ(take_outcomes(0), (std::vector{StatusCode::conflict, StatusCode::ok}));
+}
+
+TEST_P(StallMonitorTest, RefusesNothingInShortDiskOutage) {
+  set_disk_available(false);
+  run_for(GetParam().lease_period);
+  request_lock(0, "free");
+  run_for(5s);
+  EXPECT_TRUE(take_outcomes(0).empty());
+}
+
+TEST_P(StallMonitorTest, EndsWaitsForPausedMasterAndPausedHolder) {
+  request_lock(2, "@1/held");
+  request_lock(2, "@2/held");
+  request_lock(0, "@1/held");
+  request_lock(0, "@2/held");
+  cluster_.pause_node(2);
+  request_lock(0, "@2/free");
+  run_for(9500ms);
+  EXPECT_EQ(take_outcomes(0).size(), 3);
+}
+
+TEST_P(StallMonitorTest, LetsRequestWaitForHealthyHolder) {
+  request_lock(1, "held");
+  request_lock(0, "held");
+  run_for(60s);
+  EXPECT_TRUE(take_outcomes(0).empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Timings, StallMonitorTest,
+                         testing::Values(MembershipTiming{}, MembershipTiming{20ms, 5ms, 50ms},
+                                         MembershipTiming{300ms, 50ms, 30s},
+                                         MembershipTiming{60s, 10s, 600s}));
+
+}  // namespace
+}  // namespace interlock::simulator
