@@ -101,13 +101,17 @@ void Router::handle_mastered(PoolIndex resource, const HashedName& name,
                              const AcquireMessage& message) {
   ResourceTable& resources = master_.get_resources();
   const MemberId origin = message.route.origin;
-  if (policy_.placement == Placement::adaptive && can_assign_to(origin) &&
+  if (policy_.placement == Placement::adaptive && !resources[resource].is_assigned &&
       resources[resource].usage.is_about_to_dominate(get_node(origin), policy_) &&
       resources.can_erase(resource) && directory_.is_local(name) &&
       directory_.look_up(name).kind == DirectoryAnswer::Kind::free) {
-    resources.erase(resource);
-    assign_master(name, message);
-    return;
+    if (origin == context_.self) {
+      master_.get_witness_link().assign_resource(resource, name);
+    } else if (can_assign_to(origin)) {
+      resources.erase(resource);
+      assign_master(name, message);
+      return;
+    }
   }
   deliver_request(resource, name, message);
 }
@@ -183,7 +187,8 @@ void Router::handle_message(MemberId /*sender*/, const AssignMessage& message) {
     throw ProtocolError(
         "an assignment is for another node, or for a resource that this node masters");
   }
-  const PoolIndex resource = resources.create_assigned(name);
+  const PoolIndex resource = resources.create(name);
+  resources.mark_assigned(resource, name);
   if (message.acquire.route.epoch == context_.view.epoch) {
     route_message(message.acquire);
   } else {

@@ -1,5 +1,7 @@
 #include "master/resource_table.hpp"
 
+#include "protocol/takeover_messages.hpp"
+
 namespace interlock {
 namespace {
 
@@ -13,13 +15,11 @@ PoolIndex ResourceTable::create(const HashedName& name) {
   return resources_.insert(name);
 }
 
-PoolIndex ResourceTable::create_assigned(const HashedName& name) {
-  const PoolIndex index = create(name);
+void ResourceTable::mark_assigned(PoolIndex index, const HashedName& name) {
   resources_[index].is_assigned = true;
   resources_[index].usage.set_leader(context_.get_local_node(), policy_.remaster_threshold - 1);
   std::uint8_t& count = assigned_counts_[get_filter_index(name)];
   count += count != UINT8_MAX ? 1 : 0;
-  return index;
 }
 
 void ResourceTable::mark_busy(PoolIndex index) {
@@ -51,6 +51,10 @@ void ResourceTable::erase(PoolIndex index) {
   const NodeId directory_node = shard_map_.get_directory_node(name);
   if (directory_node != context_.get_local_node()) {
     context_.outbox.send(directory_node, RemoveMessage{name.bytes});
+  } else if (resources_[index].is_assigned) {
+    if (const auto witness = shard_map_.find_witness(get_shard(name), directory_node)) {
+      context_.outbox.send_held(*witness, WitnessRecordMessage{index, {.is_assignment = true}});
+    }
   }
   erase_unregistered(index);
 }

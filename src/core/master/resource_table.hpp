@@ -31,7 +31,7 @@ struct Resource {
   bool is_serving : 1 = false;
   bool is_idle : 1 = true;
   bool was_used : 1 = false;     // Since it was last put in the expiry queue.
-  bool is_assigned : 1 = false;  // A directory node made this node its master.
+  bool is_assigned : 1 = false;  // This node dominates it, and needs no witness per lock.
 
   // A restricted resource is never idle, so it keeps its index.
   bool is_restricted() const { return is_frozen || excluded_modes != 0; }
@@ -57,11 +57,12 @@ class ResourceTable {
 
   // The new resource is idle. The caller follows with mark_busy() or mark_idle().
   PoolIndex create(const HashedName& name);
-  PoolIndex create_assigned(const HashedName& name);
+  void mark_assigned(PoolIndex index, const HashedName& name);
   void mark_busy(PoolIndex index);
   // May erase any idle resource, this one included.
   void mark_idle(PoolIndex index);
-  // Needs a resource without locks or value. Tells the directory node, if that is another node.
+  // Needs a resource without locks or value. Tells the directory node, if that is another node, or
+  // else the witness of its assignment.
   void erase(PoolIndex index);
   // The same for a resource that its directory node does not know.
   void erase_unregistered(PoolIndex index);

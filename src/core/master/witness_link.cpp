@@ -26,19 +26,41 @@ void WitnessLink::send_record(PoolIndex lock, LockBound bound, bool acknowledge)
     return;
   }
   const std::optional<NodeId> witness = find_witness(record.owner, record.resource);
-  if (!witness) {
+  if (!witness || resources_[record.resource].is_assigned) {
     return;
   }
   record.is_witnessed = !bound.is_empty();
-  const WitnessRecordMessage message{
-      lock, bound, acknowledge,
-      bound.is_empty() ? std::string_view() : resources_[record.resource].name.get_view()};
-  if (acknowledge) {
-    context_.outbox.send(*witness, message);
-    links_[*witness].answer_sizes.push_back(0);
-    awaited_nodes_ |= get_node_bit(*witness);
+  send_to_witness(*witness, {lock, bound, acknowledge,
+                             bound.is_empty() ? std::string_view()
+                                              : resources_[record.resource].name.get_view()});
+}
+
+void WitnessLink::assign_resource(PoolIndex resource, const HashedName& name) {
+  if (is_active_ && !resources_[resource].is_assigned && find_witness(resource)) {
+    resources_.mark_assigned(resource, name);
+    send_assignment(resource, true);
+  }
+}
+
+bool WitnessLink::send_assignment(PoolIndex resource, bool acknowledge) {
+  const std::optional<NodeId> witness =
+      resources_[resource].is_assigned ? find_witness(resource) : std::nullopt;
+  if (witness) {
+    send_to_witness(*witness, {resource,
+                               {.mode = Mode::EX, .is_assignment = true},
+                               acknowledge,
+                               resources_[resource].name.get_view()});
+  }
+  return witness.has_value();
+}
+
+void WitnessLink::send_to_witness(NodeId witness, const WitnessRecordMessage& message) {
+  if (message.acknowledge) {
+    context_.outbox.send(witness, message);
+    links_[witness].answer_sizes.push_back(0);
+    awaited_nodes_ |= get_node_bit(witness);
   } else {
-    context_.outbox.send_held(*witness, message);
+    context_.outbox.send_held(witness, message);
   }
 }
 
@@ -67,24 +89,30 @@ void WitnessLink::install_view() {
     links_[node].answer_sizes.clear();
   });
   is_active_ = false;
-  cursor_.reset();
+  lock_cursor_.reset();
 }
 
 void WitnessLink::begin_synchronization() {
   is_active_ = true;
-  cursor_ = 0;
+  resource_cursor_ = lock_cursor_ = 0;
 }
 
 void WitnessLink::run_slice() {
-  if (!cursor_) {
+  if (!lock_cursor_) {
     return;
   }
-  cursor_ =
-      run_sparse_scan(queues_.get_locks(), cursor_, context_.slice_size, [this](PoolIndex lock) {
-        report_change(lock);
-        return queues_.get_lock(lock).is_witnessed;
-      });
-  if (!cursor_) {
+  if (resource_cursor_) {
+    resource_cursor_ =
+        run_sparse_scan(resources_.get_records(), resource_cursor_, context_.slice_size,
+                        [this](PoolIndex resource) { return send_assignment(resource, false); });
+    return;
+  }
+  lock_cursor_ = run_sparse_scan(queues_.get_locks(), lock_cursor_, context_.slice_size,
+                                 [this](PoolIndex lock) {
+                                   report_change(lock);
+                                   return queues_.get_lock(lock).is_witnessed;
+                                 });
+  if (!lock_cursor_) {
     context_.outbox.broadcast(
         context_.view.get_serving_nodes() & ~get_node_bit(context_.get_local_node()),
         WitnessCompleteMessage{context_.view.epoch});

@@ -56,6 +56,9 @@ class WitnessLink {
     }
   }
 
+  // Assigns an idle resource of this node's shards to this node, if its locks would need a witness.
+  void assign_resource(PoolIndex resource, const HashedName& name);
+
   // Takes only messages of the current epoch. Throws ProtocolError.
   void handle_message(MemberId sender, const WitnessAcknowledgementMessage& message);
 
@@ -63,7 +66,7 @@ class WitnessLink {
   void install_view();
   // Begins to send all records. Needs this node's blocking locks to be restored.
   void begin_synchronization();
-  bool has_background_work() const { return cursor_.has_value(); }
+  bool has_background_work() const { return lock_cursor_.has_value(); }
   void run_slice();
 
  private:
@@ -79,6 +82,9 @@ class WitnessLink {
   std::optional<NodeId> find_witness(PoolIndex resource) const;
   LockBound get_bound(PoolIndex lock) const;
   void send_record(PoolIndex lock, LockBound bound, bool acknowledge);
+  // Returns whether the resource has an assignment that needs a witness.
+  bool send_assignment(PoolIndex resource, bool acknowledge);
+  void send_to_witness(NodeId witness, const WitnessRecordMessage& message);
 
   NodeContext& context_;
   const ShardMap& shard_map_;
@@ -87,7 +93,8 @@ class WitnessLink {
   std::array<Link, kMaxNodeCount> links_;
   NodeMask awaited_nodes_ = 0;
   bool is_active_ = false;
-  ScanCursor cursor_;
+  ScanCursor resource_cursor_;
+  ScanCursor lock_cursor_;
 };
 
 }  // namespace interlock

@@ -15,7 +15,8 @@ ModeMask get_modes_excluded_by(LockBound bound) {
 }  // namespace
 
 void BoundSet::apply_record(const WitnessRecordMessage& message) {
-  if (const auto entry = indexes_.find(message.handle); entry != indexes_.end()) {
+  const std::uint32_t key = message.handle << 1 | (message.bound.is_assignment ? 1 : 0);
+  if (const auto entry = indexes_.find(key); entry != indexes_.end()) {
     names_.clear(records_[entry->second].name);
     records_.free(entry->second);
     indexes_.erase(entry);
@@ -24,13 +25,17 @@ void BoundSet::apply_record(const WitnessRecordMessage& message) {
     const PoolIndex index = records_.allocate();
     names_.assign(records_[index].name, message.name);
     records_[index].bound = message.bound;
-    indexes_.emplace(message.handle, index);
+    indexes_.emplace(key, index);
   }
 }
 
 void BoundSet::index_by_name() {
   visit_all_bounds([this](const HashedName& name, LockBound bound) {
-    excluded_modes_[name.hash] |= get_modes_excluded_by(bound);
+    if (bound.is_assignment) {
+      assigned_names_.insert(name.hash);
+    } else {
+      excluded_modes_[name.hash] |= get_modes_excluded_by(bound);
+    }
   });
 }
 

@@ -22,10 +22,11 @@ class BoundSet {
   std::uint32_t get_size() const { return records_.get_size(); }
   void apply_record(const WitnessRecordMessage& message);
 
-  // Prepares the two calls below. No record may follow.
+  // Prepares the calls below. No record may follow.
   void index_by_name();
   // The modes in which a grant on `name` could violate exclusion, order or a copy of the value.
   ModeMask get_excluded_modes(const HashedName& name) const;
+  bool is_assigned(const HashedName& name) const { return assigned_names_.contains(name.hash); }
   // Visits the bounds in the next `slot_count` slots. Returns false after the last.
   bool visit_next_bounds(std::uint32_t slot_count,
                          const std::function<void(const HashedName&, LockBound)>& visit);
@@ -42,7 +43,8 @@ class BoundSet {
   MemberId master_;
   Pool<Record> records_;
   NameStore names_;
-  PageHashMap<MasterHandle, PoolIndex> indexes_;
+  PageHashMap<std::uint32_t, PoolIndex> indexes_;  // By handle, and its kind in the lowest bit.
+  PageHashSet<std::uint64_t> assigned_names_;      // By hash.
   PageHashMap<std::uint64_t, ModeMask> excluded_modes_;  // By name hash.
   ScanCursor cursor_ = 0;
 };

@@ -12,6 +12,9 @@ struct LockBound {
   bool is_revocable = false;
   bool is_persistent = false;
   bool is_queued = false;  // Its request has a position.
+  // It covers every lock on a resource that is assigned to its own directory node. The handle is
+  // then that of the resource.
+  bool is_assignment = false;
 
   bool is_empty() const { return mode == Mode::NL && !is_queued; }
 };

@@ -22,6 +22,10 @@ ModeMask Takeover::get_excluded_modes(const HashedName& name) const {
 }
 
 PoolIndex Takeover::create_resource(const HashedName& name, MemberId witnessed_master) {
+  if (std::any_of(bounds_.begin(), bounds_.end(),
+                  [&](const auto& bounds) { return bounds->is_assigned(name); })) {
+    witnessed_master = MemberId::none;
+  }
   const PoolIndex index = resources_.create(name);
   Resource& resource = resources_[index];
   resource.is_frozen = must_freeze(witnessed_master);
@@ -230,8 +234,9 @@ void Takeover::retain_bound(MemberId owner, const HashedName& name, LockBound bo
     }
     resource = create_resource(name, answer.witnessed_master);
   }
+  // An assignment only needs its frozen resource, which outlasts the bounds.
   initialize_value(resource, name);
-  retained_locks_.retain_bound(resource, owner, bound);
+  retained_locks_.retain_bound(resource, owner, bound.is_assignment ? LockBound() : bound);
 }
 
 void Takeover::begin_pass() {

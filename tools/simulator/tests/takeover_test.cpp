@@ -295,6 +295,17 @@ TEST_F(TakeoverTest, ReportsNoConflictForOutdatedBound) {
   EXPECT_EQ(cluster_.try_lock(2, name_, Mode::PR), StatusCode::ok);
 }
 
+TEST_F(TakeoverTest, RefusesRequestThatBoundDelaysTooLong) {
+  client_.release_lock(acquire_lock(1, name_, Mode::EX));
+  obtain_delegation(kFailingNode, name_, Mode::PR);
+  pause_and_demote_node(20s);
+  injector_.stop_disk(20s, false);  // Prevents the eviction.
+  const ClientLock& writer = request_lock(1, name_, Mode::EX);
+  cluster_.run_for(10s);
+
+  EXPECT_EQ(writer.outcome, StatusCode::retryable);
+}
+
 TEST_F(TakeoverTest, TakesOverResourceThatStayedAfterPromotion) {
   const std::string name = make_name(2, kFailingNode);
   injector_.demote_node(2);
@@ -401,6 +412,19 @@ TEST_F(DefaultTakeoverTest, KeepsInvalidationThroughRemastering) {
   injector_.crash_node(kFailingNode, true);
 
   EXPECT_EQ(read_value(2, name), std::nullopt);
+}
+
+TEST_F(DefaultTakeoverTest, WitnessesOnlyAssignmentOfNameThatItsDirectoryNodeDominates) {
+  for (int count = 0; count < 10; ++count) {
+    client_.release_lock(acquire_lock(kFailingNode, name_, Mode::EX));
+  }
+  injector_.leave_cluster(2);  // The next epoch needs the record again.
+  cluster_.wait_until_stable();
+  ASSERT_EQ(request_lock(kFailingNode, name_, Mode::EX).outcome, StatusCode::ok);
+  pause_and_demote_node(300ms);
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::CR));
+  EXPECT_TRUE(is_granted_at_once(1, make_name(), Mode::EX));
 }
 
 TEST_F(DefaultTakeoverTest, ServesFreeNameOfPausedMasterLongBeforeEviction) {
