@@ -1,0 +1,90 @@
+# Takeover
+
+## Problem
+
+With no fault, p99 lock time at peak was 0.33 ms. One paused node then blocked about 40% of the other nodes'
+transactions for up to 1.4 s, and a recovery handler of 5 s blocked all 40,000 sessions. A node in a crash loop kept
+free names unavailable for as long as the loop ran. The causes:
+
+- Nobody knew the locks that a node held on resources that it mastered, so all its shards stayed frozen until its
+  recovery had ended.
+- Its read locks lasted as long as its write locks.
+- Granting resumed only when the record listed no departure, and each eviction restarted the lease wait.
+
+## Decisions
+
+**The witness sits between a node's master and its own requester.** The local master's answers wait in one byte queue
+per witness until the acknowledgement arrives. The requester sees a master with a round trip, and needed no new state.
+A demoted node's master simply ends, and its requester restores its locks as after any master's death. The alternative,
+a "granted but unwitnessed" state in the requester, would have met cancels, timeouts, recalls and lapsed leases.
+
+**A master has an ID per period of service.** A node that is demoted and promoted has forgotten its resources, and a peer
+may skip both views. Its member ID cannot tell the peer that its locks are lost, so locks name (node, epoch of the
+promotion).
+
+**Witness records last for one epoch.** Keeping them across epochs needs a per-shard protocol for changes of witness. Sending
+them all again costs one scan and one message per self-mastered lock above NL. It also lets a master deliver every waiting
+answer when an epoch begins, since nobody trusts its records until it says that they are complete. The price is a window of
+some milliseconds per epoch in which a failure takes the old, slow path.
+
+**A bound is a mask of excluded modes, not a lock.** As a revocable lock, a bound would have needed five exceptions in the
+queues: it may conflict with restored locks, cause no `conflict`, get no notice, exclude PW although it is CR, and let requests
+be queued beside it. It would also have deferred the blocked requests, which hides them from deadlock detection and so needs a
+rule that evicts a node for a late report. With a mask they are queued provisionally, as on a frozen resource, and that rule is
+unnecessary. The mask took 6 bits from the expiry ticket, so a resource still has 64 bytes. When the lease has expired, bounds
+become ordinary locks of a departed owner, so retained locks have one representation.
+
+**Reports are counted from the latest change of masters, not from the latest epoch.** A crash-looping node rejoins demoted,
+changes no master, and has nothing to report. Each departure is recovered by itself, and waits only for the leases of
+departures that are older than the recovering member, since only those can have run the handler before.
+
+**A resource that stays behind after a promotion has its directory node as witness.** Hot tables always stay, because they have
+delegations. Treating them like assigned names would have frozen them at the next failure of their master.
+
+**New queue positions start at epoch × 2^38.** Flush markers carry the highest position, but a demoted member's marker is not
+awaited. [deadlock-bound.md](deadlock-bound.md) rejected a fixed split of the 64 bits because a field could overflow. This is
+only a lower limit for one counter, so an overflow carries over.
+
+## Wrong guesses and faults
+
+- **I witnessed every lock in a node's own shards,** and estimated 0.75 messages per request for `affinity`. It was 0.86, even
+  over 20 s: an eighth of each working set is in the node's own shards, and paid three messages per lock. Recording the assignment
+  once gives 0.70 (`interlock bench --workload affinity --duration 10`; 0.67 without witnesses).
+- **A witness does not cover all of its master's locks in a shard.** One of them may be on a resource that stayed at a second
+  master. If both ended before the second had registered it, the second's recovery unfroze the resource against the first's EX
+  lock. This wrong grant was on main from afec339 to b9702a7; about 1 seed in 15,000 showed it. A shard now counts as witnessed
+  only if no other master ends before its registration is complete.
+- **`queued` events waited only for the flush markers of demoted members.** A node can be demoted and promoted without noticing
+  either, and then still queues requests on its `@N/` names. They now wait for every member.
+- **The directory assigned resources to demoted requesters,** which dropped the request.
+- **A promotion at first waited for all NL locks,** as a join does, because they carry the value blocks. After a failure those
+  values are lost anyway, so such locks now follow in the background.
+- **Scans with 8 slices' worth of work per slice** raised the heap by 17 MB in `MemoryTest`. A sparse scan now ends its slice as
+  soon as it finds work.
+
+## Planted bugs
+
+Each is one edit of the engine. "Seed" is the first failing one of `interlock-simulator --count 1500`, with its check, and "Test"
+is in `takeover_test.cpp`. Seeds are those of the commits of that hour, and differ with any change of the source.
+
+| Race | Edit | Seed | Test |
+|---|---|---|---|
+| A demoted holder's master or witness fails too | Unfreeze without the demoted member's report | 7, `order` | `AwaitsDemotedHolderWhen…` |
+| A late grant of a demoted master | Accept it | 7, `protocol` | `VoidsGrantThatNoWitnessAcknowledged` |
+| | The witness acknowledges after the demotion | 10, `protocol` | the same |
+| | A grant does not wait for the witness | 13, `exclusion` | the same |
+| The demoted node queues itself | A position does not wait for the witness | 196, `value` | `KeepsWitnessedPosition…` |
+| | A queued bound excludes only EX | 7, `order` | the same |
+| | Positions ignore the epoch | 111, `order` | `NumbersNewPositions…` |
+| | `queued` does not wait for the former master | 34, `order` | `DelaysWriterAndItsQueuedEvent…` |
+| PW beside a CR delegation | The bound permits PW | none | the same |
+| A stale value or conflict | NL grants and conflicts skip the witness | 1002, `value` | `GivesNoValueOrConflict…` |
+| | A frozen resource acknowledges releases at once | none | `AcknowledgesReleaseOfHomeName…` |
+| A request precedes an NL restore | The value starts empty | 352, `value` | `ReadsNoEmptyValue…` |
+| An outdated bound | It causes `conflict` | 111, `contention` | `ReportsNoConflictForOutdatedBound` |
+| | Bounds end at the flush marker | 6, `protocol` | `DelaysOnlyConflicts…` |
+| A witness changes | Incomplete records are trusted | 16, `protocol` | `TrustsNoWitness…` |
+| | Records are trusted across a skipped epoch | 761, `protocol` | none |
+| Retention | Read locks end before the lease | 0, `exclusion` | none |
+| | Bounds end with the lease | 55, `exclusion` | `RetainsOnlyWriteLocks…` |
+| Repeats starve recovery | A recovery waits for every lease | none | `RecoversLocksDuringCrashLoop` |
