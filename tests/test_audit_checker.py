@@ -61,6 +61,10 @@ PLANTED_VIOLATIONS = {
     "later_request_overtakes": (
         "order", [HOLDER, WAITER], [format_request(60, 1, "PR", 18), "release 70 1 NL"],
         [format_request(60, 1, "PR", 21), "release 70 1 NL"]),
+    "request_without_queued_event_overtaken": (
+        "submission_order", [[format_request(5_000_000, 1, "EX", 5)]],
+        [format_request(3_000_000, 1, "PR", 1_900_000), "release 3000100 1 NL"],
+        [format_request(3_000_000, 1, "PR", 2_100_000), "release 3000100 1 NL"]),
     "new_request_before_conversion": (
         "order", [HOLDER, CONVERTER], [format_request(9, 1, "NL", 8)],
         [format_request(60, 1, "PR", 12, queued=14), "release 70 1 NL"]),
@@ -87,6 +91,14 @@ PLANTED_VIOLATIONS = {
         [format_request(9, 1, "EX", 5, outcome="deadlock")]),
     "long_rebuild": ("rebuild_delay", [], [format_request(9_000_000, 1, "PR", 5, role="probe")],
                      [format_request(10_100_000, 1, "PR", 5, role="probe")]),
+    "no_answer": ("answer_delay", [], ["late_answer 9900000 5 row"],
+                  ["late_answer 10100000 5 row"]),
+    "no_answer_beyond_a_pause": (
+        "answer_delay", [], ["stall 3000000 5", "late_answer 12900000 5 row"],
+        ["stall 3000000 5", "late_answer 13100000 5 row"]),
+    "blocking_call_hangs": ("progress", [],
+                            [format_request(29_000_000, 1, "EX", 5, kind="blocking")],
+                            [format_request(31_000_000, 1, "EX", 5, kind="blocking")]),
     "request_hangs": ("progress", [], ["statistics 50000000 1 9000000 1 1"],
                       ["statistics 50000000 1 31000000 1 1"]),
     "early_timeout": ("outcome", [], [format_request(20, 1, "EX", 5, 6, timeout=10,
@@ -116,6 +128,8 @@ PLANTED_VIOLATIONS = {
                           ["final_beacon 9 1 7 recovery"]),
     "lock_lost_before_fence": ("retention", [["beacon 5 9 4"]], ["final_beacon 9 1 9 page"],
                                ["final_beacon 9 1 7 page"]),
+    "write_lock_lost_before_recovery": ("retained_until_recovery", [], ["recovery_mark 9 5 1 0"],
+                                        ["recovery_mark 9 5 0 0"]),
     "durable_write_lost": ("write_durable", [], ["beacon 5 9 4"], ["beacon 5 11 4"]),
     "memory_grows": ("flat_memory", [], format_memory_samples(0), format_memory_samples(100_000)),
 }
@@ -156,18 +170,33 @@ def test_eviction_or_exit_needs_a_fault(tmp_path, ending, fault_start, killed, e
     assert "rejoin" in violations
 
 
-@pytest.mark.parametrize("kind, outcome, is_violation", [
-    ("disk_pause", "ok", False), ("disk_pause", "retryable", True), ("pause", "ok", True)])
-def test_only_a_disk_outage_may_delay_a_grant(tmp_path, kind, outcome, is_violation):
-    fault = {"kind": kind, "start": 1, "end": 15, "killed": [], "evictable": []}
-    probe = format_request(15_100_000, 1, "PR", 1_000_000, role="probe", outcome=outcome)
-    assert ("rebuild_delay" in check_histories(tmp_path, [[probe]], faults=[fault])) == is_violation
+def create_fault(kind, start, end, evictable=()):
+    return {"kind": kind, "start": start, "end": end, "killed": [], "evictable": evictable}
 
 
-@pytest.mark.parametrize("outage_end, is_violation", [(15, True), (20, False)])
-def test_disk_outage_before_a_timeout_does_not_excuse_a_grant_after_it(tmp_path, outage_end,
-                                                                       is_violation):
-    fault = {"kind": "disk_pause", "start": 1, "end": outage_end, "killed": [], "evictable": []}
-    request = format_request(20_000_000, 1, "EX", 1_000_000, timeout=15_000_000)
-    violations = check_histories(tmp_path, [[request]], faults=[fault])
-    assert ("timely_withdrawal" in violations) == is_violation
+def test_disk_outage_excuses_no_late_grant(tmp_path):
+    probe = format_request(15_100_000, 1, "PR", 1_000_000, role="probe", timeout=12_000_000)
+    violations = check_histories(tmp_path, [[probe]], faults=[create_fault("disk_pause", 1, 15)])
+    assert {"rebuild_delay", "timely_withdrawal"} <= violations
+
+
+@pytest.mark.parametrize("isolated_node, is_violation", [(0, False), (2, True)])
+def test_request_of_isolated_node_may_be_overtaken(tmp_path, isolated_node, is_violation):
+    histories = [[format_request(5_000_000, 1, "EX", 5)],
+                 [format_request(4_000_000, 1, "PR", 3_000_000), "release 4000100 1 NL"]]
+    fault = create_fault("single_link", 0, 5, [isolated_node])
+    violations = check_histories(tmp_path, histories, faults=[fault])
+    assert ("submission_order" in violations) == is_violation
+
+
+@pytest.mark.parametrize("counts_after_fault, is_violation", [
+    ([0] * 19, False),
+    ([0] * 22, True),
+    ([85] * 40, True),
+    ([200] * 5 + [0] * 30, True),
+])
+def test_commit_rate_recovers_within_two_seconds(tmp_path, counts_after_fault, is_violation):
+    counts = [100] * 200 + [0] * 10 + counts_after_fault + [100] * 100  # One for each 100 ms.
+    history = [f"commits {index * 100_000 + 50_000} {count}" for index, count in enumerate(counts)]
+    violations = check_histories(tmp_path, [history], faults=[create_fault("pause", 20, 21)])
+    assert ("commit_recovery" in violations) == is_violation

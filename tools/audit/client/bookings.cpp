@@ -1,5 +1,8 @@
 // A booking increments a counter on the disk in two writes, the primary and then its mirror, and
 // copies the count to the value block. A word holds count * 2^32 + the writer's incarnation number.
+#include <csignal>
+
+#include "application_faults.hpp"
 #include "workload.hpp"
 
 namespace audit {
@@ -84,10 +87,25 @@ Task hold_counter_values(Driver& driver) {
   }
 }
 
+Task inject_handler_fault(Driver& driver, const Workload& workload) {
+  if (const std::optional<Time> delay = claim_fault(workload.fault_directory, "handler-delay")) {
+    co_await driver.sleep_for(*delay);
+  }
+  if (const std::optional<Time> delay = claim_fault(workload.fault_directory, "handler-crash")) {
+    co_await driver.sleep_for(*delay);
+    std::raise(SIGKILL);
+  }
+}
+
 // Completes the half-written bookings of `departed`: some at once, and the others under an adopted
 // lock after complete_recovery(). The adopter first signs the primary, in case it fails too.
-Task recover_incarnation(Driver& driver, interlock::Incarnation departed) {
+Task recover_incarnation(Driver& driver, const Workload& workload,
+                         interlock::Incarnation departed) {
   co_await record_final_beacon(driver, departed, "recovery");
+  // A fault finds the bookings either half-written, or repaired and adopted.
+  if (driver.draw_below(2) == 0) {
+    co_await inject_handler_fault(driver, workload);
+  }
   std::array<std::uint64_t, kCounterCount> primaries{};
   std::array<std::uint64_t, kCounterCount> mirrors{};
   co_await complete_operation(driver, driver.read_words(kPrimaryIndex, primaries));
@@ -112,6 +130,10 @@ Task recover_incarnation(Driver& driver, interlock::Incarnation departed) {
     co_await complete_operation(driver, driver.write_word(base_index + index, word));
     driver.recorder.write_record("repair", read_clock(), index);
   }
+  co_await inject_handler_fault(driver, workload);
+  std::uint64_t mark = 1;
+  co_await complete_operation(driver,
+                              driver.write_word(kRecoveryMarkIndex + departed.number, mark));
   driver.check_status(driver.node.complete_recovery(departed), "complete_recovery");
   for (const std::uint64_t index : adopted_indexes) {
     co_await driver.sleep_for(5 * kMillisecond);
@@ -119,12 +141,12 @@ Task recover_incarnation(Driver& driver, interlock::Incarnation departed) {
   }
 }
 
-Task run_recovery_handler(Driver& driver) {
+Task run_recovery_handler(Driver& driver, const Workload& workload) {
   while (true) {
     co_await driver.sleep_for(2 * kMillisecond);
     for (; !driver.recovery_requests.empty(); driver.recovery_requests.pop_front()) {
       ++driver.open_update_count;
-      co_await recover_incarnation(driver, driver.recovery_requests.front());
+      co_await recover_incarnation(driver, workload, driver.recovery_requests.front());
       --driver.open_update_count;
     }
   }
@@ -132,8 +154,8 @@ Task run_recovery_handler(Driver& driver) {
 
 }  // namespace
 
-void start_bookings(Driver& driver) {
-  driver.start_task(run_recovery_handler(driver));
+void start_bookings(Driver& driver, const Workload& workload) {
+  driver.start_task(run_recovery_handler(driver, workload));
   driver.start_task(hold_counter_values(driver));
 }
 

@@ -54,6 +54,7 @@ Driver::Driver(Node opened_node, Recorder& history, std::uint64_t seed)
     queue.emplace(*std::move(created));
     check_status(queue->subscribe_membership(nullptr), "subscribe_membership");
     start_task(record_lease());
+    start_task(record_commits());
     start_task(record_statistics());
   }
 }
@@ -81,7 +82,7 @@ bool Driver::run_until_stopped(const std::atomic<bool>& is_stop_requested) {
   std::array<Event, 256> events;
   Time previous_time = read_clock();
   while (node.get_status().state == NodeState::member) {
-    is_stopping = is_stop_requested;
+    is_stopping = is_stop_requested.load();
     if (is_stopping && open_update_count == 0) {
       const Status status = node.leave();
       recorder.write_record(status.is_ok() ? "left" : "fenced", read_clock(), status.get_message());
@@ -131,6 +132,13 @@ Task Driver::record_lease() {
       recorder.write_record("lease", now);
     }
     co_await sleep_for(20 * kMillisecond);
+  }
+}
+
+Task Driver::record_commits() {
+  while (true) {
+    co_await sleep_with_priority(25 * kMillisecond);
+    recorder.write_record("commits", read_clock(), std::exchange(commit_count, 0));
   }
 }
 

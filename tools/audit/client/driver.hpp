@@ -1,7 +1,8 @@
 // The event loop of one incarnation. It resumes the workload's coroutines, and records the node's
 // lease, statistics and end.
 //
-// Ownership: the Driver owns the Node and every started Task. Not thread-safe.
+// Ownership: the Driver owns the Node and every started Task. Other threads may use only `node`,
+// `recorder` and the atomic members.
 #pragma once
 
 #include <atomic>
@@ -103,14 +104,17 @@ class Driver {
   boost::unordered_flat_map<interlock::LockId, TrackedLock*> locks;
   std::deque<interlock::Incarnation> recovery_requests;
   // A graceful leave sets is_stopping, and then waits until open_update_count is 0.
-  bool is_stopping = false;
-  int open_update_count = 0;
+  std::atomic<bool> is_stopping = false;
+  std::atomic<int> open_update_count = 0;
+  // Since the last commits record.
+  std::uint64_t commit_count = 0;
   // Since the last statistics record.
   std::uint64_t request_count = 0;
   Time longest_wait = 0;
 
  private:
   Task record_lease();
+  Task record_commits();
   Task record_statistics();
 
   std::priority_queue<Timer> timers_;

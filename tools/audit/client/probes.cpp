@@ -17,11 +17,29 @@ std::string get_page_name(Incarnation owner, std::int64_t index) {
   return fmt::format("page/{}/{}", owner.number, index);
 }
 
+Request get_page_request(std::int64_t index) {
+  return {.mode = index % 3 == 0 ? Mode::EX : Mode::PR, .is_persistent = index % 9 == 1};
+}
+
+// Records whether the recovery of `owner` had completed when one of its retained pages was granted.
+Task record_recovery_mark(Driver& driver, Incarnation owner, std::int64_t page_index) {
+  const Request request = get_page_request(page_index);
+  if (request.mode != Mode::EX && !request.is_persistent) {
+    co_return;
+  }
+  std::uint64_t mark = 0;
+  DiskOperation read = driver.read_words(kRecoveryMarkIndex + owner.number, {&mark, 1});
+  const bool is_read = co_await read;
+  if (is_read) {
+    driver.recorder.write_record("recovery_mark", read_clock(), owner.number, mark, page_index);
+  }
+}
+
 Task load_pages(Driver& driver, const Workload& workload, int first_index, int& loaded_count) {
   for (int index = first_index; index < workload.page_count;) {
     TrackedLock lock(driver, nullptr, get_page_name(driver.incarnation, index), Role::ordered,
                      index % workload.sampling_interval == 0);
-    co_await lock.request_mode({index % 3 == 0 ? Mode::EX : Mode::PR});
+    co_await lock.request_mode(get_page_request(index));
     if (lock.is_granted()) {
       lock.detach_lock();
       ++loaded_count;
@@ -61,10 +79,11 @@ Task contest_pages(Driver& driver, const Workload& workload) {
     std::uint64_t beacon = 0;
     co_await driver.read_words(kBeaconIndex + owner.number, {&beacon, 1});
     for (int count = 0; count < 4 && beacon % 2 == 1; ++count) {
-      TrackedLock lock(driver, nullptr,
-                       get_page_name(owner, driver.draw_below(workload.page_count)), Role::ordered);
+      const std::int64_t index = driver.draw_below(workload.page_count);
+      TrackedLock lock(driver, nullptr, get_page_name(owner, index), Role::ordered);
       co_await lock.request_mode({Mode::EX, 0, true});
       if (lock.is_granted()) {
+        co_await record_recovery_mark(driver, owner, index);
         co_await record_final_beacon(driver, owner, "page");
       }
     }

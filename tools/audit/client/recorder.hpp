@@ -1,7 +1,7 @@
 // Writes the history, one record per line, to standard output. docs/audit.md lists the records.
 //
 // A second thread does the writing, so a slow reader never delays the workload. A crash loses a
-// suffix of the history, and never an earlier record. One thread calls write_record().
+// suffix of the history, and never an earlier record. Thread-safe.
 #pragma once
 
 #include <fmt/format.h>

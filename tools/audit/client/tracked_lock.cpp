@@ -9,6 +9,7 @@ using namespace interlock;
 namespace {
 
 constexpr std::array kRoleNames = {"ordered", "cached", "probe", "cyclic", "admitted", "refusable"};
+constexpr Time kLateAnswerThreshold = 2 * kSecond;
 
 // A prefetch expires after 100 ms.
 Time draw_prefetch_delay(Driver& driver) {
@@ -18,6 +19,8 @@ Time draw_prefetch_delay(Driver& driver) {
 }
 
 }  // namespace
+
+std::string_view get_role_name(Role role) { return kRoleNames[static_cast<int>(role)]; }
 
 TrackedLock::TrackedLock(Driver& driver, Transaction* transaction, std::string name, Role role,
                          bool is_recorded)
@@ -37,7 +40,7 @@ TrackedLock::~TrackedLock() {
 }
 
 TrackedLock::Outcome TrackedLock::request_mode(Request request) {
-  RequestOptions options{.no_wait = request.no_wait};
+  RequestOptions options{.no_wait = request.no_wait, .persistent = request.is_persistent};
   if (request.timeout != 0) {
     options.timeout = std::chrono::microseconds(request.timeout);
   }
@@ -120,6 +123,7 @@ void TrackedLock::handle_event(const Event& event) {
     driver_.recorder.write_record("error", read_clock(), "repeated_event", name_);
   } else if (event.type == EventType::queued) {
     queued_time_ = read_clock();
+    record_late_answer(queued_time_);
   } else {
     if (event.type == EventType::granted && event.mode != request_.mode) {
       driver_.recorder.write_record("error", read_clock(), "wrong_granted_mode", name_);
@@ -136,17 +140,19 @@ void TrackedLock::finish_request(StatusCode status) {
   status_ = status;
   if (status != StatusCode::fenced) {
     driver_.longest_wait = std::max(driver_.longest_wait, end_time_ - submit_time_);
+    if (queued_time_ == 0) {
+      record_late_answer(end_time_);
+    }
     const bool is_expected = status == StatusCode::ok ||
                              (status == StatusCode::retryable && role_ != Role::admitted) ||
                              (status == StatusCode::timeout && request_.timeout != 0) ||
                              (status == StatusCode::cancelled && cancel_time_ != 0) ||
                              (status == StatusCode::conflict && request_.no_wait);
     if (is_recorded_ || !is_expected) {
-      driver_.recorder.write_record("request", end_time_, static_cast<std::uint64_t>(id_), name_,
-                                    kind_, get_mode_name(request_.mode),
-                                    kRoleNames[static_cast<int>(role_)], submit_time_, queued_time_,
-                                    request_.no_wait ? -1 : request_.timeout, cancel_time_,
-                                    get_status_code_name(status));
+      driver_.recorder.write_record(
+          "request", end_time_, static_cast<std::uint64_t>(id_), name_, kind_,
+          get_mode_name(request_.mode), get_role_name(role_), submit_time_, queued_time_,
+          request_.no_wait ? -1 : request_.timeout, cancel_time_, get_status_code_name(status));
     }
   }
   if (status == StatusCode::ok) {
@@ -162,6 +168,13 @@ void TrackedLock::cancel_request() {
     cancel_time_ = read_clock();
     // The ID is already void if the failure of a new lock is waiting in the queue.
     static_cast<void>(driver_.node.cancel(id_));
+  }
+}
+
+// The answer is the first event of a request: `queued`, or its outcome.
+void TrackedLock::record_late_answer(Time answer_time) {
+  if (answer_time - submit_time_ > kLateAnswerThreshold) {
+    driver_.recorder.write_record("late_answer", answer_time, submit_time_, name_);
   }
 }
 

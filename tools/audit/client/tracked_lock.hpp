@@ -21,11 +21,14 @@ enum class Role : std::uint8_t {
   refusable,  // The first request of a transaction on a congested queue.
 };
 
+std::string_view get_role_name(Role role);
+
 struct Request {
   interlock::Mode mode = interlock::Mode::NL;
   Time timeout = 0;  // 0 for none.
   bool no_wait = false;
   interlock::CompletionQueue* queue = nullptr;  // For a new lock. Null for the Driver's queue.
+  bool is_persistent = false;
 };
 
 using ValueWords = std::array<std::uint64_t, 2>;
@@ -79,6 +82,7 @@ class TrackedLock {
   bool is_held() const { return id_ != interlock::LockId::none && held_mode_; }
   bool is_release_acknowledged() const { return is_release_acknowledged_; }
   bool is_victim() const { return status_ == interlock::StatusCode::deadlock; }
+  bool is_refused() const { return status_ == interlock::StatusCode::retryable; }
   bool has_position() const { return queued_time_ != 0 || !is_pending(); }
   bool has_blocking_notice() const { return has_blocking_notice_; }
   Time get_pending_duration(Time now) const { return is_pending() ? now - submit_time_ : 0; }
@@ -90,6 +94,7 @@ class TrackedLock {
   void register_lock(const interlock::Result<interlock::LockId>& result);
   void check_submission(const interlock::Status& status);
   void finish_request(interlock::StatusCode status);
+  void record_late_answer(Time answer_time);
   void record_release(interlock::Mode remaining_mode);
 
   Driver& driver_;

@@ -54,11 +54,15 @@ Task run_transaction(Driver& driver, const Workload& workload) {
     if (lock.is_granted() && mode == Mode::PW) {
       co_await request_with_random_options(driver, lock, Mode::EX);
     }
+    if (lock.is_refused()) {
+      co_return;
+    }
     if (lock.is_held() && is_recorded && mode >= Mode::PW) {
       lock.increment_value();
     }
   }
   co_await driver.sleep_at_most(2 * kMillisecond);
+  ++driver.commit_count;
 }
 
 // Starts transactions on a fixed schedule, and catches up on at most 1 s after a delay.

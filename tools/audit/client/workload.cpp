@@ -1,5 +1,7 @@
 #include "workload.hpp"
 
+#include "application_faults.hpp"
+
 namespace audit {
 
 Task request_with_random_options(Driver& driver, TrackedLock& lock, interlock::Mode mode) {
@@ -21,6 +23,16 @@ Task retain_value(Driver& driver, std::string name) {
     co_await lock.request_mode({interlock::Mode::NL});
   }
   lock.detach_lock();
+}
+
+Task inject_stalls(Driver& driver, const Workload& workload) {
+  const std::string name = fmt::format("stall-{}", driver.incarnation.node);
+  while (true) {
+    co_await driver.sleep_for(50 * kMillisecond);
+    if (const std::optional<Time> duration = claim_fault(workload.fault_directory, name)) {
+      std::this_thread::sleep_for(std::chrono::microseconds(*duration));
+    }
+  }
 }
 
 Task repeat_scenario(Driver& driver, const Workload& workload,

@@ -1,6 +1,8 @@
 // The parts of the workload. Each function starts its tasks on one incarnation's Driver.
 #pragma once
 
+#include <filesystem>
+
 #include "tracked_lock.hpp"
 
 namespace audit {
@@ -13,6 +15,9 @@ struct Workload {
   int page_count = 250000;
   // One row or page name in this many is recorded, and one table lock in this many.
   int sampling_interval = 128;
+  int thread_count = 8;
+  // Where the audit requests application faults. Empty for none.
+  std::filesystem::path fault_directory;
 };
 
 // Word indexes of the disk. The checker reads the same layout from the image.
@@ -20,6 +25,8 @@ inline constexpr std::uint64_t kCounterCount = 40;
 inline constexpr std::uint64_t kPrimaryIndex = 0;
 inline constexpr std::uint64_t kMirrorIndex = 512;
 inline constexpr std::uint64_t kBeaconIndex = 1024;  // Plus the incarnation number.
+// Plus the incarnation number. The handler sets the word before it calls complete_recovery().
+inline constexpr std::uint64_t kRecoveryMarkIndex = 32768;
 
 inline constexpr int kTableCount = 4;
 
@@ -28,13 +35,15 @@ void start_transactions(Driver& driver, const Workload& workload);
 // Deliberate deadlocks, near-deadlocks, queue order scenarios and DDL.
 void start_episodes(Driver& driver, const Workload& workload);
 // Counters on the disk, and the recovery handler that repairs them.
-void start_bookings(Driver& driver);
+void start_bookings(Driver& driver, const Workload& workload);
 // Long-held locks, cached locks, the fence's beacon, and uncontended requests.
 void start_probes(Driver& driver, const Workload& workload);
 // Scans that prefetch their locks, and writers of the same names.
 void start_scans(Driver& driver, const Workload& workload);
 // Short overloads of a second completion queue.
 void start_overloads(Driver& driver);
+// Blocks the Driver's thread whenever the audit requests it.
+Task inject_stalls(Driver& driver, const Workload& workload);
 
 // Runs `run_scenario` forever, with pauses of up to 200 ms.
 Task repeat_scenario(Driver& driver, const Workload& workload,

@@ -3,7 +3,7 @@
 import gc
 from pathlib import Path
 
-from . import data_checks, episode_checks, lock_checks, service_checks
+from . import data_checks, episode_checks, lock_checks, service_checks, throughput_checks
 from .history import Run
 from .report import Report
 
@@ -23,10 +23,12 @@ def check_run(directory: Path, has_shared_clock: bool, time_scale: float = 1) ->
     data_checks.check_counters(report)
     data_checks.check_value_pairs(report)
     data_checks.check_beacons(report)
+    data_checks.check_retained_locks(report)
     service_checks.check_delays(report)
     service_checks.check_admission(report)
     service_checks.check_membership(report)
     service_checks.check_memory(report)
+    throughput_checks.check_commit_recovery(report)
     for check in REQUIRED_CHECKS:
         report.verify("coverage", report.case_counts[check] > 0, check, "has no case")
     gc.enable()

@@ -4,7 +4,7 @@ import re
 import signal
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import IO
 
@@ -13,6 +13,14 @@ from .collector import create_history_file
 from .history import SECOND
 
 WAIT_TIMEOUT_SECONDS = 120
+
+
+def wait_until(predicate: Callable[[], object], description: str) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {WAIT_TIMEOUT_SECONDS} s for {description}")
+        time.sleep(0.05)
 
 
 class Cluster:
@@ -31,7 +39,6 @@ class Cluster:
 
     def create_hosts(self, time_scale: float) -> None:
         network.create_network(self.disk + 1)
-        network.create_delay_line(self.directory)
         subprocess.run([self.binary, "init", "--config", self.config_path, "--disk",
                         network.get_address(self.disk), "--node",
                         ",".join(map(network.get_address, self.nodes))],
@@ -49,7 +56,8 @@ class Cluster:
             with create_history_file(self.directory) as history:
                 self.history_paths[host] = Path(history.name)
                 self.start_process(host, [str(self.binary.with_name("interlock_audit_client")),
-                                          "--id", str(host), *self.client_arguments], history)
+                                          "--id", str(host), "--fault-directory",
+                                          str(self.directory), *self.client_arguments], history)
 
     def start_process(self, host: int, command: list[str], output: IO[bytes] | None) -> None:
         with (self.directory / f"host-{host}.log").open("ab") as log:
@@ -66,6 +74,22 @@ class Cluster:
         for host in hosts:
             self.processes[host].wait(WAIT_TIMEOUT_SECONDS)
 
+    def run_operator_command(self, *arguments: str) -> None:
+        """Raises CalledProcessError if the command fails."""
+        with (self.directory / "operator.log").open("ab") as log:
+            subprocess.run([*network.get_command_prefix(self.disk), self.binary, *arguments,
+                            "--config", self.config_path], stdout=log, stderr=log, check=True,
+                           timeout=WAIT_TIMEOUT_SECONDS)
+
+    def request_application_fault(self, name: str, seconds: float) -> Path:
+        """Returns the file that a client removes when it injects the fault `name`."""
+        path = self.directory / name
+        path.write_text(f"{round(seconds * SECOND)}\n")
+        return path
+
+    def find_exited_nodes(self) -> list[int]:
+        return [node for node in self.nodes if self.processes[node].poll() is not None]
+
     def has_recent_lease(self, node: int) -> bool:
         with self.history_paths[node].open("rb") as history:
             history.seek(max(0, history.seek(0, 2) - 65536))
@@ -74,11 +98,10 @@ class Cluster:
 
     def wait_for_members(self) -> None:
         """Raises TimeoutError unless all nodes get a lease. Raises if a process has exited."""
-        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
-        while not all(map(self.has_recent_lease, self.nodes)):
+        def has_all_members() -> bool:
             for host, process in self.processes.items():
                 if process.poll() is not None:
                     raise ChildProcessError(f"host {host} exited with status {process.returncode}")
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"a node has no lease after {WAIT_TIMEOUT_SECONDS} s")
-            time.sleep(0.1)
+            return all(map(self.has_recent_lease, self.nodes))
+
+        wait_until(has_all_members, "a lease on every node")

@@ -44,6 +44,15 @@ def check_value_pairs(report: Report) -> None:
             report.verify("value_pair", first == second, record)
 
 
+def check_retained_locks(report: Report) -> None:
+    """A failed incarnation's write and persistent locks last until its recovery completes."""
+    left_numbers = {owner.number for owner in report.run.incarnations if owner.ending == "left"}
+    for record in report.run.records["recovery_mark"]:
+        number, mark, _ = map(int, record.fields)
+        if number not in left_numbers:
+            report.verify("retained_until_recovery", mark != 0, record)
+
+
 def check_beacons(report: Report) -> None:
     """No incarnation writes after its recovery began, or after one of its locks was regranted."""
     confirmed: defaultdict[int, int] = defaultdict(int)

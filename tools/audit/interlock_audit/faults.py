@@ -2,16 +2,23 @@
 
 import random
 import signal
+import threading
 import time
 from typing import NamedTuple
 
 from . import network
-from .cluster import Cluster
+from .cluster import Cluster, wait_until
+from .delay_line import delay_packets
+from .resource_limits import limit_descriptors, starve_process
+
+# Around the demotion threshold (25 ms), the lease period (300 ms) and the suspicion timeout (1 s).
+ROUND_TRIP_SECONDS = [0.02, 0.04, 0.1, 0.16, 0.25, 0.35, 0.6, 0.9, 1.2]
 
 
 class Effect(NamedTuple):
     killed: list[int] = []
     evictable: list[int] = []
+    detail: str = ""
 
 
 class FaultInjector:
@@ -45,16 +52,49 @@ class FaultInjector:
         self.sleep_between(shortest, longest)
         self.cluster.signal_hosts(hosts, signal.SIGCONT)
 
+    def disturb_node(self, node: int) -> Effect:
+        """Kills `node`, makes it leave or stops it, and then repairs that."""
+        number = self.generator.choice([signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
+        if number == signal.SIGSTOP:
+            self.pause_hosts([node], 0.1, 2)
+            return Effect(evictable=[node], detail=number.name)
+        self.restart_hosts([node], number)
+        return Effect(killed=[node] if number == signal.SIGKILL else [], detail=number.name)
+
     def heal_network_later(self, evictable: list[int]) -> Effect:
         self.sleep_between(2, 6)
         for host in [*self.cluster.nodes, self.cluster.disk]:
             network.set_input_rule(host, "")
         return Effect(evictable=evictable)
 
+    def repeat_short_pauses(self, nodes: list[int]) -> Effect:
+        for node in nodes:
+            self.sleep_between(0.1, 0.6)
+            self.pause_hosts([node], 0.02, 0.4)
+        return Effect()
+
     def cut_links(self, first: list[int], second: list[int], evictable: list[int]) -> Effect:
         network.drop_packets(first, second)
         network.drop_packets(second, first)
         return self.heal_network_later(evictable)
+
+    def delay_path(self, node: int, peers: list[int]) -> Effect:
+        round_trip = self.generator.choice(ROUND_TRIP_SECONDS)
+        delay_packets(node, peers, round_trip * self.time_scale,
+                      self.generator.uniform(3, 6) * self.time_scale)
+        return Effect(evictable=[node], detail=f"round trip {round_trip} s")
+
+    def crash_with_handler_fault(self, name: str, shortest: float, longest: float) -> list[int]:
+        """Restarts a node, and returns it once the delay of its recovery handler has passed."""
+        delay = self.generator.uniform(shortest, longest) * self.time_scale
+        request_path = self.cluster.request_application_fault(name, delay)
+        nodes = self.draw_mortal_nodes(1)
+        self.cluster.end_hosts(nodes)
+        wait_until(lambda: not request_path.exists(), "the recovery handler")
+        time.sleep(delay / 2)
+        self.cluster.start_hosts(nodes)
+        time.sleep(delay / 2)
+        return nodes
 
     def inject_crash(self) -> Effect:
         nodes = self.draw_mortal_nodes(1)
@@ -86,6 +126,56 @@ class FaultInjector:
         self.cluster.start_hosts([first])
         return Effect([first, second], [second])
 
+    def inject_crash_loop(self) -> Effect:
+        """Each process dies before, during or soon after its join."""
+        nodes = self.draw_mortal_nodes(1)
+        for _ in range(8):
+            self.sleep_between(0.05, 1.2)
+            self.cluster.end_hosts(nodes)
+            self.cluster.start_hosts(nodes)
+        return Effect(killed=nodes)
+
+    def inject_slow_handler(self) -> Effect:
+        return Effect(killed=self.crash_with_handler_fault("handler-delay", 2, 14))
+
+    def inject_dying_handler(self) -> Effect:
+        nodes = self.crash_with_handler_fault("handler-crash", 0, 1)
+        wait_until(self.cluster.find_exited_nodes, "the crash of the recovery handler")
+        handler_nodes = self.cluster.find_exited_nodes()[:1]
+        self.cluster.start_hosts(handler_nodes)
+        return Effect(killed=nodes + handler_nodes)
+
+    def inject_drain_loop(self) -> Effect:
+        for _ in range(4):
+            nodes = self.draw_nodes(self.generator.randint(1, 2))
+            for command in ("drain", "undrain"):
+                for node in nodes:
+                    self.sleep_between(0, 0.5)
+                    self.cluster.run_operator_command(command, str(node))
+        return Effect()
+
+    def inject_fault_while_drained(self) -> Effect:
+        """The drained node, or another one, crashes or stops."""
+        nodes = self.draw_mortal_nodes(2)
+        self.cluster.run_operator_command("drain", str(nodes[0]))
+        self.sleep_between(0, 1)
+        effect = self.disturb_node(self.generator.choice(nodes))
+        self.cluster.wait_for_members()
+        self.cluster.run_operator_command("undrain", str(nodes[0]))
+        return effect
+
+    def inject_fault_in_demotion(self) -> Effect:
+        """A node stops, and a second one fails around the time of its demotion."""
+        first, second = self.draw_mortal_nodes(2)
+        self.cluster.signal_hosts([first], signal.SIGSTOP)
+        resumption = threading.Timer(self.generator.uniform(0.1, 1.5) * self.time_scale,
+                                     self.cluster.signal_hosts, ([first], signal.SIGCONT))
+        resumption.start()
+        self.sleep_between(0.01, 0.25)
+        effect = self.disturb_node(second)
+        resumption.join()
+        return effect._replace(evictable=[first, *effect.evictable])
+
     def inject_total_crash(self) -> Effect:
         self.restart_hosts([self.cluster.disk, *self.cluster.nodes])
         return Effect(killed=self.cluster.nodes)
@@ -97,6 +187,33 @@ class FaultInjector:
 
     def inject_short_pause(self) -> Effect:
         self.pause_hosts(self.draw_nodes(1), 0.1, 0.6)
+        return Effect()
+
+    def inject_flapping_pause(self) -> Effect:
+        return self.repeat_short_pauses(self.draw_nodes(1) * 12)
+
+    def inject_rolling_pauses(self) -> Effect:
+        return self.repeat_short_pauses(self.generator.choices(self.cluster.nodes, k=12))
+
+    def inject_cpu_starvation(self) -> Effect:
+        node, = self.draw_nodes(1)
+        with starve_process(self.cluster.processes[node].pid):
+            self.sleep_between(3, 6)
+        return Effect(evictable=[node])
+
+    def inject_descriptor_limit(self) -> Effect:
+        """A node can open no descriptor while another one restarts and connects to it."""
+        limited, restarted = self.draw_mortal_nodes(2)
+        with limit_descriptors(self.cluster.processes[limited].pid):
+            self.restart_hosts([restarted])
+            self.sleep_between(1, 3)
+        return Effect([restarted], [limited, restarted])
+
+    def inject_application_stall(self) -> Effect:
+        """The thread that polls a node's completion queue blocks."""
+        duration = self.generator.uniform(0.5, 4) * self.time_scale
+        self.cluster.request_application_fault(f"stall-{self.draw_nodes(1)[0]}", duration)
+        time.sleep(duration)
         return Effect()
 
     def inject_even_partition(self) -> Effect:
@@ -130,11 +247,20 @@ class FaultInjector:
         return self.heal_network_later(self.cluster.nodes)
 
     def inject_packet_delay(self) -> Effect:
-        node, = self.draw_nodes(1)
-        network.attach_host(node, "delayed")
-        self.sleep_between(3, 6)
-        network.attach_host(node, "switch")
-        return Effect(evictable=self.cluster.nodes)  # The delay line also drops packets.
+        node, *peers = self.draw_nodes(len(self.cluster.nodes))
+        return self.delay_path(node, peers)
+
+    def inject_slow_disk_path(self) -> Effect:
+        return self.delay_path(self.draw_nodes(1)[0], [self.cluster.disk])
+
+    def inject_flapping_link(self) -> Effect:
+        node, *peers = self.draw_nodes(len(self.cluster.nodes))
+        for _ in range(10):
+            network.drop_packets(peers, [node])
+            self.sleep_between(0.02, 0.3)
+            network.set_input_rule(node, "")
+            self.sleep_between(0.05, 0.6)
+        return Effect(evictable=[node])  # TCP's backoff can join the outages.
 
     def inject_connection_reset(self) -> Effect:
         for host in [*self.draw_nodes(3), self.cluster.disk]:
@@ -150,7 +276,11 @@ class FaultInjector:
         return Effect()
 
     def inject_disk_pause(self) -> Effect:
-        self.pause_hosts([self.cluster.disk], 1, 14)
+        self.pause_hosts([self.cluster.disk], 1, 10)
+        return Effect()
+
+    def inject_long_disk_pause(self) -> Effect:
+        self.pause_hosts([self.cluster.disk], 11, 14)
         return Effect()
 
     def inject_disk_restart(self) -> Effect:

@@ -14,7 +14,7 @@ FAULT_LOG_NAME = "faults.jsonl"
 IMAGE_NAME = "disk.img"
 USER_DATA_OFFSET = 128 * 1024
 BEACON_INDEX = 1024
-DISK_OUTAGES = {"disk_pause", "disk_restart", "disk_power_loss"}  # Kinds of fault.
+DISK_OUTAGES = {"disk_pause", "long_disk_pause", "disk_restart", "disk_power_loss"}
 
 
 class Fault(NamedTuple):
@@ -25,6 +25,7 @@ class Fault(NamedTuple):
     end: float
     killed: list[int]  # Nodes whose process the fault ends.
     evictable: list[int]  # Nodes that the cluster may evict because of it.
+    detail: str = ""
 
 
 @dataclass(eq=False)
@@ -65,6 +66,10 @@ class Request(NamedTuple):
     cancel: int  # 0 if cancel was not called.
     outcome: str
 
+    def is_within_limit(self, start_time: int, limit: int) -> bool:
+        """Whether it ended within `limit` of its owner's running time after `start_time`."""
+        return self.owner.get_running_time(start_time, self.end) <= limit
+
 
 class Hold(NamedTuple):
     start: int
@@ -102,20 +107,6 @@ class Run:
         """Yields the faults in force between two Unix times, or ended `margin` seconds before."""
         return (fault for fault in self.faults
                 if fault.start - 1 <= end and start <= fault.end + margin)
-
-    def is_within_limit(self, request: Request, start_time: int, limit: int) -> bool:
-        """Whether `request` ended within `limit` of its owner's running time after `start_time`.
-
-        A disk outage lapses every lease and so withholds grants. Its part after `start_time`
-        extends a grant's limit.
-        """
-        delay = request.owner.get_running_time(start_time, request.end)
-        if delay <= limit or request.outcome != "ok":
-            return delay <= limit
-        start, end = map(request.owner.get_unix_time, (start_time, request.end))
-        outage = sum(max(0, min(end, fault.end) - max(start, fault.start))
-                     for fault in self.faults if fault.kind in DISK_OUTAGES)
-        return delay <= limit + outage * SECOND
 
 
 class HistoryReader:

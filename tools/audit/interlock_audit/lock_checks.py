@@ -16,8 +16,26 @@ CONFLICTS: dict[str, set[str]] = {
     "PW": {"CW", "PR", "PW", "EX"},
     "EX": {"CR", "CW", "PR", "PW", "EX"},
 }
+# A request without a `queued` event is waiting too, once it is this old.
+MAX_ARRIVAL_SECONDS = 2
 
 Item = TypeVar("Item", Hold, Request)
+
+
+class GrantIndex:
+    """The granted new requests and up-conversions of one resource."""
+
+    def __init__(self, requests: list[Request]) -> None:
+        self.grants = sorted((request for request in requests if request.outcome == "ok"
+                              and request.kind not in ("down", "adoption")),
+                             key=lambda request: request.end)
+        self.times = [grant.end for grant in self.grants]
+
+    def find_conflicting_grants(self, waiter: Request, start_time: int) -> list[Request]:
+        """Returns those after `start_time`, while `waiter` was certainly pending."""
+        first = bisect.bisect_right(self.times, start_time)
+        last = bisect.bisect_left(self.times, get_position_end(waiter))
+        return [grant for grant in self.grants[first:last] if grant.mode in CONFLICTS[waiter.mode]]
 
 
 def group_by_resource(report: Report, items: Iterable[Item]) -> dict[tuple[str, str], list[Item]]:
@@ -35,8 +53,10 @@ def check_holds_and_order(report: Report) -> None:
     for resource_holds in holds.values():
         check_exclusion(report, resource_holds)
     for resource, requests in group_by_resource(report, report.run.requests).items():
-        if any(request.queued for request in requests):
-            check_order(report, requests, holds.get(resource, []))
+        if len(requests) > 1:
+            grants = GrantIndex(requests)
+            check_order(report, requests, grants, holds.get(resource, []))
+            check_submission_order(report, requests, grants)
 
 
 def check_exclusion(report: Report, holds: list[Hold]) -> None:
@@ -59,8 +79,8 @@ def get_position_end(request: Request) -> int:
 def is_overtaking(granted: Request, waiter: Request, holds_by_end: list[Hold]) -> bool:
     """Decides for a conflicting request that was granted while `waiter` was queued."""
     if granted.submit > waiter.queued:
-        return granted.kind == "new" or waiter.kind == "conversion"
-    if granted.kind != "new" or waiter.kind != "conversion":
+        return granted.kind != "conversion" or waiter.kind == "conversion"
+    if granted.kind == "conversion" or waiter.kind != "conversion":
         return False
     # An earlier new request overtakes a conversion if it was still blocked when that was queued.
     first, last = (bisect.bisect_right(holds_by_end, time, key=lambda hold: hold.end)
@@ -69,20 +89,37 @@ def is_overtaking(granted: Request, waiter: Request, holds_by_end: list[Hold]) -
                for hold in holds_by_end[first:last])
 
 
-def check_order(report: Report, requests: list[Request], holds: list[Hold]) -> None:
-    grants = sorted((request for request in requests
-                     if request.outcome == "ok" and request.kind in ("new", "conversion")),
-                    key=lambda request: request.end)
-    grant_times = [grant.end for grant in grants]
+def check_order(report: Report, requests: list[Request], grants: GrantIndex,
+                holds: list[Hold]) -> None:
     holds_by_end = sorted(holds, key=lambda hold: hold.end)
     for waiter in requests:
         if waiter.queued and waiter.kind != "adoption":
-            first = bisect.bisect_right(grant_times, waiter.queued)
-            last = bisect.bisect_left(grant_times, get_position_end(waiter))
-            overtaking = [grant for grant in grants[first:last]
-                          if grant.mode in CONFLICTS[waiter.mode]
-                          and is_overtaking(grant, waiter, holds_by_end)]
+            overtaking = [grant for grant in grants.find_conflicting_grants(waiter, waiter.queued)
+                          if is_overtaking(grant, waiter, holds_by_end)]
             report.verify("order", not overtaking, waiter, "is overtaken by", overtaking[:1])
+
+
+def is_cut_off(report: Report, request: Request) -> bool:
+    """Whether a fault of its own node could keep `request` from reaching any master."""
+    start, end = map(request.owner.get_unix_time, (request.submit, request.end))
+    return any(request.owner.node in fault.evictable
+               for fault in report.run.find_faults(start, end, margin=0))
+
+
+def check_submission_order(report: Report, requests: list[Request], grants: GrantIndex) -> None:
+    """No request is overtaken by one submitted much later, whether or not it was queued yet."""
+    for waiter in requests:
+        if waiter.timeout < 0 or waiter.kind in ("down", "adoption"):
+            continue
+        latest = max((grant for grant in grants.find_conflicting_grants(waiter, waiter.submit)
+                      if grant.kind != "conversion" or waiter.kind == "conversion"),
+                     key=lambda grant: grant.submit, default=waiter)
+        lead = 0
+        if latest.submit > waiter.submit and not is_cut_off(report, waiter):
+            lead = waiter.owner.get_running_time(waiter.submit, latest.submit)
+            report.record_duration("overtaken", waiter.owner, latest.submit, lead)
+        report.verify("submission_order", lead <= report.get_limit(MAX_ARRIVAL_SECONDS), waiter,
+                      "is overtaken by", latest)
 
 
 def is_outcome_allowed(request: Request) -> bool:
@@ -107,5 +144,5 @@ def check_outcomes(report: Report) -> None:
             report.verify("no_false_deadlock", request.outcome != "deadlock", request)
         if request.timeout > 0 or request.cancel:
             due = request.cancel or request.submit + request.timeout
-            report.verify("timely_withdrawal",
-                          report.run.is_within_limit(request, due, report.get_limit(1)), request)
+            report.verify("timely_withdrawal", request.is_within_limit(due, report.get_limit(1)),
+                          request)

@@ -1,7 +1,6 @@
 """One network namespace per host, on one bridge. The caller runs in private namespaces."""
 
 import subprocess
-from pathlib import Path
 
 
 def run_shell(script: str) -> None:
@@ -52,20 +51,11 @@ def drop_packets(sources: list[int], destinations: list[int]) -> None:
         set_input_rule(host, f"ip saddr {{ {', '.join(map(get_address, sources))} }} drop")
 
 
-def create_delay_line(directory: Path) -> None:
-    """Creates the bridge `delayed`, whose packets take 10 +- 5 ms each way to the switch."""
+def route_through_device(device: str, host: int, destinations: list[int]) -> None:
+    """Moves `device` to `host`. The routes to `destinations` end with the device."""
+    routes = "".join(f"route add {get_address(destination)} dev {device} src {get_address(host)}\n"
+                     for destination in destinations)
     run_shell(f"""
-        cd '{directory}'
-        exec >>delay.log 2>&1
-        ip link add delayed type bridge
-        ip tuntap add near mode tap
-        ip tuntap add far mode tap
-        ip link set near master delayed up
-        ip link set far master switch up
-        ip link set delayed up
-        vde_switch --daemon --hub --tap near --sock /run/netns/hub
-        setsid -f sh -c 'sleep infinity | wirefilter -v /run/netns/hub:tap://far -d 10+5'""")
-
-
-def attach_host(host: int, bridge: str) -> None:
-    run_shell(f"ip link set link{host} master {bridge}")
+        ip link set {device} netns host{host}
+        ip -n host{host} link set {device} txqueuelen 10000 up
+        echo '{routes}' | ip -n host{host} -batch -""")

@@ -32,18 +32,21 @@ class Report:
         """Keeps the longest `duration` of `measure` for each kind of fault."""
         unix_end = owner.get_unix_time(end)
         faults = self.run.find_faults(unix_end - duration / SECOND, unix_end, margin=3)
-        worst = self.worst_seconds[measure]
         for kind in [fault.kind for fault in faults] or ["no fault"]:
-            worst[kind] = max(worst.get(kind, 0), duration / SECOND)
+            self.record_worst(measure, kind, duration / SECOND)
+
+    def record_worst(self, measure: str, fault_kind: str, seconds: float) -> None:
+        worst = self.worst_seconds[measure]
+        worst[fault_kind] = max(worst.get(fault_kind, 0), seconds)
 
     def format_text(self) -> str:
         lines = [f"{name}: {value}" for name, value in self.figures.items()]
         fault_counts = Counter(fault.kind for fault in self.run.faults)
         measures = sorted(self.worst_seconds)
-        lines += ["", f"{'worst seconds':20}{'faults':>7}" + "".join(f"{m:>16}" for m in measures)]
+        lines += ["", f"{'worst seconds':20}{'faults':>7}" + "".join(f"{m:>14}" for m in measures)]
         for kind in ["no fault", *sorted(fault_counts)]:
             lines.append(f"{kind:20}{fault_counts[kind]:7}" + "".join(
-                f"{self.worst_seconds[measure].get(kind, 0):16.3f}" for measure in measures))
+                f"{self.worst_seconds[measure].get(kind, 0):14.3f}" for measure in measures))
         lines += ["", f"{'check':24}{'cases':>12}{'violations':>12}"]
         for check, count in sorted(self.case_counts.items()):
             lines.append(f"{check:24}{count:12}{len(self.violations.get(check, [])):12}")

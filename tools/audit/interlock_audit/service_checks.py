@@ -14,11 +14,18 @@ MAX_MEMORY_GROWTH = 1.1
 def check_delays(report: Report) -> None:
     for request in report.run.requests:
         if request.role in ("probe", "cached", "admitted", "refusable"):
-            is_timely = report.run.is_within_limit(request, request.submit, report.get_limit(10))
+            is_timely = request.is_within_limit(request.submit, report.get_limit(10))
             report.verify("rebuild_delay", is_timely, request)
         if request.role in ("probe", "cached"):  # The client itself delays the other two.
             delay = request.owner.get_running_time(request.submit, request.end)
             report.record_duration(f"{request.role} delay", request.owner, request.end, delay)
+        if request.kind == "blocking":
+            is_timely = request.is_within_limit(request.submit, report.get_limit(30))
+            report.verify("progress", is_timely, request)
+    for record in report.run.records["late_answer"]:
+        delay = record.owner.get_running_time(int(record.fields[0]), record.time)
+        report.verify("answer_delay", delay <= report.get_limit(10), f"{delay} us", record)
+        report.record_duration("late answer", record.owner, record.time, delay)
     for record in report.run.records["statistics"]:
         wait = record.owner.get_running_time(record.time - int(record.fields[1]), record.time)
         report.verify("progress", wait <= report.get_limit(30), record)
