@@ -1,5 +1,6 @@
 """`status`, `events`, `evict` and `admit`, and partial results, through faults."""
 
+import re
 import signal
 
 import pytest
@@ -136,7 +137,9 @@ def test_events_explain_evictions_afterwards():
         cluster.kill_disk()
         cluster.start_disk()
 
-        crash, pause = get_report(cluster, "events", "--limit", 2)["events"]
+        events = get_report(cluster, "events")["events"]
+        assert get_report(cluster, "events", "--limit", 2)["events"] == events[-2:]
+        crash, pause = (event for event in events if event["type"] == "evicted")
         assert (crash["node"], crash["cause"]) == (2, "connection_refused")
         assert crash["decider"] in crash["evidence"]["refused_nodes"]
         assert (pause["node"], pause["cause"], pause["decider"]) == (1, "heartbeat_stale", 0)
@@ -144,7 +147,8 @@ def test_events_explain_evictions_afterwards():
         phases = pause["phases"]
         assert (0 < phases["until_fenced_ms"] < phases["until_lease_expired_ms"]
                 <= phases["until_finished_ms"])
-        joined, evicted = get_text(cluster, "events", "--node", 1).splitlines()
+        joined, *others, evicted = get_text(cluster, "events", "--node", 1).splitlines()
+        assert all(re.search(r"  node 1 \S+ \S+ (de|pro)moted by", line) for line in others)
         assert "joined" in joined and "evicted by node 0: cause=heartbeat_stale" in evicted
 
 

@@ -34,8 +34,8 @@ struct LockPolicy {
   // Lets the only holder of a resource convert up without a message.
   bool is_local_upgrade_enabled = true;
 
-  // See MembershipConfig::demotes_automatically. Off until the lock engine acts on a demotion.
-  bool is_demotion_enabled = false;
+  // See MembershipConfig::demotes_automatically.
+  bool is_demotion_enabled = true;
 
   // How long a release that nobody is known to wait for may wait for other traffic on a busy link.
   Duration max_release_delay = std::chrono::milliseconds(1);
