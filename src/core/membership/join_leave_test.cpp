@@ -37,6 +37,16 @@ TEST_P(JoinLeaveTest, JoinsOnceWhenSwapOutcomesAreUnknown) {
   EXPECT_EQ(cluster_.get_record().epoch, 8);
 }
 
+TEST_P(JoinLeaveTest, LearnsOfItsJoinSoonAfterLostReplies) {
+  int lost_count = 0;
+  cluster_.is_reply_lost = [&](const ControlRequest& request) {
+    return request.operation <= ControlOperation::swap_record &&
+           cluster_.disk.get_revision() != 0 && ++lost_count <= 3;
+  };
+  cluster_.start_nodes(0x01);
+  expect_members_within(0x01, 500ms);
+}
+
 TEST_P(JoinLeaveTest, ReplacesOwnCrashedIncarnation) {
   form_cluster(0x01);
   cluster_.kill_nodes(0x01);

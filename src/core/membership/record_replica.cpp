@@ -46,6 +46,12 @@ void RecordReplica::observe_disk_revision(const PendingControl& request, std::ui
                     request.minimum_revision));
   }
   disk_revision_ = std::max(disk_revision_, revision);
+  // A much later request has overtaken the awaited one, whose reply is probably lost. If that was
+  // this node's join, the members are already waiting for its heartbeat.
+  if (revision > revision_ &&
+      request.send_time >= last_request_time_ + 2 * config_.timing.renewal_interval) {
+    next_request_time_ = std::min(next_request_time_, request.send_time);
+  }
 }
 
 bool RecordReplica::receive_stored_record(const ControlReply& reply) {
@@ -118,6 +124,7 @@ bool RecordReplica::install_record(std::uint64_t revision, MembershipRecord reco
 
 void RecordReplica::send_request(MonotonicTime now, ControlRequest request) {
   awaited_request_id_ = channel_.send_request(now, std::move(request), disk_revision_);
+  last_request_time_ = now;
   next_request_time_ = now + config_.timing.suspicion_timeout / 2;
 }
 

@@ -54,6 +54,7 @@ class RecordReplica {
   std::uint64_t disk_revision_;
   bool is_complete_ = false;  // record_ came from the disk, so it has its events.
   std::uint64_t awaited_request_id_ = 0;
+  MonotonicTime last_request_time_;
   MonotonicTime next_request_time_;
 };
 

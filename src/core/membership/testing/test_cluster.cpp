@@ -243,6 +243,9 @@ void TestCluster::send_to_disk(TestProcess& process, const ControlRequest& reque
     if (is_reachable &&
         static_cast<double>(draw_below(1000)) >= 1000 * options.disk_failure_probability) {
       reply = disk.execute(request);
+      if (is_reply_lost && is_reply_lost(request)) {
+        return;
+      }
     } else {
       if (is_reachable && draw_below(2) == 0) {
         schedule(draw_duration(200ms), [this, request] { disk.execute(request); });

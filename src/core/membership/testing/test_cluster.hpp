@@ -94,6 +94,8 @@ class TestCluster {
   NodeMask nodes_without_disk = 0;
   std::array<Duration, kMaxNodeCount> disk_delays{};     // Added for each node, each way.
   std::array<Duration, kMaxNodeCount> network_delays{};  // Added to what each node sends.
+  // If set, is asked for each executed request whether its reply is lost.
+  std::function<bool(const ControlRequest&)> is_reply_lost;
   int member_swap_count = 0;
   std::vector<std::string> violations;
 
