@@ -29,12 +29,13 @@ class MessageForger {
       GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
-      PrepareReleaseMessage, ReleasePreparedMessage, deadlock::ConversionAlert,
-      deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery,
-      deadlock::HoldReport, deadlock::ConfirmationQuery, deadlock::ConfirmationReport,
-      deadlock::CancelCommand, deadlock::CancelReport, deadlock::OmittedWaitQuery,
-      deadlock::TermNotice, deadlock::ResolverProbe, deadlock::ResolverProbeReply,
-      deadlock::VoteRequest, deadlock::Vote>;
+      PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
+      WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
+      InvalidationMarkMessage, deadlock::ConversionAlert, deadlock::RoundRequest,
+      deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
+      deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
+      deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
+      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)
