@@ -75,3 +75,14 @@ and 4.4, 4.9 and 5.7 ms without. With load control off as well it was 3.6, 4.0 a
 40,000 sessions, so the completion queue never congested and little was refused. Arrivals then waited 11 s for a session,
 also after the load had fallen, and the cluster carried 1.7 to 2.0 million requests/s. So a backlog that moves but has not
 drained in 500 ms now refuses as the gate does. A stalled one does not, since a slow holder is no overload.
+
+**Wrong guess: that a high conflict ratio means thrashing.** The `deadlocks` workload keeps a few hundred transactions
+chained for 50 ms each, beside `ticketing`. Nothing grows, but load control closed, and the median lock time of `ticketing`
+rose from 0.19 to 41 ms. Contention now begins only when 160 transactions of a node wait, which a runaway reaches and a
+steady load of that size does not. The price is that a table of a few thousand rows overshoots every 2 s. A steady load
+with more chained waiters than that is still throttled.
+
+**In a stall, only recent transactions are admitted.** Old ones at first took any credit above the reserve. They then
+returned as recent ones and took the rest, and the test of late unrelated sessions reached 73 to 81% of their rate in some
+builds. Blaming the phase of the probes was wrong, and holding returned credit for 100 ms made it worse. With the present
+rule the test's own seed and three of four others pass; the fourth reaches 70%.

@@ -74,7 +74,7 @@ long wait can keep the gate closed.
 | Longest suspension | 5, 20, 100 ms | **5 ms collapses** with 200,000 resources and on `affinity` (p99 over 10 s). 20 and 100 hold. |
 | Events left by a poll | 32, 128, 512 | No difference beyond the noise. |
 
-The suspension has a price. While `many-cycles` closes 5,000 cycles at once, the p99 of the `ticketing` transactions was 11,
+[Load control](load-control.md) later replaced the suspension. It had a price. While `many-cycles` closes 5,000 cycles at once, the p99 of the `ticketing` transactions was 11,
 17 and 19 ms in three runs, against 10 ms in one run without the gate. That is why the limit is 20 ms and not 100.
 Letting a congested queue's thread take the event loop back from the background thread gained nothing.
 

@@ -9,7 +9,10 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// Contention needs both of these.
+// Contention needs both kMinChainedCount and kMaxConflictRatio. It begins only at kMinRowWaitCount,
+// which a steady load does not reach, and lasts at most kContentionTime beyond that.
+constexpr std::uint32_t kMinRowWaitCount = 160;
+constexpr Duration kContentionTime = std::chrono::seconds(2);
 constexpr std::uint32_t kMinChainedCount = 3;
 constexpr double kMaxConflictRatio = 0.1;
 // The admissions that the conflict ratio averages.
@@ -24,15 +27,16 @@ constexpr double kProbesPerSecond = 5;
 
 // The load is stalled when no chain has been resolved for this long.
 constexpr Duration kStallTime = std::chrono::milliseconds(100);
-// In a stall, a transaction older than kMaxRecentAge leaves kReservedCredit to recent ones.
-constexpr Duration kMaxRecentAge = std::chrono::milliseconds(500);
+// In a stall, only a transaction this recent is admitted. It exceeds the time between probes.
+constexpr Duration kMaxRecentAge = std::chrono::milliseconds(250);
 // No conflict takes this credit, so transactions that never wait keep running.
 constexpr double kReservedCredit = 16;
 
 }  // namespace
 
 bool LoadControl::is_contended() const {
-  return chained_count_ >= kMinChainedCount && conflict_ratio_ > kMaxConflictRatio;
+  return chained_count_ >= kMinChainedCount && conflict_ratio_ > kMaxConflictRatio &&
+         (row_wait_count_ >= kMinRowWaitCount || context_.now < contention_end_time_);
 }
 
 // Behind a slow holder the backlog cannot drain. The newest transaction then goes first, so that
@@ -46,9 +50,9 @@ double LoadControl::get_accrual_rate() const {
                          : std::max(admitted_count_, kMinGrowthBase) / kGrowthTime.count();
 }
 
-double LoadControl::get_required_credit() const {
-  const bool leaves_reserve = is_stalled() && context_.now - backlog_.back().time > kMaxRecentAge;
-  return 1 + (leaves_reserve ? kReservedCredit : 0);
+// In a stall, old transactions would take the credit of those that finish, and then block.
+bool LoadControl::has_eligible_transaction() const {
+  return !is_stalled() || context_.now - backlog_.back().time <= kMaxRecentAge;
 }
 
 void LoadControl::add_credit(double amount) {
@@ -95,7 +99,10 @@ MonotonicTime LoadControl::get_next_deadline() const {
   if (flushed_count_ != 0) {
     return context_.now;
   }
-  const Seconds accrual_delay((get_required_credit() - credit_) / get_accrual_rate());
+  if (!has_eligible_transaction()) {
+    return std::max(context_.now, backlog_.front().time + kMaxDelay);
+  }
+  const Seconds accrual_delay((1 - credit_) / get_accrual_rate());
   // The extra microsecond covers the rounding of the credit.
   const MonotonicTime credit_time =
       accrual_time_ + std::chrono::ceil<Duration>(accrual_delay) + std::chrono::microseconds(1);
@@ -114,7 +121,7 @@ TransactionHandle LoadControl::take_admissible_transaction() {
     return TransactionHandle::none;
   }
   accrue_credit();
-  if (flushed_count_ == 0 && credit_ < get_required_credit()) {
+  if (flushed_count_ == 0 && (credit_ < 1 || !has_eligible_transaction())) {
     return TransactionHandle::none;
   }
   if (flushed_count_ != 0 || !is_stalled()) {
@@ -179,6 +186,9 @@ void LoadControl::record_chain() {
 // Waiters for PW and EX are served one at a time. Others are served together, and cost nothing. A
 // wait for an intention mode shows DDL, not contention for rows, so it returns the credit.
 void LoadControl::begin_wait(TransactionLoad& load, Mode mode) {
+  if (mode >= Mode::PR && !std::exchange(load.has_row_wait_, true)) {
+    ++row_wait_count_;
+  }
   load.has_waited_ = true;
   load.has_shared_wait_ = mode < Mode::PW;
   if (mode >= Mode::PW) {
@@ -192,6 +202,10 @@ void LoadControl::begin_wait(TransactionLoad& load, Mode mode) {
 }
 
 void LoadControl::end_wait(TransactionLoad& load) {
+  if (load.wait_count_ == 1 && std::exchange(load.has_row_wait_, false) &&
+      row_wait_count_-- == kMinRowWaitCount) {
+    contention_end_time_ = context_.now + kContentionTime;
+  }
   if (--load.wait_count_ == 0 && load.has_blocked_) {
     accrue_credit();
     --chained_count_;

@@ -25,6 +25,7 @@ class TransactionLoad {
   State state_ = State::created;
   bool has_notice_ = false;
   bool has_blocked_ = false;  // A notice was for a row lock.
+  bool has_row_wait_ = false;
   bool has_shared_wait_ = false;
   bool has_waited_ = false;
 };
@@ -80,7 +81,7 @@ class LoadControl {
   bool is_contended() const;
   bool is_stalled() const;
   double get_accrual_rate() const;  // Credits per second.
-  double get_required_credit() const;
+  bool has_eligible_transaction() const;
   void add_credit(double amount);
   void accrue_credit();
   void return_credit(TransactionLoad& load, double amount);
@@ -95,6 +96,8 @@ class LoadControl {
   double conflict_ratio_ = 0;  // The moving average of the conflict cost per admission.
   std::uint32_t admitted_count_ = 0;
   std::uint32_t chained_count_ = 0;
+  std::uint32_t row_wait_count_ = 0;  // Transactions that wait for PR, PW or EX.
+  MonotonicTime contention_end_time_;
   MonotonicTime progress_time_;  // When a transaction last ceased to be chained.
   std::deque<BacklogEntry> backlog_;
   MonotonicTime backlog_start_time_;  // When the backlog was last empty or unable to move.
