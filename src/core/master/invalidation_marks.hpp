@@ -1,7 +1,7 @@
 // The names whose value block a writer has left invalid.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "directory/shard_map.hpp"
@@ -42,7 +42,7 @@ class InvalidationMarks {
   void publish_change(const InvalidationMarkMessage& message);
 
   NodeContext& context_;
-  std::map<ShardId, std::vector<Mark>> shards_;  // No vector is empty.
+  boost::unordered_flat_map<ShardId, std::vector<Mark>> shards_;  // No vector is empty.
   std::uint32_t mark_count_ = 0;
 };
 

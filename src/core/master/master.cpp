@@ -178,8 +178,9 @@ void Master::handle_message(MemberId sender, const SplitMessage& message) {
   const MasterLock delegation =
       queues_.get_lock(get_held_lock(sender, message.delegation_handle, message.delegation));
   const Mode mode = delegation.held_mode.value_or(Mode::NL);
-  if (!is_shared_mode(mode)) {
-    throw ProtocolError(fmt::format("a split names a lock in mode={}", get_mode_name(mode)));
+  if (!delegation.is_delegation || !is_shared_mode(mode)) {
+    throw ProtocolError(
+        fmt::format("a split names no delegation, but a lock in mode={}", get_mode_name(mode)));
   }
   Resource& resource = resources_[delegation.resource];
   const PoolIndex lock = create_lock(delegation.resource, sender, message.lock, false);

@@ -122,6 +122,7 @@ void RetainedLocks::refuse_stalled_requests(NodeMask silent_nodes) {
     return !context_.view.contains(owner) || (silent_nodes & get_node_bit(get_node(owner))) != 0;
   };
   boost::unordered_flat_map<PoolIndex, bool> is_resource_stalled;
+  const StalledRequestSet previous_requests = std::exchange(stalled_requests_, {});
   queues_.get_requests().visit_all([&](PoolIndex pending_index) {
     const PendingRequest& pending = queues_.get_requests()[pending_index];
     const MasterLock& record = queues_.get_lock(pending.lock);
@@ -131,7 +132,12 @@ void RetainedLocks::refuse_stalled_requests(NodeMask silent_nodes) {
       entry->second = resource.is_restricted() ||
                       has_holder(resource, get_conflict_mask(Mode::EX), is_unreachable);
     }
-    if (entry->second) {
+    if (!entry->second) {
+      return;
+    }
+    const std::tuple key(record.owner, record.id, pending.request.attempt);
+    stalled_requests_.insert(key);
+    if (previous_requests.contains(key)) {
       master_.get_witness_link().send_to_owner(
           record.owner, record.resource, RefusedMessage{record.id, pending.request.attempt, true});
     }

@@ -1,6 +1,9 @@
 // The locks of departed owners at this master.
 #pragma once
 
+#include <tuple>
+
+#include "base/page_containers.hpp"
 #include "master/master.hpp"
 
 namespace interlock {
@@ -34,10 +37,13 @@ class RetainedLocks {
   // adopt.
   bool decide_adoption(PoolIndex resource, const AcquireMessage& message);
 
-  // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`.
+  // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`,
+  // and did so at the previous call too. So a series of short rebuilds refuses nothing.
   void refuse_stalled_requests(NodeMask silent_nodes);
 
  private:
+  using StalledRequestSet = PageHashSet<std::tuple<MemberId, LockId, std::uint32_t>>;
+
   template <typename Predicate>
   bool has_holder(const Resource& resource, ModeMask modes, Predicate&& matches_owner) const;
   void invalidate_value(PoolIndex lock);
@@ -49,6 +55,7 @@ class RetainedLocks {
   LockQueues& queues_ = master_.get_queues();
   const ReportTable& reports_;
   ScanCursor cursor_;
+  StalledRequestSet stalled_requests_;
 };
 
 }  // namespace interlock

@@ -295,15 +295,15 @@ TEST_F(TakeoverTest, ReportsNoConflictForOutdatedBound) {
   EXPECT_EQ(cluster_.try_lock(2, name_, Mode::PR), StatusCode::ok);
 }
 
-TEST_F(TakeoverTest, RefusesRequestThatBoundDelaysTooLong) {
-  client_.release_lock(acquire_lock(1, name_, Mode::EX));
-  obtain_delegation(kFailingNode, name_, Mode::PR);
-  pause_and_demote_node(20s);
-  injector_.stop_disk(20s, false);  // Prevents the eviction.
-  const ClientLock& writer = request_lock(1, name_, Mode::EX);
-  cluster_.run_for(10s);
-
-  EXPECT_EQ(writer.outcome, StatusCode::retryable);
+TEST_F(TakeoverTest, RefusesNoYoungRequestDuringLongRecovery) {
+  crash_node(2);
+  cluster_.run_for(9s);
+  for (int count = 0; count < 10; ++count) {
+    ClientLock& lock = request_lock(1, "@2/frozen", Mode::EX);
+    cluster_.run_for(100ms);
+    ASSERT_TRUE(lock.is_pending());
+    client_.cancel_request(lock);
+  }
 }
 
 TEST_F(TakeoverTest, TakesOverResourceThatStayedAfterPromotion) {
@@ -389,6 +389,40 @@ TEST_F(TakeoverTest, InvalidatesOnlyValuesThatFencedNodeMayHaveWritten) {
     EXPECT_EQ(read_value(2, name), std::nullopt) << name;
   }
   EXPECT_EQ(read_value(2, make_name()), "");
+}
+
+class LateEvictionTest : public TakeoverTest {
+ protected:
+  static ClusterOptions make_late_eviction_options() {
+    ClusterOptions options = make_options();
+    options.engine.membership.timing.suspicion_timeout = 30s;
+    return options;
+  }
+  LateEvictionTest() : TakeoverTest(make_late_eviction_options()) {}
+};
+
+TEST_F(LateEvictionTest, RefusesRequestThatBoundDelaysTooLong) {
+  obtain_delegation(kFailingNode, name_, Mode::PR);
+  pause_and_demote_node(20s);
+  const ClientLock& writer = request_lock(1, name_, Mode::EX);
+  cluster_.run_for(9500ms);
+
+  EXPECT_EQ(writer.outcome, StatusCode::retryable);
+}
+
+TEST_F(LateEvictionTest, BreaksDeadlockBesideBoundAndCancelsNoMereWaiter) {
+  obtain_delegation(kFailingNode, name_, Mode::PR);
+  ClientLock& first = acquire_lock(1, name_, Mode::PR);
+  ClientLock& second = acquire_lock(2, name_, Mode::PR);
+  pause_and_demote_node(5s);
+  client_.request_conversion(first, Mode::EX);
+  cluster_.run_for(5ms);
+  client_.request_conversion(second, Mode::EX);
+  cluster_.run_for(2s);
+
+  EXPECT_EQ(second.outcome, StatusCode::deadlock);
+  client_.release_lock(second);
+  EXPECT_EQ(cluster_.wait_for_outcome(first), StatusCode::ok);
 }
 
 class DefaultTakeoverTest : public TakeoverTest {
