@@ -17,6 +17,7 @@ struct Version {
   Step visible_step = UINT64_MAX;
   // Set if a writer left the value invalid: the epoch in which it did.
   std::optional<std::uint32_t> invalidation_epoch;
+  bool is_read = false;  // A reader has confirmed it, and nobody wrote it.
 };
 
 struct ValueState {
@@ -120,8 +121,12 @@ class ValueChecker : public Checker {
         model_.last_failure_step != 0 ||
         std::any_of(state.versions.begin(), state.versions.end(),
                     [](const Version& version) { return version.invalidation_epoch.has_value(); });
+    // A copy that was taken while the value was lost stays invalid after the value has returned.
+    const auto write =
+        std::find_if(std::make_reverse_iterator(std::next(oldest)), state.versions.rend(),
+                     [](const Version& version) { return !version.is_read; });
     const bool may_be_lost =
-        model_.last_failure_step > oldest->written_step || (may_be_reset && may_be_marked);
+        model_.last_failure_step > write->written_step || (may_be_reset && may_be_marked);
     const bool may_be_empty = may_be_reset && !must_remain_invalid(state, request);
     if (match == state.versions.end() && !(bytes ? bytes->empty() && may_be_empty : may_be_lost)) {
       throw Violation("value", "{} read {}, expected {} or later", format_lock(lock),
@@ -138,7 +143,8 @@ class ValueChecker : public Checker {
       state.versions.push_back({.bytes = bytes,
                                 .written_step = request.submitted.step,
                                 .recorded_time = model_.now.time,
-                                .visible_step = model_.now.step});
+                                .visible_step = model_.now.step,
+                                .is_read = true});
     } else if (bytes && !bytes->empty()) {
       match->visible_step = std::min(match->visible_step, model_.now.step);
     }
