@@ -10,7 +10,7 @@ interlock_add_component(simulator
           checks/wait_graph.cpp
           cluster/message_text.cpp cluster/simulated_cluster.cpp cluster/simulated_disk.cpp
           cluster/simulated_network.cpp
-          scenario/checked_cluster.cpp scenario/client.cpp scenario/client_events.cpp
+          scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp
           scenario/fault_injector.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp

@@ -41,7 +41,7 @@ class ContentionChecker : public Checker {
   void handle_failure(const Lock& lock, const Request& request, StatusCode status) override {
     if (status == StatusCode::conflict && request.kind != RequestKind::adoption &&
         lock.owner->is_live() && !could_be_blocked(lock, request) &&
-        !may_meet_retained_grant(request)) {
+        !may_meet_retained_grant(*lock.resource, request)) {
       throw Violation("contention", "{} conflicted although nothing could block it",
                       format_lock(lock));
     }
@@ -90,8 +90,11 @@ class ContentionChecker : public Checker {
   }
 
   // A fenced member's revocable grants are retained, since it may have used them.
-  bool may_meet_retained_grant(const Request& request) const {
-    return model_.last_retention_step > request.submitted.step;
+  bool may_meet_retained_grant(const Resource& resource, const Request& request) const {
+    return model_.last_retention_step > request.submitted.step &&
+           std::ranges::any_of(resource.requesters, [this](MemberId member) {
+             return model_.members.at(member).fence_time.has_value();
+           });
   }
 
   bool has_ended(const Claim& claim, Instant instant) const {

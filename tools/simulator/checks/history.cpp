@@ -174,6 +174,10 @@ void History::record_failure(Lock& lock, StatusCode status) {
   end_request(lock);
 }
 
+void History::record_prefetch(MemberId member, std::string_view name) {
+  get_resource(name).requesters.insert(member);
+}
+
 void History::record_notice(const Lock& lock, Mode blocked_mode) {
   begin_step();
   INTERLOCK_TRACE(scheduler_, "  {} blocks {}", format_lock(lock), get_mode_name(blocked_mode));
@@ -337,6 +341,7 @@ Request& History::submit_request(Lock& lock, RequestKind kind, Mode mode,
       lock.transaction, kind == RequestKind::adoption ? ", adoption" : "",
       options.no_wait ? ", no_wait" : "", options.acknowledge ? ", acknowledge" : "",
       options.timeout ? fmt::format(", timeout={} s", get_seconds(*options.timeout)) : "");
+  lock.resource->requesters.insert(lock.owner->id);
   if (options.timeout == 0s) {
     request.reports_conflict_as_timeout = !std::exchange(request.options.no_wait, true);
     request.options.timeout = kTryLockTimeout;

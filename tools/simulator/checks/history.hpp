@@ -33,6 +33,7 @@ class History {
   void record_sent_grant(Lock& lock, MemberId master);
   void record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock>& value = {});
   void record_failure(Lock& lock, StatusCode status);
+  void record_prefetch(MemberId member, std::string_view name);
   void record_notice(const Lock& lock, Mode blocked_mode);
 
   void record_view(MemberId installer, std::uint32_t epoch, const std::vector<MemberId>& members);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -105,7 +106,8 @@ struct Lock {
 struct Resource {
   std::size_t index = 0;
   std::string name;
-  std::vector<Lock*> locks;  // Held or pending, oldest first.
+  std::vector<Lock*> locks;       // Held or pending, oldest first.
+  std::set<MemberId> requesters;  // Every member that has requested or prefetched it.
 };
 
 struct ModelOptions {

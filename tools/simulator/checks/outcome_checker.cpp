@@ -62,7 +62,8 @@ class OutcomeChecker : public Checker {
   }
 
  private:
-  // Load control may delay a new lock while several transactions of its node wait.
+  // Load control may delay a new lock while several transactions of its node wait. It never
+  // delays a try-lock.
   bool may_be_throttled(const Lock& lock, const Request& request) const {
     std::set<TransactionNumber> waiting_transactions;
     model_.visit_pending_locks([&](const Lock& waiter, const Request& wait) {
@@ -70,7 +71,7 @@ class OutcomeChecker : public Checker {
         waiting_transactions.insert(waiter.transaction);
       }
     });
-    return request.kind == RequestKind::new_lock &&
+    return request.kind == RequestKind::new_lock && !request.options.no_wait &&
            waiting_transactions.size() >= kMinThrottlingWaitCount;
   }
 

@@ -1,4 +1,3 @@
-// The client's operations.
 #include "simulator/scenario/client.hpp"
 
 namespace interlock::simulator {
@@ -12,9 +11,8 @@ const Status& get_status(const Result<Value>& result) {
 
 }  // namespace
 
-Client::Client(CheckedCluster& cluster) : cluster_(cluster), history_(cluster.get_history()) {
-  cluster.add_observer(*this);
-}
+Client::Client(CheckedCluster& cluster)
+    : cluster_(cluster), history_(cluster.get_history()), event_recorder_(cluster) {}
 
 bool Client::can_call(MemberId member) const {
   return cluster_.is_active_member(get_node(member)) &&
@@ -82,7 +80,7 @@ void Client::end_transaction(ClientTransaction& transaction, const ReleaseOption
             record_detachment(*lock);
           } else {
             history_.record_release(*lock->model, options.invalidate_value);
-            remove_from_transaction(*lock);
+            lock->remove_from_transaction();
           }
         }
       });
@@ -145,7 +143,7 @@ void Client::request_at_least(ClientTransaction& transaction, std::string_view n
           add_lock(transaction.owner, result->lock, &transaction, request);
           return;
         }
-        ClientLock& lock = get_lock(transaction.owner, result->lock);
+        ClientLock& lock = event_recorder_.get_lock(transaction.owner, result->lock);
         if (!result->prior_mode || lock.model->held_mode != result->prior_mode ||
             lock.transaction != &transaction || lock.model->resource->name != name) {
           throw Violation("outcome", "request_at_least misreported {}", format_lock(*lock.model));
@@ -192,15 +190,15 @@ void Client::release_lock(ClientLock& lock, const ReleaseOptions& options) {
       [&](Engine& engine) { return engine.release_lock(lock.id, options, target); },
       [&](const Status&) {
         history_.record_release(*lock.model, options.invalidate_value);
-        remove_from_transaction(lock);
+        lock.remove_from_transaction();
       });
 }
 
-// The history does not record prefetches, so the checkers reject any effect that they have.
+// The checkers reject any effect of a prefetch, until `member` is fenced.
 void Client::prefetch_lock(MemberId member, std::string_view name, Mode mode) {
   call_engine(
       member, "prefetch_lock", [&](Engine& engine) { return engine.prefetch_lock(name, mode); },
-      [](const Status&) {});
+      [&](const Status&) { history_.record_prefetch(member, name); });
 }
 
 void Client::prefetch_release(const ClientLock& lock) {
@@ -268,7 +266,7 @@ void Client::use_stale_lock(const ClientLock& lock) {
 }
 
 const std::optional<ResourceLocation>& Client::locate(NodeId node, std::string_view name) {
-  Query& query = queries_.emplace_back(Query{.owner = cluster_.get_member(node)});
+  ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
   call_engine(
       query.owner, "locate",
       [&](Engine& engine) {
@@ -289,7 +287,7 @@ void Client::complete_recovery(NodeId node, MemberId recovered_member) {
 }
 
 bool Client::has_unanswered_query() const {
-  return std::any_of(queries_.begin(), queries_.end(), [this](const Query& query) {
+  return std::any_of(queries_.begin(), queries_.end(), [this](const ClientQuery& query) {
     return !query.is_answered && can_call(query.owner);
   });
 }
@@ -304,12 +302,6 @@ LockRequest Client::make_lock_request(const ClientTransaction* transaction, std:
           .notice_target = kLockTarget};
 }
 
-void Client::remove_from_transaction(ClientLock& lock) {
-  if (lock.transaction != nullptr) {
-    std::erase(std::exchange(lock.transaction, nullptr)->locks, &lock);
-  }
-}
-
 void Client::record_cancel(ClientLock& lock) {
   if (lock.is_cancellable()) {
     history_.record_cancel(*lock.model);
@@ -320,9 +312,7 @@ ClientLock& Client::add_lock(MemberId owner, LockId id, ClientTransaction* trans
                              const LockRequest& request) {
   ClientLock& lock =
       locks_.emplace_back(ClientLock{.owner = owner, .id = id, .transaction = transaction});
-  if (!locks_by_id_.emplace(std::pair(owner, id), &lock).second) {
-    throw Violation("outcome", "{} issued a lock ID twice", format_member(owner));
-  }
+  event_recorder_.add_lock(lock);
   const TransactionNumber number =
       transaction ? transaction->number : lock.own_number.emplace(history_.allocate_transaction());
   if (transaction != nullptr) {
@@ -335,17 +325,8 @@ ClientLock& Client::add_lock(MemberId owner, LockId id, ClientTransaction* trans
   return lock;
 }
 
-ClientLock& Client::get_lock(MemberId owner, LockId id) {
-  const auto found = locks_by_id_.find({owner, id});
-  if (found == locks_by_id_.end()) {
-    throw Violation("outcome", "{} named the unknown lock ID {:#x}", format_member(owner),
-                    static_cast<std::uint64_t>(id));
-  }
-  return *found->second;
-}
-
 void Client::record_detachment(ClientLock& lock) {
-  remove_from_transaction(lock);
+  lock.remove_from_transaction();
   history_.record_attachment(*lock.model, lock.own_number.value());
 }
 
@@ -354,7 +335,7 @@ EventTarget Client::make_release_target(MemberId owner, const ReleaseOptions& op
   if (!options.acknowledge) {
     return {};
   }
-  Query& query = queries_.emplace_back(Query{.owner = owner});
+  ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = owner});
   for (const ClientLock* lock : locks) {
     query.released_locks.push_back(lock->model);
   }

@@ -1,21 +1,41 @@
-// The client's handling of the engines' events.
+#include "simulator/scenario/event_recorder.hpp"
+
 #include "protocol/lock_messages.hpp"
-#include "simulator/scenario/client.hpp"
 
 namespace interlock::simulator {
 
-void Client::handle_event(NodeId node, const EngineEvent& event) {
+EventRecorder::EventRecorder(CheckedCluster& cluster)
+    : cluster_(cluster), history_(cluster.get_history()) {
+  cluster.add_observer(*this);
+}
+
+void EventRecorder::add_lock(ClientLock& lock) {
+  if (!locks_by_id_.emplace(std::pair(lock.owner, lock.id), &lock).second) {
+    throw Violation("outcome", "{} issued a lock ID twice", format_member(lock.owner));
+  }
+}
+
+ClientLock& EventRecorder::get_lock(MemberId owner, LockId id) {
+  const auto found = locks_by_id_.find({owner, id});
+  if (found == locks_by_id_.end()) {
+    throw Violation("outcome", "{} named the unknown lock ID {:#x}", format_member(owner),
+                    static_cast<std::uint64_t>(id));
+  }
+  return *found->second;
+}
+
+void EventRecorder::handle_event(NodeId node, const EngineEvent& event) {
   if (event.queue == kLockTarget.queue) {
     handle_lock_event(node, event.event);
   } else if (event.queue == kQueryQueue) {
-    handle_answer(*static_cast<Query*>(event.event.context), event.event);
+    handle_answer(*static_cast<ClientQuery*>(event.event.context), event.event);
   } else if (event.queue == kTransactionQueue) {
     static_cast<ClientTransaction*>(event.event.context)->is_abort_requested = true;
   }
 }
 
 // During a rebuild, a request can have its position long before its `queued` event.
-void Client::handle_end_of_events(NodeId node) {
+void EventRecorder::handle_end_of_events(NodeId node) {
   const Engine& engine = cluster_.get_engine(node);
   if (engine.get_rebuild_progress().phase == RebuildPhase::complete) {
     return;
@@ -31,7 +51,7 @@ void Client::handle_end_of_events(NodeId node) {
   }
 }
 
-void Client::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
+void EventRecorder::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
   const View& view = cluster_.get_engine(get_node(sender)).get_membership().get_view();
   std::uint32_t& epoch = link_epochs_[{sender, receiver}];
   for (; !bytes.empty(); bytes.remove_prefix(get_message_size(bytes))) {
@@ -51,7 +71,7 @@ void Client::handle_send(MemberId sender, MemberId receiver, std::string_view by
   }
 }
 
-void Client::handle_lock_event(NodeId node, const Event& event) {
+void EventRecorder::handle_lock_event(NodeId node, const Event& event) {
   ClientLock& lock = get_lock(cluster_.get_member(node), event.lock);
   if (event.type == EventType::queued) {
     handle_queued(lock);
@@ -66,12 +86,12 @@ void Client::handle_lock_event(NodeId node, const Event& event) {
     lock.outcome = event.status;
     history_.record_failure(*lock.model, event.status);
     if (!lock.exists()) {
-      remove_from_transaction(lock);
+      lock.remove_from_transaction();
     }
   }
 }
 
-void Client::handle_answer(Query& query, const Event& event) {
+void EventRecorder::handle_answer(ClientQuery& query, const Event& event) {
   if (std::exchange(query.is_answered, true)) {
     throw Violation("outcome", "{} answered a release or locate twice", format_member(query.owner));
   }
@@ -86,7 +106,7 @@ void Client::handle_answer(Query& query, const Event& event) {
 }
 
 // The engine no longer reports the position of a request that ended within the same call.
-void Client::handle_queued(ClientLock& lock) {
+void EventRecorder::handle_queued(ClientLock& lock) {
   cluster_.increment_counter("event", "queued");
   const LockDescription description = cluster_.describe_lock(get_node(lock.owner), lock.id);
   if (!lock.model->request || description.held_mode != lock.model->request->mode) {
@@ -95,10 +115,10 @@ void Client::handle_queued(ClientLock& lock) {
   }
 }
 
-void Client::handle_grant(ClientLock& lock, Mode mode) {
+void EventRecorder::handle_grant(ClientLock& lock, Mode mode) {
   cluster_.increment_counter("outcome", "granted");
   lock.outcome = StatusCode::ok;
-  if (lock.is_reused || !can_call(lock.owner)) {
+  if (lock.is_reused || !cluster_.is_active_member(get_node(lock.owner))) {
     history_.record_grant(*lock.model, mode);
     return;
   }

@@ -1,0 +1,35 @@
+// Applies the engines' events to the client's records, and records them in the History.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "simulator/scenario/client_records.hpp"
+
+namespace interlock::simulator {
+
+// The caller owns the records, which outlive the recorder. Not thread-safe.
+class EventRecorder : private ClusterObserver {
+ public:
+  explicit EventRecorder(CheckedCluster& cluster);
+
+  // These throw Violation for an ID that the owner has issued before, or has never issued.
+  void add_lock(ClientLock& lock);
+  ClientLock& get_lock(MemberId owner, LockId id);
+
+ private:
+  void handle_event(NodeId node, const EngineEvent& event) override;
+  void handle_end_of_events(NodeId node) override;
+  void handle_send(MemberId sender, MemberId receiver, std::string_view bytes) override;
+  void handle_lock_event(NodeId node, const Event& event);
+  void handle_answer(ClientQuery& query, const Event& event);
+  void handle_queued(ClientLock& lock);
+  void handle_grant(ClientLock& lock, Mode mode);
+
+  CheckedCluster& cluster_;
+  History& history_;
+  boost::unordered_flat_map<std::pair<MemberId, LockId>, ClientLock*> locks_by_id_;
+  // The epoch of the latest flush marker from one member to another.
+  boost::unordered_flat_map<std::pair<MemberId, MemberId>, std::uint32_t> link_epochs_;
+};
+
+}  // namespace interlock::simulator
