@@ -5,7 +5,8 @@ interlock_add_component(bench_input
 
 interlock_add_component(bench
   SOURCES backends/connection_set.cpp backends/echo_backend.cpp backends/interlock_backend.cpp
-          backends/sockets.cpp backends/valkey_backend.cpp backends/valkey_server.cpp benchmark.cpp
+          backends/sockets.cpp
+          backends/spin_policy.cpp backends/valkey_backend.cpp backends/valkey_server.cpp benchmark.cpp
           config_settings.cpp exchange.cpp history_check.cpp host_run.cpp interruption.cpp
           load_run.cpp local_run.cpp meter.cpp plan.cpp plan_file.cpp process_usage.cpp
           recovery_tracker.cpp report.cpp run_state.cpp sessions/api_client.cpp

@@ -7,14 +7,14 @@
 
 #include "base/member_id.hpp"
 #include "base/time.hpp"
+#include "bench/backends/spin_policy.hpp"
 #include "posix/file_descriptor.hpp"
-#include "runtime/spin_policy.hpp"
 
 namespace interlock::bench {
 
 // The event loop of the valkey and none backends: one TCP connection per node, and one send() per
 // connection and batch. Output is bounded by the requests and releases of the running sessions.
-// It spins or sleeps by the policy of Interlock's own runtime, so that neither side gains from it.
+// It spins at least as readily as Interlock's own runtime, which so gains nothing from spinning.
 // Not thread-safe. Methods throw if a connection that is in use fails.
 class ConnectionSet {
  public:
@@ -38,7 +38,7 @@ class ConnectionSet {
  private:
   void read_connection(NodeId node, const Receiver& receive);
 
-  detail::SpinPolicy spin_policy_;
+  SpinPolicy spin_policy_;
   MonotonicTime send_time_;
   posix::FileDescriptor epoll_;
   std::vector<posix::FileDescriptor> sockets_;
