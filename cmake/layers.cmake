@@ -33,9 +33,13 @@ declare_component(admin config deadlock disk engine lock membership posix protoc
                   transport)
 
 # src/api: libinterlock.
-declare_component(runtime admin config deadlock disk engine lock membership posix protocol
+declare_component(session posix)
+declare_component(client lock posix protocol session)
+declare_component(dispatch engine lock posix protocol session transport)
+declare_component(runtime client dispatch session
+                  admin config deadlock disk engine lock membership posix protocol
                   transport)
-declare_component(c_api)
+declare_component(c_api posix)
 
 # src/programs: the `interlock` command.
 declare_component(cluster config posix)

@@ -270,3 +270,17 @@ def test_failed_backup_or_restore_changes_no_file(start_cluster):
         verify_failure("restore", damaged_file, cause)
     cluster.start_disk()
     assert read_bytes(cluster, 0) == b"sold"
+
+
+def test_transaction_ids_differ_after_each_restore_on_new_hosts(start_cluster):
+    cluster = start_cluster(1)
+    backup_file = cluster.directory / "backup"
+    run_successfully("backup", "--config", cluster.config_file, backup_file)
+    transaction_ids = {get_transaction_id(cluster)}
+    for _ in range(2):
+        stop_processes(cluster.nodes[0], cluster.disk)
+        for path in [cluster.image_file, *cluster.directory.glob("*.state")]:
+            path.unlink()
+        run_successfully("restore", "--config", cluster.config_file, backup_file)
+        transaction_ids.add(get_transaction_id(cluster.start()))
+    assert len(transaction_ids) == 3

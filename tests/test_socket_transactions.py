@@ -106,12 +106,15 @@ def test_retry_loop_commits_although_it_always_converts_last(cluster, name):
     """The cost is the attempt number, as in the manual. The fast session is always on its first."""
     fast, slow = cluster.connect(0, protocol=3), cluster.connect(1)
 
+    def has_outcome():
+        return slow.has_input() or (fast.has_input() and fast.read_push()[0] != "blocking")
+
     def run_attempt(attempt):
         slow.run_command("TXN.COST", attempt)
         slow_lock, fast_lock = slow.acquire_lock(name, "PR"), fast.acquire_lock(name, "PR")
         fast.queue_conversion(fast_lock, "EX")
         slow.send_command("CONVERT", slow_lock, "EX")
-        wait_until(lambda: fast.has_input() or slow.has_input(), "a conversion has ended")
+        wait_until(has_outcome, "a conversion has ended")
         fast.run_command("UNLOCKALL")
         fast.pushes.clear()
         is_victim = get_error_code(slow.read_reply()) == "DEADLOCK"

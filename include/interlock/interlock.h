@@ -6,8 +6,9 @@
  * exception leaves the library.
  *
  * Thread safety: every function may be called from any thread, except that a handle must not be
- * destroyed or ended while another thread uses it, one thread at a time polls a queue, and a batch
- * ends on the thread that began it.
+ * destroyed while another thread uses it, and one thread at a time polls a queue. In the child of a
+ * fork(), calls on inherited handles give INTERLOCK_INVALID_ARGUMENT, and destroying them does not
+ * affect the parent.
  *
  * Ownership: the caller destroys each handle once, in any order; destroying NULL does nothing. A
  * handle that outlives its node returns INTERLOCK_FENCED. Names, labels, values and options are
@@ -247,12 +248,17 @@ void interlock_stop_source_destroy(interlock_stop_source* source);
  * the node's port is taken, and with INVALID_ARGUMENT for a wrong configuration, key or disk. */
 interlock_status interlock_node_open(const char* config_path, uint32_t node_id,
                                      const interlock_node_options* options, interlock_node** node);
-/* Drains disk writes, gives up every lock, and leaves the cluster without a lease wait. */
+/* Uses the node that listens at `socket_path`, in another process on this host. The handle's locks
+ * end when it leaves or this process dies. Fails with IO_ERROR if no node listens, and with
+ * RETRYABLE while that node is not a member. */
+interlock_status interlock_node_attach(const char* socket_path, interlock_node** node);
+/* Drains disk writes, gives up every lock, and leaves the cluster without a lease wait. An attached
+ * handle gives up only its own locks. */
 interlock_status interlock_node_leave(interlock_node* node);
 /* Leaves the cluster first, if the node is a member. */
 void interlock_node_destroy(interlock_node* node);
 
-/* Whether the node's locks are certainly still in force. One atomic load and one clock read. */
+/* Whether the node's locks are certainly still in force. A few loads and one clock read. */
 bool interlock_node_is_lease_valid(const interlock_node* node);
 interlock_status interlock_node_get_status(const interlock_node* node,
                                            interlock_node_status* status);
@@ -266,10 +272,9 @@ interlock_status interlock_node_get_statistics(const interlock_node* node,
 interlock_status interlock_node_complete_recovery(interlock_node* node,
                                                   interlock_incarnation incarnation);
 
-/* Until the batch ends, the messages of this thread's calls may be held back to travel together.
- * Blocking calls and polls send them first. Nested batches end in reverse order. */
+/* A batch has no effect: the node sends the messages of concurrent calls together by itself. */
 interlock_status interlock_node_begin_batch(interlock_node* node, interlock_batch** batch);
-/* Sends the messages, and destroys `batch`. */
+/* Destroys `batch`. */
 void interlock_batch_end(interlock_batch* batch);
 
 /* Blocking calls on locks. */
@@ -293,8 +298,8 @@ void interlock_lock_destroy(interlock_lock* lock);
 interlock_status interlock_node_convert(interlock_node* node, interlock_lock_id lock,
                                         interlock_mode mode,
                                         const interlock_request_options* options);
-/* Also cancels the lock's pending request. Blocks only with `acknowledge`. No release waits for
- * disk writes: first await the completion of each write that the lock covers. */
+/* Also cancels the lock's pending request. Blocks only with `acknowledge`. A lock in CW, PW or EX
+ * is released, or converted down, only after this process's earlier asynchronous writes. */
 interlock_status interlock_node_release(interlock_node* node, interlock_lock_id lock,
                                         const interlock_release_options* options);
 /* A request that was pending ends with CANCELLED. */
@@ -334,6 +339,10 @@ interlock_status interlock_node_begin_transaction(interlock_node* node,
 interlock_status interlock_node_join_transaction(interlock_node* node, interlock_transaction_id id,
                                                  const interlock_transaction_options* options,
                                                  interlock_transaction** transaction);
+/* Ends the pending requests with CANCELLED, also those for which other threads wait. The granted
+ * locks stay. */
+interlock_status interlock_transaction_cancel_requests(interlock_transaction* transaction,
+                                                       bool* was_pending);
 /* Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
  * `acknowledge`. The handle must still be destroyed. */
 interlock_status interlock_transaction_end(interlock_transaction* transaction,
@@ -401,7 +410,8 @@ interlock_status interlock_queue_request_at_least(interlock_queue* queue,
                                                   interlock_mode mode,
                                                   const interlock_request_options* options,
                                                   void* context, interlock_hold_result* result);
-/* These two produce RELEASED only with `acknowledge`. */
+/* These two produce RELEASED only with `acknowledge`. A lock in CW, PW or EX is released, or
+ * converted down, only after the writes that were submitted to this queue before. */
 interlock_status interlock_queue_release(interlock_queue* queue, interlock_lock_id lock,
                                          const interlock_release_options* options, void* context);
 interlock_status interlock_queue_end_transaction(interlock_queue* queue,

@@ -3,9 +3,11 @@
 // Thread safety: every method may be called from any thread, except that one handle must not be
 // moved or destroyed while another thread uses it, and one thread at a time polls a queue.
 // Ownership: handles are move-only, and may outlive their Node; their calls then return `fenced`.
-// A call on an empty Transaction or Lock returns `invalid_argument`.
+// A call on an empty Transaction or Lock returns `invalid_argument`. So does a call on a handle
+// that was inherited through fork(), whose destructor does nothing.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <interlock/types.hpp>
@@ -20,6 +22,9 @@ namespace interlock {
 class CompletionQueue;
 
 namespace detail {
+class Client;
+class ClientSession;
+class ClientTransaction;
 class EventQueue;
 class Runtime;
 struct HandleAccess;
@@ -103,21 +108,20 @@ class INTERLOCK_API Transaction {
   Status attach(LockId lock);
   Status detach(LockId lock);
 
+  // Ends the pending requests with `cancelled`, also those for which other threads wait. The
+  // granted locks stay. Returns whether a request was pending.
+  Result<bool> cancel_requests();
+
   // Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
-  // options.acknowledge. Like every release, it does not wait for disk writes: the caller awaits
-  // the completion of each write that the locks cover. Afterwards the handle is empty.
+  // options.acknowledge. It follows earlier disk writes as Node::release() does. Afterwards the
+  // handle is empty.
   Status end(const ReleaseOptions& options = {});
 
  private:
   friend struct detail::HandleAccess;
-  friend class CompletionQueue;
   friend class Node;
 
-  std::shared_ptr<detail::Runtime> runtime_;  // Null in an empty handle.
-  std::uint64_t handle_ = 0;
-  TransactionId id_;
-  std::uint32_t notice_queue_ = 0;
-  void* notice_context_ = nullptr;
+  std::unique_ptr<detail::ClientTransaction> state_;
 };
 
 // A lock outside any transaction. The destructor releases it as
@@ -136,12 +140,11 @@ class INTERLOCK_API Lock {
  private:
   friend class Node;
 
-  std::shared_ptr<detail::Runtime> runtime_;  // Null in an empty handle.
-  LockId id_ = LockId::none;
+  std::shared_ptr<detail::ClientSession> session_;
+  std::atomic<LockId> id_ = LockId::none;  // LockId::none in an empty handle.
 };
 
-// While a batch exists, the messages of calls made on its thread may be held back, to travel
-// together when it is destroyed. Blocking calls and poll() send them first.
+// Has no effect: the node sends the messages of concurrent calls together by itself.
 class INTERLOCK_API SubmissionBatch {
  public:
   SubmissionBatch(const SubmissionBatch&) = delete;
@@ -150,10 +153,7 @@ class INTERLOCK_API SubmissionBatch {
 
  private:
   friend class Node;
-  explicit SubmissionBatch(std::shared_ptr<detail::Runtime> runtime);
-
-  std::shared_ptr<detail::Runtime> runtime_;
-  const detail::Runtime* outer_runtime_ = nullptr;  // Of the enclosing batch on this thread.
+  SubmissionBatch() = default;
 };
 
 inline constexpr std::size_t kMaxQueueBacklog = std::size_t{1} << 20;
@@ -181,7 +181,8 @@ class INTERLOCK_API CompletionQueue {
   // The asynchronous Transaction::hold_at_least(). Produces `granted` even if nothing changes.
   Result<HoldResult> request_at_least(Transaction& transaction, std::string_view name, Mode mode,
                                       const RequestOptions& options, void* context);
-  // These produce `released` only with options.acknowledge.
+  // These produce `released` only with options.acknowledge. A lock in CW, PW or EX is released, or
+  // converted down, only after the writes that were submitted to this queue before.
   Status release(LockId lock, const ReleaseOptions& options, void* context);
   Status end_transaction(Transaction& transaction, const ReleaseOptions& options, void* context);
 
@@ -209,25 +210,24 @@ class INTERLOCK_API CompletionQueue {
   // Stores up to events.size() events and returns their number, waiting up to `timeout` for the
   // first. A grant is handed over only while the node's lease is valid.
   std::size_t poll(std::span<Event> events, std::chrono::nanoseconds timeout);
-  // As poll() with no timeout, but does no I/O, so a SubmissionBatch keeps its messages. It returns
-  // the events of operations that completed locally.
+  // As poll() with no timeout, but first waits until the node has run the earlier calls. So it
+  // returns the events of those that complete locally.
   std::size_t take_events(std::span<Event> events);
   // Makes the current or the next poll() return at once.
   void wake();
   // Readable while poll() has events. The queue owns the descriptor.
   int get_file_descriptor();
   // Makes poll() also return, possibly with no event, while `descriptor` is readable. An event loop
-  // that passes its epoll descriptor can then wait in poll(), which saves a thread wake-up per
-  // reply. One descriptor per queue; -1 removes it. The caller removes it before closing it.
+  // that passes its epoll descriptor can then wait in poll(), which spins under load. One
+  // descriptor per queue; -1 removes it. The caller removes it before closing it.
   Status watch_descriptor(int descriptor);
 
  private:
   friend struct detail::HandleAccess;
   friend class Node;
-  CompletionQueue(std::shared_ptr<detail::Runtime> runtime, detail::EventQueue& queue);
+  CompletionQueue();
 
-  std::shared_ptr<detail::Runtime> runtime_;  // Null after a move; no method may then be called.
-  detail::EventQueue* queue_ = nullptr;
+  std::unique_ptr<detail::EventQueue> queue_;  // Null after a move; no method may then be called.
 };
 
 struct NodeOptions {
@@ -269,6 +269,10 @@ class INTERLOCK_API Node {
   // and with `invalid_argument` if the configuration, key or disk is wrong, which no retry cures.
   static Result<Node> open(const std::filesystem::path& config_path, NodeId id,
                            const NodeOptions& options = {});
+  // Uses the node that listens at `socket_path`, in another process on this host. The handle's
+  // locks end when it leaves or this process dies, and its lock IDs are valid only with it. Fails
+  // with `io_error` if no node listens, and with `retryable` while that node is not a member.
+  static Result<Node> attach(const std::filesystem::path& socket_path);
   Node(Node&&) noexcept;
   Node& operator=(Node&&) noexcept;
   ~Node();
@@ -285,8 +289,8 @@ class INTERLOCK_API Node {
                        CompletionQueue* notice_queue = nullptr, void* notice_context = nullptr);
   // Blocks until the conversion ends. After a failure the lock keeps its mode.
   Status convert(LockId lock, Mode mode, const RequestOptions& options = {});
-  // Also cancels the lock's pending request. Blocks only with options.acknowledge, and never waits
-  // for disk writes.
+  // Also cancels the lock's pending request. Blocks only with options.acknowledge. A lock in CW, PW
+  // or EX is released, or converted down, only after this process's earlier asynchronous writes.
   Status release(LockId lock, const ReleaseOptions& options = {});
   // Returns whether a request was pending. It then ends with `cancelled`.
   Result<bool> cancel(LockId lock);
@@ -313,24 +317,28 @@ class INTERLOCK_API Node {
   // Reports that the data of `incarnation` is repaired or covered by adopted locks.
   Status complete_recovery(Incarnation incarnation);
 
-  // Whether this node's locks are certainly still in force. One atomic load and one clock read.
+  // Whether this node's locks are certainly still in force. A few loads and one clock read.
   bool is_lease_valid() const;
+  // How long that will hold without a renewal; zero if it does not hold.
+  std::chrono::nanoseconds get_remaining_lease() const;
   NodeStatus get_status() const;
   Incarnation get_incarnation() const;
   Membership get_membership() const;
   Statistics get_statistics() const;
 
   // Drains disk writes, gives up every lock, and leaves the cluster without a lease wait. If the
-  // disk is silent for seconds, stops anyway and returns `timeout`; the members then evict it.
+  // disk is silent for seconds, stops anyway and returns `timeout`; the members then evict it. An
+  // attached handle gives up only its own locks, and the node stays a member.
   Status leave();
 
  private:
   friend struct detail::HandleAccess;
-  explicit Node(std::shared_ptr<detail::Runtime> runtime);
+  Node();
   Result<Transaction> start_transaction(std::optional<TransactionId> joined_id,
                                         const TransactionOptions& options);
 
-  std::shared_ptr<detail::Runtime> runtime_;  // Null after a move; no method may then be called.
+  std::shared_ptr<detail::Client> client_;    // Null after a move; no method may then be called.
+  std::unique_ptr<detail::Runtime> runtime_;  // Null in an attached process.
 };
 
 }  // namespace interlock

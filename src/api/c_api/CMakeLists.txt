@@ -3,9 +3,11 @@ interlock_add_component(c_api
   LIBRARIES interlock_runtime)
 
 if(INTERLOCK_BUILD_TESTS)
-  # It needs a running disk service, so tests/test_c_api.py runs it.
-  add_executable(c_api_test c_api_test.c)
-  set_target_properties(c_api_test PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
-  target_compile_options(c_api_test PRIVATE -Wpedantic)
-  target_link_libraries(c_api_test PRIVATE interlock_c_api)
+  # They need a running disk service, so tests/test_c_api.py and tests/test_fork.py run them.
+  foreach(target c_api_test fork_test)
+    add_executable(${target} ${target}.c)
+    set_target_properties(${target} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
+    target_compile_options(${target} PRIVATE -Wpedantic)
+    target_link_libraries(${target} PRIVATE interlock_c_api)
+  endforeach()
 endif()

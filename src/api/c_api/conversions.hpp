@@ -9,12 +9,16 @@
 #include <new>
 #include <stdexcept>
 
+#include "posix/fork.hpp"
+
 // NOLINTBEGIN(readability-identifier-naming): the C API declares these names.
 struct interlock_node {
   interlock::Node value;
+  interlock::posix::ProcessIdentity process;
 };
 struct interlock_queue {
   interlock::CompletionQueue value;
+  interlock::posix::ProcessIdentity process;
 };
 struct interlock_transaction {
   interlock::Transaction value;
@@ -64,13 +68,18 @@ Value& require_pointer(Value* pointer, const char* name) {
   return *pointer;
 }
 
-inline Node& unwrap(interlock_node* node) { return require_pointer(node, "node").value; }
-inline const Node& unwrap(const interlock_node* node) {
-  return require_pointer(node, "node").value;
+// Also refuses those calls of a forked child whose C++ form returns no Status.
+template <typename Handle>
+auto& unwrap_own(Handle* handle, const char* name) {
+  if (require_pointer(handle, name).process.is_forked_child()) [[unlikely]] {
+    throw std::invalid_argument(posix::kForkedChildMessage);
+  }
+  return handle->value;
 }
-inline CompletionQueue& unwrap(interlock_queue* queue) {
-  return require_pointer(queue, "queue").value;
-}
+
+inline Node& unwrap(interlock_node* node) { return unwrap_own(node, "node"); }
+inline const Node& unwrap(const interlock_node* node) { return unwrap_own(node, "node"); }
+inline CompletionQueue& unwrap(interlock_queue* queue) { return unwrap_own(queue, "queue"); }
 inline Transaction& unwrap(interlock_transaction* transaction) {
   return require_pointer(transaction, "transaction").value;
 }

@@ -37,6 +37,11 @@ interlock_status interlock_node_open(const char* config_path, uint32_t node_id,
   });
 }
 
+interlock_status interlock_node_attach(const char* socket_path, interlock_node** node) {
+  return run_handle_call(
+      node, [&] { return Node::attach(&require_pointer(socket_path, "socket_path")); });
+}
+
 interlock_status interlock_node_leave(interlock_node* node) {
   return run_call([&] { return unwrap(node).leave(); });
 }

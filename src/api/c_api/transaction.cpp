@@ -19,6 +19,14 @@ interlock_status interlock_node_join_transaction(interlock_node* node, interlock
   });
 }
 
+interlock_status interlock_transaction_cancel_requests(interlock_transaction* transaction,
+                                                       bool* was_pending) {
+  return run_call([&] {
+    bool& target = require_pointer(was_pending, "was_pending");
+    return store_result(unwrap(transaction).cancel_requests(), [&](bool value) { target = value; });
+  });
+}
+
 interlock_status interlock_transaction_end(interlock_transaction* transaction,
                                            const interlock_release_options* options) {
   return run_call([&] { return unwrap(transaction).end(convert_options(options)); });

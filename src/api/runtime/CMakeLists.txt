@@ -1,19 +1,20 @@
 interlock_add_component(runtime
-  SOURCES blocking_call.cpp completion_queue.cpp disk_operations.cpp engine_host.cpp event_loop.cpp
-          event_queue.cpp event_router.cpp io_driver.cpp log_sink.cpp loop_ownership.cpp node.cpp node_log.cpp
-          operations.cpp runtime.cpp send_policy.cpp send_thread.cpp spin_policy.cpp transaction.cpp
-          wake_signal.cpp
-  LIBRARIES interlock_admin interlock_disk interlock_engine interlock_transport)
+  SOURCES completion_queue.cpp engine_loop.cpp io_driver.cpp log_sink.cpp node.cpp node_log.cpp
+          runtime.cpp send_thread.cpp spin_policy.cpp transaction.cpp
+  LIBRARIES interlock_admin interlock_client interlock_disk interlock_dispatch)
 
-interlock_add_test(event_queue SOURCES event_queue_test.cpp LIBRARIES interlock_runtime)
-interlock_add_test(send_policy SOURCES send_policy_test.cpp LIBRARIES interlock_runtime)
 interlock_add_test(runtime LIBRARIES interlock_runtime interlock_cluster
-                   SOURCES blocking_call_test.cpp completion_queue_test.cpp concurrency_test.cpp
-                           node_test.cpp host_process_test.cpp overload_test.cpp)
+                   SOURCES attached_client_test.cpp blocking_call_test.cpp completion_queue_test.cpp
+                           concurrency_test.cpp fast_path_test.cpp host_process_test.cpp
+                           node_test.cpp overload_test.cpp session_test.cpp)
+interlock_add_test(allocation_failure SOURCES allocation_failure_test.cpp
+                   LIBRARIES interlock_runtime interlock_cluster)
 if(INTERLOCK_BUILD_TESTS)
+  target_link_options(allocation_failure_test PRIVATE LINKER:--wrap=mmap)
   add_executable(call_benchmark testing/call_benchmark.cpp)
   target_link_libraries(call_benchmark PRIVATE interlock_c_api interlock_cluster
                                                benchmark::benchmark_main)
-  add_dependencies(runtime_test interlock_cli)
-  add_dependencies(call_benchmark interlock_cli)
+  foreach(target allocation_failure_test call_benchmark runtime_test)
+    add_dependencies(${target} interlock_cli)
+  endforeach()
 endif()

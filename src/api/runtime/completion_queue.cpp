@@ -1,191 +1,289 @@
 // CompletionQueue: the asynchronous API.
 #include <fcntl.h>
+#include <fmt/core.h>
 
+#include <functional>
+
+#include "client/lock_calls.hpp"
+#include "client/request_submitter.hpp"
+#include "protocol/validation.hpp"
 #include "runtime/handle_access.hpp"
+#include "runtime/server_hooks.hpp"
 
 namespace interlock {
 namespace {
 
-using detail::EngineHost;
+using detail::ClientSession;
 using detail::EventQueue;
 using detail::HandleAccess;
-using detail::Runtime;
+using detail::Operation;
+using detail::OperationType;
 
-// Calls operation(engine, target), unless `queue` has reached its backlog limit.
-template <typename Operation>
-auto submit_operation(Runtime& runtime, const EventQueue& queue, void* context,
-                      const RequestOptions& options, Operation&& operation) {
-  return runtime.call_engine(
-      [&](Engine& engine) -> std::invoke_result_t<Operation&, Engine&, EventTarget> {
-        if (queue.get_backlog() >= kMaxQueueBacklog) [[unlikely]] {
-          return Status(StatusCode::retryable,
-                        fmt::format("{} events wait in the queue; poll it", queue.get_backlog()));
-        }
-        return operation(engine, EventTarget{context, queue.get_id()});
-      },
-      options);
-}
-
-// Completes `request` with `transaction` and its targets, and calls operation(engine, request).
-template <typename Operation>
-std::invoke_result_t<Operation&, Engine&, LockRequest&> submit_request(
-    Runtime& runtime, const EventQueue& queue, void* context, const Transaction* transaction,
-    LockRequest request, Operation&& operation) {
-  const Result<TransactionHandle> handle = HandleAccess::get_handle(runtime, transaction);
-  if (!handle.is_ok()) [[unlikely]] {
-    return handle.get_status();
+// Submits each of `specifications` with `operation`, and passes its result to store(index, hold).
+template <typename Store>
+Status submit_requests(EventQueue& queue, const Transaction* transaction, Operation operation,
+                       std::span<const LockSpecification> specifications,
+                       const RequestOptions& options, void* context, Store&& store) {
+  detail::Client& client = queue.get_client();
+  const auto state = HandleAccess::get_transaction(client, transaction);
+  INTERLOCK_RETURN_IF_ERROR(state.get_status());
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  EventQueue::Submission submission(queue);
+  INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
+  operation.port = operation.notice_port = queue.get_port();
+  operation.notice_context = detail::encode_context(context);
+  // On a congested queue, the engine decides when a transaction may take its first lock.
+  detail::RequestSubmitter submitter(submission.get_session(), *state, operation,
+                                     !submission.is_congested());
+  INTERLOCK_RETURN_IF_ERROR(submitter.validate_requests(specifications, options));
+  if (submitter.is_first_request() && !operation.has_flag(detail::kAdoptionFlag)) {
+    INTERLOCK_RETURN_IF_ERROR(submission.check_overload());
   }
-  request.transaction = *handle;
-  return submit_operation(runtime, queue, context, request.options,
-                          [&](Engine& engine, EventTarget target) {
-                            request.target = request.notice_target = target;
-                            return std::invoke(operation, engine, request);
-                          });
+  const detail::Client::FailureGuard failure_guard(client);
+  detail::PendingOperations& pending = submission.get_pending();
+  for (std::size_t index = 0; index < specifications.size(); ++index) {
+    const PoolIndex pending_index = pending.add_operation(
+        {OperationType::request_lock, specifications[index].mode, LockId::none, context});
+    const auto request = submitter.submit_request(specifications[index], pending_index);
+    if (!request.is_ok()) {
+      pending.remove_operation(pending_index);
+      return request.get_status();
+    }
+    pending[pending_index].lock = request->hold.lock;
+    if (request->is_granted) {
+      submission.complete_operation(pending_index, EventType::granted);
+    } else if (request->hold.prior_mode) {
+      pending[pending_index].type = OperationType::convert;
+      detail::set_pending_request(client, request->hold.lock, true);
+    }
+    store(index, request->hold);
+  }
+  return {};
 }
 
-Status submit_disk_operation(Runtime& runtime, const EventQueue& queue, void* context,
-                             const detail::DiskOperations::Operation& operation) {
-  const Result<EventTarget> target = submit_operation(
-      runtime, queue, context, {},
-      [](Engine&, EventTarget checked_target) { return Result<EventTarget>(checked_target); });
-  return target.is_ok() ? runtime.get_disk().submit(operation, *target) : target.get_status();
+Result<HoldResult> submit_request(EventQueue& queue, const Transaction* transaction,
+                                  const Operation& operation, LockSpecification specification,
+                                  const RequestOptions& options, void* context) {
+  HoldResult result;
+  INTERLOCK_RETURN_IF_ERROR(
+      submit_requests(queue, transaction, operation, {&specification, 1}, options, context,
+                      [&](std::size_t, const HoldResult& hold) { result = hold; }));
+  return result;
+}
+
+Result<LockId> get_lock_id(const Result<HoldResult>& hold) {
+  return hold.is_ok() ? Result(hold->lock) : hold.get_status();
+}
+
+// release(session, operation) returns whether it has submitted the operation.
+template <typename Release>
+Status submit_release(EventQueue& queue, LockId lock, const ReleaseOptions& options, void* context,
+                      Release&& release) {
+  detail::Client& client = queue.get_client();
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  Operation operation{.notice_port = queue.get_port()};
+  operation.set_options(options);
+  if (!options.acknowledge) {
+    return release(*client.get_session(), operation).get_status();
+  }
+  EventQueue::Submission submission(queue);
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  const detail::Client::FailureGuard failure_guard(client);
+  const PoolIndex index =
+      submission.get_pending().add_operation({OperationType::release, Mode::NL, lock, context});
+  operation.port = queue.get_port();
+  operation.context = index;
+  const Result<bool> is_submitted = release(submission.get_session(), operation);
+  if (!is_submitted.is_ok()) {
+    submission.get_pending().remove_operation(index);
+  } else if (!*is_submitted) {
+    submission.complete_operation(index, EventType::released);
+  }
+  return is_submitted.get_status();
+}
+
+Status submit_disk_call(EventQueue& queue, const detail::DiskCall& call, void* context) {
+  INTERLOCK_RETURN_IF_ERROR(queue.get_client().check_running());
+  EventQueue::Submission submission(queue);
+  INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
+  Result<detail::DiskTransfer> transfer = detail::DiskTransfer::create(queue.get_client(), call);
+  INTERLOCK_RETURN_IF_ERROR(transfer.get_status());
+  const detail::Client::FailureGuard failure_guard(queue.get_client());
+  Operation operation = transfer->get_operation();
+  operation.set_flag(detail::kUnorderedFlag, !queue.get_write_ordering());
+  operation.port = queue.get_port();
+  operation.context = submission.get_pending().add_disk_operation(*std::move(transfer), context);
+  submission.get_session().submit_operation(operation);
+  return {};
+}
+
+// A forked child polls this event for ever, so that its event loop ends.
+std::size_t report_fork(std::span<Event> events) {
+  if (events.empty()) {
+    return 0;
+  }
+  events[0] = {.type = EventType::fenced, .status = StatusCode::invalid_argument};
+  return 1;
 }
 
 }  // namespace
 
-CompletionQueue::CompletionQueue(std::shared_ptr<Runtime> runtime, EventQueue& queue)
-    : runtime_(std::move(runtime)), queue_(&queue) {}
-
+CompletionQueue::CompletionQueue() = default;
 CompletionQueue::CompletionQueue(CompletionQueue&&) noexcept = default;
 
 CompletionQueue& CompletionQueue::operator=(CompletionQueue&& other) noexcept {
   CompletionQueue replaced(std::move(other));
-  std::swap(runtime_, replaced.runtime_);
   std::swap(queue_, replaced.queue_);
   return *this;
 }
 
 CompletionQueue::~CompletionQueue() {
-  if (runtime_) {
-    runtime_->get_disk().wait_for_queue(queue_->get_id());
-    static_cast<void>(runtime_->call_engine([this](Engine& engine) {
-      engine.set_queue_congested(queue_->get_id(), false);
-      return Status();
-    }));
-    const EngineHost::Guard guard(runtime_->get_host());
-    runtime_->get_host().get_router().remove_queue(*queue_);
+  if (queue_ && queue_->get_client().is_forked_child()) {
+    static_cast<void>(queue_.release());  // Another thread may have been changing it.
   }
 }
 
 Result<LockId> CompletionQueue::request_lock(Transaction* transaction, std::string_view name,
                                              Mode mode, const RequestOptions& options,
                                              void* context) {
-  return submit_request(*runtime_, *queue_, context, transaction,
-                        {.name = name, .mode = mode, .options = options}, &Engine::request_lock);
+  return get_lock_id(submit_request(*queue_, transaction, {.type = OperationType::request_lock},
+                                    {name, mode}, options, context));
 }
 
 Status CompletionQueue::request_locks(Transaction* transaction,
                                       std::span<const LockSpecification> specifications,
                                       std::span<LockId> locks, const RequestOptions& options,
                                       void* context) {
-  return submit_request(*runtime_, *queue_, context, transaction, {.options = options},
-                        [&](Engine& engine, const LockRequest& request) {
-                          return detail::request_all_locks(engine, request, specifications, locks);
-                        });
-}
-
-Status CompletionQueue::request_conversion(LockId lock, Mode mode, const RequestOptions& options,
-                                           void* context) {
-  return submit_operation(*runtime_, *queue_, context, options,
-                          [&](Engine& engine, EventTarget target) {
-                            return engine.request_conversion(lock, mode, options, target);
-                          });
+  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_ids(specifications.size(), locks));
+  return submit_requests(
+      *queue_, transaction, {.type = OperationType::request_lock}, specifications, options, context,
+      [&](std::size_t index, const HoldResult& hold) { locks[index] = hold.lock; });
 }
 
 Result<HoldResult> CompletionQueue::request_at_least(Transaction& transaction,
                                                      std::string_view name, Mode mode,
                                                      const RequestOptions& options, void* context) {
-  return submit_request(*runtime_, *queue_, context, &transaction,
-                        {.name = name, .mode = mode, .options = options},
-                        &Engine::request_at_least);
+  return submit_request(*queue_, &transaction, {.type = OperationType::request_at_least},
+                        {name, mode}, options, context);
 }
 
 Result<LockId> CompletionQueue::adopt_lock(Transaction* transaction, std::string_view name,
                                            Mode mode, void* context) {
-  return submit_request(*runtime_, *queue_, context, transaction,
-                        {.name = name, .mode = mode, .is_adoption = true}, &Engine::request_lock);
+  const Operation operation{.type = OperationType::request_lock, .flags = detail::kAdoptionFlag};
+  return get_lock_id(submit_request(*queue_, transaction, operation, {name, mode}, {}, context));
+}
+
+Status CompletionQueue::request_conversion(LockId lock, Mode mode, const RequestOptions& options,
+                                           void* context) {
+  detail::Client& client = queue_->get_client();
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, options));
+  EventQueue::Submission submission(*queue_);
+  INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
+  ClientSession& session = submission.get_session();
+  const Result<detail::HandleRecord> record = detail::prepare_lock_operation(session, lock);
+  INTERLOCK_RETURN_IF_ERROR(record.get_status());
+  const detail::Client::FailureGuard failure_guard(client);
+  const PoolIndex index =
+      submission.get_pending().add_operation({OperationType::convert, mode, lock, context});
+  Operation operation{.type = OperationType::convert,
+                      .mode = mode,
+                      .port = queue_->get_port(),
+                      .notice_port = queue_->get_port(),
+                      .context = index,
+                      .lock = static_cast<detail::Handle>(lock)};
+  operation.set_options(options);
+  // Only the engine knows whether an earlier request, whose event has not been polled, has ended.
+  if (!record->has_pending_request) {
+    session.submit_operation(operation);
+  } else if (Status status = session.call_engine(operation); !status.is_ok()) {
+    submission.get_pending().remove_operation(index);
+    return status;
+  }
+  detail::set_pending_request(client, lock, true);
+  detail::invalidate_cached_value(client, lock);
+  return {};
 }
 
 Status CompletionQueue::release(LockId lock, const ReleaseOptions& options, void* context) {
-  return runtime_->call_engine([&](Engine& engine) {
-    return engine.release_lock(lock, options, {context, queue_->get_id()});
-  });
+  return submit_release(*queue_, lock, options, context,
+                        [lock](ClientSession& session, const Operation& operation) {
+                          return detail::release_lock(session, lock, operation);
+                        });
 }
 
 Status CompletionQueue::end_transaction(Transaction& transaction, const ReleaseOptions& options,
                                         void* context) {
-  const Result<TransactionHandle> handle = HandleAccess::get_handle(*runtime_, &transaction);
-  if (!handle.is_ok()) {
-    return handle.get_status();
-  }
-  transaction.runtime_.reset();
-  return runtime_->call_engine([&](Engine& engine) {
-    return engine.end_transaction(*handle, options, {context, queue_->get_id()});
-  });
+  const auto state = HandleAccess::get_transaction(queue_->get_client(), &transaction);
+  INTERLOCK_RETURN_IF_ERROR(state.get_status());
+  return submit_release(*queue_, LockId::none, options, context,
+                        std::bind_front(&detail::ClientTransaction::end, *state));
 }
 
 Status CompletionQueue::locate(std::string_view name, void* context) {
-  return submit_operation(*runtime_, *queue_, context, {}, [&](Engine& engine, EventTarget target) {
-    return engine.locate(name, target);
-  });
+  INTERLOCK_RETURN_IF_ERROR(queue_->get_client().check_running());
+  INTERLOCK_RETURN_IF_ERROR(validate_name(name));
+  EventQueue::Submission submission(*queue_);
+  INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
+  const PoolIndex index =
+      submission.get_pending().add_operation({.type = OperationType::locate, .context = context});
+  submission.get_session().submit_operation(
+      {.type = OperationType::locate, .port = queue_->get_port(), .context = index}, name);
+  return {};
 }
 
 Status CompletionQueue::read_disk(std::uint64_t offset, std::span<std::byte> buffer,
                                   void* context) {
-  return submit_disk_operation(*runtime_, *queue_, context, detail::make_disk_read(offset, buffer));
+  return submit_disk_call(*queue_, {OperationType::read_disk, offset, buffer}, context);
 }
 
 Status CompletionQueue::write_disk(std::uint64_t offset, std::span<const std::byte> bytes,
                                    bool is_durable, void* context) {
-  return submit_disk_operation(*runtime_, *queue_, context,
-                               detail::make_disk_write(offset, bytes, is_durable));
+  return submit_disk_call(*queue_, detail::make_disk_write(offset, bytes, is_durable), context);
 }
 
 Status CompletionQueue::flush_disk(void* context) {
-  return submit_disk_operation(*runtime_, *queue_, context, detail::make_disk_flush());
+  return submit_disk_call(*queue_, {OperationType::flush_disk}, context);
 }
 
 Status CompletionQueue::subscribe_membership(void* context) {
-  return submit_operation(*runtime_, *queue_, context, {}, [&](Engine&, EventTarget target) {
-    return runtime_->get_host().get_router().subscribe_membership(target);
-  });
+  INTERLOCK_RETURN_IF_ERROR(queue_->get_client().check_running());
+  return queue_->get_client().get_session()->call_engine(
+      {.type = OperationType::subscribe,
+       .notice_port = queue_->get_port(),
+       .notice_context = detail::encode_context(context)});
 }
 
 std::size_t CompletionQueue::poll(std::span<Event> events, std::chrono::nanoseconds timeout) {
-  return runtime_->get_loop().poll_queue(*queue_, events, timeout);
+  return queue_->get_client().is_forked_child() ? report_fork(events)
+                                                : queue_->poll(events, timeout);
 }
 
 std::size_t CompletionQueue::take_events(std::span<Event> events) {
-  return runtime_->get_loop().take_local_events(*queue_, events);
+  return queue_->get_client().is_forked_child() ? report_fork(events)
+                                                : queue_->take_local_events(events);
 }
 
 void CompletionQueue::wake() {
-  const EngineHost::Guard guard(runtime_->get_host());
-  queue_->interrupt(runtime_->get_host().get_router().get_wake_list());
+  if (!queue_->get_client().is_forked_child()) {
+    queue_->interrupt();
+  }
 }
 
 int CompletionQueue::get_file_descriptor() {
-  const EngineHost::Guard guard(runtime_->get_host());
-  return queue_->export_descriptor(runtime_->get_host().get_router().get_wake_list());
+  return queue_->get_client().is_forked_child() ? -1 : queue_->export_descriptor();
 }
 
 Status CompletionQueue::watch_descriptor(int descriptor) {
   if (descriptor != -1 && fcntl(descriptor, F_GETFD) < 0) {
     return {StatusCode::invalid_argument, fmt::format("descriptor={} is not open", descriptor)};
   }
-  const EngineHost::Guard guard(runtime_->get_host());
   queue_->set_watched_descriptor(descriptor);
   return {};
+}
+
+void disable_write_ordering(CompletionQueue& queue) {
+  HandleAccess::get_queue(queue).get_write_ordering() = false;
 }
 
 }  // namespace interlock

@@ -1,35 +1,40 @@
 // Reads the private members of the public handles.
 #pragma once
 
-#include "runtime/operations.hpp"
+#include "client/client_transaction.hpp"
+#include "client/event_queue.hpp"
 
 namespace interlock::detail {
 
 struct HandleAccess {
+  // Needs a node that this process has opened.
   static Runtime& get_runtime(Node& node) { return *node.runtime_; }
+  static Client& get_client(Node& node) { return *node.client_; }
+  static EventQueue& get_queue(CompletionQueue& queue) { return *queue.queue_; }
+  static Node make_attached_node(std::shared_ptr<Client> client);
 
-  // Returns TransactionHandle::none for null, and an error unless `transaction` is of `runtime`.
-  static Result<TransactionHandle> get_handle(const Runtime& runtime,
-                                              const Transaction* transaction) {
-    if (transaction == nullptr) {
-      return TransactionHandle::none;
+  // Returns null for null, and an error unless `transaction` is of `client`.
+  static Result<ClientTransaction*> get_transaction(const Client& client,
+                                                    const Transaction* transaction) {
+    ClientTransaction* const state = transaction != nullptr ? transaction->state_.get() : nullptr;
+    if (transaction != nullptr && (state == nullptr || &state->get_client() != &client))
+        [[unlikely]] {
+      return make_handle_error("transaction", state != nullptr ? &state->get_client() : nullptr);
     }
-    if (transaction->runtime_.get() != &runtime) [[unlikely]] {
-      return make_handle_error("transaction", transaction->runtime_.get());
-    }
-    return TransactionHandle{transaction->handle_};
+    return state;
   }
 
-  // Returns queue 0 for null, and an error unless `queue` is of `runtime`.
-  static Result<EventTarget> get_target(const Runtime& runtime, const CompletionQueue* queue,
-                                        void* context) {
+  // Returns port 0 for null, and an error unless `queue` is of `client`.
+  static Result<NoticeTarget> get_target(const Client& client, const CompletionQueue* queue,
+                                         void* context) {
     if (queue == nullptr) {
-      return EventTarget{};
+      return NoticeTarget{};
     }
-    if (queue->runtime_.get() != &runtime) [[unlikely]] {
-      return make_handle_error("notice_queue", queue->runtime_.get());
+    const Client* const owner = queue->queue_ ? &queue->queue_->get_client() : nullptr;
+    if (owner != &client) [[unlikely]] {
+      return make_handle_error("notice_queue", owner);
     }
-    return EventTarget{context, queue->queue_->get_id()};
+    return NoticeTarget{queue->queue_->get_port(), context};
   }
 };
 

@@ -1,80 +1,74 @@
-// Moves bytes between the engine and the network, the control disk and the timer.
+// Moves bytes between the engine and the network and the disk.
 #pragma once
 
 #include <memory>
 
 #include "disk/disk_client.hpp"
-#include "runtime/engine_host.hpp"
-#include "runtime/send_thread.hpp"
-#include "runtime/timer.hpp"
+#include "dispatch/disk_operations.hpp"
+#include "runtime/node_log.hpp"
+#include "runtime/task_queue.hpp"
 #include "transport/transport.hpp"
 
 namespace interlock::detail {
 
-// Callers run it. Its mutex is taken before the engine's, and covers encryption and system calls,
-// so that those delay no call that only needs the engine. A thread that finds the mutex taken
-// leaves its output to the holder, which batches the sends of concurrent callers. Thread-safe.
-class IoDriver final : public transport::TransportListener, public transport::PollHandler {
+// What a node needs from its host before it can start.
+struct NodeResources {
+  const ClusterConfig& config;
+  EngineConfig engine_config;
+  std::vector<PresharedKey> keys;
+  posix::FileDescriptor listening_socket;
+  NodeLog& log;
+  std::function<void(posix::FileDescriptor)> adopt_operator_connection;
+};
+
+// The disk clients have threads of their own, and pass their results through `tasks`. Everything
+// else runs on the engine's thread, and never blocks.
+class IoDriver final : public DataDevice, private transport::TransportListener {
  public:
   // Throws std::system_error.
-  IoDriver(const ClusterConfig& config, std::vector<PresharedKey> keys,
-           posix::FileDescriptor listening_socket, EngineHost& host, spdlog::logger& logger,
-           const std::shared_ptr<disk::PositionTracker>& positions);
+  IoDriver(NodeResources& resources, Engine& engine, transport::Poller& poller,
+           transport::SendQueue& send_queue, TaskQueue& tasks);
   IoDriver(const IoDriver&) = delete;
   IoDriver& operator=(const IoDriver&) = delete;
-  ~IoDriver() { close(); }
 
-  // Readable while run_iteration() has work.
-  int get_descriptor() const { return poller_.get_descriptor(); }
-  // Reads each ready connection once, runs the timers that are due, and sends. Never blocks.
-  // Returns whether a connection or the timer was ready.
-  bool run_iteration();
-  // Sends the engine's output, or leaves it to the thread that is sending.
-  void flush() {
-    if (host_.has_output()) {
-      send_pending_output();
-    }
-  }
+  // Sends the engine's messages, disk requests and probes.
+  void send_output(MonotonicTime now);
+  void run_timers(MonotonicTime now) { transport_->advance_time(now); }
+  MonotonicTime get_next_deadline() const { return transport_->get_next_deadline(); }
+  void set_blocked_nodes(NodeMask nodes) { transport_->set_blocked_nodes(nodes); }
 
-  // When this node last sent to a peer.
-  MonotonicTime get_send_time() const { return send_time_.load(std::memory_order_relaxed); }
-
-  // Precedes the first run_iteration(). `handler` runs under the driver's mutex.
-  void set_operator_handler(std::function<void(posix::FileDescriptor)> handler) {
-    operator_handler_ = std::move(handler);
-  }
-  void set_blocked_nodes(NodeMask nodes);
-  // Sends the last output, and closes the port and every connection. Idempotent.
-  void close();
+  // Follows the join. Throws std::system_error.
+  void open_data_device();
+  Status submit_operation(const Operation& operation, std::span<std::byte> buffer,
+                          Callback callback) override;
+  // Whether the disk has refused an operation as fenced.
+  bool is_fenced_from_disk() const { return is_fenced_from_disk_; }
+  // These two follow TaskQueue::close(). After the first, no operation's buffer is in use.
+  void close_data_device() { data_client_.reset(); }
+  void close_connections();
 
  private:
   Status receive_messages(MemberId sender, std::string_view bytes) override;
   void handle_connection_refused(MemberId peer) override;
   void handle_probe_result(MemberId member, bool is_reachable) override;
   void adopt_operator_connection(posix::FileDescriptor socket) override {
-    operator_handler_(std::move(socket));
+    adopt_operator_connection_(std::move(socket));
   }
-  // The timer only ends the wait. Each iteration compares the deadlines with the clock.
-  void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override {}
 
-  void receive_control_reply(const ControlReply& reply);
-  void send_pending_output();
-  void send_messages(MonotonicTime now);
-  void send_output(MonotonicTime now, bool runs_timers);
-
-  EngineHost& host_;
-  posix::AdaptiveMutex mutex_;
-  transport::Poller poller_;
-  transport::SendQueue send_queue_;
-  SendThread send_thread_;
-  Timer timer_;
-  MonotonicTime iteration_time_;
-  std::atomic<MonotonicTime> send_time_{};
-  EngineOutput output_;
-  std::function<void(posix::FileDescriptor)> operator_handler_;
-  // Both are null after close().
+  const ClusterConfig& config_;
+  NodeLog& log_;
+  Engine& engine_;
+  TaskQueue& tasks_;
+  const std::function<void(posix::FileDescriptor)> adopt_operator_connection_;
+  const std::shared_ptr<disk::PositionTracker> disk_positions_;
+  std::uint32_t transport_epoch_ = 0;
+  bool is_fenced_from_disk_ = false;
   std::unique_ptr<transport::Transport> transport_;
   std::unique_ptr<DiskControlClient> control_client_;
+  std::unique_ptr<DiskDataClient> data_client_;
 };
+
+// Returns NodeState::member until the engine has stopped.
+NodeState get_node_state(const Engine& engine);
 
 }  // namespace interlock::detail

@@ -1,66 +1,116 @@
-// Node and SubmissionBatch, and the internal hooks on a Node.
-#include "runtime/blocking_call.hpp"
+// Node, and the internal hooks on a Node.
+#include "client/attach.hpp"
+#include "client/blocking_requests.hpp"
+#include "client/lock_calls.hpp"
+#include "protocol/validation.hpp"
 #include "runtime/fault_injection.hpp"
 #include "runtime/handle_access.hpp"
+#include "runtime/runtime.hpp"
+#include "runtime/server_hooks.hpp"
 
 namespace interlock {
+namespace {
 
-using detail::BlockingCall;
-using detail::EngineHost;
+using detail::Client;
+using detail::ClientSession;
 using detail::HandleAccess;
-using detail::Runtime;
+using detail::Operation;
+using detail::OperationType;
 
-SubmissionBatch::SubmissionBatch(std::shared_ptr<Runtime> runtime)
-    : runtime_(std::move(runtime)),
-      outer_runtime_(std::exchange(detail::batched_runtime, runtime_.get())) {
-  // The calls of the batch share this clock read.
-  const EngineHost::Guard guard(runtime_->get_host());
-  runtime_->get_host().set_time(detail::read_clock());
+// Returns call(session, operation) for an operation of `type` on `lock`.
+template <typename Call>
+std::invoke_result_t<Call, ClientSession&, Operation> call_with_lock(Client& client,
+                                                                     OperationType type,
+                                                                     LockId lock, Call&& call) {
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  ClientSession& session = *client.get_session();
+  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_operation(session, lock).get_status());
+  return call(session, Operation{.type = type, .lock = static_cast<detail::Handle>(lock)});
 }
 
-SubmissionBatch::~SubmissionBatch() {
-  detail::batched_runtime = outer_runtime_;
-  if (outer_runtime_ != runtime_.get()) {
-    runtime_->get_driver().flush();
+// Returns the engine's answer, or `final_value` after the stop.
+template <typename Value>
+Value query_node(Client& client, OperationType type, const Value& final_value) {
+  if (!client.is_stopped()) {
+    if (const Result<Value> value = client.get_session()->query_engine<Value>({.type = type});
+        value.is_ok()) {
+      return *value;
+    }
   }
+  return client.get_page().stop.is_stopped() ? final_value : Value();
 }
+
+Status run_disk_call(Client& client, const detail::DiskCall& call) {
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  ClientSession& session = *client.get_session();
+  const Result<detail::DiskTransfer> transfer = detail::DiskTransfer::create(client, call);
+  INTERLOCK_RETURN_IF_ERROR(transfer.get_status());
+  INTERLOCK_RETURN_IF_ERROR(session.run_call(transfer->get_operation()));
+  transfer->finish_read();
+  return {};
+}
+
+}  // namespace
+
+Node HandleAccess::make_attached_node(std::shared_ptr<Client> client) {
+  Node node;
+  node.client_ = std::move(client);
+  return node;
+}
+
+SubmissionBatch::~SubmissionBatch() = default;
 
 Result<Node> Node::open(const std::filesystem::path& config_path, NodeId id,
                         const NodeOptions& options) {
-  Result<std::shared_ptr<Runtime>> runtime = Runtime::open(config_path, id, options);
-  if (!runtime.is_ok()) {
-    return runtime.get_status();
-  }
-  return Node(*std::move(runtime));
+  Result<std::unique_ptr<detail::Runtime>> runtime =
+      detail::Runtime::open(config_path, id, options);
+  INTERLOCK_RETURN_IF_ERROR(runtime.get_status());
+  Node node;
+  node.runtime_ = *std::move(runtime);
+  node.client_ = node.runtime_->get_client();
+  return node;
 }
 
-Node::Node(std::shared_ptr<Runtime> runtime) : runtime_(std::move(runtime)) {}
+Result<Node> Node::attach(const std::filesystem::path& socket_path) {
+  Result<std::shared_ptr<Client>> client = detail::attach_client(socket_path);
+  INTERLOCK_RETURN_IF_ERROR(client.get_status());
+  return HandleAccess::make_attached_node(*std::move(client));
+}
 
+Node::Node() = default;
 Node::Node(Node&&) noexcept = default;
 
 Node& Node::operator=(Node&& other) noexcept {
   Node replaced(std::move(other));
+  std::swap(client_, replaced.client_);
   std::swap(runtime_, replaced.runtime_);
   return *this;
 }
 
 Node::~Node() {
-  if (runtime_) {
-    static_cast<void>(leave());
+  if (!client_) {
+    return;
   }
+  if (client_->is_forked_child()) {
+    static_cast<void>(runtime_.release());  // Its threads do not exist here.
+  }
+  client_->run_cleanup([this] { return leave(); });
+  runtime_.reset();
+  Client::drop_stopped_sessions();
 }
 
-Result<CompletionQueue> Node::create_queue() {
-  return runtime_->call_engine([this](Engine&) -> Result<CompletionQueue> {
-    try {
-      return CompletionQueue(runtime_, runtime_->get_host().get_router().add_completion_queue());
-    } catch (const std::system_error& error) {
-      return Status(StatusCode::io_error, error.what());
-    }
-  });
+Result<CompletionQueue> Node::create_queue() try {
+  INTERLOCK_RETURN_IF_ERROR(client_->check_running());
+  CompletionQueue queue;
+  queue.queue_ = std::make_unique<detail::EventQueue>(client_);
+  INTERLOCK_RETURN_IF_ERROR(queue.queue_->open());
+  return queue;
+} catch (const std::system_error& error) {
+  return Status(StatusCode::io_error, error.what());
 }
 
-SubmissionBatch Node::begin_batch() { return SubmissionBatch(runtime_); }
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it is public API.
+SubmissionBatch Node::begin_batch() { return {}; }
 
 Result<Transaction> Node::begin_transaction(const TransactionOptions& options) {
   return start_transaction(std::nullopt, options);
@@ -72,148 +122,158 @@ Result<Transaction> Node::join_transaction(TransactionId id, const TransactionOp
 
 Result<Transaction> Node::start_transaction(std::optional<TransactionId> joined_id,
                                             const TransactionOptions& options) {
-  const Result<EventTarget> notice_target =
-      HandleAccess::get_target(*runtime_, options.notice_queue, options.notice_context);
-  if (!notice_target.is_ok()) {
-    return notice_target.get_status();
-  }
-  const Result<StartedTransaction> started = runtime_->call_engine([&](Engine& engine) {
-    return engine.begin_transaction(
-        {joined_id, options.label, options.victim_cost, *notice_target});
-  });
-  if (!started.is_ok()) {
-    return started.get_status();
-  }
+  const auto notice_target =
+      HandleAccess::get_target(*client_, options.notice_queue, options.notice_context);
+  INTERLOCK_RETURN_IF_ERROR(notice_target.get_status());
+  auto state = detail::ClientTransaction::begin(*client_, joined_id, options, *notice_target);
+  INTERLOCK_RETURN_IF_ERROR(state.get_status());
   Transaction transaction;
-  transaction.runtime_ = runtime_;
-  transaction.handle_ = static_cast<std::uint64_t>(started->handle);
-  transaction.id_ = started->id;
-  transaction.notice_queue_ = notice_target->queue;
-  transaction.notice_context_ = notice_target->context;
+  transaction.state_ = *std::move(state);
   return transaction;
 }
 
 Result<Lock> Node::acquire(std::string_view name, Mode mode, const RequestOptions& options,
                            CompletionQueue* notice_queue, void* notice_context) {
-  const Result<EventTarget> notice_target =
-      HandleAccess::get_target(*runtime_, notice_queue, notice_context);
-  if (!notice_target.is_ok()) {
-    return notice_target.get_status();
-  }
-  const Result<LockId> id = BlockingCall(*runtime_).run_on_engine(
-      [&](Engine& engine, EventTarget target) {
-        return engine.request_lock(
-            {TransactionHandle::none, name, mode, options, target, *notice_target});
-      },
-      options);
-  if (!id.is_ok()) {
-    return id.get_status();
-  }
+  const auto notice_target = HandleAccess::get_target(*client_, notice_queue, notice_context);
+  INTERLOCK_RETURN_IF_ERROR(notice_target.get_status());
+  const Result<HoldResult> hold = detail::acquire_lock({*client_, nullptr, *notice_target, options},
+                                                       OperationType::request_lock, {name, mode});
+  INTERLOCK_RETURN_IF_ERROR(hold.get_status());
   Lock lock;
-  lock.runtime_ = runtime_;
-  lock.id_ = *id;
+  lock.session_ = client_->get_session();
+  lock.id_.store(hold->lock, std::memory_order_relaxed);
   return lock;
 }
 
 Status Node::convert(LockId lock, Mode mode, const RequestOptions& options) {
-  return BlockingCall(*runtime_).run_on_engine(
-      [&](Engine& engine, EventTarget target) {
-        return engine.request_conversion(lock, mode, options, target);
-      },
-      options);
+  return call_with_lock(*client_, OperationType::convert, lock,
+                        [&](ClientSession& session, Operation operation) {
+                          INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, options));
+                          operation.mode = mode;
+                          operation.set_options(options);
+                          const Status status = session.run_call(operation);
+                          detail::invalidate_cached_value(*client_, lock);
+                          return status.is_ok() ? session.wait_for_lease() : status;
+                        });
 }
 
 Status Node::release(LockId lock, const ReleaseOptions& options) {
-  return detail::release_lock(*runtime_, lock, options);
+  return detail::run_release(*client_, options,
+                             [&](ClientSession& session, const Operation& operation) {
+                               return detail::release_lock(session, lock, operation);
+                             });
 }
 
 Status Node::prefetch_lock(std::string_view name, Mode mode) {
-  return runtime_->call_engine([&](Engine& engine) { return engine.prefetch_lock(name, mode); });
+  INTERLOCK_RETURN_IF_ERROR(client_->check_running());
+  INTERLOCK_RETURN_IF_ERROR(validate_name(name));
+  INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, {}));
+  client_->get_session()->submit_operation({.type = OperationType::prefetch_lock, .mode = mode},
+                                           name);
+  return {};
 }
 
 Status Node::prefetch_release(LockId lock) {
-  return runtime_->call_engine([&](Engine& engine) { return engine.prefetch_release(lock); });
+  return call_with_lock(*client_, OperationType::prefetch_release, lock,
+                        [](ClientSession& session, const Operation& operation) {
+                          session.submit_operation(operation);
+                          return Status();
+                        });
 }
 
 Result<bool> Node::cancel(LockId lock) {
-  return runtime_->call_engine([&](Engine& engine) { return engine.cancel_request(lock); });
+  return call_with_lock(*client_, OperationType::cancel, lock,
+                        [](ClientSession& session, const Operation& operation) {
+                          return session.query_engine<bool>(operation);
+                        });
 }
 
 Result<ValueBlock> Node::get_value(LockId lock) {
-  return runtime_->call_engine([&](Engine& engine) { return engine.get_value(lock); });
+  return call_with_lock(*client_, OperationType::get_value, lock,
+                        [lock](ClientSession& session, const Operation&) {
+                          return detail::read_value(session, lock);
+                        });
 }
 
 Status Node::set_value(LockId lock, std::string_view bytes) {
-  return runtime_->call_engine([&](Engine& engine) { return engine.set_value(lock, bytes); });
+  return call_with_lock(*client_, OperationType::set_value, lock,
+                        [&](ClientSession& session, const Operation& operation) {
+                          INTERLOCK_RETURN_IF_ERROR(validate_value(bytes));
+                          Status status = session.call_engine(operation, bytes);
+                          detail::invalidate_cached_value(*client_, lock);
+                          return status;
+                        });
 }
 
 Result<ResourceLocation> Node::locate(std::string_view name) {
-  BlockingCall call(*runtime_);
-  Status status = call.run_on_engine(
-      [&](Engine& engine, EventTarget target) { return engine.locate(name, target); });
-  if (!status.is_ok()) {
-    return status;
-  }
-  return call.get_event().location;
+  INTERLOCK_RETURN_IF_ERROR(client_->check_running());
+  INTERLOCK_RETURN_IF_ERROR(validate_name(name));
+  ClientSession& session = *client_->get_session();
+  INTERLOCK_RETURN_IF_ERROR(session.run_call({.type = OperationType::locate}, name));
+  return session.get_event().location;
 }
 
 Status Node::read_disk(std::uint64_t offset, std::span<std::byte> buffer) {
-  return BlockingCall(*runtime_).run_on_disk(detail::make_disk_read(offset, buffer));
+  return run_disk_call(*client_, {OperationType::read_disk, offset, buffer});
 }
 
 Status Node::write_disk(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable) {
-  return BlockingCall(*runtime_).run_on_disk(detail::make_disk_write(offset, bytes, is_durable));
+  return run_disk_call(*client_, detail::make_disk_write(offset, bytes, is_durable));
 }
 
-Status Node::flush_disk() { return BlockingCall(*runtime_).run_on_disk(detail::make_disk_flush()); }
+Status Node::flush_disk() { return run_disk_call(*client_, {OperationType::flush_disk}); }
 
-std::uint64_t Node::get_disk_size() const { return runtime_->get_config().disk.size; }
+std::uint64_t Node::get_disk_size() const { return client_->get_page().disk_size; }
 
 Status Node::complete_recovery(Incarnation incarnation) {
   if (incarnation.node >= kMaxNodeCount || incarnation.number > kMaxEpoch) {
     return {StatusCode::invalid_argument, fmt::format("node {} incarnation {} is out of range",
                                                       incarnation.node, incarnation.number)};
   }
-  return runtime_->call_engine([&](Engine& engine) {
-    return engine.complete_recovery(make_member_id(incarnation.node, incarnation.number));
-  });
+  INTERLOCK_RETURN_IF_ERROR(client_->check_running());
+  const MemberId member = make_member_id(incarnation.node, incarnation.number);
+  return client_->get_session()->call_engine(
+      {.type = OperationType::complete_recovery, .argument = static_cast<std::uint64_t>(member)});
 }
 
-bool Node::is_lease_valid() const { return runtime_->get_host().is_lease_valid(); }
+bool Node::is_lease_valid() const { return client_->get_remaining_lease() != Duration::zero(); }
 
-NodeStatus Node::get_status() const { return runtime_->get_host().get_status(); }
-
-Incarnation Node::get_incarnation() const {
-  return interlock::get_incarnation(runtime_->get_host().get_self());
+std::chrono::nanoseconds Node::get_remaining_lease() const {
+  return client_->get_remaining_lease();
 }
+
+NodeStatus Node::get_status() const { return client_->get_status(); }
+
+Incarnation Node::get_incarnation() const { return client_->get_page().incarnation; }
 
 Membership Node::get_membership() const {
-  const EngineHost::Guard guard(runtime_->get_host());
-  const Engine& engine = runtime_->get_host().get_engine();
-  const View& view = engine.get_membership().get_view();
-  Membership membership{
-      .epoch = view.epoch,
-      .is_rebuilding = engine.get_rebuild_progress().phase != RebuildPhase::complete};
-  visit_nodes(view.nodes, [&](NodeId node) {
-    membership.members.push_back(interlock::get_incarnation(view.members[node]));
-  });
-  for (const Departure& departure : view.departures) {
-    if (!departure.is_graceful || departure.needs_recovery) {
-      membership.unrecovered.push_back(interlock::get_incarnation(departure.member));
-    }
-  }
-  return membership;
+  const detail::MembershipReply reply =
+      query_node(*client_, OperationType::get_membership, client_->get_page().final_membership);
+  const Incarnation* const first = reply.incarnations.data();
+  return {.epoch = reply.epoch,
+          .members = {first, first + reply.member_count},
+          .unrecovered = {first + reply.member_count, first + reply.total_count},
+          .is_rebuilding = reply.is_rebuilding};
 }
 
 Statistics Node::get_statistics() const {
-  const EngineHost::Guard guard(runtime_->get_host());
-  return runtime_->get_host().get_engine().get_statistics();
+  return query_node(*client_, OperationType::get_statistics, client_->get_page().final_statistics);
 }
 
-Status Node::leave() { return runtime_->leave(); }
+Status Node::leave() {
+  if (client_->is_forked_child()) {
+    return client_->make_stopped_error();
+  }
+  return runtime_ ? runtime_->leave() : client_->detach();
+}
 
 void set_blocked_peers(Node& node, NodeMask peers) {
-  HandleAccess::get_runtime(node).get_driver().set_blocked_nodes(peers);
+  HandleAccess::get_runtime(node).run_on_engine_thread(
+      [peers](detail::EngineLoop& loop) { loop.get_driver().set_blocked_nodes(peers); });
+}
+
+void attach_process(Node& node, posix::FileDescriptor socket) {
+  HandleAccess::get_runtime(node).attach_process(std::move(socket));
 }
 
 }  // namespace interlock

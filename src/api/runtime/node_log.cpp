@@ -94,9 +94,9 @@ void NodeLog::log_disk_error(const Status& status, MonotonicTime now) {
   }
 }
 
-void NodeLog::log_stop(const NodeStatus& status) {
-  logger_->log(status.state == NodeState::left ? spdlog::level::info : spdlog::level::err,
-               "no longer a member: {}", status.reason);
+void NodeLog::log_stop(NodeState state, std::string_view reason) {
+  logger_->log(state == NodeState::left ? spdlog::level::info : spdlog::level::err,
+               "no longer a member: {}", reason);
 }
 
 }  // namespace interlock::detail

@@ -11,7 +11,7 @@ namespace interlock::detail {
 
 // Writes to standard error on a thread of its own, and drops the oldest lines rather than block.
 // The environment variable INTERLOCK_LOG_LEVEL selects the level; the default is info.
-// get_logger() is thread-safe. The other methods run under the engine's mutex.
+// get_logger() is thread-safe. The other methods run on the engine's thread.
 class NodeLog {
  public:
   // Throws std::invalid_argument for an unknown level, and std::system_error.
@@ -24,7 +24,7 @@ class NodeLog {
   void log_progress(const Engine& engine, MonotonicTime now);
   // An event has no message, so the cause is logged, at most once per second.
   void log_disk_error(const Status& status, MonotonicTime now);
-  void log_stop(const NodeStatus& status);
+  void log_stop(NodeState state, std::string_view reason);
 
  private:
   void log_record_events(const MembershipAgent& membership);

@@ -115,13 +115,13 @@ TEST_F(NodeTest, GrantWaitsInQueueWhileLeaseHasLapsed) {
 
 TEST_F(NodeTest, ShortIsolationEvictsNobody) {
   open_nodes();
-  const std::uint32_t epoch = nodes_[0].get_membership().epoch;
+  const std::vector<Incarnation> members = nodes_[0].get_membership().members;
   set_blocked_peers(nodes_[1], ~NodeMask{0});
   auto waiter = std::async(std::launch::async, [this] { return acquire_lock(1, "@0/row"); });
   EXPECT_EQ(waiter.wait_for(300ms), std::future_status::timeout);
   set_blocked_peers(nodes_[1], 0);
   waiter.get();
-  EXPECT_EQ(nodes_[0].get_membership().epoch, epoch);
+  EXPECT_EQ(nodes_[0].get_membership().members, members);
 }
 
 TEST_F(NodeTest, IsolatedNodeIsFencedRecoveredAndRejoins) {

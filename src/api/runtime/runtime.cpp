@@ -12,9 +12,6 @@
 namespace interlock::detail {
 namespace {
 
-// How long leave() waits for the outstanding disk operations.
-constexpr Duration kDrainTimeout = std::chrono::seconds(5);
-
 // Raises the newest record revision that this process has seen for `cluster_id` to at least
 // `revision`, and returns it. So a rejoin cannot accept a disk that was restored from a backup.
 std::uint64_t raise_seen_revision(const std::string& cluster_id, std::uint64_t revision) {
@@ -29,23 +26,41 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                                 const NodeOptions& options) {
   std::random_device random;
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
-  return {.membership = {.cluster_id = config.cluster_id,
-                         .node = node.id,
-                         .address = format_address(node.address),
-                         .has_recovery_handler = options.has_recovery_handler,
-                         .timing = config.timing,
-                         .wall_clock_offset = wall_time - read_clock().time_since_epoch(),
-                         .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
-                         .minimum_revision = raise_seen_revision(config.cluster_id, 0)},
-          .limits = config.limits,
-          .policy = config.policy,
-          .job_executor = posix::make_thread_executor()};
+  return {
+      .membership = {.cluster_id = config.cluster_id,
+                     .node = node.id,
+                     .address = format_address(node.address),
+                     .has_recovery_handler = options.has_recovery_handler,
+                     .timing = config.timing,
+                     .demotes_automatically = config.policy.is_demotion_enabled,
+                     .wall_clock_offset = wall_time - posix::read_boot_clock().time_since_epoch(),
+                     .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
+                     .minimum_revision = raise_seen_revision(config.cluster_id, 0)},
+      .limits = config.limits,
+      .policy = config.policy,
+      .first_transaction_sequence = static_cast<std::uint64_t>(wall_time.count()),
+      .job_executor = posix::make_thread_executor()};
+}
+
+NodePage& get_page(const posix::MemoryMapping& mapping) {
+  return *reinterpret_cast<NodePage*>(mapping.get_bytes().data());
+}
+
+// Returns the only writable mapping that `file` will have.
+std::shared_ptr<posix::MemoryMapping> create_page(int file, const ClusterConfig& config) {
+  auto mapping = std::make_shared<posix::MemoryMapping>(file, sizeof(NodePage));
+  posix::check_result(::fcntl(file, F_ADD_SEALS, F_SEAL_FUTURE_WRITE), "F_ADD_SEALS");
+  get_page(*mapping).layout_version = kLayoutVersion;
+  get_page(*mapping).disk_size = config.disk.size;
+  return mapping;
 }
 
 }  // namespace
 
-Result<std::shared_ptr<Runtime>> Runtime::open(const std::filesystem::path& config_path, NodeId id,
+Result<std::unique_ptr<Runtime>> Runtime::open(const std::filesystem::path& config_path, NodeId id,
                                                const NodeOptions& options) try {
+  const auto threads = std::make_shared<posix::ThreadGroup>();
+  const posix::ThreadGroup::Scope scope(threads.get());
   const Result<ClusterConfig> config = load_config(config_path);
   if (!config.is_ok()) {
     return config.get_status();
@@ -65,7 +80,7 @@ Result<std::shared_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
   if (!listener.is_ok()) {
     return listener.get_status();
   }
-  auto runtime = std::make_shared<Runtime>(*config, make_engine_config(*config, *node, options),
+  auto runtime = std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
                                            std::move(current_keys.keys), *std::move(listener));
   if (Status status = runtime->join(options); !status.is_ok()) {
     return status;
@@ -79,43 +94,58 @@ Result<std::shared_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
 
 Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
                  std::vector<PresharedKey> keys, posix::FileDescriptor listening_socket)
-    : config_(std::move(config)),
+    : threads_(posix::ThreadGroup::get_current()->shared_from_this()),
+      config_(std::move(config)),
       log_(engine_config.membership.node),
-      disk_positions_(std::make_shared<disk::PositionTracker>(
-          disk::StateFile(
-              disk::get_state_file(config_.find_node(engine_config.membership.node)->pid_file),
-              config_.cluster_id),
-          [this](const Status& error) {
-            log_.get_logger().warn("a restart of this node will not notice an older disk image: {}",
-                                   error.get_message());
-          })),
-      host_(engine_config, log_, [this] { loop_.request_stop(); }),
-      driver_(config_, keys, std::move(listening_socket), host_, log_.get_logger(),
-              disk_positions_),
-      loop_(host_, driver_),
-      disk_(host_, log_),
-      inspector_{config_, engine_config.membership.node,
-                 std::bind_front(&Runtime::run_on_engine, this)},
+      page_file_(posix::create_memory_file("interlock-node", sizeof(NodePage))),
+      page_(create_page(page_file_.get(), config_)),
+      channel_(std::make_shared<ClientChannel>(ClientChannel::create_doorbell())),
+      client_(Client::create(page_, channel_)),
+      loop_({config_, engine_config, keys, std::move(listening_socket), log_,
+             [this](posix::FileDescriptor socket) {
+               operator_endpoint_.adopt_connection(std::move(socket));
+             }},
+            get_page(*page_), channel_),
+      inspector_(make_inspector(engine_config.membership.node)),
       operator_endpoint_(inspector_, std::move(keys), log_.get_logger()),
       metrics_endpoint_(inspector_),
-      background_thread_(posix::start_thread_without_signals([this] { run_background(); })) {}
+      engine_thread_(posix::start_thread_without_signals([this] { run_engine_thread(); })) {}
 
-Runtime::~Runtime() { stop("the join was abandoned"); }
+Runtime::~Runtime() {
+  loop_.request_abort();
+  if (engine_thread_.joinable()) {
+    engine_thread_.join();
+  }
+}
+
+admin::NodeInspector Runtime::make_inspector(NodeId node) {
+  const auto run_on_engine = [this](const std::function<void(Engine&)>& function) {
+    if (!run_on_engine_thread([&](EngineLoop& loop) { function(loop.get_engine()); })) {
+      throw std::runtime_error("the node has stopped");  // This ends the endpoint's thread.
+    }
+  };
+  return {config_, node, run_on_engine};
+}
 
 Status Runtime::join(const NodeOptions& options) {
-  const MonotonicTime deadline = make_steady_deadline(options.join_timeout);
-  if (!host_.wait_for_join_or_stop(deadline, options.stop_token)) {
-    if (options.stop_token.stop_requested()) {
-      return {StatusCode::cancelled, "the join was cancelled"};
-    }
-    const EngineHost::Guard guard(host_);
+  std::unique_lock lock(join_mutex_);
+  const bool has_ended = join_ended_.wait_until(
+      lock, options.stop_token,
+      posix::add_timeout(std::chrono::steady_clock::now(), options.join_timeout),
+      [this] { return has_join_ended_; });
+  lock.unlock();
+  if (!has_ended && options.stop_token.stop_requested()) {
+    return {StatusCode::cancelled, "the join was cancelled"};
+  }
+  if (!has_ended) {
+    std::string reason;
+    run_on_engine_thread(
+        [&](EngineLoop& loop) { reason = loop.get_engine().get_membership().get_state_reason(); });
     return {StatusCode::timeout,
             fmt::format("not a member after join_timeout={} ms: {}",
-                        options.join_timeout / std::chrono::milliseconds(1),
-                        host_.get_engine().get_membership().get_state_reason())};
+                        options.join_timeout / std::chrono::milliseconds(1), reason)};
   }
-  disk_.open(config_, disk_positions_);
-  const NodeStatus status = host_.get_status();
+  const NodeStatus status = client_->get_status();
   if (status.state == NodeState::member) {
     return {};
   }
@@ -125,63 +155,56 @@ Status Runtime::join(const NodeOptions& options) {
 
 Status Runtime::leave() {
   const std::lock_guard lock(leave_mutex_);
-  const bool is_drained = disk_.drain(make_steady_deadline(kDrainTimeout));
-  if (!is_drained) {
-    // A graceful departure is not fenced, so none may reach the disk while a write can still land.
-    driver_.close();
+  // The reply follows every operation that was submitted before this call.
+  client_->run_cleanup([this] { return client_->get_session()->wait_for_engine(); });
+  loop_.request_leave();
+  if (engine_thread_.joinable()) {
+    engine_thread_.join();
   }
-  static_cast<void>(call_engine([this](Engine& engine) {
-    engine.leave();
-    host_.refresh_membership();
-    return Status();
-  }));
-  if (is_drained) {
-    driver_.flush();
-    host_.wait_for_stop();
+  const NodeStatus status = client_->get_status();
+  if (status.state != NodeState::left) {
+    return client_->make_stopped_error();
   }
-  stop("disk operations did not drain during leave(); the members will evict this node");
-  if (host_.get_status().state != NodeState::left) {
-    return host_.make_stopped_error();
-  }
-  const EngineHost::Guard guard(host_);
-  const MembershipRecord& record = host_.get_engine().get_membership().get_record();
-  const bool is_confirmed = !record.make_view().contains(host_.get_self());
-  return is_confirmed ? Status() : Status(StatusCode::timeout, host_.get_status().reason);
+  return is_departure_recorded_ ? Status() : Status(StatusCode::timeout, status.reason);
 }
 
-void Runtime::run_on_engine(const std::function<void(Engine&)>& function) {
-  {
-    const EngineHost::Guard guard(host_);
-    host_.set_time(read_clock());
-    function(host_.get_engine());
-  }
-  driver_.flush();
+bool Runtime::run_on_engine_thread(const std::function<void(EngineLoop&)>& function) {
+  return loop_.get_tasks().run_task([&] { function(loop_); });
 }
 
-void Runtime::run_background() {
+void Runtime::attach_process(posix::FileDescriptor socket) {
+  loop_.get_tasks().post_task(
+      [this, owner = std::make_shared<posix::FileDescriptor>(std::move(socket))] {
+        loop_.get_dispatcher().attach_process(std::move(*owner), page_file_.get());
+      });
+}
+
+void Runtime::run_engine_thread() {
   pthread_setname_np(pthread_self(), "interlock-loop");
-  driver_.set_operator_handler(
-      std::bind_front(&admin::OperatorEndpoint::adopt_connection, &operator_endpoint_));
-  loop_.run_background();
+  NodeStatus status;
+  try {
+    status = loop_.run([this] { report_join_or_stop(); });
+    const MembershipAgent& membership = loop_.get_engine().get_membership();
+    is_departure_recorded_ = !membership.get_record().make_view().contains(membership.get_self());
+    raise_seen_revision(config_.cluster_id, membership.get_record_revision());
+  } catch (...) {
+    threads_->record_exception();
+  }
+  const bool has_status = status.state != NodeState::member;
+  const NodeState state = has_status ? status.state : NodeState::fenced;
+  const std::string_view reason = has_status ? status.reason.c_str() : threads_->get_failure();
+  loop_.stop_clients(state, reason);
+  log_.log_stop(state, reason);
   metrics_endpoint_.stop();
   operator_endpoint_.stop();
-  {
-    const EngineHost::Guard guard(host_);
-    raise_seen_revision(config_.cluster_id,
-                        host_.get_engine().get_membership().get_record_revision());
-  }
-  driver_.close();
-  disk_.close();
+  loop_.close();
+  report_join_or_stop();
 }
 
-void Runtime::stop(std::string reason) {
-  {
-    const EngineHost::Guard guard(host_);
-    host_.force_stop(NodeState::left, std::move(reason));
-  }
-  if (background_thread_.joinable()) {
-    background_thread_.join();
-  }
+void Runtime::report_join_or_stop() {
+  const std::lock_guard lock(join_mutex_);
+  has_join_ended_ = true;
+  join_ended_.notify_all();
 }
 
 }  // namespace interlock::detail

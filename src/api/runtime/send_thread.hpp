@@ -1,16 +1,18 @@
-// A second thread for the send() calls of a node whose event loop is saturated.
+// A second thread for the expensive system calls of a saturated engine thread.
 #pragma once
 
-#include <condition_variable>
+#include <optional>
 #include <thread>
 
-#include "runtime/send_policy.hpp"
+#include "runtime/spin_policy.hpp"
+#include "session/value_ring.hpp"
 #include "transport/send_queue.hpp"
 
 namespace interlock::detail {
 
-// The thread sleeps, with `queue` closed, until the event loop spends much of its time sending. It
-// then polls `queue` for as long as that stays busy and its own core has nothing else to run.
+// Takes over send() calls and the wake-ups of sessions while they take more than a threshold of one
+// core, and while its own core has nothing else to run. Otherwise it sleeps, with `queue` closed.
+// Its methods are for the engine's thread.
 class SendThread {
  public:
   // Throws std::system_error.
@@ -19,22 +21,37 @@ class SendThread {
   SendThread& operator=(const SendThread&) = delete;
   ~SendThread() { stop(); }
 
-  // The event loop made its own send() calls between the two times. Not thread-safe.
-  void record_direct_sends(MonotonicTime start_time, MonotonicTime end_time);
-  // Closes the queue and ends the thread. Idempotent. Not thread-safe.
+  // The arguments are those of WaitWord::wake().
+  void wake_futex(std::uintptr_t address, bool is_shared);
+  // Makes one of the calls that wait for the thread. Returns false if there is none.
+  bool run_next_call();
+  // The engine's thread sent and woke between the two times.
+  void record_direct_calls(MonotonicTime start_time, MonotonicTime end_time);
+  // Closes the queue and ends the thread. Idempotent.
   void stop();
 
  private:
+  enum class State : std::uint32_t { sleeping, running, stopped };
+
+  // Measures the share of a thread's time in such calls.
+  struct LoadMeter {
+    // Returns whether the share exceeded `threshold_percent`, if a window has ended at `now`.
+    std::optional<bool> add_time(Duration duration, MonotonicTime now);
+
+    std::uint32_t threshold_percent = 0;
+    MonotonicTime window_start;
+    Duration busy_time{};
+  };
+
+  bool wake_next_futex();
   void run_thread();
-  void serve_queue();
+  void run_calls();
 
   transport::SendQueue& queue_;
-  SendLoad direct_load_;
-  SendPolicy policy_;  // Used by the thread.
-  std::mutex mutex_;   // Guards next_start_time_, and writes to is_stopping_.
-  std::condition_variable state_changed_;
-  MonotonicTime next_start_time_;  // kNever from a start request until the end of its run.
-  std::atomic<bool> is_stopping_ = false;
+  LoadMeter direct_load_;
+  SpinPolicy policy_;                                  // Used by the thread.
+  ValueRing<std::uintptr_t, 1024> futex_addresses_{};  // Bit 0 is set for a shared futex.
+  std::atomic<State> state_ = State::sleeping;
   std::thread thread_;
 };
 

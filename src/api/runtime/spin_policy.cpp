@@ -7,13 +7,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Spinning needs at least 3 short gaps for each long one.
-constexpr int kLongGapPenalty = 3;
-constexpr int kMinSpinScore = 8;
-constexpr int kMaxScore = 32;
+constexpr Duration kSpinTime = 300us;
+constexpr Duration kMaxMeanIdlePeriod = 70us;
+constexpr int kSmoothingFactor = 64;
 
 // A step takes about 1 µs, unless another thread runs on the core meanwhile.
-constexpr Duration kMaxUndisturbedStep = 20us;
+constexpr Duration kMaxUnpreemptedStep = 20us;
 // Spinning is suspended once the lost time exceeds a quarter of the elapsed time by kMaxLostTime.
 // That leaves the kernel time to move one of two threads that share a core while others are free.
 constexpr int kLossDecayDivisor = 4;
@@ -21,20 +20,18 @@ constexpr Duration kMaxLostTime = 16ms;
 // The suspension grows while the core is found busy again within kRecurrenceInterval.
 constexpr Duration kRecurrenceInterval = 100ms;
 constexpr Duration kMinSuspension = 5ms;
-constexpr Duration kMaxSuspension = 2s;
+constexpr Duration kMaxSuspension = 8s;
 constexpr int kSuspensionFactor = 4;
 
 }  // namespace
 
-void SpinPolicy::record_input(MonotonicTime now) {
-  const int change = now - input_time_ < kSpinWindow ? 1 : -kLongGapPenalty;
-  score_ = std::clamp(score_ + change, 0, kMaxScore);
-  input_time_ = now;
+void SpinPolicy::record_idle_period(Duration duration) {
+  mean_idle_period_ += (std::min(duration, 2 * kSpinTime) - mean_idle_period_) / kSmoothingFactor;
 }
 
-void SpinPolicy::record_step(MonotonicTime start_time, MonotonicTime end_time) {
-  if (end_time - start_time <= kMaxUndisturbedStep) [[likely]] {
-    return;
+bool SpinPolicy::record_step(MonotonicTime start_time, MonotonicTime end_time) {
+  if (end_time - start_time <= kMaxUnpreemptedStep) [[likely]] {
+    return true;
   }
   lost_time_ -= std::min(lost_time_, (start_time - loss_time_) / kLossDecayDivisor);
   lost_time_ += end_time - start_time;
@@ -46,11 +43,11 @@ void SpinPolicy::record_step(MonotonicTime start_time, MonotonicTime end_time) {
     suspension_end_time_ = end_time + suspension_period_;
     lost_time_ = {};
   }
+  return false;
 }
 
-bool SpinPolicy::should_spin(MonotonicTime now, MonotonicTime send_time) const {
-  return score_ >= kMinSpinScore && now >= suspension_end_time_ &&
-         now - std::max(input_time_, send_time) < kSpinWindow;
+Duration SpinPolicy::get_spin_time(MonotonicTime now) const {
+  return mean_idle_period_ <= kMaxMeanIdlePeriod && !is_core_shared(now) ? kSpinTime : 0ns;
 }
 
 }  // namespace interlock::detail

@@ -1,28 +1,29 @@
-// Decides when a thread polls instead of sleeping.
+// Decides when the threads of a node poll instead of sleeping.
 #pragma once
 
 #include "base/time.hpp"
 
 namespace interlock::detail {
 
-// A sleep costs the sleeper 30 to 60 µs of latency and the waker 10 µs of CPU, on each hop. A
-// thread therefore spins for up to kSpinWindow after its last input, but only while inputs mostly
-// arrive that close together, and while its core has nothing else to run. See journal/threads.md.
+// A sleep costs the sleeper 30 to 60 µs of latency and the waker 10 µs of CPU. A thread therefore
+// spins, but only while its mean idle period is about that short, and while its core has nothing
+// else to run. The sessions follow the engine thread's decision. See journal/sessions.md.
 // Free of I/O. Not thread-safe.
 class SpinPolicy {
  public:
-  static constexpr Duration kSpinWindow = std::chrono::microseconds(500);
-
-  // Input arrived at `now`.
-  void record_input(MonotonicTime now);
+  // The thread had nothing to do for `duration`, and has now.
+  void record_idle_period(Duration duration);
   // One step of a spin, which may include sched_yield(), ran from `start_time` to `end_time`.
-  void record_step(MonotonicTime start_time, MonotonicTime end_time);
-  // `send_time` is when this node last sent, and so since when it may expect a reply.
-  bool should_spin(MonotonicTime now, MonotonicTime send_time) const;
+  // Returns whether the thread kept its core.
+  bool record_step(MonotonicTime start_time, MonotonicTime end_time);
+
+  // Whether other threads have recently needed the core.
+  bool is_core_shared(MonotonicTime now) const { return now < suspension_end_time_; }
+  // How long to spin from the start of an idle period.
+  Duration get_spin_time(MonotonicTime now) const;
 
  private:
-  MonotonicTime input_time_;
-  int score_ = 0;         // Rises with each short gap between inputs, and falls with each long one.
+  Duration mean_idle_period_ = std::chrono::milliseconds(1);
   Duration lost_time_{};  // Recent time in which other threads ran during a spin.
   MonotonicTime loss_time_;
   Duration suspension_period_{};

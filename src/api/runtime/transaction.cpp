@@ -1,25 +1,35 @@
 // Transaction and Lock: the handles that own locks.
-#include "runtime/blocking_call.hpp"
-#include "runtime/operations.hpp"
+#include <functional>
+
+#include "client/blocking_requests.hpp"
+#include "client/lock_calls.hpp"
+#include "protocol/validation.hpp"
 
 namespace interlock {
 namespace {
 
-using detail::BlockingCall;
-using detail::Runtime;
+using detail::ClientSession;
+using detail::ClientTransaction;
+using detail::Operation;
+using detail::OperationType;
 
-Status make_empty_transaction_error() { return detail::make_handle_error("transaction", nullptr); }
+Status check_running(const std::unique_ptr<ClientTransaction>& transaction) {
+  return transaction ? transaction->check_running()
+                     : detail::make_handle_error("transaction", nullptr);
+}
 
-// Returns (engine.*method)(transaction, argument).
-template <typename Argument>
-Status call_with_transaction(Runtime* runtime, std::uint64_t handle,
-                             Status (Engine::*method)(TransactionHandle, Argument),
-                             Argument argument) {
-  if (runtime == nullptr) {
-    return make_empty_transaction_error();
-  }
-  return runtime->call_engine(
-      [&](Engine& engine) { return (engine.*method)(TransactionHandle{handle}, argument); });
+detail::BlockingRequest make_request(ClientTransaction& transaction,
+                                     const RequestOptions& options) {
+  return {transaction.get_client(), &transaction, transaction.get_notice_target(), options};
+}
+
+Status change_attachment(const std::unique_ptr<ClientTransaction>& transaction, OperationType type,
+                         LockId lock) {
+  INTERLOCK_RETURN_IF_ERROR(check_running(transaction));
+  ClientSession& session = *transaction->get_client().get_session();
+  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_operation(session, lock).get_status());
+  return transaction->submit_operation(
+      {.type = type, .flags = detail::kReplyFlag, .lock = static_cast<detail::Handle>(lock)});
 }
 
 }  // namespace
@@ -28,130 +38,102 @@ Transaction::Transaction() = default;
 Transaction::Transaction(Transaction&&) noexcept = default;
 
 Transaction& Transaction::operator=(Transaction&& other) noexcept {
-  if (this != &other) {
-    const Transaction replaced(std::move(*this));
-    runtime_ = std::move(other.runtime_);
-    handle_ = other.handle_;
-    id_ = other.id_;
-    notice_queue_ = other.notice_queue_;
-    notice_context_ = other.notice_context_;
-  }
+  Transaction replaced(std::move(other));
+  std::swap(state_, replaced.state_);
   return *this;
 }
 
 Transaction::~Transaction() {
-  if (runtime_) {
-    static_cast<void>(end({.invalidate_value = true}));
+  if (state_ && !state_->is_ended()) {
+    state_->get_client().run_cleanup([this] { return end({.invalidate_value = true}); });
   }
 }
 
-TransactionId Transaction::get_id() const { return id_; }
+TransactionId Transaction::get_id() const { return state_ ? state_->get_id() : TransactionId(); }
 
 Status Transaction::set_label(std::string_view label) {
-  return call_with_transaction(runtime_.get(), handle_, &Engine::set_label, label);
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  INTERLOCK_RETURN_IF_ERROR(validate_label(label));
+  return state_->submit_operation({.type = OperationType::set_label}, label);
 }
 
 Status Transaction::set_victim_cost(std::uint32_t cost) {
-  return call_with_transaction(runtime_.get(), handle_, &Engine::set_victim_cost, cost);
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  return state_->submit_operation({.type = OperationType::set_victim_cost, .size = cost});
 }
 
 Status Transaction::attach(LockId lock) {
-  return call_with_transaction(runtime_.get(), handle_, &Engine::attach_lock, lock);
+  return change_attachment(state_, OperationType::attach_lock, lock);
 }
 
 Status Transaction::detach(LockId lock) {
-  return call_with_transaction(runtime_.get(), handle_, &Engine::detach_lock, lock);
+  return change_attachment(state_, OperationType::detach_lock, lock);
 }
 
 Result<LockId> Transaction::acquire(std::string_view name, Mode mode,
                                     const RequestOptions& options) {
-  if (!runtime_) {
-    return make_empty_transaction_error();
-  }
-  return BlockingCall(*runtime_).run_on_engine(
-      [&](Engine& engine, EventTarget target) {
-        return engine.request_lock({TransactionHandle{handle_}, name, mode, options, target,
-                                    EventTarget{notice_context_, notice_queue_}});
-      },
-      options);
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  const Result<HoldResult> hold = detail::acquire_lock(make_request(*state_, options),
+                                                       OperationType::request_lock, {name, mode});
+  return hold.is_ok() ? Result(hold->lock) : hold.get_status();
 }
 
 Status Transaction::acquire_all(std::span<const LockSpecification> specifications,
                                 std::span<LockId> locks, const RequestOptions& options) {
-  if (!runtime_) {
-    return make_empty_transaction_error();
-  }
-  BlockingCall call(*runtime_);
-  Status status = runtime_->call_engine(
-      [&](Engine& engine) {
-        const LockRequest request{.transaction = TransactionHandle{handle_},
-                                  .options = options,
-                                  .target = call.open_queue(),
-                                  .notice_target = {notice_context_, notice_queue_}};
-        return detail::request_all_locks(engine, request, specifications, locks);
-      },
-      options);
-  for (std::size_t count = 0; status.is_ok() && count < locks.size(); ++count) {
-    status = call.wait_for_outcome();
-    if (!status.is_ok()) {
-      static_cast<void>(runtime_->call_engine([&](Engine& engine) {
-        detail::release_all_locks(engine, locks);
-        return Status();
-      }));
-    }
-  }
-  return status;
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  return detail::acquire_all_locks(make_request(*state_, options), specifications, locks);
 }
 
 Result<HoldResult> Transaction::hold_at_least(std::string_view name, Mode mode,
                                               const RequestOptions& options) {
-  if (!runtime_) {
-    return make_empty_transaction_error();
-  }
-  return BlockingCall(*runtime_).run_on_engine(
-      [&](Engine& engine, EventTarget target) {
-        return engine.request_at_least({TransactionHandle{handle_}, name, mode, options, target,
-                                        EventTarget{notice_context_, notice_queue_}});
-      },
-      options);
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  return detail::acquire_lock(make_request(*state_, options), OperationType::request_at_least,
+                              {name, mode});
+}
+
+Result<bool> Transaction::cancel_requests() {
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  return state_->cancel_requests();
 }
 
 Status Transaction::end(const ReleaseOptions& options) {
-  const std::shared_ptr<Runtime> runtime = std::move(runtime_);
-  if (!runtime) {
-    return make_empty_transaction_error();
-  }
-  return detail::run_release(*runtime, options, [&](Engine& engine, EventTarget target) {
-    return engine.end_transaction(TransactionHandle{handle_}, options, target);
-  });
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  return detail::run_release(state_->get_client(), options,
+                             std::bind_front(&ClientTransaction::end, state_.get()));
 }
 
 Lock::Lock() = default;
 
-Lock::Lock(Lock&& other) noexcept
-    : runtime_(std::move(other.runtime_)), id_(std::exchange(other.id_, LockId::none)) {}
+Lock::Lock(Lock&& other) noexcept : session_(std::move(other.session_)), id_(other.get_id()) {
+  other.id_.store(LockId::none, std::memory_order_relaxed);
+}
 
 Lock& Lock::operator=(Lock&& other) noexcept {
   Lock replaced(std::move(other));
-  std::swap(runtime_, replaced.runtime_);
-  std::swap(id_, replaced.id_);
+  std::swap(session_, replaced.session_);
+  replaced.id_.store(id_.exchange(replaced.get_id()), std::memory_order_relaxed);
   return *this;
 }
 
 Lock::~Lock() {
-  if (runtime_) {
-    static_cast<void>(release({.invalidate_value = true}));
+  if (get_id() != LockId::none) {
+    session_->get_client().run_cleanup([this] { return release({.invalidate_value = true}); });
   }
 }
 
-LockId Lock::get_id() const { return id_; }
+LockId Lock::get_id() const { return id_.load(std::memory_order_relaxed); }
 
 Status Lock::release(const ReleaseOptions& options) {
-  const std::shared_ptr<Runtime> runtime = std::move(runtime_);
-  if (!runtime) {
+  if (get_id() == LockId::none) {
     return detail::make_handle_error("lock", nullptr);
   }
-  return detail::release_lock(*runtime, std::exchange(id_, LockId::none), options);
+  // The handle keeps its lock if this throws.
+  Status status = detail::run_release(
+      session_->get_client(), options, [this](ClientSession& session, const Operation& operation) {
+        return detail::release_lock(session, id_.exchange(LockId::none), operation);
+      });
+  id_.store(LockId::none, std::memory_order_relaxed);
+  return status;
 }
 
 }  // namespace interlock

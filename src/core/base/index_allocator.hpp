@@ -21,8 +21,8 @@ class IndexAllocator {
       ++first_summary_;
     }
     if (first_summary_ == summaries_.size()) [[unlikely]] {
+      words_.resize((summaries_.size() + 1) * kWordSize);
       summaries_.push_back(0);
-      words_.resize(summaries_.size() * kWordSize);
       words_[0] |= 1;
     }
     std::uint64_t& summary = summaries_[first_summary_];

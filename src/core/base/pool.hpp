@@ -103,12 +103,15 @@ class Pool {
     bool has_freed_slot = false;  // Since its free pages were last discarded.
   };
 
-  void extend_to(PoolIndex index) {
-    end_ = index + 1;
+  void extend_to(PoolIndex index) try {
     if (index / kChunkSize == chunks_.size()) {
       // Most pools never outgrow one chunk, which is not worth a system call.
       chunks_.push_back({PageBuffer(kChunkSize * sizeof(Record), !chunks_.empty())});
     }
+    end_ = index + 1;
+  } catch (const std::bad_alloc&) {
+    indexes_.free(index);
+    throw;
   }
 
   void discard_free_pages(PoolIndex chunk_start, TrimBudget& budget) {

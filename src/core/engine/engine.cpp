@@ -131,10 +131,58 @@ Status Engine::complete_recovery(MemberId member) {
 
 void Engine::leave() {
   Components& components = *components_;
+  components.context.observer->revoke_all_delegations();
   const bool needs_recovery = components.requester.holds_write_lock();
   components.stop_requests();
   components.membership.leave(components.context.now, needs_recovery);
   components.context.lease_expiry = components.membership.get_lease_expiry();
+}
+
+void Engine::set_observer(RequesterObserver& observer) {
+  components_->context.observer = &observer;
+}
+
+std::uint64_t Engine::reserve_transaction_sequences(std::uint64_t count) {
+  return components_->requester.get_transactions().reserve_sequences(count);
+}
+
+TransactionHandle Engine::add_transaction(std::uint64_t sequence) {
+  return components_->requester.get_transactions().add_transaction(sequence);
+}
+
+LockId Engine::add_delegated_lock(LockId delegation, TransactionHandle transaction,
+                                  EventTarget notice_target) {
+  return components_->requester.add_delegated_lock(delegation, transaction, notice_target);
+}
+
+void Engine::record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count) {
+  components_->requester.record_delegated_grants(name, mode, count);
+}
+
+Status Engine::set_notice_target(TransactionHandle transaction, EventTarget target) {
+  return components_->run_request(&TransactionOperations::set_notice_target, transaction, target);
+}
+
+Status Engine::prepare_end(TransactionHandle transaction) {
+  return components_->run_request(&TransactionOperations::prepare_end, transaction);
+}
+
+bool Engine::has_request(LockId lock) const {
+  const LockTable& table = components_->requester.get_table();
+  return table[table.find_record(lock)].request != 0;
+}
+
+void* Engine::get_notice_context(LockId lock) const {
+  const LockTable& table = components_->requester.get_table();
+  return table[table.find_record(lock)].notice_context;
+}
+
+bool Engine::is_active() const { return components_->is_active(); }
+
+std::uint32_t Engine::get_lock_count() const { return components_->requester.get_lock_count(); }
+
+std::uint32_t Engine::get_transaction_count() const {
+  return components_->requester.get_table().get_transactions().get_records().get_size();
 }
 
 void Engine::set_queue_congested(std::uint32_t queue, bool is_congested) {
@@ -145,6 +193,7 @@ std::size_t Engine::abort_transaction(TransactionId id) {
   if (!components_->is_active()) {
     return 0;
   }
+  components_->context.observer->revoke_all_delegations();
   const std::size_t part_count = components_->requester.get_transactions().abort_transaction(id);
   components_->process_local_messages();
   return part_count;
@@ -155,6 +204,9 @@ std::optional<std::uint32_t> Engine::scan_locks(
     const std::function<void(const LockDescription&)>& visit) const {
   if (!components_->is_active()) {
     return std::nullopt;
+  }
+  if (cursor == 0) {
+    components_->context.observer->revoke_all_delegations();
   }
   const LockTable& table = components_->requester.get_table();
   return table.get_locks().scan(cursor, slot_count, [&](PoolIndex lock) {
@@ -201,13 +253,14 @@ Statistics Engine::get_statistics() const {
   Statistics statistics = components.context.statistics;
   statistics.sent_message_count = components.outbox.get_sent_message_count();
   statistics.delegation_count = components.requester.get_delegation_count();
-  statistics.lock_count = components.requester.get_lock_count();
+  statistics.lock_count = get_lock_count();
   statistics.pending_request_count = table.get_requests().get_size();
-  statistics.transaction_count = table.get_transactions().get_records().get_size();
+  statistics.transaction_count = get_transaction_count();
   statistics.idle_resource_count = resources.get_idle_count();
   statistics.live_resource_count = resources.get_records().get_size() - resources.get_idle_count();
   statistics.mastered_lock_count = components.master.get_lock_count();
   statistics.directory_entry_count = components.serving.directory.get_entry_count();
+  components.context.observer->add_statistics(statistics);
   return statistics;
 }
 

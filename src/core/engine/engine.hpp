@@ -17,6 +17,7 @@
 #include "deadlock/deadlock_detector.hpp"
 #include "engine/engine_config.hpp"
 #include "membership/membership.hpp"
+#include "protocol/requester_observer.hpp"
 #include "recovery/rebuild_progress.hpp"
 #include "requester/request_monitor.hpp"
 #include "requester/request_types.hpp"
@@ -76,6 +77,28 @@ class Engine {
   Status complete_recovery(MemberId member);
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();
+
+  // For a driver whose sessions name transactions and grant delegated locks by themselves.
+  void set_observer(RequesterObserver& observer);
+  // Returns the first of `count` values for TransactionRequest::sequence.
+  std::uint64_t reserve_transaction_sequences(std::uint64_t count);
+  // These two record what a session has done already, so they know no limit and emit no event.
+  TransactionHandle add_transaction(std::uint64_t sequence);
+  LockId add_delegated_lock(LockId delegation, TransactionHandle transaction,
+                            EventTarget notice_target);
+  // Keeps the delegation from expiring, and informs the request monitor.
+  void record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count);
+  Status set_notice_target(TransactionHandle transaction, EventTarget target);
+  // Does what end_transaction() does, except that the transaction keeps its granted locks.
+  Status prepare_end(TransactionHandle transaction);
+  // These two need a lock that exists.
+  bool has_request(LockId lock) const;
+  void* get_notice_context(LockId lock) const;
+  // Whether the node accepts operations.
+  bool is_active() const;
+  // These two leave out what only the observer knows.
+  std::uint32_t get_lock_count() const;
+  std::uint32_t get_transaction_count() const;
 
   // While `queue` is congested, new transactions whose events go to it wait. See TransactionGate.
   void set_queue_congested(std::uint32_t queue, bool is_congested);

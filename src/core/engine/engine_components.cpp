@@ -232,6 +232,7 @@ void Engine::Components::handle_view_change(const View& previous_view) {
   if (!is_active_) {
     return;
   }
+  context.observer->revoke_all_delegations();
   rebuild.install_view(previous_view);
   if (previous_view.epoch != context.view.epoch) {
     report_member_changes(previous_view);

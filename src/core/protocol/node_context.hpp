@@ -7,6 +7,7 @@
 #include "base/time.hpp"
 #include "protocol/engine_event.hpp"
 #include "protocol/outbox.hpp"
+#include "protocol/requester_observer.hpp"
 #include "protocol/view.hpp"
 
 namespace interlock {
@@ -24,6 +25,7 @@ struct NodeContext {
   MonotonicTime now;
   MonotonicTime lease_expiry;
   Statistics statistics;
+  RequesterObserver* observer = &default_requester_observer;
 
   NodeId get_local_node() const { return get_node(self); }
   // Grants or notices in one slice. Each makes an application run, so it costs many record visits.

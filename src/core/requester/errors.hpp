@@ -2,32 +2,16 @@
 #pragma once
 
 #include "protocol/node_context.hpp"
+#include "protocol/validation.hpp"
 
 namespace interlock {
-
-template <typename... Arguments>
-Status make_argument_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return {StatusCode::invalid_argument, fmt::format(format, std::forward<Arguments>(arguments)...)};
-}
 
 inline Status make_lock_error(LockId lock, std::string_view predicate) {
   return make_argument_error("lock {} {}", static_cast<std::uint64_t>(lock), predicate);
 }
 
-inline Status make_unknown_lock_error(LockId lock) {
-  return make_argument_error("lock ID {} names no lock of this node",
-                             static_cast<std::uint64_t>(lock));
-}
-
 inline Status make_unknown_transaction_error() {
   return make_argument_error("the transaction has ended, or belongs to another node");
-}
-
-inline Status validate_name(std::string_view name) {
-  return name.empty() || name.size() > kMaxNameSize
-             ? make_argument_error("a resource name has 1 to {} bytes, not {}", kMaxNameSize,
-                                   name.size())
-             : Status();
 }
 
 // These two also count the refusal.

@@ -75,6 +75,9 @@ void LockTable::mark_released(PoolIndex lock, PoolIndex acknowledgement) {
   wait_index_.remove_lock(lock);
   transactions_.remove_lock(lock);
   record.transaction = 0;
+  if (record.owner == LockOwner::application) {
+    context_.observer->handle_lock_end(record.notice_context);
+  }
   record.owner = check_transition(record.owner, LockOwner::none);
   record.acknowledgement = acknowledgement;
 }

@@ -25,6 +25,9 @@ class RequestCompleter {
     ++context_.statistics.request_count;
     monitor_.record_request(context_.now, table_[lock].name.get_view());
   }
+  void record_local_grants(std::string_view name, std::uint32_t count) {
+    monitor_.record_local_grants(context_.now, name, count);
+  }
   // Grants the lock's request as soon as the lease is valid.
   void grant_request(PoolIndex lock);
   // Reports the held mode as granted, for a conversion that needs no request record.

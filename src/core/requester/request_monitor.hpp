@@ -40,6 +40,16 @@ class RequestMonitor {
     latency_sum_ += latency;
   }
 
+  // Equals `count` calls of the two methods above, with no latency.
+  void record_local_grants(MonotonicTime now, std::string_view name, std::uint32_t count) {
+    latency_counts_[0] += count;
+    while (count >= countdown_) {
+      count -= countdown_;
+      take_sample(now, name);
+    }
+    countdown_ -= count;
+  }
+
   const std::array<std::uint64_t, kLatencyBucketCount>& get_latency_counts() const {
     return latency_counts_;
   }

@@ -28,7 +28,8 @@ struct TransactionRequest {
   std::optional<TransactionId> joined_id;
   std::string_view label;
   std::uint32_t victim_cost = 0;
-  EventTarget notice_target;  // Receives abort_requested.
+  EventTarget notice_target;   // Receives abort_requested.
+  std::uint64_t sequence = 0;  // From Engine::reserve_transaction_sequences(), or 0 for the next.
 };
 
 struct StartedTransaction {

@@ -5,16 +5,6 @@
 namespace interlock {
 namespace {
 
-Status validate_mode_and_options(Mode mode, const RequestOptions& options) {
-  if (mode > Mode::EX) {
-    return make_argument_error("mode {} is unknown", get_mode_index(mode));
-  }
-  if (options.timeout && *options.timeout < Duration::zero()) {
-    return make_argument_error("timeout {} ns is negative", options.timeout->count());
-  }
-  return {};
-}
-
 // The master must then confirm the request.
 bool adds_persistence(const LockRecord& record, const RequestOptions& options) {
   return options.persistent && !record.is_persistent;
@@ -81,6 +71,7 @@ Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
   }
   if (delegation != 0) {
     link_.cover_lock(lock, delegation);
+    context_.observer->handle_delegated_grant(table_.get_lock_id(delegation), name, request.mode);
   } else if (grants_[lock].state == GrantState::requested) {
     return {};  // The answer to the reservation decides.
   } else {
@@ -90,6 +81,27 @@ Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
   ++context_.statistics.local_grant_count;
   completer_.grant_request(lock);
   return {};
+}
+
+LockId Requester::add_delegated_lock(LockId delegation_id, TransactionHandle transaction,
+                                     EventTarget notice_target) {
+  const PoolIndex delegation = table_.find_record(delegation_id);
+  INTERLOCK_CHECK(
+      delegation != 0 && grants_[delegation].is(GrantKind::delegation, GrantState::open),
+      "delegation={}", delegation);
+  const PoolIndex lock = table_.create_lock(table_[delegation].name.get_view());
+  table_.assign_lock(lock, {.mode = grants_[delegation].mode, .notice_target = notice_target},
+                     table_.get_transactions().find_transaction(transaction));
+  link_.cover_lock(lock, delegation);
+  table_.end_request(lock, true);
+  return table_.get_lock_id(lock);
+}
+
+void Requester::record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count) {
+  if (const PoolIndex delegation = grants_.find_usable_delegation(HashedName(name), mode)) {
+    grants_.mark_used(delegation);
+  }
+  completer_.record_local_grants(name, count);
 }
 
 RequestFlags Requester::predict_upgrade(Mode mode) {
@@ -223,9 +235,8 @@ Status Requester::set_value(LockId id, std::string_view bytes) {
   if (!can_write_value(table_[lock].held_mode.value_or(Mode::NL))) {
     return make_lock_error(id, "must hold PW or EX to write the value block");
   }
-  if (bytes.size() > kMaxValueSize) {
-    return make_argument_error("a value block has at most {} bytes, not {}", kMaxValueSize,
-                               bytes.size());
+  if (Status status = validate_value(bytes); !status.is_ok()) {
+    return status;
   }
   table_.stage_value(lock, bytes);
   return {};

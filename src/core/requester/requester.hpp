@@ -29,6 +29,9 @@ class Requester {
   Status set_value(LockId id, std::string_view bytes);
   Status prefetch_lock(std::string_view name_bytes, Mode mode);
   Status prefetch_release(LockId id);
+  LockId add_delegated_lock(LockId delegation_id, TransactionHandle transaction,
+                            EventTarget notice_target);
+  void record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count);
 
   MonotonicTime get_next_deadline() const;
   // Also runs one slice of each kind of background work, apart from the restoration.

@@ -86,6 +86,9 @@ void RevocableGrants::close_grant(PoolIndex lock) {
     return;
   }
   RevocableGrant& grant = get_grant(lock);
+  if (grant.kind == GrantKind::delegation) {
+    context_.observer->revoke_delegation(table_.get_lock_id(lock));
+  }
   if (table_[lock].owner == LockOwner::node) {
     remove_name(lock);
   }

@@ -82,6 +82,7 @@ class RevocableGrants {
   void set_window_number(PoolIndex lock, std::uint64_t number) {
     get_grant(lock).window_number = number;
   }
+  void mark_used(PoolIndex delegation) { get_grant(delegation).was_used = true; }
   void open_grant(PoolIndex lock) { get_grant(lock).state = GrantState::open; }
   // Every grant stops being usable here. Erases it unless it must remain `closed`.
   void close_grant(PoolIndex lock);

@@ -3,29 +3,14 @@
 #include "requester/errors.hpp"
 
 namespace interlock {
-namespace {
-
-Status validate_label(std::string_view label) {
-  return label.size() > kMaxLabelSize ? make_argument_error("a label has at most {} bytes, not {}",
-                                                            kMaxLabelSize, label.size())
-                                      : Status();
-}
-
-// A transaction's origin is the MemberId that began it, which this node need not know yet.
-bool is_well_formed(TransactionId id) {
-  return id.sequence != 0 && id.origin >= kMaxNodeCount && id.origin <= UINT32_MAX;
-}
-
-}  // namespace
 
 Result<StartedTransaction> TransactionOperations::begin_transaction(
     const TransactionRequest& request) {
   if (Status status = validate_label(request.label); !status.is_ok()) {
     return status;
   }
-  if (request.joined_id && !is_well_formed(*request.joined_id)) {
-    return make_argument_error("{} is not the ID of a transaction",
-                               format_transaction_id(*request.joined_id));
+  if (Status status = validate_joined_id(request.joined_id); !status.is_ok()) {
+    return status;
   }
   if (transactions_.get_records().get_size() >= limits_.max_transaction_count) {
     return make_limit_error(context_, "max_transaction_count", limits_.max_transaction_count);
@@ -50,6 +35,37 @@ Status TransactionOperations::set_victim_cost(TransactionHandle handle, std::uin
   }
   transactions_[transaction].victim_cost = cost;
   return {};
+}
+
+Status TransactionOperations::set_notice_target(TransactionHandle handle, EventTarget target) {
+  const PoolIndex transaction = transactions_.find_transaction(handle);
+  if (transaction == 0) {
+    return make_unknown_transaction_error();
+  }
+  transactions_[transaction].notice_target = target;
+  return {};
+}
+
+Status TransactionOperations::prepare_end(TransactionHandle handle) {
+  const PoolIndex transaction = transactions_.find_transaction(handle);
+  if (transaction == 0) {
+    return make_unknown_transaction_error();
+  }
+  for (const PoolIndex lock : list_active_locks(transaction)) {
+    if (table_[lock].is_attached) {
+      table_.set_attachment(lock, 0);
+    } else {
+      completer_.cancel_request(lock);
+    }
+  }
+  return {};
+}
+
+std::vector<PoolIndex> TransactionOperations::list_active_locks(PoolIndex transaction) const {
+  std::vector<PoolIndex> active_locks;
+  transactions_[transaction].active_locks.visit_all(
+      table_.get_locks(), [&](PoolIndex lock) { active_locks.push_back(lock); });
+  return active_locks;
 }
 
 Status TransactionOperations::end_transaction(TransactionHandle handle,
@@ -122,9 +138,7 @@ Result<bool> TransactionOperations::cancel_requests(TransactionHandle handle) {
   if (transaction == 0) {
     return make_unknown_transaction_error();
   }
-  std::vector<PoolIndex> locks;
-  transactions_[transaction].active_locks.visit_all(table_.get_locks(),
-                                                    [&](PoolIndex lock) { locks.push_back(lock); });
+  const std::vector<PoolIndex> locks = list_active_locks(transaction);
   return std::count_if(locks.begin(), locks.end(),
                        [this](PoolIndex lock) { return completer_.cancel_request(lock); }) != 0;
 }

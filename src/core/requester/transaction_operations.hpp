@@ -17,8 +17,16 @@ class TransactionOperations {
         completer_(completer) {}
 
   Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
+  TransactionHandle add_transaction(std::uint64_t sequence) {
+    return transactions_.get_handle(transactions_.create_transaction({.sequence = sequence}));
+  }
+  std::uint64_t reserve_sequences(std::uint64_t count) {
+    return transactions_.reserve_sequences(count);
+  }
   Status set_label(TransactionHandle handle, std::string_view label);
   Status set_victim_cost(TransactionHandle handle, std::uint32_t cost);
+  Status set_notice_target(TransactionHandle handle, EventTarget target);
+  Status prepare_end(TransactionHandle handle);
   Status end_transaction(TransactionHandle handle, const ReleaseOptions& options,
                          EventTarget target);
   Status attach_lock(TransactionHandle handle, LockId id);
@@ -37,6 +45,7 @@ class TransactionOperations {
     bool invalidate_value = false;
   };
 
+  std::vector<PoolIndex> list_active_locks(PoolIndex transaction) const;
   void release_slice(EndingTransaction ending);
 
   NodeContext& context_;

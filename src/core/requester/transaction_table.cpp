@@ -17,7 +17,8 @@ PoolIndex TransactionTable::create_transaction(const TransactionRequest& request
   const PoolIndex index = records_.allocate();
   TransactionRecord& transaction = records_[index];
   transaction.id = request.joined_id.value_or(
-      TransactionId{static_cast<std::uint64_t>(context_.self), ++last_sequence_});
+      TransactionId{static_cast<std::uint64_t>(context_.self),
+                    request.sequence != 0 ? request.sequence : reserve_sequences(1)});
   if (!request.label.empty()) {
     transaction.label = request.label;
   }

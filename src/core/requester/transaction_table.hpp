@@ -21,6 +21,10 @@ class TransactionTable {
         last_sequence_(seeds.transaction_sequence),
         last_generation_(seeds.generation) {}
 
+  // Returns the first of `count` sequence numbers for transaction IDs.
+  std::uint64_t reserve_sequences(std::uint64_t count) {
+    return std::exchange(last_sequence_, last_sequence_ + count) + 1;
+  }
   PoolIndex create_transaction(const TransactionRequest& request);
   // Returns 0 unless `handle` names a transaction that has not ended.
   PoolIndex find_transaction(TransactionHandle handle) const;

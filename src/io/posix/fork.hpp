@@ -60,6 +60,9 @@ class ForkHandler {
   static inline std::atomic<int> descriptor_end = 0;
 };
 
+inline constexpr const char* kForkedChildMessage =
+    "the handle was inherited through fork(); the child must attach to the node or open its own";
+
 // Identifies the process that constructed it, with no system call. Thread-safe.
 class ProcessIdentity {
  public:

@@ -42,13 +42,23 @@ void Poller::wait_until(MonotonicTime deadline) const {
 }
 
 bool Poller::dispatch(MonotonicTime now) {
+  const bool has_events = collect_events();
+  dispatch_events(now);
+  return has_events;
+}
+
+bool Poller::collect_events() {
   ready_count_ = epoll_wait(epoll_.get(), ready_events_.data(), ready_events_.size(), 0);
+  return ready_count_ > 0;
+}
+
+void Poller::dispatch_events(MonotonicTime now) {
   for (int index = 0; index < ready_count_; ++index) {
     if (auto* handler = static_cast<PollHandler*>(ready_events_[index].data.ptr)) {
       handler->handle_events(now, ready_events_[index].events);
     }
   }
-  return std::exchange(ready_count_, 0) > 0;
+  ready_count_ = 0;
 }
 
 }  // namespace interlock::transport

@@ -38,6 +38,9 @@ class Poller {
   void wait_until(MonotonicTime deadline) const;
   // Calls the handler of each ready descriptor once. Returns whether there was one. Never blocks.
   bool dispatch(MonotonicTime now);
+  // The two halves of dispatch(). The second must follow if the first returns true.
+  bool collect_events();
+  void dispatch_events(MonotonicTime now);
 
  private:
   posix::FileDescriptor epoll_;

@@ -61,10 +61,7 @@ void SendQueue::push_channel(SendChannel& channel) {
   has_channels_.store(true, std::memory_order_relaxed);
 }
 
-SendChannel::~SendChannel() {
-  ByteQueue unsent_bytes;
-  reclaim_bytes(unsent_bytes);
-}
+SendChannel::~SendChannel() { leave_queue(); }
 
 void SendChannel::send_taken_bytes() {
   const std::lock_guard lock(socket_mutex_);
@@ -93,9 +90,9 @@ bool SendChannel::submit_bytes(ByteQueue& output) {
   return true;
 }
 
-void SendChannel::reclaim_bytes(ByteQueue& output) {
+bool SendChannel::leave_queue() {
   if (!std::exchange(has_submitted_, false)) {
-    return;
+    return false;
   }
   std::unique_lock lock(queue_.mutex_);
   while (state_ == State::sending) {
@@ -106,6 +103,13 @@ void SendChannel::reclaim_bytes(ByteQueue& output) {
   std::erase(queue_.channels_, this);
   queue_.has_channels_.store(!queue_.channels_.empty(), std::memory_order_relaxed);
   state_ = State::idle;
+  return true;
+}
+
+void SendChannel::reclaim_bytes(ByteQueue& output) {
+  if (!leave_queue()) {
+    return;
+  }
   move_bytes(submitted_bytes_, taken_bytes_);
   move_bytes(output, taken_bytes_);
   move_bytes(taken_bytes_, output);

@@ -69,6 +69,8 @@ class SendChannel {
   static constexpr std::size_t kMaxSubmittedSize = 32 * 1024;
 
   void send_taken_bytes();
+  // Waits for a send() in progress. Returns whether the channel may have unsent bytes.
+  bool leave_queue();
 
   SendQueue& queue_;
   const int descriptor_;

@@ -60,6 +60,20 @@ void measure_blocking_call(benchmark::State& state, NodeId home_node) {
                [&node](const std::string& name) { return node.acquire(name, Mode::EX).is_ok(); });
 }
 
+// A hot shared lock, which the fast path grants.
+void measure_delegated_lock(benchmark::State& state, bool uses_transaction) {
+  Node& node = get_cluster().requester;
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    if (uses_transaction ? !node.begin_transaction()->acquire("@0/table", Mode::CW).is_ok()
+                         : !node.acquire("@0/table", Mode::CW).is_ok()) {
+      state.SkipWithError("a request failed");
+      return;
+    }
+  }
+  state.SetItemsProcessed(state.iterations());
+}
+
 void measure_queue(benchmark::State& state, NodeId home_node, bool uses_descriptor) {
   CompletionQueue queue = *get_cluster().requester.create_queue();
   pollfd request{uses_descriptor ? queue.get_file_descriptor() : -1, POLLIN};
@@ -102,6 +116,8 @@ void measure_c_queue(benchmark::State& state, NodeId home_node) {
   interlock_queue_destroy(queue);
 }
 
+BENCHMARK_CAPTURE(measure_delegated_lock, lock, false)->UseRealTime()->Threads(1)->Threads(8);
+BENCHMARK_CAPTURE(measure_delegated_lock, transaction, true)->UseRealTime()->Threads(1)->Threads(8);
 BENCHMARK_CAPTURE(measure_blocking_call, local, 1)->UseRealTime()->Threads(1)->Threads(4);
 BENCHMARK_CAPTURE(measure_blocking_call, remote, 0)
     ->UseRealTime()

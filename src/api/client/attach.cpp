@@ -1,0 +1,79 @@
+#include "client/attach.hpp"
+
+#include <fmt/core.h>
+#include <sys/un.h>
+
+#include "base/text.hpp"
+#include "posix/descriptor_passing.hpp"
+
+namespace interlock::detail {
+namespace {
+
+constexpr timeval kHandshakeTimeout{.tv_sec = 30};
+
+void set_timeouts(int socket, const timeval& timeout) {
+  for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
+    ::setsockopt(socket, SOL_SOCKET, option, &timeout, sizeof(timeout));
+  }
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socket_path) try {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (socket_path.empty() || socket_path.native().size() >= sizeof(address.sun_path)) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("socket_path has 1 to {} bytes, not {}", sizeof(address.sun_path) - 1,
+                              socket_path.native().size()));
+  }
+  socket_path.native().copy(address.sun_path, sizeof(address.sun_path));
+  posix::FileDescriptor socket(
+      posix::check_result(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  // The node learns of this process's death from the socket, so no child may keep it open.
+  posix::ForkHandler::register_socket(socket.get());
+  set_timeouts(socket.get(), kHandshakeTimeout);
+  posix::check_result(TEMP_FAILURE_RETRY(::connect(
+                          socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address))),
+                      "connect");
+  // If this fails, the node has refused the connection, and its reply tells why.
+  ::send(socket.get(), kAttachRequest.data(), kAttachRequest.size(), MSG_NOSIGNAL);
+  return receive_attach_reply(std::move(socket));
+} catch (const std::system_error& error) {
+  return Status(
+      error.code().value() == EAGAIN ? StatusCode::timeout : StatusCode::io_error,
+      fmt::format("cannot attach to {}: {}", escape_bytes(socket_path.native()), error.what()));
+}
+
+Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socket) {
+  std::array<char, 512> buffer{};
+  std::array<posix::FileDescriptor, 3> descriptors;
+  auto& [page_file, segment_file, doorbell] = descriptors;
+  const std::string_view reply(
+      buffer.data(), posix::check_result(
+                         posix::receive_descriptors(socket.get(), buffer, descriptors), "recvmsg"));
+  if (reply != kAttachReply) {
+    return Status(StatusCode::retryable,
+                  fmt::format("the node refused to attach this process: {}",
+                              reply.empty() ? "it closed the connection"
+                                            : escape_bytes(reply.substr(1, reply.find('\r') - 1))));
+  }
+  if (!doorbell.is_open()) {
+    throw std::system_error(EMFILE, std::generic_category(), "recvmsg");
+  }
+  set_timeouts(socket.get(), {});
+  auto page =
+      std::make_shared<posix::MemoryMapping>(page_file.get(), sizeof(NodePage), 0, PROT_READ);
+  const std::uint32_t version =
+      reinterpret_cast<const NodePage*>(page->get_bytes().data())->layout_version;
+  if (version != kLayoutVersion) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("the node has layout_version={}, and this library has {}", version,
+                              kLayoutVersion));
+  }
+  return Client::create(
+      std::move(page),
+      std::make_shared<ClientChannel>(std::move(doorbell), std::move(segment_file)),
+      std::move(socket));
+}
+
+}  // namespace interlock::detail

@@ -1,0 +1,15 @@
+// Connects a process to a node that runs in another process on the same host.
+#pragma once
+
+#include <filesystem>
+
+#include "client/client.hpp"
+
+namespace interlock::detail {
+
+// Implements Node::attach().
+Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socket_path);
+// The second half of that: reads the node's reply from `socket`. Throws std::system_error.
+Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socket);
+
+}  // namespace interlock::detail

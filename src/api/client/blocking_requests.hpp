@@ -1,0 +1,39 @@
+// The blocking calls that take and release locks.
+#pragma once
+
+#include "client/client_transaction.hpp"
+
+namespace interlock::detail {
+
+struct BlockingRequest {
+  Client& client;
+  ClientTransaction* transaction = nullptr;
+  NoticeTarget notice_target;
+  const RequestOptions& options;
+};
+
+// `type` is request_lock or request_at_least.
+Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType type,
+                                const LockSpecification& specification);
+// Implements Transaction::acquire_all().
+Status acquire_all_locks(const BlockingRequest& request,
+                         std::span<const LockSpecification> specifications,
+                         std::span<LockId> locks);
+
+// Calls release(session, operation), which returns whether it has submitted the operation. Blocks
+// only with options.acknowledge.
+template <typename Release>
+Status run_release(Client& client, const ReleaseOptions& options, Release&& release) {
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  ClientSession& session = *client.get_session();
+  Operation operation;
+  operation.set_options(options);
+  if (options.acknowledge) {
+    session.begin_call(operation);
+  }
+  const Result<bool> is_submitted = release(session, operation);
+  INTERLOCK_RETURN_IF_ERROR(is_submitted.get_status());
+  return options.acknowledge && *is_submitted ? session.wait_for_outcome() : Status();
+}
+
+}  // namespace interlock::detail

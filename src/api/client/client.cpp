@@ -1,0 +1,214 @@
+#include "client/client.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <list>
+#include <random>
+
+#include "posix/descriptor_passing.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// How often a sleeping thread of an attached process checks that its node is alive.
+constexpr Duration kConnectionCheckInterval = std::chrono::milliseconds(100);
+// How long detach() waits for the node to end this client's locks.
+constexpr int kDetachTimeoutMs = 5000;
+
+// A thread's use of one session.
+struct SessionLease {
+  const Client* client = nullptr;
+  std::shared_ptr<ClientSession> session;
+  std::atomic<bool>* is_borrowed = nullptr;
+
+  ~SessionLease() {
+    if (is_borrowed != nullptr) {
+      *is_borrowed = false;
+    }
+  }
+};
+
+// Shares no cache line with another thread's reference count.
+struct alignas(kCacheLineSize) ClientReference {
+  std::shared_ptr<Client> client;
+};
+
+// A POSIX key owns the list, because the destructors of static and thread-local handles still need
+// it after those of thread-local objects have run.
+thread_local std::list<SessionLease>* thread_leases = nullptr;
+
+std::list<SessionLease>& get_thread_leases() {
+  if (thread_leases == nullptr) [[unlikely]] {
+    static const pthread_key_t key = [] {
+      pthread_key_t new_key{};
+      pthread_key_create(&new_key, [](void*) { delete std::exchange(thread_leases, nullptr); });
+      return new_key;
+    }();
+    thread_leases = new std::list<SessionLease>();
+    pthread_setspecific(key, thread_leases);
+  }
+  return *thread_leases;
+}
+
+bool wait_for_hangup(int socket, int timeout_ms) {
+  pollfd request{socket, POLLRDHUP};
+  return TEMP_FAILURE_RETRY(::poll(&request, 1, timeout_ms)) == 1;
+}
+
+}  // namespace
+
+std::shared_ptr<Client> Client::create(std::shared_ptr<const posix::MemoryMapping> page,
+                                       std::shared_ptr<ClientChannel> channel,
+                                       posix::FileDescriptor socket) {
+  // A forked child may have reused the numbers of the descriptors.
+  return {new Client(std::move(page), std::move(channel), std::move(socket)),
+          [](const Client* client) { delete (client->is_forked_child() ? nullptr : client); }};
+}
+
+Client::Client(std::shared_ptr<const posix::MemoryMapping> page,
+               std::shared_ptr<ClientChannel> channel, posix::FileDescriptor socket)
+    : page_mapping_(std::move(page)),
+      channel_(std::move(channel)),
+      socket_(std::move(socket)),
+      page_(*reinterpret_cast<const NodePage*>(page_mapping_->get_bytes().data())),
+      handles_(std::random_device()()) {}
+
+Status Client::make_stopped_error() const {
+  if (is_forked_child()) {
+    return {StatusCode::invalid_argument, get_status().reason};
+  }
+  return {StatusCode::fenced, "this incarnation is no longer a member: " + get_status().reason};
+}
+
+Duration Client::get_remaining_lease() const {
+  const MonotonicTime expiry = page_.lease_expiry.load();
+  return is_stopped() ? Duration() : std::max(expiry - posix::read_boot_clock(), Duration());
+}
+
+LeaseState Client::get_lease_state() const {
+  if (get_remaining_lease() != Duration()) [[likely]] {
+    return LeaseState::valid;
+  }
+  return is_stopped() ? LeaseState::lost : LeaseState::lapsed;
+}
+
+NodeStatus Client::get_status() const {
+  if (is_forked_child()) {
+    return {NodeState::failed, posix::kForkedChildMessage};
+  }
+  check_connection();
+  if (local_state_ == NodeState::left) {
+    return {NodeState::left, "this process has detached"};
+  }
+  for (const StopRecord* stop : {&std::as_const(header_.stop), &page_.stop}) {
+    if (stop->is_stopped()) {
+      return {stop->state,
+              {stop->reason.data(), strnlen(stop->reason.data(), stop->reason.size())}};
+    }
+  }
+  const NodeState state = local_state_;
+  return {state, state == NodeState::member ? "" : "the node's process has closed the connection"};
+}
+
+const std::shared_ptr<ClientSession>& Client::get_session() {
+  for (const SessionLease& lease : get_thread_leases()) {
+    if (lease.client == this) [[likely]] {
+      return lease.session;
+    }
+  }
+  return open_session();
+}
+
+const std::shared_ptr<ClientSession>& Client::open_session() {
+  drop_stopped_sessions();
+  std::list<SessionLease> new_leases(1);
+  const auto reference = std::make_shared<ClientReference>(ClientReference{shared_from_this()});
+  auto& entry = sessions_.borrow_entry([this] { return ClientSession(*this, allocate_block()); });
+  SessionLease& lease = new_leases.front();
+  lease.client = this;
+  lease.session = {reference, &entry.value};
+  lease.is_borrowed = &entry.is_borrowed;
+  thread_leases->splice(thread_leases->end(), new_leases);
+  return lease.session;
+}
+
+void Client::drop_stopped_sessions() {
+  if (thread_leases != nullptr) {
+    thread_leases->remove_if([](const SessionLease& lease) { return lease.client->is_stopped(); });
+  }
+}
+
+Client::QueueBlockEntry& Client::borrow_queue_block() {
+  return queue_blocks_.borrow_entry([this] { return allocate_block(); });
+}
+
+std::uint32_t Client::allocate_block() {
+  std::uint32_t last_block = header_.last_block;
+  do {
+    if (last_block + 1 >= kMaxBlockCount) {
+      throw std::bad_alloc();
+    }
+    get_segment().get_block<char>(last_block + 1);
+  } while (!header_.last_block.compare_exchange_weak(last_block, last_block + 1));
+  return last_block + 1;
+}
+
+void Client::ring_doorbell() const { ::eventfd_write(channel_->doorbell.get(), 1); }
+
+std::uint64_t Client::pass_descriptor(int descriptor) {
+  if (!is_attached()) {
+    return descriptor;
+  }
+  const std::uint64_t tag = ++last_descriptor_tag_;
+  if (!posix::send_descriptors(socket_.get(), {reinterpret_cast<const char*>(&tag), sizeof(tag)},
+                               std::array{descriptor})) {
+    const int error = errno;
+    check_connection();
+    if (!is_stopped()) {
+      throw std::system_error(error, std::generic_category(), "sendmsg");
+    }
+  }
+  return tag;
+}
+
+void Client::sleep_on_word(WaitWord& word, Duration timeout) const {
+  word.wait(is_attached() ? std::min(timeout, kConnectionCheckInterval) : timeout, is_attached());
+  if (word.state.load() != WaitState::awake) {
+    check_connection();
+  }
+}
+
+void Client::check_connection() const {
+  if (is_attached() && wait_for_hangup(socket_.get(), 0)) {
+    stop_locally(NodeState::fenced);
+  }
+}
+
+void Client::stop_locally(NodeState state) const {
+  NodeState expected = NodeState::member;
+  local_state_.compare_exchange_strong(expected, state);
+}
+
+Status Client::detach() {
+  if (!is_stopped()) {
+    stop_locally(NodeState::left);
+  }
+  ::shutdown(socket_.get(), SHUT_WR);
+  if (local_state_ != NodeState::left) {
+    return make_stopped_error();
+  }
+  if (!wait_for_hangup(socket_.get(), kDetachTimeoutMs)) {
+    return {StatusCode::timeout, "the node keeps this process's locks until its writes complete"};
+  }
+  return {};
+}
+
+void Client::report_failure() noexcept {
+  if (!is_stopped()) {
+    header_.has_failed = 1;
+    ring_doorbell();
+  }
+}
+
+}  // namespace interlock::detail

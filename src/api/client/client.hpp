@@ -1,0 +1,152 @@
+// One process's connection to a node: everything behind the handles of the public API.
+#pragma once
+
+#include <sched.h>
+
+#include <memory>
+
+#include "base/status_macros.hpp"
+#include "client/client_session.hpp"
+#include "client/handle_table.hpp"
+#include "client/reusable_list.hpp"
+#include "client/value_cache.hpp"
+#include "posix/clock.hpp"
+#include "posix/fork.hpp"
+
+namespace interlock::detail {
+
+enum class LeaseState : std::uint8_t {
+  valid,
+  lapsed,  // It may become valid again.
+  lost,    // The client has stopped.
+};
+
+// The embedding process and attached processes use the same code. No method waits for another
+// application thread. In a forked child only the methods down to get_status() may be called.
+// Thread-safe.
+class Client : public std::enable_shared_from_this<Client> {
+ public:
+  using QueueBlockEntry = ReusableList<std::uint32_t>::Entry;
+
+  // Reports a failure if an exception ends its scope, since a lock or an event may then be lost.
+  class FailureGuard {
+   public:
+    explicit FailureGuard(Client& client) : client_(client) {}
+    FailureGuard(const FailureGuard&) = delete;
+    FailureGuard& operator=(const FailureGuard&) = delete;
+    ~FailureGuard() {
+      if (std::uncaught_exceptions() > exception_count_) [[unlikely]] {
+        client_.report_failure();
+      }
+    }
+
+   private:
+    Client& client_;
+    const int exception_count_ = std::uncaught_exceptions();
+  };
+
+  // `socket` is open in an attached process.
+  static std::shared_ptr<Client> create(std::shared_ptr<const posix::MemoryMapping> page,
+                                        std::shared_ptr<ClientChannel> channel,
+                                        posix::FileDescriptor socket = {});
+
+  bool is_forked_child() const { return process_.is_forked_child(); }
+  bool is_stopped() const {
+    return is_forked_child() || page_.stop.is_stopped() || header_.stop.is_stopped() ||
+           local_state_.load() != NodeState::member;
+  }
+  // Needs is_stopped().
+  Status make_stopped_error() const;
+  Status check_running() const { return is_stopped() ? make_stopped_error() : Status(); }
+  // Zero once the lease has lapsed or the client has stopped.
+  Duration get_remaining_lease() const;
+  LeaseState get_lease_state() const;
+  NodeStatus get_status() const;
+
+  const NodePage& get_page() const { return page_; }
+  ClientHeader& get_header() { return header_; }
+  Segment& get_segment() { return channel_->segment; }
+  HandleTable& get_handles() { return handles_; }
+  ValueCache& get_values() { return values_; }
+  bool is_attached() const { return socket_.is_open(); }
+  // Hangs up when the node's process dies. -1 in the embedding process.
+  int get_socket() const { return socket_.get(); }
+  // The asynchronous writes whose completion the application has not seen.
+  std::atomic<std::uint64_t>& get_write_count() { return write_count_; }
+
+  // Returns the calling thread's session. The pointer keeps this client alive, and its reference
+  // count is the thread's own. Throws std::bad_alloc.
+  const std::shared_ptr<ClientSession>& get_session();
+  // Throws std::bad_alloc.
+  QueueBlockEntry& borrow_queue_block();
+
+  void ring_doorbell() const;
+  // Returns the value by which an operation names `descriptor`. Throws std::system_error.
+  std::uint64_t pass_descriptor(int descriptor);
+
+  // Polls is_ready() until `deadline`, for as long as the engine advises after `start_time`.
+  // Returns whether it became true.
+  template <typename Condition>
+  bool spin_until(MonotonicTime start_time, MonotonicTime deadline, Condition&& is_ready) const {
+    deadline = std::min(deadline, start_time + page_.spin_time.load(std::memory_order_relaxed));
+    MonotonicTime now = posix::read_boot_clock();
+    for (MonotonicTime yield_time = now + kYieldInterval; now < deadline;
+         now = posix::read_boot_clock()) {
+      if (is_ready()) {
+        return true;
+      }
+      if (now >= yield_time) {
+        sched_yield();
+        yield_time = now + kYieldInterval;
+      }
+    }
+    return false;
+  }
+  // Sleeps while `word` is WaitState::futex, for up to `timeout`. May return early.
+  void sleep_on_word(WaitWord& word, Duration timeout) const;
+  // Stops an attached client if its node's process has died.
+  void check_connection() const;
+
+  // Implements Node::leave() for an attached process.
+  Status detach();
+  // Makes the node end this client's locks, because the client has lost track of one.
+  void report_failure() noexcept;
+  // Runs the body of a destructor, unless the client has stopped.
+  template <typename Function>
+  void run_cleanup(Function&& function) noexcept {
+    try {
+      if (!is_stopped()) {
+        static_cast<void>(function());
+      }
+    } catch (const std::exception&) {
+      report_failure();
+    }
+  }
+  // Lets go of the calling thread's sessions of stopped clients.
+  static void drop_stopped_sessions();
+
+ private:
+  static constexpr Duration kYieldInterval = std::chrono::microseconds(5);
+
+  Client(std::shared_ptr<const posix::MemoryMapping> page, std::shared_ptr<ClientChannel> channel,
+         posix::FileDescriptor socket);
+  const std::shared_ptr<ClientSession>& open_session();
+  std::uint32_t allocate_block();
+  void stop_locally(NodeState state) const;
+
+  const posix::ProcessIdentity process_;
+  const std::shared_ptr<const posix::MemoryMapping> page_mapping_;
+  const std::shared_ptr<ClientChannel> channel_;
+  const posix::FileDescriptor socket_;
+  const NodePage& page_;
+  ClientHeader& header_ = channel_->header;
+  mutable std::atomic<NodeState> local_state_ = NodeState::member;
+  HandleTable handles_;
+  ValueCache values_;
+  ReusableList<ClientSession> sessions_;
+  ReusableList<std::uint32_t> queue_blocks_;
+  alignas(kCacheLineSize) std::atomic<std::uint64_t> write_count_ = 0;
+  std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
+};
+
+}  // namespace interlock::detail

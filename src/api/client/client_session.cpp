@@ -1,0 +1,229 @@
+#include "client/client_session.hpp"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "client/client.hpp"
+
+namespace interlock::detail {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::microseconds(50);
+
+std::string describe_failure(StatusCode code) {
+  switch (code) {
+    case StatusCode::conflict:
+      return "the request would have to wait";
+    case StatusCode::timeout:
+      return "the request's timeout expired";
+    case StatusCode::cancelled:
+      return "the request was cancelled";
+    case StatusCode::deadlock:
+      return "the request was cancelled to break a deadlock; roll the transaction back";
+    case StatusCode::retryable:
+      return "a limit was reached or a rebuild took too long; retry the request";
+    default:
+      return fmt::format("the operation ended with {}", get_status_code_name(code));
+  }
+}
+
+// For a counter that only one thread writes.
+void add_to_counter(std::atomic<std::uint64_t>& counter, std::int64_t count) {
+  counter.store(counter.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+ClientSession::ClientSession(Client& client, std::uint32_t block_index)
+    : client_(client),
+      block_index_(block_index),
+      block_(client.get_segment().get_block<SessionBlock>(block_index)),
+      random_(posix::read_boot_clock().time_since_epoch().count()) {
+  sample_countdown_ = random_() % kFastGrantSampleInterval;
+  // This first reply also proves that the engine knows the block, and so will scan its fast slots.
+  take_transaction_sequence();
+}
+
+template <typename Condition>
+bool ClientSession::poll_until(Condition&& is_ready) {
+  for (const MonotonicTime start_time = posix::read_boot_clock();
+       !is_ready() && !client_.spin_until(start_time, kNever, is_ready);) {
+    client_.check_connection();
+    if (client_.is_stopped()) {
+      return false;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+void ClientSession::submit_operation(Operation operation, std::string_view payload) {
+  if (!writer_.has_space() && !poll_until([this] { return writer_.has_space(); })) [[unlikely]] {
+    return;
+  }
+  ClientHeader& header = client_.get_header();
+  operation.ticket = header.next_ticket++;
+  operation.payload_size = payload.size();
+  writer_.write_operation(operation, payload);
+  header.ready_blocks[block_index_ / 64] |= std::uint64_t{1} << block_index_ % 64;
+  // Each session signals for itself, since another one may stall before its system call.
+  const std::uint64_t sleep_number = header.sleep_number;
+  if (sleep_number != 0 && std::exchange(signalled_sleep_number_, sleep_number) != sleep_number) {
+    client_.ring_doorbell();
+  }
+}
+
+Status ClientSession::call_engine(Operation operation, std::string_view payload) {
+  operation.set_flag(kReplyFlag);
+  submit_operation(operation, payload);
+  wait_for_completion(true);
+  return get_outcome();
+}
+
+Status ClientSession::check_capacity(std::size_t lock_count, std::size_t transaction_count) {
+  if (!client_.get_page().is_near_limit.load(std::memory_order_relaxed)) [[likely]] {
+    return {};
+  }
+  return call_engine({.type = OperationType::check_capacity,
+                      .transaction = transaction_count,
+                      .size = lock_count});
+}
+
+void ClientSession::begin_call(Operation& operation) {
+  operation.port = kSessionPort;
+  operation.context = ++call_number_;
+}
+
+Status ClientSession::run_call(Operation operation, std::string_view payload) {
+  begin_call(operation);
+  submit_operation(operation, payload);
+  return wait_for_outcome();
+}
+
+Status ClientSession::wait_for_outcome() {
+  wait_for_completion(false);
+  return get_outcome();
+}
+
+Status ClientSession::wait_for_lease() {
+  LeaseState lease = client_.get_lease_state();
+  for (; lease == LeaseState::lapsed; lease = client_.get_lease_state()) {
+    static_cast<void>(run_call({.type = OperationType::await_lease}));
+  }
+  return lease == LeaseState::valid ? Status() : client_.make_stopped_error();
+}
+
+void ClientSession::wait_for_completion(bool is_reply) {
+  while (true) {
+    const bool is_stopped = client_.is_stopped();
+    while (block_.completions.get_size() != 0) {
+      completion_ = block_.completions.take_completion();
+      if (completion_.kind == CompletionKind::reply ||
+          (!is_reply && encode_context(completion_.event.context) == call_number_)) {
+        writer_.rewind();
+        return;
+      }
+    }
+    if (is_stopped) {
+      completion_ = {{.type = EventType::fenced, .status = StatusCode::fenced}};
+      return;
+    }
+    wait_for_ring();
+  }
+}
+
+void ClientSession::wait_for_ring() {
+  CompletionRingHeader& header = block_.completions.header;
+  const bool has_overflow = header.overflow_count != 0;
+  if (has_overflow) {
+    submit_operation({.type = OperationType::refill_ring, .argument = kSessionPort});
+  }
+  const auto is_ready = [&] {
+    return block_.completions.get_size() != 0 || (!has_overflow && header.overflow_count != 0) ||
+           client_.is_stopped();
+  };
+  if (client_.spin_until(posix::read_boot_clock(), kNever, is_ready)) {
+    return;
+  }
+  header.wait_word.state = WaitState::futex;
+  if (!is_ready()) {
+    client_.sleep_on_word(header.wait_word, Duration::max());
+  }
+  header.wait_word.state.store(WaitState::awake, std::memory_order_relaxed);
+}
+
+Status ClientSession::get_outcome() const {
+  const StatusCode code = completion_.event.status;
+  if (code == StatusCode::ok) [[likely]] {
+    return {};
+  }
+  if (code == StatusCode::fenced && client_.is_stopped()) {
+    return client_.make_stopped_error();
+  }
+  if (completion_.kind == CompletionKind::reply) {
+    return {code, {block_.reply.data(), strnlen(block_.reply.data(), block_.reply.size())}};
+  }
+  return {code, describe_failure(code)};
+}
+
+// Awaits no reply, since the ring may have events of the call in progress.
+void ClientSession::take_indexes() {
+  const auto try_take_indexes = [this] {
+    indexes_.resize(kIndexBatchSize);
+    indexes_.resize(
+        client_.get_header().handle_indexes.take_values({indexes_.data(), indexes_.size()}));
+    if (indexes_.empty() && writer_.is_empty()) {
+      submit_operation({.type = OperationType::issue_indexes});
+    }
+    return !indexes_.empty();
+  };
+  if (try_take_indexes()) {
+    return;
+  }
+  submit_operation({.type = OperationType::issue_indexes});
+  if (!poll_until(try_take_indexes)) {
+    indexes_.push_back(0);  // The client has stopped, so the engine will not see the handle.
+  }
+}
+
+Handle ClientSession::take_handle() {
+  if (indexes_.empty()) [[unlikely]] {
+    take_indexes();
+  }
+  const Handle handle = client_.get_handles().make_next_handle(indexes_.back());
+  indexes_.pop_back();
+  return handle;
+}
+
+bool ClientSession::try_return_handle(Handle handle) {
+  if (indexes_.size() == indexes_.capacity()) {
+    return false;
+  }
+  indexes_.push_back(get_handle_index(handle));
+  return true;
+}
+
+std::uint64_t ClientSession::take_transaction_sequence() {
+  if (next_sequence_ == sequence_end_ &&
+      call_engine({.type = OperationType::issue_sequences}).is_ok()) [[unlikely]] {
+    next_sequence_ = get_reply<std::uint64_t>();
+    sequence_end_ = next_sequence_ + kSequenceRangeSize;
+  }
+  return next_sequence_++;
+}
+
+bool ClientSession::count_fast_grant() {
+  add_to_counter(block_.fast_grant_count, 1);
+  if (sample_countdown_-- != 0) [[likely]] {
+    return false;
+  }
+  sample_countdown_ = random_() % (2 * kFastGrantSampleInterval - 1);
+  return true;
+}
+
+void ClientSession::add_local_transactions(int count) {
+  add_to_counter(block_.local_transaction_count, count);
+}
+
+}  // namespace interlock::detail

@@ -1,0 +1,97 @@
+// One application thread's side of its SessionBlock.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <cstring>
+#include <random>
+
+#include "session/layout.hpp"
+
+namespace interlock::detail {
+
+class Client;
+
+// Submits operations, and waits for the outcomes of blocking calls. After the client's stop,
+// operations are dropped and waits end with `fenced`. Only the const methods are thread-safe.
+class ClientSession {
+ public:
+  ClientSession(Client& client, std::uint32_t block_index);
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+
+  Client& get_client() const { return client_; }
+  SessionBlock& get_block() const { return block_; }
+  std::uint32_t get_block_index() const { return block_index_; }
+
+  // Waits only while the ring is full. Allocates nothing.
+  void submit_operation(Operation operation, std::string_view payload = {});
+  // Submits `operation`, and waits until the engine has accepted or refused it. It discards the
+  // events of a blocking call that is in progress.
+  Status call_engine(Operation operation, std::string_view payload = {});
+  template <typename Value>
+  Result<Value> query_engine(const Operation& operation, std::string_view payload = {}) {
+    Status status = call_engine(operation, payload);
+    return status.is_ok() ? Result(get_reply<Value>()) : std::move(status);
+  }
+  // The value of the latest operation that has one, once its reply or outcome has arrived.
+  template <typename Value>
+  Value get_reply() const {
+    Value value{};
+    std::memcpy(static_cast<void*>(&value), block_.reply.data(), sizeof(value));
+    return value;
+  }
+  // Returns once the engine has run this client's earlier operations and refilled `port`.
+  Status wait_for_engine(PortId port = kSessionPort) {
+    return call_engine({.type = OperationType::refill_ring, .argument = port});
+  }
+  // Fails if `lock_count` more locks or `transaction_count` more transactions exceed a limit.
+  Status check_capacity(std::size_t lock_count, std::size_t transaction_count);
+
+  // Starts a blocking call: directs the events of `operation` to wait_for_outcome(), which ignores
+  // those of earlier calls.
+  void begin_call(Operation& operation);
+  // Blocks until one operation of the call ends.
+  Status wait_for_outcome();
+  // Blocks while the lease has lapsed. It follows each grant of a blocking call.
+  Status wait_for_lease();
+  // The event that ended the last wait_for_outcome().
+  const Event& get_event() const { return completion_.event; }
+  // The three steps of a blocking call with one operation.
+  Status run_call(Operation operation, std::string_view payload = {});
+
+  // The engine frees a handle once an operation has named it. Throws std::bad_alloc.
+  Handle take_handle();
+  // Takes back a handle that the engine has not seen. Returns false if there is no space.
+  bool try_return_handle(Handle handle);
+  std::uint64_t take_transaction_sequence();
+  // Counts one fast grant, and returns whether to report it as a sample.
+  bool count_fast_grant();
+  void add_local_transactions(int count);
+
+ private:
+  static constexpr std::size_t kIndexBatchSize = 16;
+
+  // Stores the next completion of the call, or of a reply if `is_reply`, in completion_.
+  void wait_for_completion(bool is_reply);
+  void wait_for_ring();
+  // For rare waits that have no wake-up. Returns false if the client stops first.
+  template <typename Condition>
+  bool poll_until(Condition&& is_ready);
+  void take_indexes();
+  Status get_outcome() const;
+
+  Client& client_;
+  const std::uint32_t block_index_;
+  SessionBlock& block_;
+  SubmissionWriter writer_{block_.submissions};
+  std::uint64_t signalled_sleep_number_ = 0;
+  std::uint64_t call_number_ = 0;
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t sequence_end_ = 0;
+  std::uint32_t sample_countdown_ = 0;
+  std::minstd_rand random_;
+  boost::container::static_vector<std::uint32_t, 2 * kIndexBatchSize> indexes_;
+  Completion completion_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,149 @@
+#include "client/client_transaction.hpp"
+
+#include <fmt/core.h>
+
+#include "client/fast_path.hpp"
+#include "protocol/validation.hpp"
+
+namespace interlock::detail {
+
+Status make_handle_error(std::string_view handle_name, const Client* owner) {
+  if (owner != nullptr && owner->is_stopped()) {
+    return owner->make_stopped_error();
+  }
+  return {StatusCode::invalid_argument,
+          fmt::format("the {} {}", handle_name,
+                      owner == nullptr ? "handle is empty" : "belongs to another node")};
+}
+
+ClientTransaction::ClientTransaction(std::shared_ptr<ClientSession> session,
+                                     std::uint32_t victim_cost, NoticeTarget notice_target)
+    : home_session_(std::move(session)),
+      notice_target_(notice_target),
+      victim_cost_(victim_cost),
+      initial_transfer_count_(home_session_->get_block().transfer_count) {}
+
+Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
+    Client& client, std::optional<TransactionId> joined_id, const TransactionOptions& options,
+    NoticeTarget notice_target) {
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  INTERLOCK_RETURN_IF_ERROR(validate_label(options.label));
+  INTERLOCK_RETURN_IF_ERROR(validate_joined_id(joined_id));
+  const std::shared_ptr<ClientSession>& session = client.get_session();
+  INTERLOCK_RETURN_IF_ERROR(session->check_capacity(0, 1));
+  std::unique_ptr<ClientTransaction> transaction(
+      new ClientTransaction(session, options.victim_cost, notice_target));
+  transaction->id_ = joined_id.value_or(
+      TransactionId{client.get_page().transaction_origin, session->take_transaction_sequence()});
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());  // After a stop, the sequence may repeat.
+  transaction->handle_ = session->take_handle();
+  transaction->is_joined_ = joined_id.has_value();
+  session->add_local_transactions(1);
+  if (joined_id || !options.label.empty() || notice_target.port != 0 ||
+      client.get_page().is_near_limit.load(std::memory_order_relaxed)) {
+    transaction->announce(*session, options.label);
+  }
+  return transaction;
+}
+
+Status ClientTransaction::check_running() const {
+  return is_ended_ ? make_handle_error("transaction", nullptr) : get_client().check_running();
+}
+
+void ClientTransaction::announce(ClientSession& session, std::string_view label) {
+  if (std::exchange(is_announced_, true)) {
+    return;
+  }
+  session.add_local_transactions(-1);
+  get_client().get_handles().store_record(handle_, HandleState::transaction);
+  session.submit_operation({.type = OperationType::begin_transaction,
+                            .notice_port = notice_target_.port,
+                            .notice_context = encode_context(notice_target_.context),
+                            .lock = is_joined_ ? id_.origin : 0,
+                            .transaction = handle_,
+                            .argument = id_.sequence,
+                            .size = victim_cost_},
+                           label);
+}
+
+Status ClientTransaction::submit_operation(Operation operation, std::string_view payload) {
+  INTERLOCK_RETURN_IF_ERROR(check_running());
+  ClientSession& session = *get_client().get_session();
+  const std::lock_guard lock(mutex_);
+  INTERLOCK_RETURN_IF_ERROR(check_running());
+  announce(session);
+  if (operation.type == OperationType::attach_lock) {
+    name_filter_.set();
+  }
+  operation.transaction = handle_;
+  if (operation.has_flag(kReplyFlag)) {
+    return session.call_engine(operation, payload);
+  }
+  session.submit_operation(operation, payload);
+  return {};
+}
+
+Result<bool> ClientTransaction::cancel_requests() {
+  INTERLOCK_RETURN_IF_ERROR(check_running());
+  return get_client().get_session()->query_engine<bool>(
+      {.type = OperationType::cancel_requests, .transaction = handle_});
+}
+
+template <typename Visitor>
+void ClientTransaction::visit_fast_locks(Visitor&& visit) {
+  for (std::uint64_t mask = fast_slot_mask_; mask != 0; mask &= mask - 1) {
+    const FastSlotReference reference(*home_session_, std::countr_zero(mask));
+    const auto [lock, state] = reference.get_slot().load_state();
+    if (state != FastState::free && reference.get_slot().get_transaction() == handle_) {
+      visit(reference, lock);
+    }
+  }
+}
+
+Handle ClientTransaction::find_fast_lock(const HashedName& name, Mode mode) {
+  const DelegationTable& delegations = get_client().get_page().delegations;
+  const DelegationToken token = delegations.find_token(name, mode);
+  Handle found_lock = 0;
+  visit_fast_locks([&](const FastSlotReference& reference, Handle lock) {
+    const FastSlot& slot = reference.get_slot();
+    if (slot.get_token() == token && slot.load_state().state == FastState::held &&
+        delegations.get_token_word(token) == token) {
+      found_lock = lock;
+    }
+  });
+  return found_lock != 0 && get_client().get_lease_state() == LeaseState::valid ? found_lock : 0;
+}
+
+void ClientTransaction::transfer_fast_locks(ClientSession& session) {
+  visit_fast_locks([&](const FastSlotReference& reference, Handle lock) {
+    reference.transfer_lock(session, lock);
+  });
+}
+
+Result<bool> ClientTransaction::end(ClientSession& session, Operation operation) {
+  const std::lock_guard lock(mutex_);
+  if (is_ended_.load(std::memory_order_relaxed)) {
+    return make_handle_error("transaction", nullptr);
+  }
+  is_ended_.store(true, std::memory_order_release);
+  bool needs_engine = is_announced_;
+  visit_fast_locks([&](const FastSlotReference& reference, Handle fast_lock) {
+    needs_engine |= !reference.try_release_lock(session, fast_lock);
+  });
+  if (!is_announced_) {
+    session.add_local_transactions(-1);
+  }
+  // A transfer has begun the transaction in the engine, even if the slot has been reused since.
+  needs_engine |=
+      fast_slot_mask_ != 0 && home_session_->get_block().transfer_count != initial_transfer_count_;
+  if (!needs_engine && session.try_return_handle(handle_)) {
+    return false;
+  }
+  get_client().get_handles().store_record(handle_, HandleState::ended);
+  operation.type = OperationType::end_transaction;
+  operation.transaction = handle_;
+  session.submit_operation(operation);
+  return true;
+}
+
+}  // namespace interlock::detail

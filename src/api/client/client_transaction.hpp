@@ -1,0 +1,75 @@
+// The client's state of one Transaction.
+#pragma once
+
+#include <bitset>
+#include <mutex>
+
+#include "client/client.hpp"
+
+namespace interlock::detail {
+
+struct NoticeTarget {
+  PortId port = 0;
+  void* context = nullptr;
+};
+
+// The engine learns of a transaction without options at its first operation, so one that takes only
+// fast locks submits nothing. Thread-safe. Its mutex is not held while a request waits for a lock.
+class ClientTransaction {
+ public:
+  // Implements Node::begin_transaction() and Node::join_transaction().
+  static Result<std::unique_ptr<ClientTransaction>> begin(Client& client,
+                                                          std::optional<TransactionId> joined_id,
+                                                          const TransactionOptions& options,
+                                                          NoticeTarget notice_target);
+
+  Client& get_client() const { return home_session_->get_client(); }
+  TransactionId get_id() const { return id_; }
+  bool is_ended() const { return is_ended_; }
+  NoticeTarget get_notice_target() const { return notice_target_; }
+
+  // Fails if the transaction has ended or its client has stopped.
+  Status check_running() const;
+  // Adds this transaction to `operation`, and submits it. With kReplyFlag, waits for the reply.
+  Status submit_operation(Operation operation, std::string_view payload = {});
+  Result<bool> cancel_requests();
+  // Ends the transaction with `operation`, which has the options and the port. Returns whether the
+  // operation was submitted; otherwise the end is complete.
+  Result<bool> end(ClientSession& session, Operation operation);
+
+ private:
+  friend class RequestSubmitter;
+
+  ClientTransaction(std::shared_ptr<ClientSession> session, std::uint32_t victim_cost,
+                    NoticeTarget notice_target);
+
+  // The rest needs mutex_.
+
+  // Submits begin_transaction, unless that has been done.
+  void announce(ClientSession& session, std::string_view label = {});
+  // Calls visit(slot_reference, lock) for the fast locks that are still in their slots.
+  template <typename Visitor>
+  void visit_fast_locks(Visitor&& visit);
+  // Returns the untransferred fast lock of `name` in `mode`, or 0.
+  Handle find_fast_lock(const HashedName& name, Mode mode);
+  void transfer_fast_locks(ClientSession& session);
+
+  const std::shared_ptr<ClientSession> home_session_;  // Has all its fast locks.
+  const NoticeTarget notice_target_;
+  const std::uint32_t victim_cost_;
+  const std::uint64_t initial_transfer_count_;
+  TransactionId id_;
+  Handle handle_ = 0;
+  std::mutex mutex_;
+  std::atomic<bool> is_ended_ = false;
+  bool is_announced_ = false;
+  bool is_joined_ = false;
+  std::uint64_t fast_slot_mask_ = 0;
+  // A Bloom filter of the names on which the transaction may have a lock.
+  std::bitset<256> name_filter_;
+};
+
+// The error for a handle that cannot be used with another node. `owner` is null if it is empty.
+Status make_handle_error(std::string_view handle_name, const Client* owner);
+
+}  // namespace interlock::detail

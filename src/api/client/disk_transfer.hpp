@@ -1,0 +1,37 @@
+// The buffer of one disk operation, as the node can reach it.
+#pragma once
+
+#include "client/client.hpp"
+
+namespace interlock::detail {
+
+struct DiskCall {
+  OperationType type = OperationType::flush_disk;
+  std::uint64_t offset = 0;
+  std::span<std::byte> buffer;  // A write does not change it.
+  bool is_durable = false;
+};
+
+inline DiskCall make_disk_write(std::uint64_t offset, std::span<const std::byte> bytes,
+                                bool is_durable) {
+  return {OperationType::write_disk, offset,
+          std::span(const_cast<std::byte*>(bytes.data()), bytes.size()), is_durable};
+}
+
+// The embedding process lends its buffer. An attached process copies it through shared memory.
+class DiskTransfer {
+ public:
+  static Result<DiskTransfer> create(Client& client, const DiskCall& call);
+
+  // Must be submitted, since the node holds the shared memory until then.
+  const Operation& get_operation() const { return operation_; }
+  // Follows the operation's success.
+  void finish_read() const;
+
+ private:
+  Operation operation_;
+  std::span<std::byte> buffer_;
+  posix::MemoryMapping shared_buffer_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,60 @@
+#include "client/event_buffer.hpp"
+
+namespace interlock::detail {
+namespace {
+
+constexpr std::size_t kMaxIdleCapacity = 16384;
+
+}  // namespace
+
+void EventBuffer::reserve_events(std::size_t count) {
+  if (events_.capacity() - events_.size() < count) [[unlikely]] {
+    events_.reserve(2 * events_.size() + count);
+  }
+}
+
+std::size_t EventBuffer::take_events(std::span<Event> output, LeaseState lease) {
+  if (!deferred_events_.empty() && lease != LeaseState::lapsed) [[unlikely]] {
+    events_.insert(events_.begin() + head_index_, deferred_events_.begin(), deferred_events_.end());
+    deferred_events_ = PageVector<Event>();
+    deferred_locks_ = PageHashSet<LockId>();
+  }
+  std::size_t count = 0;
+  while (count < output.size() && get_size() != 0) {
+    output[count] = events_[head_index_++];
+    if (lease == LeaseState::valid || filter_event(output[count], lease)) {
+      ++count;
+    }
+  }
+  discard_taken_events();
+  return count;
+}
+
+bool EventBuffer::filter_event(Event& event, LeaseState lease) {
+  if (lease == LeaseState::lost) {
+    if (event.type == EventType::granted) {
+      event.type = EventType::failed;
+      event.status = StatusCode::fenced;
+    }
+    return event.type != EventType::blocking;
+  }
+  if (event.type == EventType::granted) {
+    deferred_locks_.insert(event.lock);
+  }
+  if (!deferred_locks_.contains(event.lock)) {
+    return true;
+  }
+  deferred_events_.push_back(event);
+  return false;
+}
+
+void EventBuffer::discard_taken_events() {
+  if (2 * head_index_ >= events_.size()) {
+    events_.erase(events_.begin(), events_.begin() + std::exchange(head_index_, 0));
+    if (events_.empty() && events_.capacity() > kMaxIdleCapacity) [[unlikely]] {
+      events_.shrink_to_fit();
+    }
+  }
+}
+
+}  // namespace interlock::detail

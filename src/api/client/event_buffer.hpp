@@ -1,0 +1,39 @@
+// The events that a completion queue is about to hand over, and the lease check at that point.
+#pragma once
+
+#include <span>
+
+#include "base/page_containers.hpp"
+#include "client/client.hpp"
+
+namespace interlock::detail {
+
+// Invariants:
+//   1. Events of one lock leave in the order in which they were pushed.
+//   2. `granted` leaves only under a valid lease. Under a lapsed one it is deferred, with the later
+//      events of its lock; under a lost one it becomes `failed`.
+//
+// Not thread-safe. Allocates nothing in a steady state.
+class EventBuffer {
+ public:
+  std::size_t get_size() const { return events_.size() - head_index_; }
+  std::size_t get_deferred_count() const { return deferred_events_.size(); }
+
+  // The next `count` calls of push_event() will not allocate.
+  void reserve_events(std::size_t count);
+  void push_event(const Event& event) { events_.push_back(event); }
+  // Stores up to output.size() events, and returns their number.
+  std::size_t take_events(std::span<Event> output, LeaseState lease);
+
+ private:
+  // Returns whether `event`, which it may change, can be handed over without a valid lease.
+  bool filter_event(Event& event, LeaseState lease);
+  void discard_taken_events();
+
+  PageVector<Event> events_;
+  std::size_t head_index_ = 0;
+  PageVector<Event> deferred_events_;
+  PageHashSet<LockId> deferred_locks_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,281 @@
+#include "client/event_queue.hpp"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/epoll.h>
+
+namespace interlock::detail {
+namespace {
+
+// By default the kernel ends a thread's timed sleep this much later than requested.
+constexpr Duration kTimerSlack = std::chrono::microseconds(50);
+
+bool is_readable(int descriptor) {
+  pollfd request{descriptor, POLLIN};
+  return descriptor >= 0 && ::poll(&request, 1, 0) == 1;
+}
+
+posix::FileDescriptor combine_descriptors(std::initializer_list<int> descriptors) {
+  posix::FileDescriptor epoll(posix::check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+  for (const int descriptor : descriptors) {
+    epoll_event event{EPOLLIN};
+    posix::check_result(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+  }
+  return epoll;
+}
+
+}  // namespace
+
+Status EventQueue::Submission::check_backlog() {
+  INTERLOCK_RETURN_IF_ERROR(queue_.client_->check_running());
+  queue_.has_activity_.store(true, std::memory_order_relaxed);
+  // A pending operation adds at most two events, so most calls need not read the ring's header.
+  const std::size_t local_count = queue_.buffer_.get_size() + queue_.buffer_.get_deferred_count();
+  if (local_count + 2 * queue_.pending_.get_size() < kMaxQueueBacklog / 2) [[likely]] {
+    return {};
+  }
+  const auto get_backlog = [&] {
+    return local_count + queue_.ring_.get_size() + queue_.ring_.header.overflow_count;
+  };
+  if (get_backlog() + SubmissionRing::kCapacity / sizeof(Operation) + 1 >= kMaxQueueBacklog) {
+    INTERLOCK_RETURN_IF_ERROR(session_.wait_for_engine(queue_.port_));
+  }
+  if (const std::size_t backlog = get_backlog(); backlog >= kMaxQueueBacklog) {
+    return {StatusCode::retryable, fmt::format("{} events wait in the queue; poll it", backlog)};
+  }
+  return {};
+}
+
+Status EventQueue::Submission::check_overload() {
+  if (!is_congested() || posix::read_boot_clock() >= queue_.ring_.header.overload_end_time.load()) {
+    return {};
+  }
+  ++session_.get_block().refusal_count;
+  return {StatusCode::retryable, "this node is overloaded: its completion queue does not drain"};
+}
+
+void EventQueue::Submission::complete_operation(PoolIndex index, EventType type) {
+  const PendingOperation& operation = queue_.pending_[index];
+  queue_.buffer_.push_event(
+      {.type = type, .mode = operation.mode, .lock = operation.lock, .context = operation.context});
+  queue_.pending_.remove_operation(index);
+  if (!queue_.has_buffered_events_.load(std::memory_order_relaxed)) {
+    queue_.has_buffered_events_ = true;
+    queue_.wake_consumer();
+  }
+}
+
+EventQueue::EventQueue(std::shared_ptr<Client> client)
+    : client_(std::move(client)),
+      epoll_(client_->is_attached()
+                 ? combine_descriptors({descriptor_.get(), client_->get_socket()})
+                 : posix::FileDescriptor()),
+      block_entry_(client_->borrow_queue_block()),
+      ring_(client_->get_segment().get_block<QueueBlock>(block_entry_.value)),
+      pending_(*client_) {}
+
+Status EventQueue::open() {
+  const Result<PortId> port = client_->get_session()->query_engine<PortId>(
+      {.type = OperationType::open_queue,
+       .lock = client_->pass_descriptor(descriptor_.get()),
+       .argument = block_entry_.value});
+  port_ = port.is_ok() ? *port : 0;
+  return port.get_status();
+}
+
+EventQueue::~EventQueue() {
+  client_->run_cleanup([this] {
+    if (port_ == 0) {
+      return;
+    }
+    ClientSession& session = *client_->get_session();
+    static_cast<void>(session.call_engine({.type = OperationType::unsubscribe, .argument = port_}));
+    watched_descriptor_ = -1;
+    for (Event event; pending_.has_disk_operations();) {
+      poll({&event, 1}, Duration::max());
+    }
+    if (session.call_engine({.type = OperationType::close_queue, .argument = port_}).is_ok()) {
+      port_ = 0;
+    }
+  });
+  // Only after a failure above. The node uses the buffers until it has stopped.
+  while (pending_.has_disk_operations() && !client_->is_attached() && !client_->is_stopped()) {
+    sched_yield();
+  }
+  block_entry_.is_borrowed = port_ != 0;
+}
+
+std::size_t EventQueue::poll(std::span<Event> events, Duration timeout) {
+  const MonotonicTime deadline = posix::add_timeout(posix::read_boot_clock(), timeout);
+  for (bool is_final = timeout <= Duration::zero() || events.empty();;) {
+    const bool is_interrupted = is_interrupted_ && is_interrupted_.exchange(false);
+    const std::size_t count = take_events(events);
+    if (count != 0 || is_interrupted || is_final) {
+      return count;
+    }
+    is_final = wait_for_input(deadline) || posix::read_boot_clock() >= deadline;
+  }
+}
+
+std::size_t EventQueue::take_local_events(std::span<Event> events) {
+  if (!client_->is_stopped()) {
+    static_cast<void>(client_->get_session()->wait_for_engine(port_));
+  }
+  return take_events(events);
+}
+
+std::size_t EventQueue::take_events(std::span<Event> events) {
+  const std::lock_guard lock(mutex_);
+  const Client::FailureGuard failure_guard(*client_);
+  if (epoll_.is_open() && (is_exported_ || client_->get_lease_state() == LeaseState::lapsed)) {
+    client_->check_connection();
+  }
+  if (client_->is_stopped() && !has_reported_stop_) [[unlikely]] {
+    read_ring(ring_.get_size());
+    pending_.fail_operations(buffer_);
+    has_reported_stop_ = true;
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, client_->get_socket(), nullptr);
+  }
+  std::size_t count = 0;
+  do {
+    read_ring(events.size() - count - std::min(events.size() - count, buffer_.get_size()));
+    if (buffer_.get_size() + buffer_.get_deferred_count() != 0) {
+      count += buffer_.take_events(events.subspan(count), client_->get_lease_state());
+    }
+  } while (count < events.size() && buffer_.get_deferred_count() != 0 && ring_.get_size() != 0);
+  has_buffered_events_.store(buffer_.get_size() != 0, std::memory_order_relaxed);
+  if (count != 0) {
+    has_activity_.store(true, std::memory_order_relaxed);
+  }
+  if (buffer_.get_deferred_count() != 0 && !std::exchange(is_awaiting_lease_, true)) [[unlikely]] {
+    client_->get_session()->submit_operation({.type = OperationType::await_lease, .port = port_});
+  }
+  update_congestion(count);
+  if (is_exported_) {
+    update_exported_descriptor();
+  }
+  return count;
+}
+
+void EventQueue::read_ring(std::size_t max_count) {
+  while (max_count != 0 && !has_reported_stop_) {
+    const std::size_t count = std::min(ring_.get_size(), max_count);
+    buffer_.reserve_events(count);
+    for (std::size_t index = 0; index < count; ++index) {
+      if (const Completion completion = ring_.take_completion();
+          completion.kind == CompletionKind::lease) [[unlikely]] {
+        is_awaiting_lease_ = false;
+      } else {
+        buffer_.push_event(pending_.translate_event(completion.event));
+        --max_count;
+      }
+    }
+    if (max_count == 0 || (ring_.header.overflow_count == 0 && ring_.get_size() == 0)) {
+      return;
+    }
+    if (ring_.get_size() == 0 && !client_->get_session()->wait_for_engine(port_).is_ok()) {
+      return;
+    }
+  }
+}
+
+// The engine is told of each change, and again per kCongestedBacklog events while congestion lasts.
+void EventQueue::update_congestion(std::size_t taken_count) {
+  const bool is_congested =
+      buffer_.get_size() + ring_.get_size() + ring_.header.overflow_count >= kCongestedBacklog;
+  unreported_event_count_ += is_congested ? taken_count : 0;
+  if ((is_congested != is_congested_ || unreported_event_count_ >= kCongestedBacklog) &&
+      !has_reported_stop_) {
+    is_congested_ = is_congested;
+    unreported_event_count_ = 0;
+    client_->get_session()->submit_operation(
+        {.type = OperationType::set_congested, .argument = port_, .size = is_congested});
+  }
+}
+
+bool EventQueue::has_input() const {
+  return has_buffered_events_ || is_interrupted_ ||
+         (!has_reported_stop_ &&
+          (ring_.get_size() != 0 || ring_.header.overflow_count != 0 || client_->is_stopped()));
+}
+
+bool EventQueue::wait_for_input(MonotonicTime deadline) {
+  if (has_activity_.load(std::memory_order_relaxed)) {
+    has_activity_.store(false, std::memory_order_relaxed);
+    activity_time_ = posix::read_boot_clock();
+  }
+  bool is_watched_readable = false;
+  if (client_->spin_until(activity_time_, deadline, [&] {
+        is_watched_readable = is_readable(watched_descriptor_);
+        return is_watched_readable || has_input();
+      })) {
+    return is_watched_readable;
+  }
+  const Duration timeout =
+      deadline == kNever ? Duration::max() : deadline - posix::read_boot_clock() - kTimerSlack;
+  if (timeout <= Duration::zero()) {
+    return is_readable(watched_descriptor_);
+  }
+  if (is_exported_ || watched_descriptor_ >= 0) {
+    return sleep_on_descriptors(timeout);
+  }
+  WaitWord& word = ring_.header.wait_word;
+  word.state = WaitState::futex;
+  if (!has_input()) {
+    client_->sleep_on_word(word, timeout);
+  }
+  word.state.store(WaitState::awake, std::memory_order_relaxed);
+  return false;
+}
+
+bool EventQueue::sleep_on_descriptors(Duration timeout) {
+  std::array<pollfd, 2> requests{{{epoll_.is_open() ? epoll_.get() : descriptor_.get(), POLLIN},
+                                  {watched_descriptor_, POLLIN}}};
+  ring_.header.wait_word.state = WaitState::descriptor;
+  if (!has_input()) {
+    const timespec interval = posix::make_timespec(timeout);
+    ::ppoll(requests.data(), requests.size(), &interval, nullptr);
+  }
+  if (!is_exported_) {
+    ring_.header.wait_word.state.store(WaitState::awake, std::memory_order_relaxed);
+    if (requests[0].revents != 0 && !descriptor_.clear_readable()) {
+      client_->check_connection();
+    }
+  }
+  return requests[1].revents != 0;
+}
+
+void EventQueue::wake_consumer() {
+  WaitWord& word = ring_.header.wait_word;
+  const WaitState state = word.take_waiter();
+  if (state == WaitState::futex) {
+    WaitWord::wake(word.get_address(), client_->is_attached());
+  } else if (state == WaitState::descriptor) {
+    descriptor_.set_readable();
+  }
+}
+
+void EventQueue::interrupt() {
+  is_interrupted_ = true;
+  wake_consumer();
+}
+
+int EventQueue::export_descriptor() {
+  if (const std::lock_guard lock(mutex_); !is_exported_.exchange(true)) {
+    wake_consumer();
+    update_exported_descriptor();
+  }
+  return epoll_.is_open() ? epoll_.get() : descriptor_.get();
+}
+
+void EventQueue::update_exported_descriptor() {
+  if (!has_input()) {
+    descriptor_.clear_readable();
+  }
+  ring_.header.wait_word.state = WaitState::descriptor;
+  if (has_input()) {
+    wake_consumer();
+  }
+}
+
+}  // namespace interlock::detail

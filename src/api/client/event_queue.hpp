@@ -1,0 +1,96 @@
+// The client's state of one CompletionQueue: its ring, and the ways to wait for it.
+#pragma once
+
+#include <mutex>
+
+#include "client/pending_operations.hpp"
+#include "posix/event_descriptor.hpp"
+
+namespace interlock::detail {
+
+// Thread-safe, except that one thread at a time polls. Its mutex is shared only by the users of
+// this queue, and is not held during a wait for events.
+class EventQueue {
+ public:
+  // Holds the queue's mutex while a call submits.
+  class Submission {
+   public:
+    explicit Submission(EventQueue& queue) : queue_(queue), lock_(queue.mutex_) {}
+
+    ClientSession& get_session() { return session_; }
+    PendingOperations& get_pending() { return queue_.pending_; }
+    bool is_congested() const { return queue_.is_congested_; }
+    // Fails if the client has stopped, or if kMaxQueueBacklog events wait.
+    Status check_backlog();
+    // Precedes a transaction's first request. Fails while the queue is overloaded.
+    Status check_overload();
+    // Ends the pending operation `index`, which needed no engine, with an event of `type`.
+    void complete_operation(PoolIndex index, EventType type);
+
+   private:
+    EventQueue& queue_;
+    ClientSession& session_ = *queue_.client_->get_session();
+    std::lock_guard<std::mutex> lock_;
+  };
+
+  // Throws std::system_error.
+  explicit EventQueue(std::shared_ptr<Client> client);
+  // Waits for the queue's disk operations.
+  ~EventQueue();
+  // Precedes every other call.
+  Status open();
+
+  Client& get_client() const { return *client_; }
+  PortId get_port() const { return port_; }
+  // Whether releases wait for this queue's writes.
+  std::atomic<bool>& get_write_ordering() { return has_write_ordering_; }
+
+  // These implement the methods of CompletionQueue.
+  std::size_t poll(std::span<Event> events, Duration timeout);
+  std::size_t take_local_events(std::span<Event> events);
+  void interrupt();
+  int export_descriptor();
+  void set_watched_descriptor(int descriptor) { watched_descriptor_ = descriptor; }
+
+ private:
+  static constexpr std::size_t kCongestedBacklog = 128;
+
+  std::size_t take_events(std::span<Event> events);
+  // Whether take_events() has something to do. Needs no mutex.
+  bool has_input() const;
+  // Waits until has_input() or `deadline`, or less. Returns whether the watched descriptor is
+  // readable.
+  bool wait_for_input(MonotonicTime deadline);
+  bool sleep_on_descriptors(Duration timeout);
+  void wake_consumer();
+
+  // These need mutex_.
+  void read_ring(std::size_t max_count);
+  void update_congestion(std::size_t taken_count);
+  void update_exported_descriptor();
+
+  const std::shared_ptr<Client> client_;
+  posix::EventDescriptor descriptor_;
+  // In an attached process: readable with descriptor_, and after the death of the node.
+  posix::FileDescriptor epoll_;
+  Client::QueueBlockEntry& block_entry_;
+  QueueBlock& ring_;
+  PortId port_ = 0;
+  std::atomic<int> watched_descriptor_ = -1;
+  std::atomic<bool> has_write_ordering_ = true;
+  std::atomic<bool> is_interrupted_ = false;
+  MonotonicTime activity_time_;  // Of the polling thread's latest event or submission.
+
+  std::mutex mutex_;  // Guards the writes to the rest.
+  PendingOperations pending_;
+  EventBuffer buffer_;
+  std::atomic<bool> has_buffered_events_ = false;
+  std::atomic<bool> has_activity_ = false;
+  std::atomic<bool> is_exported_ = false;
+  std::atomic<bool> has_reported_stop_ = false;
+  bool is_awaiting_lease_ = false;
+  bool is_congested_ = false;
+  std::size_t unreported_event_count_ = 0;
+};
+
+}  // namespace interlock::detail

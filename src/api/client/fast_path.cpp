@@ -1,0 +1,101 @@
+#include "client/fast_path.hpp"
+
+namespace interlock::detail {
+namespace {
+
+constexpr std::uint32_t kSlotCount = SessionBlock::kFastSlotCount;
+
+std::uint64_t get_location(const ClientSession& owner, std::uint32_t slot_index) {
+  return std::uint64_t{owner.get_block_index()} * kSlotCount + slot_index;
+}
+
+// Gives the record of `lock` the state `state`, unless it no longer refers to `location`.
+void unlink_record(HandleTable& handles, Handle lock, std::uint64_t location, HandleState state) {
+  HandleRecord record;
+  do {
+    record = handles.load_record(lock);
+  } while (
+      record.state == HandleState::fast_lock && record.owner == location &&
+      !handles.replace_record(lock, record,
+                              HandleRecord{get_handle_generation(lock), state,
+                                           record.has_pending_request, record.uses_value_cache}));
+}
+
+// Returns an unused slot and the handle of its next lock. A slot keeps its handle's index until a
+// transfer, so the handle's record does not change from lock to lock.
+std::optional<FastGrant> prepare_slot(ClientSession& session) {
+  SessionBlock& block = session.get_block();
+  HandleTable& handles = session.get_client().get_handles();
+  for (std::uint32_t index = 0; index < kSlotCount; ++index) {
+    const auto [lock, state] = block.fast_slots[index].load_state();
+    if (state == FastState::free && lock != 0) [[likely]] {
+      return FastGrant{make_handle(get_handle_generation(lock) + 1, get_handle_index(lock)), index};
+    }
+    if (state == FastState::transferred) {
+      unlink_record(handles, lock, get_location(session, index), HandleState::lock);
+    } else if (state == FastState::free) {
+      block.fast_slot_end = index + 1;
+    } else {
+      continue;
+    }
+    const Handle new_lock = session.take_handle();
+    handles.store_record(new_lock, HandleState::fast_lock, get_location(session, index));
+    return FastGrant{new_lock, index};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, const HashedName& name,
+                                               Mode mode, FastLock lock) {
+  const Client& client = session.get_client();
+  const DelegationTable& delegations = client.get_page().delegations;
+  lock.token = delegations.find_token(name, mode);
+  const std::optional<FastGrant> grant =
+      lock.token != 0 && client.get_lease_state() == LeaseState::valid ? prepare_slot(session)
+                                                                       : std::nullopt;
+  if (!grant) {
+    return std::nullopt;
+  }
+  lock.lock = grant->lock;
+  FastSlot& slot = session.get_block().fast_slots[grant->slot_index];
+  if (!slot.try_acquire(lock, delegations.get_token_word(lock.token))) [[unlikely]] {
+    return std::nullopt;
+  }
+  if (session.count_fast_grant()) [[unlikely]] {
+    session.submit_operation({.type = OperationType::sample_fast_grant, .mode = mode}, name.bytes);
+  }
+  return grant;
+}
+
+FastSlotReference::FastSlotReference(Client& client, std::uint64_t location)
+    : location_(location),
+      slot_(client.get_segment()
+                .get_block<SessionBlock>(location / kSlotCount)
+                .fast_slots[location % kSlotCount]) {}
+
+FastSlotReference::FastSlotReference(const ClientSession& owner, std::uint32_t slot_index)
+    : location_(get_location(owner, slot_index)), slot_(owner.get_block().fast_slots[slot_index]) {}
+
+void FastSlotReference::transfer_lock(ClientSession& session, Handle lock) const {
+  slot_.try_promote(lock);
+  if (slot_.load_state().state == FastState::promoted) {
+    session.submit_operation({.type = OperationType::transfer_fast_lock,
+                              .argument = location_ / kSlotCount,
+                              .size = location_ % kSlotCount});
+  }
+}
+
+bool FastSlotReference::try_release_lock(ClientSession& session, Handle lock) const {
+  Client& client = session.get_client();
+  // Only the engine can hold a release back until earlier writes have completed.
+  if (client.get_write_count().load(std::memory_order_acquire) == 0 && slot_.try_release(lock)) {
+    return true;
+  }
+  transfer_lock(session, lock);
+  unlink_record(client.get_handles(), lock, location_, HandleState::ended);
+  return false;
+}
+
+}  // namespace interlock::detail

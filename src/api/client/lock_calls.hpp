@@ -1,0 +1,27 @@
+// The client's part of the calls that name an existing lock. Thread-safe.
+#pragma once
+
+#include "client/client.hpp"
+
+namespace interlock::detail {
+
+// Precedes an operation of `session` on `lock`: fails if there is no such lock, and otherwise makes
+// sure that the engine will know it.
+Result<HandleRecord> prepare_lock_operation(ClientSession& session, LockId lock);
+
+// Releases `lock` with `operation`, which has the options and the port. Returns whether the
+// operation was submitted; otherwise the release is complete.
+Result<bool> release_lock(ClientSession& session, LockId lock, Operation operation);
+
+// Implements Node::get_value(), after prepare_lock_operation().
+Result<ValueBlock> read_value(ClientSession& session, LockId lock);
+// Follows the submission of an operation that may change the value block of `lock`, before the
+// application can learn its outcome.
+void invalidate_cached_value(Client& client, LockId lock);
+
+// These two do nothing if `lock` has ended.
+void set_pending_request(Client& client, LockId lock, bool has_pending_request);
+// The request that would have created `lock` has failed.
+void forget_lock(Client& client, LockId lock);
+
+}  // namespace interlock::detail

@@ -1,0 +1,85 @@
+#include "client/pending_operations.hpp"
+
+#include "client/lock_calls.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// Notices and membership events carry the application's context already.
+bool belongs_to_operation(EventType type) {
+  return type == EventType::queued || type == EventType::granted || type == EventType::failed ||
+         type == EventType::released || type == EventType::located ||
+         type == EventType::disk_completed;
+}
+
+}  // namespace
+
+PoolIndex PendingOperations::add_operation(const PendingOperation& operation) {
+  const PoolIndex index = operations_.allocate();
+  operations_[index] = operation;
+  return index;
+}
+
+PoolIndex PendingOperations::add_disk_operation(DiskTransfer transfer, void* context) {
+  const OperationType type = transfer.get_operation().type;
+  const PoolIndex index = add_operation({.context = context});
+  transfers_.emplace(index, std::move(transfer));
+  operations_[index].type = type;
+  if (type == OperationType::write_disk) {
+    ++write_count_;
+    ++client_.get_write_count();
+  }
+  return index;
+}
+
+Event PendingOperations::translate_event(Event event) {
+  if (!belongs_to_operation(event.type)) {
+    return event;
+  }
+  const auto index = static_cast<PoolIndex>(encode_context(event.context));
+  const PendingOperation operation = operations_[index];
+  event.lock = operation.lock;
+  event.context = operation.context;
+  if (event.type == EventType::queued) {
+    return event;
+  }
+  operations_.free(index);
+  if (event.type == EventType::failed && operation.type == OperationType::request_lock) {
+    forget_lock(client_, event.lock);
+  } else if (event.type == EventType::granted || event.type == EventType::failed) {
+    set_pending_request(client_, event.lock, false);
+  } else if (event.type == EventType::disk_completed) {
+    const auto transfer = transfers_.extract(index);
+    if (event.status == StatusCode::ok) {
+      transfer.mapped().finish_read();
+    }
+    if (operation.type == OperationType::write_disk) {
+      --write_count_;
+      --client_.get_write_count();
+    }
+  }
+  return event;
+}
+
+void PendingOperations::fail_operations(EventBuffer& buffer) {
+  buffer.reserve_events(get_size() + 1);
+  const auto push_final_events = [&](EventType type) {
+    operations_.visit_all([&](PoolIndex index) {
+      if (get_failure_event_type(operations_[index].type) == type) {
+        buffer.push_event(translate_event({.type = type,
+                                           .status = StatusCode::fenced,
+                                           .mode = operations_[index].mode,
+                                           .context = decode_context(index)}));
+      }
+    });
+  };
+  push_final_events(EventType::failed);
+  push_final_events(EventType::released);
+  push_final_events(EventType::located);
+  buffer.push_event({.type = EventType::fenced,
+                     .status = StatusCode::fenced,
+                     .incarnation = client_.get_page().incarnation});
+  push_final_events(EventType::disk_completed);
+}
+
+}  // namespace interlock::detail

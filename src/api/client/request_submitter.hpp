@@ -1,0 +1,46 @@
+// New lock requests, as the blocking and the asynchronous calls submit them.
+#pragma once
+
+#include "client/client_transaction.hpp"
+
+namespace interlock::detail {
+
+struct SubmittedRequest {
+  HoldResult hold;
+  // The fast path has granted the lock, so no event follows. The caller checks the lease.
+  bool is_granted = false;
+};
+
+// Holds the transaction's mutex, so the transaction ends either before or after all requests of one
+// call. Not thread-safe.
+class RequestSubmitter {
+ public:
+  // `transaction` may be null. `operation` has the type, the ports and the notice context.
+  RequestSubmitter(ClientSession& session, ClientTransaction* transaction,
+                   const Operation& operation, bool allows_fast_path);
+
+  bool is_first_request() const {
+    return transaction_ != nullptr && transaction_->name_filter_.none();
+  }
+  // Precedes submit_request(). Fails if any of the requests would be refused.
+  Status validate_requests(std::span<const LockSpecification> specifications,
+                           const RequestOptions& options);
+  // Only request_at_least can fail, and it waits for the engine if the transaction may have a lock
+  // on the name.
+  Result<SubmittedRequest> submit_request(const LockSpecification& specification,
+                                          std::uint64_t context);
+
+ private:
+  Handle try_fast_path(const HashedName& name, Mode mode);
+
+  ClientSession& session_;
+  ClientTransaction* const transaction_;
+  std::unique_lock<std::mutex> transaction_lock_;
+  Operation operation_;
+  bool allows_fast_path_;
+};
+
+// Fails unless a call with `specification_count` requests has space for as many IDs in `locks`.
+Status prepare_lock_ids(std::size_t specification_count, std::span<LockId> locks);
+
+}  // namespace interlock::detail

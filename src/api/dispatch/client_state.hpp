@@ -1,0 +1,98 @@
+// What the engine's thread knows about one client. None of it is in shared memory.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/pool.hpp"
+#include "dispatch/operation_reader.hpp"
+#include "dispatch/write_barrier.hpp"
+
+namespace interlock::detail {
+
+enum class BindingType : std::uint8_t {
+  issued,  // The client has the index, and has not used it yet.
+  lock,
+  transaction,
+  refused_transaction,  // It did not begin, so each of its requests fails.
+};
+
+// Translates a client's handle.
+struct HandleBinding {
+  std::uint64_t engine_id = 0;  // A LockId or a TransactionHandle.
+  std::uint64_t notice_context = 0;
+  PoolIndex transaction = 0;  // Of a lock.
+  std::uint32_t generation : 25 = 0;
+  BindingType type : 2 = BindingType::issued;
+  // At least each mode that the lock, or any lock of the transaction, has requested.
+  Mode max_mode : 3 = Mode::NL;
+  bool has_deferred_conversion : 1 = false;
+  bool has_deferred_end : 1 = false;
+
+  LockId get_lock() const { return LockId{engine_id}; }
+  TransactionHandle get_transaction() const { return TransactionHandle{engine_id}; }
+};
+
+// The engine keeps a key as the notice context of each lock and transaction, and so returns it with
+// each notice, and when a lock ends.
+struct BindingKey {
+  std::uint32_t client_id = 0;
+  PoolIndex index = 0;
+
+  static BindingKey decode(void* context) { return std::bit_cast<BindingKey>(context); }
+  void* encode() const { return std::bit_cast<void*>(*this); }
+};
+
+// Not thread-safe.
+class ClientState {
+ public:
+  // `connection` is open for an attached process.
+  ClientState(std::uint32_t client_id, std::shared_ptr<ClientChannel> client_channel,
+              posix::FileDescriptor connection, PortTable& ports);
+
+  bool is_attached() const { return socket.is_open(); }
+  bool has_failed() const { return has_invalid_slot || channel->header.has_failed != 0; }
+  // Tells the client that its locks are lost. Only the first call has an effect.
+  void publish_stop(NodeState state, std::string_view reason);
+
+  // Refills the client's ring of handle indexes, if it may be low.
+  void issue_indexes();
+  // The client has found that ring empty.
+  void raise_index_level();
+  // Binds an issued index. Throws SessionError.
+  HandleBinding& bind_handle(Handle handle, BindingType type);
+  // Returns null unless `handle` is bound, or is issued if `type` says so.
+  HandleBinding* find_binding(Handle handle, BindingType type);
+  // Binds a new lock of `transaction`, which may be 0. Throws SessionError.
+  HandleBinding& bind_lock(Handle handle, Handle transaction, Mode mode,
+                           std::uint64_t notice_context);
+  void raise_max_mode(HandleBinding& lock, Mode mode);
+  EventTarget make_notice_target(Handle handle, PortId port) const {
+    return {BindingKey{id, get_handle_index(handle)}.encode(), port};
+  }
+
+  // Returns a descriptor of the engine's own for the result of Client::pass_descriptor(). It is
+  // closed if this process has none to spare. Throws SessionError.
+  posix::FileDescriptor take_descriptor(std::uint64_t tag);
+  // Wakes each thread that sleeps on a futex, after a stop.
+  void wake_all_threads() noexcept;
+
+  const std::uint32_t id;
+  const std::shared_ptr<ClientChannel> channel;
+  const posix::FileDescriptor socket;
+  pid_t process_id = 0;  // Of an attached process.
+  OperationReader reader;
+  Pool<HandleBinding> bindings;
+  WriteBarrier write_barrier;
+  std::set<PortId> queue_ports;
+  std::size_t disk_operation_count = 0;
+  bool has_invalid_slot = false;
+  bool is_closed = false;  // Its shared memory is no longer read.
+
+ private:
+  bool has_published_stop_ = false;
+  std::size_t index_level_ = 64;
+  std::map<std::uint64_t, posix::FileDescriptor> received_descriptors_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,164 @@
+#include "dispatch/delegation_publisher.hpp"
+
+#include <sys/eventfd.h>
+
+#include "lock/mode.hpp"
+
+namespace interlock::detail {
+namespace {
+
+std::span<FastSlot> get_used_slots(SessionBlock& block) {
+  return std::span(block.fast_slots)
+      .first(std::min(block.fast_slot_end.load(), SessionBlock::kFastSlotCount));
+}
+
+template <typename Visitor>
+void visit_blocks(const ClientState* client, Visitor&& visit) {
+  if (client == nullptr || client->is_closed) {
+    return;
+  }
+  for (const std::unique_ptr<SessionState>& session : client->reader.get_sessions()) {
+    if (session) {
+      visit(session->block);
+    }
+  }
+}
+
+}  // namespace
+
+void DelegationPublisher::record_grant(MonotonicTime now, LockId delegation, const HashedName& name,
+                                       Mode mode) {
+  Entry& entry = entries_[DelegationTable::get_index(name, mode)];
+  if (entry.token != 0) {
+    return;
+  }
+  if (entry.delegation != delegation || now >= entry.window_end) {
+    entry = {.delegation = delegation, .window_end = now + kWindow};
+  }
+  if (++entry.grant_count == kMinGrantCount) {
+    entry.mode = mode;
+    entry.token = table_.publish_delegation(name, mode, ++publication_count_);
+    published_tokens_.emplace(delegation, entry.token);
+  }
+}
+
+void DelegationPublisher::revoke_delegation(LockId delegation) {
+  const auto position = published_tokens_.find(delegation);
+  if (position == published_tokens_.end()) {
+    return;
+  }
+  const DelegationToken token = position->second;
+  published_tokens_.erase(position);
+  table_.revoke_delegation(token);
+  for (const std::unique_ptr<ClientState>& client : clients_) {
+    transfer_locks(client.get(), token);
+  }
+  entries_[DelegationTable::get_index(token)] = {};
+}
+
+void DelegationPublisher::revoke_all_delegations() {
+  if (published_tokens_.empty()) {
+    return;
+  }
+  for (const auto& [delegation, token] : published_tokens_) {
+    table_.revoke_delegation(token);
+  }
+  for (const std::unique_ptr<ClientState>& client : clients_) {
+    transfer_locks(client.get(), 0);
+  }
+  for (const auto& [delegation, token] : published_tokens_) {
+    entries_[DelegationTable::get_index(token)] = {};
+  }
+  published_tokens_.clear();
+}
+
+void DelegationPublisher::transfer_lock(ClientState& client, SessionState& session,
+                                        std::uint32_t slot_index) {
+  transfer_slot(client, session.block, session.block.fast_slots[slot_index], 0);
+}
+
+void DelegationPublisher::transfer_locks(ClientState* client, DelegationToken token) {
+  visit_blocks(client, [&](SessionBlock& block) {
+    for (FastSlot& slot : get_used_slots(block)) {
+      transfer_slot(*client, block, slot, token);
+    }
+  });
+}
+
+void DelegationPublisher::transfer_slot(ClientState& client, SessionBlock& block, FastSlot& slot,
+                                        DelegationToken token) {
+  const std::optional<FastLock> lock = slot.try_transfer([&](DelegationToken slot_token) {
+    // A session may briefly hold a slot with an outdated token, until it checks that token again.
+    const bool is_selected = slot_token != 0 && (token == 0 || slot_token == token) &&
+                             entries_[DelegationTable::get_index(slot_token)].token == slot_token;
+    if (is_selected) {
+      ++block.transfer_count;
+    }
+    return is_selected;
+  });
+  try {
+    if (lock) {
+      add_lock(client, *lock);
+    }
+  } catch (const SessionError&) {
+    // The client must stop before the engine gives up the delegation.
+    client.publish_stop(NodeState::fenced, "a fast slot of this process has invalid content");
+    client.has_invalid_slot = true;
+    ::eventfd_write(client.channel->doorbell.get(), 1);
+  }
+}
+
+void DelegationPublisher::add_lock(ClientState& client, const FastLock& lock) {
+  const Entry& entry = entries_[DelegationTable::get_index(lock.token)];
+  HandleBinding* transaction = client.find_binding(lock.transaction, BindingType::transaction);
+  if (lock.transaction != 0 && transaction == nullptr) {
+    // Even a refused transaction must own the lock, since only its end releases it.
+    transaction = client.find_binding(lock.transaction, BindingType::refused_transaction);
+    if (transaction == nullptr) {
+      transaction = &client.bind_handle(lock.transaction, BindingType::transaction);
+    }
+    transaction->type = BindingType::transaction;
+    transaction->engine_id =
+        static_cast<std::uint64_t>(engine_.add_transaction(lock.transaction_sequence));
+  }
+  HandleBinding& binding =
+      client.bind_lock(lock.lock, lock.transaction, entry.mode, lock.notice_context);
+  const auto notice_port = static_cast<PortId>(lock.notice_port);
+  binding.engine_id = static_cast<std::uint64_t>(engine_.add_delegated_lock(
+      entry.delegation,
+      transaction != nullptr ? transaction->get_transaction() : TransactionHandle::none,
+      client.make_notice_target(lock.lock,
+                                client.queue_ports.contains(notice_port) ? notice_port : 0)));
+}
+
+void DelegationPublisher::add_session_counts(Statistics& statistics) const {
+  std::uint64_t grant_count = closed_grant_count_;
+  std::uint64_t transaction_count = 0;
+  for (const std::unique_ptr<ClientState>& client : clients_) {
+    visit_blocks(client.get(), [&](SessionBlock& block) {
+      grant_count += block.fast_grant_count.load(std::memory_order_relaxed);
+      statistics.retryable_count += block.refusal_count.load(std::memory_order_relaxed);
+      transaction_count += block.local_transaction_count.load(std::memory_order_relaxed);
+      statistics.lock_count += std::ranges::count_if(
+          get_used_slots(block),
+          [](const FastSlot& slot) { return slot.load_state().state == FastState::held; });
+    });
+  }
+  statistics.retryable_count += closed_refusal_count_;
+  statistics.request_count += grant_count;
+  statistics.grant_count += grant_count;
+  statistics.local_grant_count += grant_count;
+  // The sum is not a snapshot, and may be negative.
+  statistics.transaction_count +=
+      std::max<std::int64_t>(static_cast<std::int64_t>(transaction_count), 0);
+}
+
+void DelegationPublisher::remove_client(ClientState& client) {
+  transfer_locks(&client, 0);
+  visit_blocks(&client, [this](SessionBlock& block) {
+    closed_grant_count_ += block.fast_grant_count;
+    closed_refusal_count_ += block.refusal_count;
+  });
+}
+
+}  // namespace interlock::detail

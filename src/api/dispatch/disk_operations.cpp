@@ -1,0 +1,55 @@
+#include "dispatch/disk_operations.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// Returns an empty mapping if the process lacks a descriptor or address space.
+posix::MemoryMapping map_buffer(ClientState& client, const Operation& operation) try {
+  const posix::FileDescriptor file = client.take_descriptor(operation.lock);
+  if (!file.is_open()) {
+    return {};
+  }
+  if (!posix::is_memory_file(file.get(), operation.size)) {
+    throw SessionError("the buffer of a disk operation is smaller than its size");
+  }
+  return {file.get(), operation.size};
+} catch (const std::bad_alloc&) {
+  return {};
+}
+
+}  // namespace
+
+Status DiskOperations::submit_operation(ClientState& client, const Operation& operation,
+                                        DataDevice::Callback callback) {
+  posix::MemoryMapping mapping = client.is_attached() && operation.size != 0
+                                     ? map_buffer(client, operation)
+                                     : posix::MemoryMapping();
+  const std::span<std::byte> buffer =
+      client.is_attached()
+          ? mapping.get_bytes()
+          : std::span(static_cast<std::byte*>(decode_context(operation.lock)), operation.size);
+  if (is_draining_) {
+    return {StatusCode::fenced, "the node is leaving the cluster"};
+  }
+  if (buffer.size() != operation.size ||
+      (client.is_attached() && buffers_.size() >= kMaxAttachedOperationCount)) {
+    return {StatusCode::retryable, "the node cannot map the buffer of another disk operation"};
+  }
+  const auto position = buffers_.insert(buffers_.end(), std::move(mapping));
+  const auto finish_operation = [this, &client, position] {
+    buffers_.erase(position);
+    --client.disk_operation_count;
+  };
+  ++client.disk_operation_count;
+  Status status = device_.submit_operation(
+      operation, buffer, [finish_operation, report = std::move(callback)](const Status& outcome) {
+        finish_operation();
+        report(outcome);
+      });
+  if (!status.is_ok()) {
+    finish_operation();
+  }
+  return status;
+}
+
+}  // namespace interlock::detail

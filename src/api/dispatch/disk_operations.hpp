@@ -1,0 +1,46 @@
+// The data I/O of a node's clients.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "dispatch/client_state.hpp"
+
+namespace interlock::detail {
+
+// The shared disk, as the engine's thread uses it.
+class DataDevice {
+ public:
+  using Callback = std::function<void(const Status&)>;
+
+  // Starts `operation` on `buffer`. Unless it returns an error or the node stops, `callback` runs
+  // later on the engine's thread.
+  virtual Status submit_operation(const Operation& operation, std::span<std::byte> buffer,
+                                  Callback callback) = 0;
+
+ protected:
+  ~DataDevice() = default;
+};
+
+// Owns the buffers of attached processes, so it outlives the device's connection. Not thread-safe.
+class DiskOperations {
+ public:
+  explicit DiskOperations(DataDevice& device) : device_(device) {}
+
+  // As DataDevice::submit_operation(). Throws SessionError.
+  Status submit_operation(ClientState& client, const Operation& operation,
+                          DataDevice::Callback callback);
+
+  void refuse_new_operations() { is_draining_ = true; }
+  bool is_empty() const { return buffers_.empty(); }
+
+ private:
+  // Each has a mapping, of which a process has 65,530 by default.
+  static constexpr std::size_t kMaxAttachedOperationCount = 16384;
+
+  DataDevice& device_;
+  std::list<posix::MemoryMapping> buffers_;  // One for each outstanding operation.
+  bool is_draining_ = false;
+};
+
+}  // namespace interlock::detail

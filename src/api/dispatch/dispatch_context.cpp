@@ -1,0 +1,47 @@
+#include "dispatch/dispatch_context.hpp"
+
+#include "posix/clock.hpp"
+
+namespace interlock::detail {
+
+void DispatchContext::update_time() {
+  now = posix::read_boot_clock();
+  engine.set_time(now);
+}
+
+MembershipReply DispatchContext::get_membership() const {
+  const View& view = engine.get_membership().get_view();
+  MembershipReply reply{
+      .epoch = view.epoch,
+      .is_rebuilding = engine.get_rebuild_progress().phase != RebuildPhase::complete};
+  visit_nodes(view.nodes, [&](NodeId node) {
+    reply.incarnations[reply.total_count++] = get_incarnation(view.members[node]);
+  });
+  reply.member_count = reply.total_count;
+  for (const Departure& departure : view.departures) {
+    if ((!departure.is_graceful || departure.needs_recovery) &&
+        reply.total_count < reply.incarnations.size()) {
+      reply.incarnations[reply.total_count++] = get_incarnation(departure.member);
+    }
+  }
+  return reply;
+}
+
+void DispatchContext::update_limit_flag() {
+  // More than one session can submit before it sees the flag.
+  constexpr std::uint64_t kMargin = 2048;
+  const bool is_near_limit =
+      engine.get_lock_count() + kMargin > limits.max_lock_count ||
+      engine.get_transaction_count() + kMargin > limits.max_transaction_count;
+  if (page.is_near_limit.load(std::memory_order_relaxed) != is_near_limit) {
+    page.is_near_limit = is_near_limit;
+  }
+}
+
+void DispatchContext::remove_port(const Port& port) {
+  engine.set_queue_congested(port.id, false);
+  membership_feed.unsubscribe(port);
+  ports.remove_port(port.id);
+}
+
+}  // namespace interlock::detail

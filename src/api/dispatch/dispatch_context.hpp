@@ -1,0 +1,30 @@
+// What the engine's thread shares among the clients of its node.
+#pragma once
+
+#include "dispatch/delegation_publisher.hpp"
+#include "dispatch/disk_operations.hpp"
+#include "dispatch/membership_feed.hpp"
+
+namespace interlock::detail {
+
+struct DispatchContext {
+  // Sets the engine's time from the clock.
+  void update_time();
+  // Sets NodePage::is_near_limit.
+  void update_limit_flag();
+  void remove_port(const Port& port);
+  MembershipReply get_membership() const;
+
+  Engine& engine;
+  NodePage& page;
+  const RequesterLimits limits;
+  DiskOperations disk;
+  MonotonicTime now;
+  PortTable ports;
+  ClientTable clients;
+  MembershipFeed membership_feed{ports};
+  DelegationPublisher publisher{engine, page.delegations, clients};
+  std::uint64_t refusal_count = 0;  // By OperationType::check_capacity.
+};
+
+}  // namespace interlock::detail

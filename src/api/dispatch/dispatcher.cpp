@@ -1,0 +1,340 @@
+#include "dispatch/dispatcher.hpp"
+
+#include <sys/eventfd.h>
+
+#include "dispatch/operation_executor.hpp"
+#include "posix/descriptor_passing.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// The operations of one round, which the polled clients share, and each client's least share.
+constexpr std::size_t kRoundSize = 1024;
+constexpr std::size_t kMinShare = 16;
+constexpr std::uint32_t kCleanupSliceSize = 256;
+// A client that has been idle for this long rings its doorbell.
+constexpr Duration kMaxPolledIdleTime = std::chrono::microseconds(500);
+
+// Registers a descriptor while it exists.
+class PollRegistration final : private transport::PollHandler {
+ public:
+  PollRegistration(transport::Poller& poller, int descriptor, std::uint32_t events,
+                   std::function<void()> handler)
+      : poller_(poller), descriptor_(descriptor), handler_(std::move(handler)) {
+    poller.add(descriptor, events, *this);
+  }
+  PollRegistration(const PollRegistration&) = delete;
+  PollRegistration& operator=(const PollRegistration&) = delete;
+  ~PollRegistration() { poller_.remove(descriptor_, *this); }
+
+ private:
+  void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override { handler_(); }
+
+  transport::Poller& poller_;
+  int descriptor_;
+  std::function<void()> handler_;
+};
+
+}  // namespace
+
+// The scheduling state of one client.
+struct Dispatcher::Connection {
+  ClientState& client;
+  std::optional<PollRegistration> doorbell;
+  std::optional<PollRegistration> hangup;
+  MonotonicTime activity_time;
+  std::uint64_t sleep_count = 0;
+  bool is_polled = false;
+  bool has_hung_up = false;
+  ScanCursor cleanup_cursor;
+};
+
+Dispatcher::Dispatcher(Engine& engine, NodePage& page, const RequesterLimits& limits,
+                       DataDevice& device, transport::Poller& poller)
+    : context_{engine, page, limits, DiskOperations(device)}, poller_(poller) {
+  engine.set_observer(*this);
+}
+
+Dispatcher::~Dispatcher() { context_.engine.set_observer(default_requester_observer); }
+
+ClientState& Dispatcher::add_client(std::shared_ptr<ClientChannel> channel,
+                                    posix::FileDescriptor socket) {
+  if (free_client_ids_.empty()) {
+    free_client_ids_.push_back(connections_.size());
+    connections_.emplace_back();
+    context_.clients.emplace_back();
+  }
+  const std::uint32_t id = free_client_ids_.back();
+  auto client =
+      std::make_unique<ClientState>(id, std::move(channel), std::move(socket), context_.ports);
+  std::unique_ptr<Connection> connection(new Connection{*client});
+  // The doorbell is edge-triggered, so it is never read.
+  connection->doorbell.emplace(poller_, client->channel->doorbell.get(), EPOLLIN | EPOLLET,
+                               [this, &self = *connection] { start_polling(self); });
+  if (client->is_attached()) {
+    connection->hangup.emplace(poller_, client->socket.get(), EPOLLRDHUP | EPOLLET,
+                               [this, &self = *connection] {
+                                 self.has_hung_up = true;
+                                 start_polling(self);
+                               });
+  }
+  start_polling(*connection);
+  free_client_ids_.pop_back();
+  connections_[id] = std::move(connection);
+  context_.clients[id] = std::move(client);
+  return *context_.clients[id];
+}
+
+void Dispatcher::add_embedded_client(std::shared_ptr<ClientChannel> channel) {
+  add_client(std::move(channel), {});
+}
+
+void Dispatcher::attach_process(posix::FileDescriptor socket, int page_file) {
+  std::shared_ptr<ClientChannel> channel;
+  try {
+    channel =
+        std::make_shared<ClientChannel>(ClientChannel::create_doorbell(), Segment::create_file());
+  } catch (const std::exception& error) {
+    const std::string reply = fmt::format("-RETRYABLE {}\r\n", error.what());
+    ::send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    return;
+  }
+  posix::ForkHandler::register_socket(socket.get());
+  try {
+    const ClientState& client = add_client(channel, std::move(socket));
+    const std::array descriptors{page_file, channel->segment.get_descriptor(),
+                                 channel->doorbell.get()};
+    connections_[client.id]->has_hung_up =
+        !posix::send_descriptors(client.socket.get(), kAttachReply, descriptors, MSG_DONTWAIT);
+  } catch (const std::system_error&) {
+    // The epoll instance is full. The process sees its connection close.
+  }
+}
+
+HandleBinding* Dispatcher::find_binding(void* notice_context) {
+  const auto [client_id, index] = BindingKey::decode(notice_context);
+  ClientState* const client = index != 0 ? context_.clients[client_id].get() : nullptr;
+  return client != nullptr && client->bindings.contains(index) ? &client->bindings[index] : nullptr;
+}
+
+OwnerDescription Dispatcher::describe_owner(EventTarget notice_target) {
+  const HandleBinding* const binding = find_binding(notice_target.context);
+  if (binding == nullptr) {
+    return {};
+  }
+  return {{decode_context(binding->notice_context), notice_target.queue},
+          context_.clients[BindingKey::decode(notice_target.context).client_id]->process_id};
+}
+
+bool Dispatcher::terminate_owner(EventTarget notice_target, std::string_view reason) {
+  if (find_binding(notice_target.context) == nullptr) {
+    return false;
+  }
+  Connection& connection = *connections_[BindingKey::decode(notice_target.context).client_id];
+  if (connection.client.is_attached() && !connection.client.is_closed) {
+    close_client(connection, reason);
+  }
+  return connection.client.is_attached();
+}
+
+void Dispatcher::start_polling(Connection& connection) {
+  connection.activity_time = context_.now;
+  if (!std::exchange(connection.is_polled, true)) {
+    connection.client.channel->header.sleep_number = 0;
+    polled_connections_.push_back(&connection);
+  }
+}
+
+bool Dispatcher::try_stop_polling(Connection& connection) {
+  ClientState& client = connection.client;
+  ClientHeader& header = client.channel->header;
+  header.sleep_number = ++connection.sleep_count;
+  connection.is_polled = !client.is_closed && (client.reader.has_submissions() ||
+                                               connection.has_hung_up || client.has_failed());
+  if (connection.is_polled) {
+    header.sleep_number = 0;
+  }
+  return !connection.is_polled;
+}
+
+bool Dispatcher::prepare_sleep() {
+  std::erase_if(polled_connections_,
+                [this](Connection* connection) { return try_stop_polling(*connection); });
+  return polled_connections_.empty();
+}
+
+bool Dispatcher::run_operations() {
+  const std::size_t share = std::max(kRoundSize / (polled_connections_.size() + 1), kMinShare);
+  std::size_t operation_count = 0;
+  std::erase_if(polled_connections_, [&](Connection* connection) {
+    if (!connection->client.is_closed) {
+      operation_count += run_client(*connection, share);
+    }
+    return (connection->client.is_closed ||
+            context_.now - connection->activity_time > kMaxPolledIdleTime) &&
+           try_stop_polling(*connection);
+  });
+  const bool has_cleaned = !closed_connections_.empty() && clean_closed_clients();
+  if (operation_count != 0 || has_cleaned) {
+    context_.update_limit_flag();
+    route_events();
+    context_.ports.publish_completions();
+  }
+  return operation_count != 0 || has_cleaned;
+}
+
+std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count) {
+  ClientState& client = connection.client;
+  std::size_t count = 0;
+  try {
+    if (client.has_failed()) [[unlikely]] {
+      throw SessionError("the client ran out of memory, or has lost track of a lock");
+    }
+    if (client.reader.has_submissions()) {
+      connection.activity_time = context_.now;
+      client.reader.begin_round();
+      for (OperationReader::Submission submission;
+           count < max_count && client.reader.take_submission(submission); ++count) {
+        OperationExecutor(context_, client, submission.operation)
+            .run_submitted(*submission.session, submission.payload);
+        route_events();
+      }
+      client.issue_indexes();
+    }
+    // What a process submitted before it died, such as a commit, has run by now.
+    if (connection.has_hung_up && count < max_count) {
+      close_client(connection, "the connection to the node is closed");
+    }
+  } catch (const SessionError& error) {
+    if (!client.is_attached()) {
+      throw;
+    }
+    close_client(connection, error.what());
+  }
+  return count;
+}
+
+void Dispatcher::close_client(Connection& connection, std::string_view reason) {
+  ClientState& client = connection.client;
+  client.publish_stop(NodeState::fenced, reason);
+  context_.publisher.remove_client(client);
+  client.is_closed = true;
+  client.wake_all_threads();
+  for (const PortId id : std::exchange(client.queue_ports, {})) {
+    Port& port = *context_.ports.find_port(id);
+    port.wake_after_stop();
+    context_.remove_port(port);
+  }
+  for (const std::unique_ptr<SessionState>& session : client.reader.get_sessions()) {
+    if (session) {
+      context_.remove_port(session->port);
+    }
+  }
+  connection.doorbell.reset();
+  connection.hangup.reset();
+  connection.cleanup_cursor = 0;
+  closed_connections_.push_back(&connection);
+}
+
+bool Dispatcher::clean_closed_clients() {
+  bool has_worked = false;
+  std::erase_if(closed_connections_, [&](Connection* connection) {
+    ClientState& client = connection->client;
+    if (client.disk_operation_count != 0) {
+      return false;
+    }
+    if (connection->cleanup_cursor && !std::exchange(has_worked, true)) {
+      connection->cleanup_cursor =
+          client.bindings.scan(*connection->cleanup_cursor, kCleanupSliceSize,
+                               [&](PoolIndex index) { end_binding(client, index); });
+    }
+    if (client.bindings.get_size() != 0) {
+      return false;
+    }
+    const std::uint32_t id = client.id;
+    connections_[id].reset();
+    context_.clients[id].reset();
+    free_client_ids_.push_back(id);
+    return true;
+  });
+  return has_worked;
+}
+
+void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
+  const HandleBinding& binding = client.bindings[index];
+  const bool is_lock = binding.type == BindingType::lock;
+  // The end of a transaction releases its locks, and also frees an index that is only issued.
+  if (binding.has_deferred_end || (is_lock && binding.transaction != 0)) {
+    return;
+  }
+  const Handle handle = make_handle(binding.generation, index);
+  Operation operation{.type = is_lock ? OperationType::release : OperationType::end_transaction,
+                      .flags = kInvalidateValueFlag,
+                      .lock = handle,
+                      .transaction = handle};
+  OperationExecutor(context_, client, operation).run_internal();
+}
+
+void Dispatcher::route_events() {
+  for (const EngineEvent& event : events_) {
+    if (event.queue == 0) [[unlikely]] {
+      node_events_.push_back(event.event);
+      context_.membership_feed.push_event(event.event);
+    } else if (event.event.type == EventType::blocking ||
+               event.event.type == EventType::abort_requested) {
+      route_notice(event);
+    } else {
+      context_.ports.push_completion(event.queue, {event.event});
+    }
+  }
+  events_.clear();
+}
+
+void Dispatcher::route_notice(const EngineEvent& event) {
+  Event notice = event.event;
+  const HandleBinding* const binding = find_binding(notice.context);
+  if (binding == nullptr ||
+      (notice.type == EventType::blocking && binding->get_lock() != notice.lock)) {
+    return;  // The lock has ended since.
+  }
+  if (notice.type == EventType::blocking) {
+    notice.lock =
+        LockId{make_handle(binding->generation, BindingKey::decode(notice.context).index)};
+  }
+  context_.ports.push_event({decode_context(binding->notice_context), event.queue}, notice);
+}
+
+void Dispatcher::handle_lock_end(void* notice_context) {
+  if (notice_context != nullptr) {
+    const auto [client_id, index] = BindingKey::decode(notice_context);
+    context_.clients[client_id]->bindings.free(index);
+  }
+}
+
+void Dispatcher::handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) {
+  context_.publisher.record_grant(context_.now, delegation, name, mode);
+}
+
+void Dispatcher::revoke_delegation(LockId delegation) {
+  context_.publisher.revoke_delegation(delegation);
+}
+
+void Dispatcher::revoke_all_delegations() { context_.publisher.revoke_all_delegations(); }
+
+void Dispatcher::add_statistics(Statistics& statistics) const {
+  statistics.retryable_count += context_.refusal_count;
+  context_.publisher.add_session_counts(statistics);
+}
+
+void Dispatcher::wake_all_clients() noexcept {
+  for (const std::unique_ptr<ClientState>& client : context_.clients) {
+    if (client && !client->is_closed) {
+      client->wake_all_threads();
+      for (const PortId id : client->queue_ports) {
+        context_.ports.find_port(id)->wake_after_stop();
+      }
+    }
+  }
+}
+
+}  // namespace interlock::detail

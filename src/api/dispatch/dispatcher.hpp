@@ -1,0 +1,80 @@
+// Connects the clients of a node to its engine.
+#pragma once
+
+#include "dispatch/dispatch_context.hpp"
+#include "transport/poller.hpp"
+
+namespace interlock::detail {
+
+// The application's view of the owner of a lock or a transaction.
+struct OwnerDescription {
+  EventTarget notice_target;
+  pid_t process_id = 0;  // Of an attached process.
+};
+
+// Polls the clients that have been active recently; the others ring their doorbell. An attached
+// process that dies or writes garbage is closed: its writes complete, and then its locks end with
+// invalid value blocks. A fault of the embedding process throws SessionError. Not thread-safe.
+class Dispatcher final : private RequesterObserver {
+ public:
+  Dispatcher(Engine& engine, NodePage& page, const RequesterLimits& limits, DataDevice& device,
+             transport::Poller& poller);
+  Dispatcher(const Dispatcher&) = delete;
+  Dispatcher& operator=(const Dispatcher&) = delete;
+  ~Dispatcher();
+
+  DispatchContext& get_context() { return context_; }
+
+  // Throws std::system_error.
+  void add_embedded_client(std::shared_ptr<ClientChannel> channel);
+  // Answers the kAttachRequest that `socket` has sent. `page_file` has the NodePage.
+  void attach_process(posix::FileDescriptor socket, int page_file);
+  // `notice_target` is the engine's, of a lock or a transaction.
+  OwnerDescription describe_owner(EventTarget notice_target);
+  // Closes the owner if it is an attached process, and returns whether it is.
+  bool terminate_owner(EventTarget notice_target, std::string_view reason);
+
+  // Runs a bounded number of operations. Returns whether there was any work.
+  bool run_operations();
+  // Moves the engine's events to their ports.
+  void route_events();
+  // Returns the routed events that concern the whole node.
+  std::vector<Event> take_node_events() { return std::exchange(node_events_, {}); }
+  // Makes every client ring its doorbell. Returns false if there is work instead.
+  bool prepare_sleep();
+  // Wakes every waiting thread, after the node's stop has been published.
+  void wake_all_clients() noexcept;
+
+ private:
+  struct Connection;
+
+  void handle_lock_end(void* notice_context) override;
+  void handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) override;
+  void revoke_delegation(LockId delegation) override;
+  void revoke_all_delegations() override;
+  void add_statistics(Statistics& statistics) const override;
+
+  ClientState& add_client(std::shared_ptr<ClientChannel> channel, posix::FileDescriptor socket);
+  void start_polling(Connection& connection);
+  // Returns false if the client has submitted meanwhile.
+  bool try_stop_polling(Connection& connection);
+  // Returns the number of operations that it ran.
+  std::size_t run_client(Connection& connection, std::size_t max_count);
+  void close_client(Connection& connection, std::string_view reason);
+  // Ends a slice of the locks of closed clients, and removes those that have none left.
+  bool clean_closed_clients();
+  void end_binding(ClientState& client, PoolIndex index);
+  void route_notice(const EngineEvent& event);
+  HandleBinding* find_binding(void* notice_context);
+
+  DispatchContext context_;
+  std::vector<EngineEvent>& events_ = context_.engine.get_events();
+  transport::Poller& poller_;
+  std::vector<std::unique_ptr<Connection>> connections_;  // As DispatchContext::clients.
+  std::vector<std::uint32_t> free_client_ids_;
+  std::vector<Connection*> polled_connections_;
+  std::vector<Connection*> closed_connections_;
+  std::vector<Event> node_events_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,414 @@
+#include "dispatch/operation_executor.hpp"
+
+#include "base/status_macros.hpp"
+#include "lock/mode.hpp"
+#include "protocol/validation.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// The engine refuses transactions while it has a backlog of at least this much work.
+constexpr Duration kLocalRefusalPeriod = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void OperationExecutor::run_submitted(SessionState& session, std::string_view payload) {
+  session_ = &session;
+  payload_ = payload;
+  if (operation_.mode > Mode::EX) {
+    throw SessionError("an operation has an unknown mode");
+  }
+  const bool has_one_port = operation_.notice_port == operation_.port;
+  operation_.port = resolve_port(operation_.port);
+  operation_.notice_port = has_one_port ? operation_.port : resolve_port(operation_.notice_port);
+  if (operation_.has_flag(kTimeoutFlag)) {
+    context_.update_time();  // The round may have begun before the call.
+  }
+  report_outcome(run_operation());
+}
+
+Status OperationExecutor::run_operation() {
+  switch (operation_.type) {
+    case OperationType::request_lock:
+    case OperationType::request_at_least:
+      return request_lock();
+    case OperationType::convert:
+      return convert_lock();
+    case OperationType::release:
+      return release_lock();
+    case OperationType::cancel:
+      return write_reply(engine_.cancel_request(get_lock()));
+    case OperationType::get_value:
+      return read_value();
+    case OperationType::set_value:
+      return engine_.set_value(get_lock(), payload_);
+    case OperationType::prefetch_lock:
+      return engine_.prefetch_lock(payload_, operation_.mode);
+    case OperationType::prefetch_release:
+      return engine_.prefetch_release(get_lock());
+    case OperationType::locate:
+      return engine_.locate(payload_, get_target());
+    case OperationType::begin_transaction:
+      return begin_transaction();
+    case OperationType::set_label:
+      return engine_.set_label(get_transaction(), payload_);
+    case OperationType::set_victim_cost:
+      return engine_.set_victim_cost(get_transaction(), operation_.size);
+    case OperationType::attach_lock:
+      return engine_.attach_lock(get_transaction(), get_lock());
+    case OperationType::detach_lock:
+      return engine_.detach_lock(get_transaction(), get_lock());
+    case OperationType::cancel_requests:
+      return write_reply(get_transaction() != TransactionHandle::none
+                             ? engine_.cancel_requests(get_transaction())
+                             : Result(false));
+    case OperationType::end_transaction:
+      return end_transaction();
+    case OperationType::read_disk:
+    case OperationType::write_disk:
+    case OperationType::flush_disk:
+      return submit_disk_operation();
+    case OperationType::transfer_fast_lock:
+      return transfer_fast_lock();
+    case OperationType::sample_fast_grant:
+      engine_.record_delegated_grants(payload_, operation_.mode, kFastGrantSampleInterval);
+      return {};
+    case OperationType::open_queue:
+      return open_queue();
+    case OperationType::close_queue:
+      return close_queue();
+    case OperationType::set_congested:
+      engine_.set_queue_congested(require_port(operation_.argument).id, operation_.size != 0);
+      return {};
+    case OperationType::subscribe:
+      return context_.membership_feed.subscribe(
+          {decode_context(operation_.notice_context), require_port(operation_.notice_port).id});
+    case OperationType::unsubscribe:
+      context_.membership_feed.unsubscribe(require_port(operation_.argument));
+      return {};
+    case OperationType::refill_ring:
+      context_.ports.refill_ring(require_port(operation_.argument));
+      return {};
+    case OperationType::await_lease:
+      context_.ports.add_lease_waiter(get_target());
+      return {};
+    case OperationType::check_capacity:
+      return check_capacity();
+    case OperationType::issue_indexes:
+      client_.raise_index_level();
+      return {};
+    case OperationType::issue_sequences:
+      return write_reply(Result(engine_.reserve_transaction_sequences(kSequenceRangeSize)));
+    case OperationType::complete_recovery:
+      return complete_recovery();
+    case OperationType::get_membership:
+      return write_reply(Result(context_.get_membership()));
+    case OperationType::get_statistics:
+      return write_reply(Result(engine_.get_statistics()));
+    case OperationType::padding:
+      break;
+  }
+  throw SessionError("an operation has an unknown type");
+}
+
+void OperationExecutor::report_outcome(const Status& status) {
+  const bool needs_reply = operation_.has_flag(kReplyFlag);
+  if (status.is_ok() && !needs_reply) [[likely]] {
+    return;
+  }
+  const Port* const port =
+      needs_reply ? &session_->port : context_.ports.find_port(operation_.port);
+  if (port != nullptr && port->is_session() && !operation_.has_flag(kBatchFlag)) {
+    if (!status.is_ok()) {
+      const std::span<char> buffer = port->reply_buffer;
+      buffer[status.get_message().copy(buffer.data(), buffer.size() - 1)] = '\0';
+    }
+    context_.ports.push_completion(port->id,
+                                   {{.status = status.get_code()}, CompletionKind::reply});
+  } else if (const std::optional<EventType> type = get_failure_event_type(operation_.type)) {
+    context_.ports.push_event(get_target(), {*type, status.get_code(), operation_.mode});
+  }
+}
+
+template <typename Value>
+Status OperationExecutor::write_reply(const Result<Value>& result) {
+  static_assert(sizeof(Value) <= sizeof(SessionBlock::reply));
+  if (result.is_ok()) {
+    std::memcpy(session_->block.reply.data(), &*result, sizeof(Value));
+  }
+  return result.get_status();
+}
+
+PortId OperationExecutor::resolve_port(std::uint64_t id) const {
+  if (id == kSessionPort) {
+    return session_->port.id;
+  }
+  const Port* const port = id != 0 ? context_.ports.find_port(id) : nullptr;
+  return port != nullptr && &port->owner == &client_ ? port->id : 0;
+}
+
+Port& OperationExecutor::require_port(std::uint64_t id) const {
+  Port* const port = context_.ports.find_port(resolve_port(id));
+  if (port == nullptr) {
+    throw SessionError("an operation names no port of its client");
+  }
+  return *port;
+}
+
+LockId OperationExecutor::get_lock() const {
+  const HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+  return binding != nullptr ? binding->get_lock() : LockId::none;
+}
+
+TransactionHandle OperationExecutor::get_transaction() const {
+  const HandleBinding* const binding =
+      client_.find_binding(operation_.transaction, BindingType::transaction);
+  return binding != nullptr ? binding->get_transaction() : TransactionHandle::none;
+}
+
+// A call on a queue waits for the writes of that queue, and any other call for those of all queues.
+bool OperationExecutor::defer_behind_writes(const HandleBinding& binding) {
+  WriteBarrier& barrier = client_.write_barrier;
+  if (!barrier.has_writes(WriteBarrier::kAllQueues) || was_deferred_ ||
+      !is_at_least(binding.max_mode, Mode::CW)) [[likely]] {
+    return false;
+  }
+  const PortId scope =
+      binding.has_deferred_conversion ? WriteBarrier::kAllQueues : operation_.notice_port;
+  if (!barrier.has_writes(scope)) {
+    return false;
+  }
+  Operation deferred = operation_;
+  deferred.set_flag(kReplyFlag, false);
+  barrier.defer_operation(scope, deferred);
+  return true;
+}
+
+Status OperationExecutor::request_lock() {
+  const Handle handle = operation_.lock;
+  client_.bind_lock(handle, operation_.transaction, operation_.mode, operation_.notice_context);
+  const LockRequest request{
+      .transaction = get_transaction(),
+      .name = payload_,
+      .mode = operation_.mode,
+      .options = operation_.get_request_options(),
+      .target = get_target(),
+      .notice_target = client_.make_notice_target(handle, operation_.notice_port),
+      .is_adoption = operation_.has_flag(kAdoptionFlag)};
+  Result<HoldResult> hold = [&]() -> Result<HoldResult> {
+    if (operation_.transaction != 0 && request.transaction == TransactionHandle::none) {
+      return engine_.is_active()
+                 ? Status(StatusCode::retryable,
+                          "this node had reached max_transaction_count when the transaction began")
+                 : Status(StatusCode::fenced, "the node is leaving the cluster");
+    }
+    if (operation_.type == OperationType::request_at_least) {
+      return engine_.request_at_least(request);
+    }
+    const Result<LockId> lock = engine_.request_lock(request);
+    return lock.is_ok() ? Result(HoldResult{*lock}) : lock.get_status();
+  }();
+  if (hold.get_status().get_code() == StatusCode::retryable && operation_.port != 0) [[unlikely]] {
+    require_port(operation_.port).set_overload_end_time(context_.now + kLocalRefusalPeriod);
+  }
+  // A lock that has failed at once has freed its binding.
+  HandleBinding* const binding = client_.find_binding(handle, BindingType::lock);
+  const bool is_new_lock = hold.is_ok() && !hold->prior_mode;
+  if (binding != nullptr && is_new_lock) [[likely]] {
+    binding->engine_id = static_cast<std::uint64_t>(hold->lock);
+  } else if (binding != nullptr) {
+    client_.bindings.free(get_handle_index(handle));
+  }
+  if (!hold.is_ok() || operation_.type == OperationType::request_lock) [[likely]] {
+    return hold.get_status();
+  }
+  if (is_new_lock) {
+    hold->lock = LockId{handle};
+  } else {
+    const PoolIndex index = BindingKey::decode(engine_.get_notice_context(hold->lock)).index;
+    client_.raise_max_mode(client_.bindings[index], operation_.mode);
+    hold->lock = LockId{make_handle(client_.bindings[index].generation, index)};
+  }
+  return write_reply(hold);
+}
+
+Status OperationExecutor::convert_lock() {
+  HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+  if (binding == nullptr || (binding->has_deferred_end && !was_deferred_)) {
+    return was_deferred_ ? Status(StatusCode::cancelled, "the lock was released")
+                         : make_unknown_lock_error(LockId{operation_.lock});
+  }
+  if (binding->has_deferred_conversion && !was_deferred_) {
+    return {StatusCode::invalid_argument, "the lock already has a pending request"};
+  }
+  const bool may_lower_mode = !is_at_least(operation_.mode, binding->max_mode);
+  binding->has_deferred_conversion = may_lower_mode && defer_behind_writes(*binding);
+  if (binding->has_deferred_conversion) {
+    return {};
+  }
+  client_.raise_max_mode(*binding, operation_.mode);
+  return engine_.request_conversion(binding->get_lock(), operation_.mode,
+                                    operation_.get_request_options(), get_target());
+}
+
+Status OperationExecutor::release_lock() {
+  HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+  if (binding == nullptr) {
+    return acknowledge_release();
+  }
+  if (defer_behind_writes(*binding)) {
+    binding->has_deferred_end = true;
+    static_cast<void>(engine_.cancel_request(binding->get_lock()));
+    return {};
+  }
+  return engine_.release_lock(binding->get_lock(), operation_.get_release_options(), get_target());
+}
+
+Status OperationExecutor::read_value() {
+  const Result<ValueBlock> value = engine_.get_value(get_lock());
+  INTERLOCK_RETURN_IF_ERROR(value.get_status());
+  const HandleBinding& binding = *client_.find_binding(operation_.lock, BindingType::lock);
+  return write_reply(Result(ValueReply{
+      *value, binding.has_deferred_conversion || engine_.has_request(binding.get_lock())}));
+}
+
+Status OperationExecutor::acknowledge_release() {
+  if (operation_.has_flag(kAcknowledgeFlag)) {
+    context_.ports.push_event(get_target(), {.type = EventType::released});
+  }
+  return {};
+}
+
+Status OperationExecutor::begin_transaction() {
+  const Handle handle = operation_.transaction;
+  const EventTarget notice_target = client_.make_notice_target(handle, operation_.notice_port);
+  // The transfer of a fast lock may have begun the transaction.
+  if (HandleBinding* const binding = client_.find_binding(handle, BindingType::transaction)) {
+    binding->notice_context = operation_.notice_context;
+    INTERLOCK_RETURN_IF_ERROR(engine_.set_notice_target(binding->get_transaction(), notice_target));
+    INTERLOCK_RETURN_IF_ERROR(engine_.set_victim_cost(binding->get_transaction(), operation_.size));
+    return engine_.set_label(binding->get_transaction(), payload_);
+  }
+  HandleBinding& binding = client_.bind_handle(handle, BindingType::refused_transaction);
+  const TransactionId id{operation_.lock, operation_.argument};
+  const Result<StartedTransaction> started =
+      engine_.begin_transaction({.joined_id = id.origin != 0 ? std::optional(id) : std::nullopt,
+                                 .label = payload_,
+                                 .victim_cost = static_cast<std::uint32_t>(operation_.size),
+                                 .notice_target = notice_target,
+                                 .sequence = id.sequence});
+  if (started.is_ok()) {
+    binding.type = BindingType::transaction;
+    binding.engine_id = static_cast<std::uint64_t>(started->handle);
+    binding.notice_context = operation_.notice_context;
+  }
+  return started.get_status();
+}
+
+Status OperationExecutor::end_transaction() {
+  const Handle handle = operation_.transaction;
+  HandleBinding* const binding = client_.find_binding(handle, BindingType::transaction);
+  if (binding == nullptr) {
+    if (!was_deferred_ &&
+        (client_.find_binding(handle, BindingType::issued) != nullptr ||
+         client_.find_binding(handle, BindingType::refused_transaction) != nullptr)) {
+      client_.bindings.free(get_handle_index(handle));
+    }
+    return acknowledge_release();
+  }
+  const TransactionHandle transaction = binding->get_transaction();
+  if (defer_behind_writes(*binding)) {
+    binding->has_deferred_end = true;
+    static_cast<void>(engine_.prepare_end(transaction));
+    return {};
+  }
+  client_.bindings.free(get_handle_index(handle));
+  return engine_.end_transaction(transaction, operation_.get_release_options(), get_target());
+}
+
+Status OperationExecutor::submit_disk_operation() {
+  const PortId port = operation_.port;
+  const bool is_ordered = operation_.type == OperationType::write_disk &&
+                          !require_port(port).is_session() && !operation_.has_flag(kUnorderedFlag);
+  const std::uint64_t write_number = is_ordered ? client_.write_barrier.get_next_write_number() : 0;
+  Operation completed = operation_;
+  completed.set_flag(kReplyFlag, false);
+  const auto complete = [&context = context_, &client = client_, completed,
+                         write_number](const Status& status) mutable {
+    OperationExecutor executor(context, client, completed);
+    if (status.is_ok()) {
+      context.ports.push_event(executor.get_target(), {.type = EventType::disk_completed});
+    }
+    executor.report_outcome(status);
+    if (write_number != 0) {
+      client.write_barrier.end_write(completed.port, write_number, [&](Operation deferred) {
+        OperationExecutor successor(context, client, deferred);
+        successor.was_deferred_ = true;
+        successor.run_internal();
+      });
+    }
+  };
+  Status status = context_.disk.submit_operation(client_, operation_, complete);
+  if (status.is_ok() && is_ordered) {
+    client_.write_barrier.begin_write(port);
+  }
+  return status;
+}
+
+Status OperationExecutor::transfer_fast_lock() {
+  const auto& sessions = client_.reader.get_sessions();
+  if (operation_.argument >= sessions.size() || !sessions[operation_.argument] ||
+      operation_.size >= SessionBlock::kFastSlotCount) {
+    throw SessionError("a transfer names no fast slot");
+  }
+  context_.publisher.transfer_lock(client_, *sessions[operation_.argument], operation_.size);
+  return {};
+}
+
+Status OperationExecutor::open_queue() {
+  if (operation_.argument == 0 || operation_.argument >= kMaxBlockCount) {
+    throw SessionError("a queue names no block");
+  }
+  posix::FileDescriptor descriptor = client_.take_descriptor(operation_.lock);
+  if (!descriptor.is_open()) {
+    return {StatusCode::io_error, "the node's process has no free file descriptor"};
+  }
+  Port& port =
+      context_.ports.add_port(client_, client_.channel->map_block<QueueBlock>(operation_.argument));
+  port.descriptor = std::move(descriptor);
+  client_.queue_ports.insert(port.id);
+  return write_reply(Result(port.id));
+}
+
+Status OperationExecutor::close_queue() {
+  const Port& port = require_port(operation_.argument);
+  if (client_.queue_ports.erase(port.id) == 0) {
+    throw SessionError("close_queue names a session");
+  }
+  context_.remove_port(port);
+  return {};
+}
+
+Status OperationExecutor::check_capacity() {
+  const RequesterLimits& limits = context_.limits;
+  const bool exceeds_lock_limit =
+      operation_.size != 0 && engine_.get_lock_count() + operation_.size > limits.max_lock_count;
+  if (!exceeds_lock_limit && (operation_.transaction == 0 ||
+                              engine_.get_transaction_count() < limits.max_transaction_count)) {
+    return {};
+  }
+  ++context_.refusal_count;
+  return {StatusCode::retryable,
+          fmt::format("this node has reached {}={}",
+                      exceeds_lock_limit ? "max_lock_count" : "max_transaction_count",
+                      exceeds_lock_limit ? limits.max_lock_count : limits.max_transaction_count)};
+}
+
+Status OperationExecutor::complete_recovery() {
+  const auto member = static_cast<MemberId>(operation_.argument);
+  INTERLOCK_RETURN_IF_ERROR(engine_.complete_recovery(member));
+  context_.membership_feed.record_recovery(get_incarnation(member));
+  return {};
+}
+
+}  // namespace interlock::detail

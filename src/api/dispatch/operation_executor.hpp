@@ -1,0 +1,58 @@
+// Runs the operations of clients on the engine.
+#pragma once
+
+#include "dispatch/dispatch_context.hpp"
+
+namespace interlock::detail {
+
+// Runs one operation of one client, and reports its outcome. It trusts no field: an operation
+// reaches only its own client's locks, transactions and ports. Methods throw SessionError.
+class OperationExecutor {
+ public:
+  OperationExecutor(DispatchContext& context, ClientState& client, Operation& operation)
+      : context_(context), engine_(context.engine), client_(client), operation_(operation) {}
+
+  void run_submitted(SessionState& session, std::string_view payload);
+  // For a release or a transaction's end on behalf of a closed client.
+  void run_internal() { report_outcome(run_operation()); }
+
+ private:
+  Status run_operation();
+  void report_outcome(const Status& status);
+  template <typename Value>
+  Status write_reply(const Result<Value>& result);
+  // Returns the ID of the client's port, or 0 if that is a queue which has been closed.
+  PortId resolve_port(std::uint64_t id) const;
+  Port& require_port(std::uint64_t id) const;
+  EventTarget get_target() const { return {decode_context(operation_.context), operation_.port}; }
+  // These return `none` for a handle that is not bound, which the engine then refuses.
+  LockId get_lock() const;
+  TransactionHandle get_transaction() const;
+  // Returns whether the operation has to wait for earlier writes, and will then be run again.
+  bool defer_behind_writes(const HandleBinding& binding);
+
+  Status request_lock();
+  Status convert_lock();
+  Status release_lock();
+  Status read_value();
+  Status begin_transaction();
+  Status end_transaction();
+  // Completes a release of something that has ended already.
+  Status acknowledge_release();
+  Status submit_disk_operation();
+  Status transfer_fast_lock();
+  Status open_queue();
+  Status close_queue();
+  Status check_capacity();
+  Status complete_recovery();
+
+  DispatchContext& context_;
+  Engine& engine_;
+  ClientState& client_;
+  Operation& operation_;
+  SessionState* session_ = nullptr;
+  std::string_view payload_;
+  bool was_deferred_ = false;
+};
+
+}  // namespace interlock::detail

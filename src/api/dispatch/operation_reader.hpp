@@ -1,0 +1,59 @@
+// Merges the submission rings of one client in the order of their tickets.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "dispatch/port_table.hpp"
+#include "session/layout.hpp"
+
+namespace interlock::detail {
+
+// The engine's side of one SessionBlock.
+struct SessionState {
+  SessionBlock& block;
+  Port& port;
+  SubmissionReader submissions{block.submissions};
+  Operation next_operation;  // Valid while is_ready.
+  bool is_ready = false;
+};
+
+// A round reads the ticket counter and then the rings, and runs the operations below that ticket.
+// If call A returned before call B took its ticket, a round that includes B therefore sees A. A
+// thread that stalls between its ticket and its ring has not returned, so nobody waits for it.
+// Methods throw SessionError. Not thread-safe.
+class OperationReader {
+ public:
+  struct Submission {
+    SessionState* session = nullptr;
+    Operation operation;
+    std::string_view payload;  // Valid until the next take_submission().
+  };
+
+  OperationReader(ClientState& owner, ClientChannel& channel, PortTable& ports)
+      : owner_(owner), channel_(channel), ports_(ports) {}
+
+  // Whether a round may find an operation. Does not throw.
+  bool has_submissions() const;
+  void begin_round();
+  // Returns false at the end of the round.
+  bool take_submission(Submission& submission);
+
+  // By block index; null for a block that is not a known session.
+  const std::vector<std::unique_ptr<SessionState>>& get_sessions() const { return sessions_; }
+
+ private:
+  std::size_t get_bitmap_size() const;
+  SessionState& find_or_add_session(std::uint32_t block_index);
+  void add_if_ready(SessionState& session);
+
+  ClientState& owner_;
+  ClientChannel& channel_;
+  PortTable& ports_;
+  std::vector<std::unique_ptr<SessionState>> sessions_;
+  std::vector<SessionState*> ready_sessions_;  // A heap, with the lowest ticket first.
+  std::uint64_t ticket_end_ = 0;
+  SubmissionReader::PayloadBuffer payload_{};
+};
+
+}  // namespace interlock::detail

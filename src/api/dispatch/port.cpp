@@ -1,0 +1,60 @@
+#include "dispatch/port.hpp"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "dispatch/client_state.hpp"
+
+namespace interlock::detail {
+
+bool Port::has_space() {
+  if (write_position_ - read_position_ >= entries_.size()) {
+    read_position_ = header_.read_position.load(std::memory_order_acquire);
+  }
+  return write_position_ - read_position_ < entries_.size();
+}
+
+void Port::push_completion(const Completion& completion) {
+  if (!overflow_.empty()) [[unlikely]] {
+    refill_ring();
+  }
+  if (overflow_.empty() && has_space()) [[likely]] {
+    entries_[write_position_++ % entries_.size()] = completion;
+  } else if (completion.event.type != EventType::blocking || overflow_.size() < kMaxNoticeBacklog) {
+    overflow_.push_back(completion);
+  }
+}
+
+void Port::refill_ring() {
+  for (; !overflow_.empty() && has_space(); overflow_.pop_front()) {
+    entries_[write_position_++ % entries_.size()] = overflow_.front();
+  }
+}
+
+void Port::publish_completions() {
+  header_.write_position = write_position_;
+  if (header_.overflow_count.load(std::memory_order_relaxed) != overflow_.size()) [[unlikely]] {
+    header_.overflow_count = overflow_.size();
+  }
+}
+
+void Port::wake_after_stop() noexcept {
+  header_.wait_word.take_waiter();
+  WaitWord::wake(header_.wait_word.get_address(), owner.is_attached());
+  ::eventfd_write(descriptor.get(), 1);
+}
+
+std::vector<Event> Port::list_unread_events() const {
+  std::vector<Event> events;
+  for (std::uint64_t count = std::min(write_position_ - header_.read_position, entries_.size());
+       count != 0; --count) {
+    events.push_back(entries_[(write_position_ - count) % entries_.size()].event);
+  }
+  for (const Completion& completion : overflow_) {
+    events.push_back(completion.event);
+  }
+  return events;
+}
+
+}  // namespace interlock::detail

@@ -1,0 +1,61 @@
+// The engine's side of one completion ring.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "posix/file_descriptor.hpp"
+#include "session/completion_ring.hpp"
+
+namespace interlock::detail {
+
+class ClientState;
+
+// Never waits for the consumer, and is memory-safe for any content of the ring. Not thread-safe.
+class Port {
+ public:
+  // Empties `ring`.
+  template <std::size_t Capacity>
+  Port(PortId port_id, ClientState& port_owner, CompletionRing<Capacity>& ring)
+      : id(port_id), owner(port_owner), header_(ring.header), entries_(ring.entries) {
+    header_.write_position = 0;
+    header_.overflow_count = 0;
+    header_.overload_end_time = MonotonicTime();
+    header_.read_position = 0;
+  }
+
+  bool is_session() const { return !reply_buffer.empty(); }
+  void set_overload_end_time(MonotonicTime time) { header_.overload_end_time = time; }
+  WaitWord& get_wait_word() { return header_.wait_word; }
+
+  void push_completion(const Completion& completion);
+  // Moves as much of the overflow to the ring as fits.
+  void refill_ring();
+  // Makes the results of those two calls visible to the consumer.
+  void publish_completions();
+  // Wakes the consumer of a queue, however it waits.
+  void wake_after_stop() noexcept;
+  // Returns the events that the consumer has not taken.
+  std::vector<Event> list_unread_events() const;
+
+  const PortId id;
+  ClientState& owner;
+  std::span<char> reply_buffer;      // Of a session.
+  posix::FileDescriptor descriptor;  // The eventfd of a queue.
+  bool needs_publication = false;
+  bool needs_wake = false;
+
+ private:
+  // A queue that nobody polls keeps receiving notices for its locks. Those beyond this are dropped.
+  static constexpr std::size_t kMaxNoticeBacklog = 4 * kMaxQueueBacklog;
+
+  bool has_space();
+
+  CompletionRingHeader& header_;
+  const std::span<Completion> entries_;
+  std::uint64_t write_position_ = 0;
+  std::uint64_t read_position_ = 0;  // At most the ring's.
+  std::deque<Completion> overflow_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,72 @@
+#include "dispatch/port_table.hpp"
+
+#include <sys/eventfd.h>
+
+#include "dispatch/client_state.hpp"
+
+namespace interlock::detail {
+
+void PortTable::remove_port(PortId id) {
+  std::erase(unpublished_ports_, find_port(id));
+  std::erase(unwoken_ports_, find_port(id));
+  ports_.erase(id);
+}
+
+void PortTable::push_completion(PortId id, const Completion& completion) {
+  Port* const port = find_port(id);
+  // A blocking call is not woken for `queued`.
+  if (port != nullptr && !(port->is_session() && completion.event.type == EventType::queued)) {
+    port->push_completion(completion);
+    mark_changed(*port);
+  }
+}
+
+void PortTable::refill_ring(Port& port) {
+  port.refill_ring();
+  mark_changed(port);
+}
+
+void PortTable::notify_lease_waiters() {
+  for (const auto& [id, context] : lease_waiters_) {
+    push_completion(id, {{.context = context}, CompletionKind::lease});
+  }
+  lease_waiters_.clear();
+}
+
+void PortTable::mark_changed(Port& port) {
+  if (!std::exchange(port.needs_publication, true)) {
+    unpublished_ports_.push_back(&port);
+  }
+  if (!std::exchange(port.needs_wake, true)) {
+    unwoken_ports_.push_back(&port);
+  }
+}
+
+void PortTable::publish_completions() {
+  // A caller that has its reply may poll a queue at once, for the events of that call.
+  for (const bool is_session : {false, true}) {
+    for (Port* const port : unpublished_ports_) {
+      if (port->is_session() == is_session) {
+        port->publish_completions();
+        port->needs_publication = false;
+      }
+    }
+  }
+  unpublished_ports_.clear();
+}
+
+void PortTable::wake_consumers(const FutexWaker& wake_futex) {
+  publish_completions();
+  for (Port* const port : unwoken_ports_) {
+    port->needs_wake = false;
+    const WaitState state = port->get_wait_word().take_waiter();
+    if (state == WaitState::futex) {
+      wake_futex(port->get_wait_word().get_address(), port->owner.is_attached());
+    } else if (state == WaitState::descriptor) {
+      ::eventfd_write(port->descriptor.get(), 1);
+    }
+  }
+  unwoken_ports_.clear();
+}
+
+}  // namespace interlock::detail

@@ -1,0 +1,62 @@
+// The completion rings of all clients of a node.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "dispatch/port.hpp"
+#include "protocol/engine_event.hpp"
+
+namespace interlock::detail {
+
+// Wakes the waiter of a futex, now or soon. The arguments are those of WaitWord::wake().
+using FutexWaker = std::function<void(std::uintptr_t address, bool is_shared)>;
+
+// Delivers each completion to the port that it names, and drops those of removed ports.
+// Not thread-safe.
+class PortTable {
+ public:
+  template <std::size_t Capacity>
+  Port& add_port(ClientState& owner, CompletionRing<Capacity>& ring) {
+    // Locks may still name a removed port, so IDs are reused as late as possible.
+    do {
+      ++last_id_;
+    } while (last_id_ == 0 || last_id_ == kSessionPort || ports_.contains(last_id_));
+    return *ports_.emplace(last_id_, std::make_unique<Port>(last_id_, owner, ring)).first->second;
+  }
+  void remove_port(PortId id);
+  // Returns null if there is no such port.
+  Port* find_port(PortId id) {
+    const auto entry = ports_.find(id);
+    return entry != ports_.end() ? entry->second.get() : nullptr;
+  }
+
+  void push_completion(PortId id, const Completion& completion);
+  void push_event(EventTarget target, Event event) {
+    event.context = target.context;
+    push_completion(target.queue, {event});
+  }
+  void refill_ring(Port& port);
+
+  // `target` gets CompletionKind::lease at the next notify_lease_waiters().
+  void add_lease_waiter(EventTarget target) { lease_waiters_[target.queue] = target.context; }
+  void notify_lease_waiters();
+
+  // Makes the new completions visible to consumers that poll.
+  void publish_completions();
+  // Also wakes the consumers that sleep.
+  void wake_consumers(const FutexWaker& wake_futex);
+
+ private:
+  void mark_changed(Port& port);
+
+  boost::unordered_flat_map<PortId, std::unique_ptr<Port>> ports_;
+  PortId last_id_ = 0;
+  std::vector<Port*> unpublished_ports_;
+  std::vector<Port*> unwoken_ports_;
+  std::map<PortId, void*> lease_waiters_;
+};
+
+}  // namespace interlock::detail

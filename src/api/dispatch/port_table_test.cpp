@@ -1,0 +1,71 @@
+// The delivery of events to completion rings.
+#include <gmock/gmock.h>
+
+#include "dispatch/membership_feed.hpp"
+
+namespace interlock::detail {
+namespace {
+
+class PortTableTest : public testing::Test {
+ protected:
+  QueueBlock& get_ring(std::uint32_t index) {
+    return client_.channel->segment.get_block<QueueBlock>(index);
+  }
+
+  std::vector<Event> take_all_events(Port& port, QueueBlock& ring) {
+    std::vector<Event> events;
+    for (ports_.publish_completions(); ring.get_size() != 0; ports_.publish_completions()) {
+      events.push_back(ring.take_completion().event);
+      ports_.refill_ring(port);
+    }
+    return events;
+  }
+
+  PortTable ports_;
+  ClientState client_{
+      0, std::make_shared<ClientChannel>(ClientChannel::create_doorbell()), {}, ports_};
+  Port& port_ = ports_.add_port(client_, get_ring(1));
+};
+
+TEST_F(PortTableTest, WakesOnlySleepingConsumerAndOnlyOnce) {
+  int wake_count = 0;
+  const auto push_and_wake = [&] {
+    ports_.push_event({.queue = port_.id}, {});
+    ports_.wake_consumers([&](std::uintptr_t, bool) { ++wake_count; });
+  };
+  push_and_wake();
+  EXPECT_EQ(wake_count, 0);
+  port_.get_wait_word().state = WaitState::futex;
+  push_and_wake();
+  push_and_wake();
+  EXPECT_EQ(wake_count, 1);
+}
+
+TEST_F(PortTableTest, ReusedRingGetsNoEventOfEarlierPort) {
+  const EventTarget target{.queue = port_.id};
+  ports_.push_event(target, {});
+  ports_.publish_completions();
+  ports_.remove_port(target.queue);
+  Port& next_port = ports_.add_port(client_, get_ring(1));
+  ports_.push_event(target, {});
+  EXPECT_TRUE(take_all_events(next_port, get_ring(1)).empty());
+}
+
+TEST_F(PortTableTest, RetainsRecoveryRequestUntilPolled) {
+  MembershipFeed feed(ports_);
+  feed.push_event({.type = EventType::recovery_requested});
+  for (int index = 0; index < 10'000; ++index) {
+    feed.push_event({.type = EventType::member_joined});
+  }
+  ASSERT_TRUE(feed.subscribe({.queue = port_.id}).is_ok());
+  feed.unsubscribe(port_);
+
+  Port& next_port = ports_.add_port(client_, get_ring(2));
+  ASSERT_TRUE(feed.subscribe({.queue = next_port.id}).is_ok());
+  const std::vector<Event> events = take_all_events(next_port, get_ring(2));
+  ASSERT_EQ(events.size(), 4096);
+  EXPECT_EQ(events.front().type, EventType::recovery_requested);
+}
+
+}  // namespace
+}  // namespace interlock::detail

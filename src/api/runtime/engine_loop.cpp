@@ -1,0 +1,177 @@
+#include "runtime/engine_loop.hpp"
+
+#include <poll.h>
+#include <sched.h>
+
+#include "posix/clock.hpp"
+#include "posix/scheduling.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// How long a leave waits for the outstanding disk operations.
+constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+// A yield takes longer than a poll, and input that arrives meanwhile waits for it.
+constexpr unsigned kStepsPerYield = 8;
+constexpr Duration kTimeSlice = std::chrono::microseconds(300);
+constexpr Duration kMaxSessionSpinTime = std::chrono::microseconds(150);
+
+}  // namespace
+
+EngineLoop::EngineLoop(NodeResources resources, NodePage& page,
+                       std::shared_ptr<ClientChannel> channel)
+    : log_(resources.log),
+      page_(page),
+      engine_(resources.engine_config, posix::read_boot_clock()),
+      send_thread_(send_queue_, resources.config.policy.send_thread_threshold_percent),
+      driver_(resources, engine_, poller_, send_queue_, tasks_),
+      dispatcher_(engine_, page, resources.config.limits, driver_, poller_) {
+  dispatcher_.add_embedded_client(std::move(channel));
+}
+
+NodeStatus EngineLoop::run(const std::function<void()>& report_join) {
+  posix::request_low_latency(kTimeSlice);
+  const posix::ThreadGroup& threads = *posix::ThreadGroup::get_current();
+  for (bool has_joined = false; status_.state == NodeState::member;) {
+    if (threads.has_failed()) [[unlikely]] {
+      return {NodeState::fenced, threads.get_failure()};
+    }
+    if (!run_iteration()) {
+      wait_for_input();
+    } else if (!has_joined && engine_.get_membership().get_self() != MemberId::none) {
+      has_joined = true;
+      page_.incarnation = get_incarnation(engine_.get_membership().get_self());
+      page_.transaction_origin = static_cast<std::uint64_t>(engine_.get_membership().get_self());
+      driver_.open_data_device();
+      report_join();
+    }
+  }
+  page_.final_statistics = engine_.get_statistics();
+  page_.final_membership = context_.get_membership();
+  return status_;
+}
+
+bool EngineLoop::run_iteration() {
+  context_.update_time();
+  const MonotonicTime start_time = context_.now;
+  // Operations that were submitted before a packet arrived run before it.
+  bool has_input = poller_.collect_events();
+  has_input |= dispatcher_.run_operations();
+  if (!has_input && start_time < deadline_) {
+    return false;
+  }
+  poller_.dispatch_events(context_.now);
+  tasks_.run_ready_tasks();
+  driver_.run_timers(context_.now);
+  if (request_.load(std::memory_order_acquire) != Request::none) [[unlikely]] {
+    handle_request();
+  }
+  if (context_.now >= deadline_ && get_node_state(engine_) == NodeState::member) {
+    engine_.advance();
+  }
+  publish_membership();
+  send_output();
+  deadline_ = std::min({engine_.get_next_deadline(), driver_.get_next_deadline(), drain_deadline_});
+  if (has_input) {
+    spin_policy_.record_idle_period(start_time - idle_start_time_);
+    idle_start_time_ = posix::read_boot_clock();
+  }
+  const Duration spin_time = std::min(spin_policy_.get_spin_time(start_time), kMaxSessionSpinTime);
+  if (spin_time != page_.spin_time.load(std::memory_order_relaxed)) {
+    page_.spin_time.store(spin_time, std::memory_order_relaxed);
+  }
+  return true;
+}
+
+void EngineLoop::handle_request() {
+  if (request_ == Request::abort) {
+    status_ = {NodeState::left, "the join was abandoned"};
+  }
+  if (request_ != Request::leave || is_leaving_) {
+    return;
+  }
+  context_.disk.refuse_new_operations();
+  drain_deadline_ = std::min(drain_deadline_, context_.now + kDrainTimeout);
+  // A graceful departure is not fenced, so none may reach the disk while a write can still land.
+  if (context_.disk.is_empty()) {
+    is_leaving_ = true;
+    drain_deadline_ = kNever;
+    if (get_node_state(engine_) == NodeState::member) {
+      engine_.leave();
+    }
+  } else if (context_.now >= drain_deadline_) {
+    status_ = {NodeState::left,
+               "disk operations did not drain during leave(); the members will evict this node"};
+  }
+}
+
+// Precedes the publication of events, so no grant follows an event that tells of a fence.
+void EngineLoop::publish_membership() {
+  const MembershipAgent& membership = engine_.get_membership();
+  if (const NodeState state = get_node_state(engine_); state != NodeState::member) [[unlikely]] {
+    status_ = {state, membership.get_state_reason()};
+  }
+  const bool has_lease = status_.state == NodeState::member && !driver_.is_fenced_from_disk();
+  const MonotonicTime expiry = has_lease ? membership.get_lease_expiry() : MonotonicTime();
+  if (expiry != page_.lease_expiry.load(std::memory_order_relaxed)) {
+    page_.lease_expiry = expiry;
+  }
+  if (context_.now < expiry) {
+    context_.ports.notify_lease_waiters();
+  }
+  if (membership.get_self() != MemberId::none) {
+    log_.log_progress(engine_, context_.now);
+  }
+}
+
+void EngineLoop::send_output() {
+  dispatcher_.route_events();
+  context_.ports.publish_completions();
+  for (const Event& event : dispatcher_.take_node_events()) {
+    log_.log_node_event(event);
+  }
+  const MonotonicTime start_time = posix::read_boot_clock();
+  driver_.send_output(context_.now);
+  context_.ports.wake_consumers(wake_futex_);
+  send_thread_.record_direct_calls(start_time, posix::read_boot_clock());
+}
+
+void EngineLoop::wait_for_input() {
+  const MonotonicTime now = context_.now;
+  if (send_thread_.run_next_call()) {
+    return;
+  }
+  if (now - idle_start_time_ < spin_policy_.get_spin_time(now)) {
+    if (++spin_step_count_ % kStepsPerYield == 0) {
+      sched_yield();
+    }
+    spin_policy_.record_step(now, posix::read_boot_clock());
+  } else if (dispatcher_.prepare_sleep()) {
+    pollfd request{poller_.get_descriptor(), POLLIN};
+    const timespec timeout = posix::make_timespec(deadline_ - now);
+    ::ppoll(&request, 1, &timeout, nullptr);
+  }
+}
+
+void EngineLoop::stop_clients(NodeState state, std::string_view reason) noexcept {
+  page_.lease_expiry = MonotonicTime();
+  tasks_.close();
+  driver_.close_data_device();
+  page_.stop.publish(state, reason);
+  dispatcher_.wake_all_clients();
+  send_thread_.stop();
+}
+
+void EngineLoop::close() noexcept { driver_.close_connections(); }
+
+void EngineLoop::request_leave() {
+  request_ = Request::leave;
+  tasks_.wake_engine();
+}
+
+void EngineLoop::request_abort() {
+  request_ = Request::abort;
+  tasks_.wake_engine();
+}
+
+}  // namespace interlock::detail

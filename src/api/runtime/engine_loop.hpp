@@ -1,0 +1,69 @@
+// The loop of a node's engine thread. See docs/sessions.md.
+#pragma once
+
+#include "dispatch/dispatcher.hpp"
+#include "runtime/io_driver.hpp"
+#include "runtime/send_thread.hpp"
+
+namespace interlock::detail {
+
+// Only this thread touches the engine, and it never waits for an application thread. An iteration
+// reads the sockets and the sessions, runs the timers, and then sends one packet per peer and
+// wakes the sessions. Not thread-safe, except for get_tasks() and request_*().
+class EngineLoop {
+ public:
+  // Throws std::system_error.
+  EngineLoop(NodeResources resources, NodePage& page, std::shared_ptr<ClientChannel> channel);
+
+  // Returns why the node has stopped. Calls `report_join` once it is a member. After an exception
+  // the engine may be inconsistent, and only stop_clients() and close() may follow.
+  NodeStatus run(const std::function<void()>& report_join);
+  // Ends the lease and the disk operations, and then every call of every client.
+  void stop_clients(NodeState state, std::string_view reason) noexcept;
+  // Closes the port and every connection.
+  void close() noexcept;
+
+  TaskQueue& get_tasks() { return tasks_; }
+  void request_leave();
+  // Stops the node without a word to the cluster.
+  void request_abort();
+
+  // For tasks.
+  Engine& get_engine() { return engine_; }
+  Dispatcher& get_dispatcher() { return dispatcher_; }
+  IoDriver& get_driver() { return driver_; }
+
+ private:
+  enum class Request : std::uint8_t { none, leave, abort };
+
+  // Returns whether there was input, or a timer was due.
+  bool run_iteration();
+  void publish_membership();
+  void handle_request();
+  void send_output();
+  // Spins for one step, or sleeps.
+  void wait_for_input();
+
+  NodeLog& log_;
+  NodePage& page_;
+  Engine engine_;
+  transport::Poller poller_;
+  TaskQueue tasks_{poller_};
+  transport::SendQueue send_queue_;
+  SendThread send_thread_;
+  IoDriver driver_;
+  Dispatcher dispatcher_;
+  DispatchContext& context_ = dispatcher_.get_context();
+  const FutexWaker wake_futex_ = std::bind_front(&SendThread::wake_futex, &send_thread_);
+
+  SpinPolicy spin_policy_;
+  MonotonicTime deadline_;  // Of the next timer. It changes only in an iteration with work.
+  MonotonicTime idle_start_time_;
+  unsigned spin_step_count_ = 0;
+  std::atomic<Request> request_ = Request::none;
+  MonotonicTime drain_deadline_ = kNever;
+  bool is_leaving_ = false;
+  NodeStatus status_;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,151 @@
+// Locks that sessions grant to themselves, in the embedding process and in an attached one.
+#include <atomic>
+
+#include "runtime/testing/attachment.hpp"
+
+namespace interlock {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FastPathTest : public JoinedClusterFixture, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr std::string_view kTable = "@1/table";
+
+  Node& get_node() {
+    if (GetParam() && !attached_node_) {
+      attached_node_ = attach_to_node(nodes_[0]);
+    }
+    return attached_node_ ? *attached_node_ : nodes_[0];
+  }
+
+  std::uint64_t get_fast_grant_count() {
+    return detail::HandleAccess::get_client(get_node()).get_session()->get_block().fast_grant_count;
+  }
+
+  // Repeats acquire() until the fast path serves it, and returns that result.
+  template <typename Acquire>
+  auto acquire_fast(Acquire&& acquire) {
+    for (int count = 0; count < 1'000'000; ++count) {
+      const std::uint64_t previous_count = get_fast_grant_count();
+      if (auto result = acquire(); get_fast_grant_count() != previous_count) {
+        return result;
+      }
+    }
+    throw std::runtime_error("the fast path granted nothing");
+  }
+
+  std::pair<Transaction, LockId> begin_with_fast_lock(Mode mode,
+                                                      const TransactionOptions& options = {}) {
+    return acquire_fast([&] {
+      Transaction transaction = get_value(get_node().begin_transaction(options));
+      const LockId lock = get_value(transaction.hold_at_least(kTable, mode)).lock;
+      return std::pair(std::move(transaction), lock);
+    });
+  }
+
+  void expect_no_locks() {
+    EXPECT_TRUE(wait_until([this] {
+      const Statistics statistics = nodes_[0].get_statistics();
+      return statistics.lock_count == 0 && statistics.transaction_count == 0;
+    }));
+  }
+
+  std::optional<Node> attached_node_;
+};
+
+TEST_P(FastPathTest, LockExcludesGetsNoticeAndIsNotOvertaken) {
+  CompletionQueue notices = get_value(get_node().create_queue());
+  auto [transaction, lock] =
+      begin_with_fast_lock(Mode::CW, {.notice_queue = &notices, .notice_context = &notices});
+  EXPECT_EQ(get_value(transaction.hold_at_least(kTable, Mode::CW)).lock, lock);
+  CompletionQueue queue = create_queue(2);
+  EXPECT_OK(queue.request_lock(nullptr, kTable, Mode::EX, {}, nullptr));
+  EXPECT_EQ(take_event(queue).type, EventType::queued);
+  const Event notice = take_event(notices);
+  EXPECT_EQ(std::tuple(notice.type, notice.lock, notice.context),
+            std::tuple(EventType::blocking, lock, static_cast<void*>(&notices)));
+  EXPECT_CODE(get_node().acquire(kTable, Mode::CW, {.no_wait = true}), conflict);
+  EXPECT_OK(transaction.end());
+  EXPECT_EQ(take_event(queue).type, EventType::granted);
+  expect_no_locks();
+}
+
+TEST_P(FastPathTest, LockConvertsAndIsReleasedOnceOnAnyThread) {
+  auto [transaction, lock] = begin_with_fast_lock(Mode::CR);
+  const HoldResult hold = get_value(transaction.hold_at_least(kTable, Mode::PW));
+  EXPECT_EQ(std::pair(hold.lock, hold.prior_mode), std::pair(lock, std::optional(Mode::CR)));
+  EXPECT_OK(get_node().release(lock));
+  EXPECT_CODE(get_node().release(lock), invalid_argument);
+  std::tie(transaction, lock) = begin_with_fast_lock(Mode::CR);
+  std::jthread([this, id = lock] { EXPECT_OK(get_node().release(id)); }).join();
+  EXPECT_CODE(get_node().get_value(lock), invalid_argument);
+  EXPECT_OK(transaction.end());
+  expect_no_locks();
+}
+
+TEST_P(FastPathTest, DeadlockThroughFastLockIsBroken) {
+  Transaction first = begin_with_fast_lock(Mode::CW).first;
+  Transaction second = begin_transaction(2);
+  EXPECT_OK(second.acquire("row", Mode::EX));
+  const auto acquire_and_end = [](Transaction transaction, std::string_view name) {
+    return get_code(transaction.acquire(name, Mode::EX, {.timeout = kTestTimeout}));
+  };
+  auto first_call = std::async(std::launch::async, acquire_and_end, std::move(first), "row");
+  auto second_call = std::async(std::launch::async, acquire_and_end, std::move(second), kTable);
+  EXPECT_THAT((std::array{first_call.get(), second_call.get()}),
+              testing::UnorderedElementsAre(StatusCode::ok, StatusCode::deadlock));
+}
+
+TEST_P(FastPathTest, LockSurvivesDepartureOfMaster) {
+  const Lock anchor = acquire_lock(1, kTable, Mode::NL);
+  Lock lock = acquire_fast([&] { return get_value(get_node().acquire(kTable, Mode::PR)); });
+  EXPECT_OK(nodes_[1].leave());
+  EXPECT_FALSE(is_free(2, kTable));
+  EXPECT_OK(lock.release());
+  acquire_lock(2, kTable);
+}
+
+TEST_P(FastPathTest, ExcludesWriterDuringRepeatedRecalls) {
+  std::atomic<int> reader_count = 0;
+  std::atomic<int> fast_grant_count = 0;
+  std::atomic<bool> has_writer = false;
+  Node& node = get_node();
+  const auto run_reader = [&](const std::stop_token& stop_token, bool uses_queue) {
+    CompletionQueue queue = get_value(node.create_queue());
+    while (!stop_token.stop_requested()) {
+      const std::uint64_t previous_count = get_fast_grant_count();
+      Transaction transaction = get_value(node.begin_transaction());
+      if (uses_queue) {
+        EXPECT_OK(queue.request_lock(&transaction, kTable, Mode::CR, {}, nullptr));
+        skip_to_event(queue, EventType::granted);
+      } else {
+        EXPECT_OK(transaction.acquire(kTable, Mode::CR));
+      }
+      ++reader_count;
+      EXPECT_FALSE(has_writer);
+      fast_grant_count += get_fast_grant_count() != previous_count;
+      std::this_thread::yield();
+      --reader_count;
+    }
+  };
+  {
+    const std::array readers{std::jthread(run_reader, false), std::jthread(run_reader, false),
+                             std::jthread(run_reader, true)};
+    for (int count = 0; count < 30; ++count) {
+      ASSERT_TRUE(wait_until([&] { return fast_grant_count != 0; }));
+      const Lock lock = acquire_lock(count % kNodeCount, kTable);
+      has_writer = true;
+      EXPECT_EQ(reader_count, 0);
+      std::this_thread::sleep_for(200us);
+      fast_grant_count = 0;
+      has_writer = false;
+    }
+  }
+  expect_no_locks();
+}
+
+INSTANTIATE_TEST_SUITE_P(IsAttached, FastPathTest, testing::Bool());
+
+}  // namespace
+}  // namespace interlock

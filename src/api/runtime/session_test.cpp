@@ -1,0 +1,177 @@
+// What sessions promise across threads: order, independence, cancellation and write ordering.
+#include <atomic>
+#include <csignal>
+
+#include "runtime/testing/cluster_fixture.hpp"
+
+namespace interlock {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SessionTest : public JoinedClusterFixture {
+ protected:
+  void wait_for_queued_count(NodeId id, std::uint64_t count) {
+    ASSERT_TRUE(wait_until([&] { return nodes_[id].get_statistics().queued_count == count; }));
+  }
+
+  // Runs `release` while a write of `queue` cannot complete, and checks that "@1/row" stays locked.
+  void verify_release_follows_write(CompletionQueue& queue, const std::function<void()>& release) {
+    static constexpr std::array<std::byte, 8> kBytes{};
+    disk_.value().send_signal(SIGSTOP);
+    std::this_thread::sleep_for(20ms);  // The signal is asynchronous.
+    EXPECT_OK(queue.write_disk(0, kBytes, false, nullptr));
+    release();
+    std::this_thread::sleep_for(20ms);
+    EXPECT_CODE(nodes_[1].acquire("@1/row", Mode::PR, {.no_wait = true, .timeout = 1s}), conflict);
+    disk_.value().send_signal(SIGCONT);
+    EXPECT_OK(acquire_lock(1, "@1/row", Mode::PR).release({.acknowledge = true}));
+    EXPECT_EQ(skip_to_event(queue, EventType::disk_completed).status, StatusCode::ok);
+  }
+};
+
+TEST_F(SessionTest, ReleasesWaitForEarlierAsynchronousWrite) {
+  CompletionQueue queue = create_queue(0);
+  for (const Mode mode : {Mode::CW, Mode::EX}) {
+    Lock lock = acquire_lock(0, "@1/row", mode);
+    verify_release_follows_write(queue,
+                                 [&] { EXPECT_OK(queue.release(lock.get_id(), {}, nullptr)); });
+    lock = acquire_lock(0, "@1/row", mode);
+    verify_release_follows_write(
+        queue, [&] { EXPECT_OK(queue.request_conversion(lock.get_id(), Mode::NL, {}, nullptr)); });
+    lock = acquire_lock(0, "@1/row", mode);
+    verify_release_follows_write(queue, [&] { lock = Lock(); });
+    Transaction transaction = begin_transaction(0);
+    EXPECT_OK(transaction.acquire("@1/row", mode));
+    verify_release_follows_write(
+        queue, [&] { EXPECT_OK(queue.end_transaction(transaction, {}, nullptr)); });
+    transaction = begin_transaction(0);
+    EXPECT_OK(transaction.hold_at_least("@1/row", Mode::CR));
+    EXPECT_OK(transaction.hold_at_least("@1/row", mode));
+    verify_release_follows_write(queue, [&] { EXPECT_OK(transaction.end()); });
+  }
+}
+
+TEST_F(SessionTest, EndFromOtherThreadCancelsAcquireAll) {
+  const Lock holder = acquire_lock(1, "b");
+  Transaction transaction = begin_transaction(0);
+  auto call = std::async(std::launch::async, [&] {
+    const std::array<LockSpecification, 2> specifications{{{"a", Mode::EX}, {"b", Mode::EX}}};
+    std::array<LockId, 2> locks{};
+    return transaction.acquire_all(specifications, locks);
+  });
+  wait_for_queued_count(0, 1);
+  EXPECT_OK(transaction.end({.acknowledge = true}));
+  EXPECT_CODE(call.get(), cancelled);
+  EXPECT_TRUE(is_free(2, "a"));
+}
+
+TEST_F(SessionTest, CancelEndsBlockingRequestAndKeepsOtherLocks) {
+  const Lock holder = acquire_lock(1, "b");
+  Transaction transaction = begin_transaction(0);
+  EXPECT_FALSE(get_value(transaction.cancel_requests()));
+  EXPECT_OK(transaction.acquire("a", Mode::EX));
+  auto call = std::async(std::launch::async, [&] { return transaction.acquire("b", Mode::EX); });
+  wait_for_queued_count(0, 1);
+  EXPECT_TRUE(get_value(transaction.cancel_requests()));
+  EXPECT_CODE(call.get(), cancelled);
+  EXPECT_FALSE(is_free(2, "a"));
+  EXPECT_OK(transaction.acquire("c", Mode::EX));
+}
+
+TEST_F(SessionTest, ValueThatWasReadFollowsEachLaterGrant) {
+  CompletionQueue queue = create_queue(0);
+  Transaction transaction = begin_transaction(0);
+  const LockId lock = get_value(transaction.acquire("page", Mode::NL));
+  const auto read_value = [&] {
+    return std::string(get_value(nodes_[0].get_value(lock)).get_bytes());
+  };
+  const auto begin_write = [&](std::string_view value) {
+    EXPECT_OK(nodes_[0].convert(lock, Mode::NL));
+    EXPECT_NE(read_value(), value);
+    Lock writer = acquire_lock(1, "page");
+    EXPECT_OK(nodes_[1].set_value(writer.get_id(), value));
+    return writer;
+  };
+  EXPECT_OK(begin_write("1").release());
+  EXPECT_OK(nodes_[0].convert(lock, Mode::PR));
+  EXPECT_EQ(read_value(), "1");
+  Lock writer = begin_write("2");
+  EXPECT_OK(queue.request_conversion(lock, Mode::PR, {}, nullptr));
+  EXPECT_EQ(read_value(), "1");
+  EXPECT_OK(writer.release());
+  skip_to_event(queue, EventType::granted);
+  EXPECT_EQ(read_value(), "2");
+  EXPECT_OK(begin_write("3").release());
+  EXPECT_OK(transaction.hold_at_least("page", Mode::EX));
+  EXPECT_EQ(read_value(), "3");
+  EXPECT_OK(nodes_[0].set_value(lock, "4"));
+  EXPECT_EQ(read_value(), "4");
+}
+
+TEST_F(SessionTest, AcquireAllExceedsBothRings) {
+  std::vector<std::string> names(5000);
+  std::vector<LockSpecification> specifications;
+  for (std::string& name : names) {
+    name = std::to_string(specifications.size());
+    specifications.push_back({name, Mode::EX});
+  }
+  std::vector<LockId> locks(names.size());
+  Transaction transaction = begin_transaction(0);
+  EXPECT_OK(transaction.acquire_all(specifications, locks));
+  EXPECT_EQ(nodes_[0].get_statistics().lock_count, names.size());
+  EXPECT_OK(transaction.end());
+  EXPECT_CODE(nodes_[0].release(locks.front()), invalid_argument);
+}
+
+// A release that overtook its request would find no lock, which would then stay held.
+TEST_F(SessionTest, OperationsOfTwoThreadsRunInCausalOrder) {
+  constexpr int kLockCount = 20'000;
+  CompletionQueue queue = create_queue(0);
+  std::vector<std::atomic<LockId>> locks(kLockCount);
+  std::jthread requester([&] {
+    for (std::atomic<LockId>& lock : locks) {
+      lock = get_value(queue.request_lock(nullptr, "@0/row", Mode::NL, {}, nullptr));
+    }
+  });
+  for (const std::atomic<LockId>& lock : locks) {
+    while (lock == LockId::none) {
+      std::this_thread::yield();
+    }
+    EXPECT_OK(nodes_[0].release(lock));
+  }
+  EXPECT_EQ(nodes_[0].get_statistics().lock_count, 0);
+}
+
+std::atomic<bool> should_stall = false;
+std::atomic<bool> is_stalled = false;
+
+TEST_F(SessionTest, ThreadStalledInSignalHandlerDelaysNobody) {
+  std::signal(SIGUSR1, [](int) {
+    const int saved_errno = errno;
+    for (is_stalled = true; should_stall;) {
+      poll(nullptr, 0, 1);
+    }
+    is_stalled = false;
+    errno = saved_errno;
+  });
+  std::jthread worker([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested() && nodes_[0].acquire("@1/private", Mode::EX).is_ok()) {
+    }
+  });
+  for (int count = 0; count < 200 && !HasFailure(); ++count) {
+    std::this_thread::sleep_for(count * 3us);
+    should_stall = true;
+    pthread_kill(worker.native_handle(), SIGUSR1);
+    ASSERT_TRUE(wait_until([] { return is_stalled.load(); }));
+    auto calls = std::async(std::launch::async,
+                            [this] { return is_free(0, "@1/row") && is_free(1, "@0/row"); });
+    EXPECT_EQ(calls.wait_for(kTestTimeout / 3), std::future_status::ready);
+    should_stall = false;
+    EXPECT_TRUE(calls.get());
+    ASSERT_TRUE(wait_until([] { return !is_stalled; }));
+  }
+}
+
+}  // namespace
+}  // namespace interlock

@@ -1,0 +1,83 @@
+// Passes work from the library's other threads to the engine's thread.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "posix/event_descriptor.hpp"
+#include "transport/poller.hpp"
+
+namespace interlock::detail {
+
+// Application threads use sessions instead, since a thread
+// that stalls with the mutex would stall the node. Thread-safe.
+class TaskQueue final : private transport::PollHandler {
+ public:
+  using Task = std::function<void()>;
+
+  // Throws std::system_error.
+  explicit TaskQueue(transport::Poller& poller) {
+    poller.add(descriptor_.get(), EPOLLIN | EPOLLET, *this);
+  }
+
+  // Returns the task's number. Drops the task after close().
+  std::uint64_t post_task(Task task) {
+    std::unique_lock lock(mutex_);
+    if (!is_closed_) {
+      tasks_.push_back(std::move(task));
+    }
+    const std::uint64_t number = ++posted_count_;
+    lock.unlock();
+    wake_engine();
+    return number;
+  }
+  // Waits until `task` has run, or returns false if it never will.
+  bool run_task(Task task) {
+    const std::uint64_t number = post_task(std::move(task));
+    std::unique_lock lock(mutex_);
+    task_finished_.wait(lock, [&] { return finished_count_ >= number || is_closed_; });
+    return finished_count_ >= number;
+  }
+  // Takes no mutex.
+  void wake_engine() { descriptor_.set_readable(); }
+  bool is_closed() const { return is_closed_; }
+
+  // These two are for the engine's thread.
+  void run_ready_tasks() {
+    if (!std::exchange(is_ready_, false)) [[likely]] {
+      return;
+    }
+    std::unique_lock lock(mutex_);
+    const std::vector<Task> tasks = std::exchange(tasks_, {});
+    lock.unlock();
+    for (const Task& task : tasks) {
+      task();
+    }
+    lock.lock();
+    finished_count_ += tasks.size();
+    task_finished_.notify_all();
+  }
+  void close() {
+    const std::lock_guard lock(mutex_);
+    is_closed_ = true;
+    tasks_.clear();
+    task_finished_.notify_all();
+  }
+
+ private:
+  void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override { is_ready_ = true; }
+
+  posix::EventDescriptor descriptor_;
+  bool is_ready_ = false;
+  std::mutex mutex_;
+  std::condition_variable task_finished_;
+  std::vector<Task> tasks_;
+  std::uint64_t posted_count_ = 0;
+  std::uint64_t finished_count_ = 0;
+  std::atomic<bool> is_closed_ = false;
+};
+
+}  // namespace interlock::detail

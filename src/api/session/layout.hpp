@@ -1,0 +1,120 @@
+// The memory that a node shares with its clients. See docs/sessions.md.
+//
+// A client is the embedding process or an attached one. All clients read one NodePage, and each has
+// a Segment of its own. Nothing here is a pointer or a mutex, and zeros are the initial state.
+#pragma once
+
+#include <sys/eventfd.h>
+
+#include <memory>
+#include <string_view>
+
+#include "session/completion_ring.hpp"
+#include "session/delegation_table.hpp"
+#include "session/submission_ring.hpp"
+#include "session/value_ring.hpp"
+
+namespace interlock::detail {
+
+// Rises with each change of a struct or an enumeration in this directory.
+inline constexpr std::uint32_t kLayoutVersion = 1;
+
+// An attaching process sends kAttachRequest to the node's socket. kAttachReply carries three
+// descriptors: the NodePage, the Segment and the doorbell.
+inline constexpr std::string_view kAttachRequest = "*1\r\n$6\r\nATTACH\r\n";
+inline constexpr std::string_view kAttachReply = "+OK\r\n";
+
+// A session reports one in this many of its fast grants, on average.
+inline constexpr std::uint32_t kFastGrantSampleInterval = 512;
+
+// Why a client can no longer use its node.
+struct StopRecord {
+  bool is_stopped() const { return state.load() != NodeState::member; }
+  // Called once. Allocates nothing.
+  void publish(NodeState final_state, std::string_view final_reason) {
+    final_reason.copy(reason.data(), reason.size() - 1);
+    state = final_state;
+  }
+
+  std::atomic<NodeState> state;
+  std::array<char, 1024> reason;
+};
+
+// Only the engine writes it.
+struct NodePage {
+  std::uint32_t layout_version;
+  Incarnation incarnation;
+  std::uint64_t transaction_origin;
+  std::uint64_t disk_size;
+  std::atomic<MonotonicTime> lease_expiry;
+  // How long a waiting thread polls before it sleeps. See SpinPolicy.
+  std::atomic<Duration> spin_time;
+  // A new lock or transaction may exceed a limit, so a call first submits check_capacity.
+  std::atomic<bool> is_near_limit;
+  StopRecord stop;
+  // Valid after the stop.
+  Statistics final_statistics;
+  MembershipReply final_membership;
+  alignas(kCacheLineSize) DelegationTable delegations;
+};
+
+// Block 0 of a Segment.
+struct ClientHeader {
+  // Not 0 while the engine does not poll `ready_blocks`. A session that submits then writes to the
+  // doorbell, once for each value.
+  alignas(kCacheLineSize) std::atomic<std::uint64_t> sleep_number;
+  std::atomic<std::uint32_t> last_block;  // The highest index in use.
+  std::atomic<std::uint32_t> has_failed;  // The client could not submit a release.
+  StopRecord stop;                        // The node has closed this client alone.
+  ValueRing<std::uint32_t, 4096> handle_indexes;
+  alignas(kCacheLineSize) std::atomic<std::uint64_t> next_ticket;
+  // One bit for each SessionBlock that has new operations.
+  std::array<std::atomic<std::uint64_t>, kMaxBlockCount / 64 + 1> ready_blocks;
+};
+
+// The block of one thread.
+struct SessionBlock {
+  static constexpr std::uint32_t kFastSlotCount = 64;
+
+  CompletionRing<16> completions;
+  alignas(kCacheLineSize) std::array<char, sizeof(MembershipReply)> reply;
+  alignas(kCacheLineSize) std::atomic<std::uint32_t> fast_slot_end;  // Above each slot ever used.
+  std::atomic<std::uint64_t> fast_grant_count;
+  std::atomic<std::uint64_t> refusal_count;  // Of new transactions on an overloaded queue.
+  // This thread's additions to the number of transactions that the engine has not been told about.
+  std::atomic<std::uint64_t> local_transaction_count;
+  // The engine increments it before it may transfer a lock, which also begins its transaction.
+  std::atomic<std::uint64_t> transfer_count;
+  std::array<FastSlot, kFastSlotCount> fast_slots;
+  SubmissionRing submissions;
+};
+
+// The block of one CompletionQueue. Like a SessionBlock, it starts with a CompletionRingHeader.
+using QueueBlock = CompletionRing<kBlockSize / sizeof(Completion) - 2>;
+
+// What both sides of a client have.
+struct ClientChannel {
+  explicit ClientChannel(posix::FileDescriptor doorbell_descriptor,
+                         posix::FileDescriptor segment_file = {})
+      : doorbell(std::move(doorbell_descriptor)), segment(std::move(segment_file)) {}
+
+  // Throws std::system_error.
+  static posix::FileDescriptor create_doorbell() {
+    return posix::FileDescriptor(
+        posix::check_result(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"));
+  }
+
+  // For the engine, which must survive a client that names more blocks than fit its address space.
+  template <typename Block>
+  Block& map_block(std::uint32_t index) try {
+    return segment.get_block<Block>(index);
+  } catch (const std::bad_alloc&) {
+    throw SessionError("the node cannot map the memory of this process");
+  }
+
+  posix::FileDescriptor doorbell;  // An eventfd that wakes the engine.
+  Segment segment;
+  ClientHeader& header = segment.get_block<ClientHeader>(0);
+};
+
+}  // namespace interlock::detail

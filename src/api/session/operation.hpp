@@ -1,0 +1,191 @@
+// What a session submits to the engine, and the replies that it reads.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <interlock/interlock.hpp>
+#include <stdexcept>
+
+namespace interlock::detail {
+
+// Thrown on the engine's side for shared memory that no correct client writes.
+class SessionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A client's name for a lock or a transaction. The engine issues the index, and the client adds the
+// generation, so a call knows its handle without waiting. A lock's handle is its public LockId.
+using Handle = std::uint64_t;
+
+inline constexpr int kHandleIndexBitCount = 28;
+inline constexpr std::uint32_t kMaxHandleGeneration = (1U << 25) - 1;
+
+constexpr Handle make_handle(std::uint32_t generation, std::uint32_t index) {
+  return Handle{generation & kMaxHandleGeneration} << kHandleIndexBitCount | index;
+}
+constexpr std::uint32_t get_handle_index(Handle handle) {
+  return handle % (Handle{1} << kHandleIndexBitCount);
+}
+constexpr std::uint64_t get_handle_generation(Handle handle) {
+  return handle >> kHandleIndexBitCount;
+}
+
+// Names a completion ring. 0 is none, and kSessionPort is the ring of the submitting session.
+using PortId = std::uint32_t;
+inline constexpr PortId kSessionPort = UINT32_MAX;
+
+// The comments name the fields of Operation that a type uses, and after "->" its reply.
+enum class OperationType : std::uint8_t {
+  padding,             // The next operation is at the start of the ring.
+  request_lock,        // lock, transaction, mode, argument (timeout), notice_*, payload (name).
+  request_at_least,    // The same -> HoldResult.
+  convert,             // lock, mode, argument (timeout).
+  release,             // lock.
+  cancel,              // lock -> bool.
+  get_value,           // lock -> ValueReply.
+  set_value,           // lock, payload.
+  prefetch_lock,       // mode, payload (name).
+  prefetch_release,    // lock.
+  locate,              // payload (name).
+  begin_transaction,   // transaction, argument (sequence), lock (joined origin), size (victim
+                       // cost), notice_*, payload (label).
+  set_label,           // transaction, payload.
+  set_victim_cost,     // transaction, size.
+  attach_lock,         // transaction, lock.
+  detach_lock,         // transaction, lock.
+  cancel_requests,     // transaction -> bool.
+  end_transaction,     // transaction.
+  read_disk,           // argument (offset), size, lock (buffer address or descriptor tag).
+  write_disk,          // The same.
+  flush_disk,          //
+  transfer_fast_lock,  // argument (block), size (slot).
+  sample_fast_grant,   // mode, payload (name).
+  open_queue,          // argument (block), lock (descriptor or its tag) -> PortId.
+  close_queue,         // argument (port).
+  set_congested,       // argument (port), size (0 or 1).
+  subscribe,           // notice_*.
+  unsubscribe,         // argument (port).
+  refill_ring,         // argument (port): moves its overflow to the ring.
+  await_lease,         // The port gets CompletionKind::lease once the lease is valid.
+  check_capacity,      // size (locks), transaction (0 or 1).
+  issue_indexes,       // Refills the ring of handle indexes.
+  issue_sequences,     // -> the first of kSequenceRangeSize transaction sequence numbers.
+  complete_recovery,   // argument (MemberId).
+  get_membership,      // -> MembershipReply.
+  get_statistics,      // -> Statistics.
+};
+
+// Returns the event that ends a failed operation, or nothing if its type has no events.
+constexpr std::optional<EventType> get_failure_event_type(OperationType type) {
+  switch (type) {
+    case OperationType::request_lock:
+    case OperationType::request_at_least:
+    case OperationType::convert:
+      return EventType::failed;
+    case OperationType::release:
+    case OperationType::end_transaction:
+      return EventType::released;
+    case OperationType::locate:
+      return EventType::located;
+    case OperationType::read_disk:
+    case OperationType::write_disk:
+    case OperationType::flush_disk:
+      return EventType::disk_completed;
+    default:
+      return std::nullopt;
+  }
+}
+
+enum OperationFlag : std::uint16_t {
+  kNoWaitFlag = 1 << 0,
+  kNotifyBlockersFlag = 1 << 1,
+  kAcknowledgeFlag = 1 << 2,
+  kTimeoutFlag = 1 << 3,
+  kInvalidateValueFlag = 1 << 4,
+  kAdoptionFlag = 1 << 5,
+  kDurableFlag = 1 << 6,
+  kUnorderedFlag = 1 << 7,  // A write for which no release waits.
+  // The session gets a reply when the operation is accepted or refused. Without this flag only a
+  // refusal is reported: as a reply to a session's port, or as the final event to a queue's.
+  kReplyFlag = 1 << 8,
+  kBatchFlag = 1 << 9,  // A session's port also gets a refusal as an event.
+  kPersistentFlag = 1 << 10,
+  kFailIfRetainedFlag = 1 << 11,
+};
+
+inline constexpr std::uint64_t kSequenceRangeSize = std::uint64_t{1} << 16;
+inline constexpr std::size_t kMaxOperationPayloadSize = 255;
+
+struct Operation {
+  // Orders the operations of one client. If one call returns before another starts, on any
+  // threads, it has the lower ticket and runs first.
+  std::uint64_t ticket = 0;
+  OperationType type = OperationType::padding;
+  Mode mode = Mode::NL;
+  std::uint16_t flags = 0;
+  std::uint32_t payload_size = 0;
+  PortId port = 0;         // Receives the events, with `context`.
+  PortId notice_port = 0;  // For a conversion, a release or an end: the queue of the call, or 0.
+  std::uint64_t context = 0;
+  std::uint64_t notice_context = 0;
+  Handle lock = 0;
+  Handle transaction = 0;
+  std::uint64_t argument = 0;
+  std::uint64_t size = 0;
+
+  bool has_flag(OperationFlag flag) const { return (flags & flag) != 0; }
+  void set_flag(OperationFlag flag, bool is_set = true) {
+    flags = is_set ? flags | flag : flags & ~flag;
+  }
+
+  void set_options(const RequestOptions& options) {
+    set_flag(kNoWaitFlag, options.no_wait);
+    set_flag(kNotifyBlockersFlag, options.notify_blockers);
+    set_flag(kAcknowledgeFlag, options.acknowledge);
+    set_flag(kPersistentFlag, options.persistent);
+    set_flag(kFailIfRetainedFlag, options.fail_if_retained);
+    set_flag(kTimeoutFlag, options.timeout.has_value());
+    argument = options.timeout ? options.timeout->count() : 0;
+  }
+  RequestOptions get_request_options() const {
+    return {.no_wait = has_flag(kNoWaitFlag),
+            .notify_blockers = has_flag(kNotifyBlockersFlag),
+            .acknowledge = has_flag(kAcknowledgeFlag),
+            .timeout = has_flag(kTimeoutFlag) ? std::optional(std::chrono::nanoseconds(argument))
+                                              : std::nullopt,
+            .persistent = has_flag(kPersistentFlag),
+            .fail_if_retained = has_flag(kFailIfRetainedFlag)};
+  }
+  void set_options(const ReleaseOptions& options) {
+    set_flag(kAcknowledgeFlag, options.acknowledge);
+    set_flag(kInvalidateValueFlag, options.invalidate_value);
+  }
+  ReleaseOptions get_release_options() const {
+    return {.acknowledge = has_flag(kAcknowledgeFlag),
+            .invalidate_value = has_flag(kInvalidateValueFlag)};
+  }
+};
+
+// The engine never dereferences a context.
+inline std::uint64_t encode_context(void* context) {
+  return reinterpret_cast<std::uintptr_t>(context);
+}
+inline void* decode_context(std::uint64_t context) {
+  return reinterpret_cast<void*>(context);  // NOLINT(performance-no-int-to-ptr)
+}
+
+struct ValueReply {
+  ValueBlock value;
+  bool has_pending_request = false;  // Its grant may change the value.
+};
+
+struct MembershipReply {
+  std::uint32_t epoch = 0;
+  bool is_rebuilding = false;
+  std::uint32_t member_count = 0;
+  std::uint32_t total_count = 0;
+  std::array<Incarnation, 3 * kMaxNodeCount> incarnations;  // The members, then the unrecovered.
+};
+
+}  // namespace interlock::detail

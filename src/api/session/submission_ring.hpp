@@ -1,0 +1,120 @@
+// The operations of one session, from its thread to the engine's.
+#pragma once
+
+#include <atomic>
+#include <cstring>
+#include <string_view>
+
+#include "session/operation.hpp"
+#include "session/segment.hpp"
+
+namespace interlock::detail {
+
+// Each record is an Operation and its payload. Positions count bytes and never wrap. A record
+// starts below kCapacity and may extend beyond it, so it is always contiguous.
+struct SubmissionRing {
+  static constexpr std::size_t kCapacity = 52 * 1024;
+
+  static constexpr std::size_t get_record_size(std::size_t payload_size) {
+    return (sizeof(Operation) + payload_size + 7) / 8 * 8;
+  }
+
+  alignas(kCacheLineSize) std::atomic<std::uint64_t> write_position;
+  alignas(kCacheLineSize) std::atomic<std::uint64_t> read_position;
+  alignas(kCacheLineSize)
+      std::array<char, kCapacity + sizeof(Operation) + kMaxOperationPayloadSize> bytes;
+};
+
+// The session's side. Not thread-safe.
+class SubmissionWriter {
+ public:
+  explicit SubmissionWriter(SubmissionRing& ring) : ring_(ring) {}
+
+  bool has_space() {
+    constexpr std::size_t kMaxUsedSize =
+        SubmissionRing::kCapacity - SubmissionRing::get_record_size(kMaxOperationPayloadSize);
+    if (position_ - read_position_ > kMaxUsedSize) [[unlikely]] {
+      read_position_ = ring_.read_position.load(std::memory_order_acquire);
+    }
+    return position_ - read_position_ <= kMaxUsedSize;
+  }
+  bool is_empty() const { return ring_.read_position.load(std::memory_order_acquire) == position_; }
+
+  // Needs has_space().
+  void write_operation(const Operation& operation, std::string_view payload) {
+    char* const record = &ring_.bytes[position_ % SubmissionRing::kCapacity];
+    std::memcpy(record, &operation, sizeof(operation));
+    payload.copy(record + sizeof(operation), payload.size());
+    position_ += SubmissionRing::get_record_size(payload.size());
+    ring_.write_position.store(position_, std::memory_order_release);
+  }
+
+  // Continues at the start of the ring if it is empty, so that a thread which makes blocking calls
+  // touches only one page of it.
+  void rewind() {
+    const std::size_t offset = position_ % SubmissionRing::kCapacity;
+    if (offset >= kMinRewindOffset && is_empty()) {
+      const Operation padding;
+      std::memcpy(&ring_.bytes[offset], &padding, sizeof(padding));
+      position_ += SubmissionRing::kCapacity - offset;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kMinRewindOffset = 2048;
+
+  SubmissionRing& ring_;
+  std::uint64_t position_ = 0;
+  std::uint64_t read_position_ = 0;  // At most the ring's.
+};
+
+// The engine's side. It copies each byte once before it uses it, since the client may overwrite the
+// ring at any time. Not thread-safe.
+class SubmissionReader {
+ public:
+  using PayloadBuffer = std::array<char, kMaxOperationPayloadSize>;
+
+  explicit SubmissionReader(SubmissionRing& ring) : ring_(ring) {}
+
+  // Makes the operations that have been written readable. Throws SessionError.
+  void load_write_position() {
+    end_position_ = ring_.write_position.load(std::memory_order_acquire);
+    if (end_position_ - position_ > SubmissionRing::kCapacity) [[unlikely]] {
+      throw SessionError("write_position is outside the submission ring");
+    }
+  }
+
+  // Copies the next operation, and returns false if there is none. Throws SessionError.
+  bool peek_operation(Operation& operation) {
+    while (position_ < end_position_) {
+      const std::size_t offset = position_ % SubmissionRing::kCapacity;
+      __builtin_prefetch(&ring_.bytes[offset] + 4 * kCacheLineSize);
+      std::memcpy(&operation, &ring_.bytes[offset], sizeof(operation));
+      if (operation.payload_size > kMaxOperationPayloadSize) [[unlikely]] {
+        throw SessionError("payload_size exceeds 255");
+      }
+      if (operation.type != OperationType::padding) [[likely]] {
+        return true;
+      }
+      position_ += SubmissionRing::kCapacity - offset;
+    }
+    return false;
+  }
+
+  // Consumes `operation`, which peek_operation() has copied, and returns its payload.
+  std::string_view take_payload(const Operation& operation, PayloadBuffer& buffer) {
+    std::memcpy(buffer.data(),
+                &ring_.bytes[position_ % SubmissionRing::kCapacity + sizeof(Operation)],
+                operation.payload_size);
+    position_ += SubmissionRing::get_record_size(operation.payload_size);
+    ring_.read_position.store(position_, std::memory_order_release);
+    return {buffer.data(), operation.payload_size};
+  }
+
+ private:
+  SubmissionRing& ring_;
+  std::uint64_t position_ = 0;
+  std::uint64_t end_position_ = 0;
+};
+
+}  // namespace interlock::detail

@@ -1,0 +1,31 @@
+// What the requester tells a driver that keeps state of its own about locks and delegations.
+#pragma once
+
+#include <interlock/types.hpp>
+
+#include "base/name.hpp"
+
+namespace interlock {
+
+// Called from inside the engine. The default ignores every call.
+class RequesterObserver {
+ public:
+  virtual ~RequesterObserver() = default;
+
+  // A lock of the application has been released, or its request has failed.
+  virtual void handle_lock_end(void* /*notice_context*/) {}
+  // A lock has been granted under `delegation`. Until that is revoked, the driver may grant `name`
+  // in `mode` by itself while the lease is valid.
+  virtual void handle_delegated_grant(LockId /*delegation*/, const HashedName& /*name*/,
+                                      Mode /*mode*/) {}
+  // The driver stops such grants, and reports those that are still held with
+  // Engine::add_delegated_lock(). It may call only that method and Engine::add_transaction().
+  virtual void revoke_delegation(LockId /*delegation*/) {}
+  virtual void revoke_all_delegations() {}
+  // Adds what only the driver has counted.
+  virtual void add_statistics(Statistics& /*statistics*/) const {}
+};
+
+inline RequesterObserver default_requester_observer;
+
+}  // namespace interlock

@@ -1,0 +1,65 @@
+// The checks of an application's arguments. A session runs them before it submits an operation, and
+// the engine runs them again.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <interlock/types.hpp>
+
+namespace interlock {
+
+template <typename... Arguments>
+Status make_argument_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {StatusCode::invalid_argument, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+inline Status make_unknown_lock_error(LockId lock) {
+  return make_argument_error("lock ID {} names no lock of this node",
+                             static_cast<std::uint64_t>(lock));
+}
+
+inline Status validate_name(std::string_view name) {
+  return name.empty() || name.size() > kMaxNameSize
+             ? make_argument_error("a resource name has 1 to {} bytes, not {}", kMaxNameSize,
+                                   name.size())
+             : Status();
+}
+
+inline Status validate_mode_and_options(Mode mode, const RequestOptions& options) {
+  if (mode > Mode::EX) {
+    return make_argument_error("mode {} is unknown", static_cast<int>(mode));
+  }
+  if (options.timeout && options.timeout->count() < 0) {
+    return make_argument_error("timeout {} ns is negative", options.timeout->count());
+  }
+  return {};
+}
+
+inline Status validate_label(std::string_view label) {
+  return label.size() > kMaxLabelSize ? make_argument_error("a label has at most {} bytes, not {}",
+                                                            kMaxLabelSize, label.size())
+                                      : Status();
+}
+
+inline Status validate_value(std::string_view bytes) {
+  return bytes.size() > kMaxValueSize
+             ? make_argument_error("a value block has at most {} bytes, not {}", kMaxValueSize,
+                                   bytes.size())
+             : Status();
+}
+
+// A transaction's origin is the MemberId that began it, which this node need not know yet.
+inline Status validate_joined_id(std::optional<TransactionId> id) {
+  return id && (id->sequence == 0 || id->origin < kMaxNodeCount || id->origin > UINT32_MAX)
+             ? make_argument_error("{} is not the ID of a transaction", format_transaction_id(*id))
+             : Status();
+}
+
+inline Status validate_disk_range(std::uint64_t offset, std::size_t size, std::uint64_t disk_size) {
+  return offset > disk_size || size > disk_size - offset
+             ? make_argument_error("{} bytes at offset {} are outside the disk, which has {} bytes",
+                                   size, offset, disk_size)
+             : Status();
+}
+
+}  // namespace interlock
