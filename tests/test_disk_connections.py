@@ -21,6 +21,10 @@ from support.waiting import TIMEOUT, wait_until
 
 # Longer than the second for which a client tries its keys before it reports a refusal.
 KEY_FAULT_DURATION = 2.0
+KEY_FILE_FAULTS = [
+    (lambda path: path.chmod(0o644), "mode 644"),
+    (lambda path: path.write_text("key-2:12"), "64 hexadecimal digits"),
+    (lambda path: path.unlink(), "No such file")]
 
 
 def copy_operator_files(cluster):
@@ -47,10 +51,7 @@ def test_key_file_as_editors_save_it_works_everywhere(create_cluster):
     wait_for_problems(cluster, [], config_file=config_file)
 
 
-@pytest.mark.parametrize("damage_file, cause", [
-    (lambda path: path.chmod(0o644), "mode 644"),
-    (lambda path: path.write_text("key-2:12"), "64 hexadecimal digits"),
-    (lambda path: path.unlink(), "No such file")])
+@pytest.mark.parametrize("damage_file, cause", KEY_FILE_FAULTS)
 def test_unusable_key_file_is_reported_and_the_last_keys_stay(damage_file, cause):
     with start_fault_cluster(2) as cluster:
         config_file = copy_operator_files(cluster)
@@ -66,6 +67,33 @@ def test_unusable_key_file_is_reported_and_the_last_keys_stay(damage_file, cause
         assert [cause in problem["message"] for problem in report["problems"]] == [True, True]
         shutil.copy(cluster.directory / "operator/cluster.key", cluster.directory)
         wait_for_problems(cluster, [])
+
+
+@pytest.mark.parametrize("command", [["disk"], ["node", "--id", 0]])
+@pytest.mark.parametrize("damage_file, cause", KEY_FILE_FAULTS)
+def test_unusable_key_file_at_the_start_permits_a_restart(create_cluster, command, damage_file,
+                                                          cause):
+    cluster = create_cluster(1)
+    damage_file(cluster.directory / "cluster.key")
+    result = run_interlock(*command, "--config", cluster.config_file)
+    assert result.returncode == 1 and cause in result.stderr, result
+
+
+def test_disk_service_with_a_full_log_pipe_accepts_nodes(create_cluster):
+    cluster = create_cluster(1, TOLERANT_TIMING)
+    cluster.config_files["node-0"] = cluster.directory / "node.toml"
+    cluster.config_files["node-0"].write_text(
+        cluster.config_file.read_text().replace("cluster.key", "node.key"))
+    shutil.copy(cluster.directory / "cluster.key", cluster.directory / "node.key")
+    pipe_file = cluster.directory / "pipe"
+    os.mkfifo(pipe_file)
+    with open(os.open(pipe_file, os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        while pipe.write(bytes(4096)):
+            pass
+        cluster.start_disk(["sh", "-c", 'exec "$@" 2> "$0"', pipe_file])
+        (cluster.directory / "cluster.key").unlink()  # The next handshake logs that.
+        cluster.start_node(0)
+        write_bytes(cluster, 0, "sold")
 
 
 def test_member_waits_while_the_disk_has_another_key():

@@ -122,6 +122,11 @@ Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_fil
   return std::move(current.keys);
 }
 
+Status verify_key_file(const std::filesystem::path& key_file) {
+  const Status status = load_keys(key_file).get_status();
+  return status.is_ok() ? status : Status(StatusCode::io_error, status.get_message());
+}
+
 std::string format_key_line(const PresharedKey& key) {
   return fmt::format("{}:{}\n", key.identity, boost::algorithm::hex_lower(key.secret));
 }

@@ -17,6 +17,10 @@ struct CurrentKeys {
 // `key_file`. Thread-safe.
 CurrentKeys load_current_keys(const std::filesystem::path& key_file);
 
+// For the start of a service. Every error is io_error, so that a service manager tries again: the
+// file may be absent or incomplete only while it is being distributed.
+Status verify_key_file(const std::filesystem::path& key_file);
+
 // Returns the line of `key` in the format that GnuTLS and libnbd read.
 std::string format_key_line(const PresharedKey& key);
 

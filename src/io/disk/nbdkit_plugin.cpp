@@ -3,9 +3,12 @@
 #define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
 #include <fmt/core.h>
 #include <nbdkit-plugin.h>
+#include <poll.h>
 #include <sys/prctl.h>
 
+#include <climits>
 #include <csignal>
+#include <cstdio>
 #include <system_error>
 #include <thread>
 
@@ -100,9 +103,26 @@ void close_on_signal(const sigset_t& signals) {
   ::_exit(error == 0 ? 0 : 1);
 }
 
+// A pipe that is writable takes PIPE_BUF bytes without blocking.
+ssize_t write_or_drop_line(void* /*cookie*/, const char* line, std::size_t size) {
+  if (pollfd request{STDERR_FILENO, POLLOUT}; ::poll(&request, 1, 0) == 1) {
+    std::ignore = ::write(STDERR_FILENO, line, std::min<std::size_t>(size, PIPE_BUF));
+  }
+  return static_cast<ssize_t>(size);
+}
+
+// nbdkit logs to `stderr` on the threads that serve the nodes, which a full pipe must not block.
+void make_log_non_blocking() {
+  if (std::FILE* stream = ::fopencookie(nullptr, "w", {.write = write_or_drop_line})) {
+    std::setvbuf(stream, nullptr, _IOLBF, 0);
+    stderr = stream;
+  }
+}
+
 // nbdkit's own handlers wait until every client disconnects, which an idle node never does. Its
 // threads inherit the signal mask of this one.
 int start_serving() {
+  make_log_non_blocking();
   sigset_t signals;
   ::sigemptyset(&signals);
   for (const int signal_number : {SIGTERM, SIGINT, SIGQUIT, SIGHUP}) {

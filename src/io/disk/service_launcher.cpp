@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "config/key_file.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/files.hpp"
 #include "transport/socket.hpp"
@@ -95,8 +96,8 @@ ImageOptions make_image_options(const ClusterConfig& config,
 }
 
 Status execute_service(const ClusterConfig& config, const std::filesystem::path& config_file) {
-  if (const auto keys = load_keys(config.key_file); !keys.is_ok()) {
-    return keys.get_status();
+  if (Status status = verify_key_file(config.key_file); !status.is_ok()) {
+    return status;
   }
   // The plugin opens the image again. Opening it here gives a refusal the right exit status.
   const ImageOptions options = make_image_options(config, config_file);

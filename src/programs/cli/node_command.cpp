@@ -7,6 +7,7 @@
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "config/cluster_config.hpp"
+#include "config/key_file.hpp"
 #include "posix/file_descriptor.hpp"
 #include "posix/signals.hpp"
 #include "posix/system_call.hpp"
@@ -30,8 +31,8 @@ Status run_node(server::NodeServerOptions options) {
             fmt::format("{} has no node with id {}", escape_bytes(options.config_file.native()),
                         options.node_id)};
   }
-  if (const auto keys = load_keys(config->key_file); !keys.is_ok()) {
-    return keys.get_status();
+  if (Status status = verify_key_file(config->key_file); !status.is_ok()) {
+    return status;
   }
   options.socket_file = node->socket_file;
   options.pid_file = node->pid_file;
