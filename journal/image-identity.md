@@ -79,3 +79,22 @@ therefore starts at the wall time in nanoseconds.
 | Copy-on-write of 16 KiB blocks into an unnamed file | Chosen. Blocks that the reader has passed are not preserved. |
 
 A snapshot belongs to its connection, so a dead client leaves nothing behind, and a reconnection fails the backup.
+
+## Nodes split between two copies
+
+The checks above left three copies that a service accepts beside the original: an accepted one, a clone of the host, and
+a copy of a format-1 image. One node with a wrong `disk.address` then gave two EX holders, because its copy's record
+lists no running member that it could hear from.
+
+| Option | Verdict |
+|---|---|
+| A majority of the configured nodes | Closes every case, but one node could no longer run alone. |
+| Stop a member that receives a hello with another run ID | That is the original fault: a staging node stops production. |
+| Ask the configured nodes before the join | Two nodes that start at once both find nobody with a lease. |
+| Ask them after the join, before `Node::open` returns | Chosen. Each has its lease before it asks, so one sees the other. Only the starting node acts. |
+| Ask periodically | Finds a late split, but neither side can tell which must stop. `status` reports it instead. |
+
+The question is the operator protocol's status query, so no new message was needed. A restart of a single service also
+gives two run IDs, for up to one lease period, so the difference must last for two. A node without a lease is ignored:
+otherwise a forgotten node of a moved disk would block every start. The cost is one TLS handshake per configured node and
+join, and 300 ms of `Node::open` if a configured host is silent. The cluster does not wait for it.

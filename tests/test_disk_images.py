@@ -215,6 +215,55 @@ def test_clone_of_the_volume_is_refused_or_harms_no_member(create_cluster):
         assert "another copy of the disk image" in production.read_log("node-0")
 
 
+def start_service_on_copy(create_cluster, cluster, node_ids):
+    """Points `node_ids` at a second disk service, which serves an accepted copy of the image."""
+    staging = create_staging_cluster(create_cluster, cluster)
+    shutil.copy(cluster.image_file, staging.image_file)
+    run_successfully("accept-image", "--config", staging.config_file)
+    staging.start_disk()
+    config_file = cluster.directory / "copy.toml"
+    config_file.write_text(
+        cluster.config_file.read_text().replace(cluster.addresses[0], staging.addresses[0]))
+    cluster.config_files.update({f"node-{node_id}": config_file for node_id in node_ids})
+
+
+def test_node_on_a_copy_is_refused_while_another_uses_the_original(start_cluster, create_cluster):
+    cluster = start_cluster(2)
+    cluster.stop_node(1)
+    start_service_on_copy(create_cluster, cluster, [1])
+    assert cluster.spawn_node(1).wait(20) == 1
+    assert f"node 0 at {cluster.addresses[1]} uses another copy" in cluster.read_log("node-1")
+    cluster.wait_for_members([0])
+    assert cluster.get_info(0)["rejoin_count"] == 0
+
+    stop_processes(cluster.disk)
+    cluster.start_node(1)
+    assert cluster.connect(1).can_lock("seat") and not cluster.get_info(0)["lease_valid"]
+
+
+def test_nodes_that_start_at_once_on_two_copies_do_not_both_serve(create_cluster):
+    cluster = set_small_disk(create_cluster(2, FAULT_TIMING))
+    cluster.start_disk()
+    start_service_on_copy(create_cluster, cluster, [1])
+    processes = [cluster.spawn_node(node_id) for node_id in range(2)]
+    wait_until(lambda: 1 in [process.poll() for process in processes], "a node is refused", 20)
+    assert "uses another copy" in cluster.read_log("node-0") + cluster.read_log("node-1")
+    stop_processes(*processes)
+
+
+def test_status_reports_a_split_that_began_during_a_pause(start_cluster, create_cluster):
+    cluster = start_cluster(2)
+    cluster.stop_node(1)
+    start_service_on_copy(create_cluster, cluster, [1])
+    cluster.pause_node(0)
+    cluster.start_node(1)
+    cluster.resume_node(0)
+    wait_until(lambda: "two copies of the disk image are in use, one by node 0 and one by node 1"
+               in run_interlock("status", "--config", cluster.config_file).stdout,
+               "status reports the split", 20)
+    cluster.stop_node(1)
+
+
 def write_counters(cluster, node_id, offsets, stop_event):
     """Writes each value to `offsets` in order, so at every instant the values descend by 0 or 1."""
     client = cluster.connect(node_id).allow_unguarded_writes()

@@ -23,12 +23,6 @@ spdlog::level::level_enum read_log_level() {
   return level;
 }
 
-std::string format_nodes(NodeMask nodes) {
-  std::vector<NodeId> ids;
-  visit_nodes(nodes, [&ids](NodeId node) { ids.push_back(node); });
-  return fmt::format("[{}]", fmt::join(ids, ","));
-}
-
 }  // namespace
 
 NodeLog::NodeLog(NodeId node)
@@ -82,9 +76,9 @@ void NodeLog::log_progress(const Engine& engine, MonotonicTime now) {
                                       [](const Departure& entry) { return entry.needs_recovery; });
   logger_->log(is_notable ? spdlog::level::info : spdlog::level::debug,
                "epoch={} members={} rebuild_phase={} elapsed_ms={:.1f} awaited_nodes={}",
-               view.epoch, format_nodes(view.nodes), get_rebuild_phase_name(progress.phase),
+               view.epoch, format_node_list(view.nodes), get_rebuild_phase_name(progress.phase),
                std::chrono::duration<double, std::milli>(now - progress.start_time).count(),
-               format_nodes(progress.awaited_nodes));
+               format_node_list(progress.awaited_nodes));
 }
 
 void NodeLog::log_disk_error(const Status& status, MonotonicTime now) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "admin/split_check.hpp"
 #include "base/text.hpp"
 #include "config/key_file.hpp"
 #include "posix/job_thread.hpp"
@@ -81,8 +82,13 @@ Result<std::unique_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
     return listener.get_status();
   }
   auto runtime = std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
-                                           std::move(current_keys.keys), *std::move(listener));
+                                           current_keys.keys, *std::move(listener));
   if (Status status = runtime->join(options); !status.is_ok()) {
+    return status;
+  }
+  if (Status status = admin::verify_common_disk(runtime->inspector_, current_keys.keys);
+      !status.is_ok()) {
+    static_cast<void>(runtime->leave());
     return status;
   }
   return runtime;
@@ -124,7 +130,7 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
       throw std::runtime_error("the node has stopped");  // This ends the endpoint's thread.
     }
   };
-  return {config_, node, run_on_engine};
+  return {config_, node, run_on_engine, [this] { return loop_.get_driver().get_disk_run_id(); }};
 }
 
 Status Runtime::join(const NodeOptions& options) {

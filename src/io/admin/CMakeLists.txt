@@ -1,8 +1,8 @@
 # The endpoints inside every node.
 interlock_add_component(admin
   SOURCES activity_task.cpp chunks.cpp holders_task.cpp lock_list_task.cpp messages.cpp
-          metrics_endpoint.cpp metrics_text.cpp node_inspector.cpp operator_endpoint.cpp
-          query_task.cpp
+          metrics_endpoint.cpp metrics_text.cpp node_exchange.cpp node_inspector.cpp
+          operator_endpoint.cpp query_task.cpp split_check.cpp
   LIBRARIES interlock_engine interlock_transport)
 set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
                             INTERLOCK_VERSION="${PROJECT_VERSION}")
@@ -11,7 +11,7 @@ set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
 interlock_add_component(admin_client
   SOURCES client/activity_report.cpp client/blocker_graph.cpp client/blocker_tree.cpp
           client/cluster_client.cpp client/diagnosis.cpp client/formatting.cpp
-          client/node_exchange.cpp client/record_client.cpp client/report_json.cpp
+          client/record_client.cpp client/report_json.cpp
           client/settings_comparison.cpp client/text_table.cpp
   LIBRARIES interlock_admin interlock_disk nlohmann_json::nlohmann_json)
 

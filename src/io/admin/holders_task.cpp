@@ -59,10 +59,10 @@ class HoldersTask final : public QueryTask {
     }
     // A heap with the youngest holder at the front.
     std::vector<LockEntry>& holders = group.oldest_holders;
-    const bool has_room = holders.size() < query_.limit && reserve_entry();
+    const bool has_capacity = holders.size() < query_.limit && reserve_entry();
     holders.push_back(std::move(holder));
     std::push_heap(holders.begin(), holders.end(), is_held_longer);
-    if (!has_room) {
+    if (!has_capacity) {
       std::pop_heap(holders.begin(), holders.end(), is_held_longer);
       holders.pop_back();
     }

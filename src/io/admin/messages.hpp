@@ -76,6 +76,7 @@ struct NodeReport {
   Duration latency_sum{};
   std::string key_file_error;     // Empty if its key file is usable.
   std::vector<Setting> settings;  // With which it started.
+  std::uint64_t disk_run_id = 0;  // The start of the disk service that it last reached, or 0.
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }

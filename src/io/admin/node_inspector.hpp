@@ -9,7 +9,7 @@
 
 namespace interlock::admin {
 
-// Calls its argument under the node's mutex, with the engine's time set. All locking on the node
+// Calls its argument on the engine's thread, with the engine's time set. All locking on the node
 // waits meanwhile. Thread-safe.
 using EngineRunner = std::function<void(const std::function<void(Engine&)>&)>;
 
@@ -18,8 +18,9 @@ struct NodeInspector {
   const ClusterConfig& config;
   NodeId node = 0;
   EngineRunner run_on_engine;
+  std::function<std::uint64_t()> get_disk_run_id;
 
-  // Holds the mutex once, for a time that depends only on the number of members.
+  // Occupies that thread for a time that depends only on the number of members.
   NodeReport make_report(const StatusQuery& query) const;
   LockEntry make_entry(const LockDescription& lock) const;
 };

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "admin/client/node_exchange.hpp"
+#include "admin/node_exchange.hpp"
 
 namespace interlock::admin {
 

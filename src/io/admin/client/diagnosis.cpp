@@ -24,6 +24,7 @@ class Diagnoser {
   }
 
   Diagnosis run_checks() && {
+    check_split();
     check_disk();
     check_nodes();
     check_links();
@@ -61,6 +62,29 @@ class Diagnoser {
       nodes |= is_selected(*report) ? get_node_bit(id) : 0;
     }
     return nodes;
+  }
+
+  void check_split() {
+    std::map<std::uint64_t, NodeMask> nodes_by_run_id;
+    for (const auto& [id, node] : survey_.nodes) {
+      if (node.report && node.report->has_lease()) {
+        nodes_by_run_id[node.report->disk_run_id] |= get_node_bit(id);
+      }
+    }
+    if (nodes_by_run_id.size() < 2) {
+      return;
+    }
+    const NodeMask earlier_nodes = nodes_by_run_id.begin()->second;
+    const NodeMask later_nodes = nodes_by_run_id.rbegin()->second;
+    // The members of one record differ for a moment after a restart of their service.
+    if (((earlier_nodes | later_nodes) & ~select_members(std::mem_fn(&NodeReport::has_lease))) !=
+        0) {
+      add_problem("split_cluster", earlier_nodes | later_nodes,
+                  fmt::format("two copies of the disk image are in use, one by {} and one by {}, "
+                              "and their locks do not exclude each other. Stop the disk service "
+                              "of the wrong copy",
+                              format_nodes(earlier_nodes), format_nodes(later_nodes)));
+    }
   }
 
   void check_disk() {

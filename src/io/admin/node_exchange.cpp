@@ -1,4 +1,4 @@
-#include "admin/client/node_exchange.hpp"
+#include "admin/node_exchange.hpp"
 
 #include <list>
 
