@@ -214,3 +214,19 @@ def test_calls_proceed_while_another_thread_waits_for_a_notice(clients, name):
             clients[0].close()
         with pytest.raises(interlock.ConnectionClosedError):
             notice.result(TIMEOUT)
+
+
+@pytest.mark.parametrize("is_transactional", [False, True])
+@pytest.mark.parametrize("writes, expected", [(False, b""), (True, None)])
+def test_exception_after_a_write_invalidates_the_value(clients, name, is_transactional, writes,
+                                                       expected):
+    writer = clients[0]
+    writer.write_disk(0, b"earlier")
+    block = writer.begin_transaction() if is_transactional else writer.acquire(name, Mode.EX)
+    with pytest.raises(KeyError), block:
+        if is_transactional:
+            block.acquire(name, Mode.EX)
+        if writes:
+            writer.write_disk(0, b"first half")
+        raise KeyError
+    assert clients[1].acquire(name, Mode.PR).get_value() == expected

@@ -213,3 +213,15 @@ def test_mode_is_none_once_a_paused_node_is_evicted(create_cluster):
         cluster.pause_node(0)
         cluster.connect(1).acquire_lock("row", "EX")
         assert lock.mode is None and not client.is_lease_valid()
+
+
+def test_retry_loop_times_out_while_the_node_is_paused(cluster, name):
+    with interlock.Client(cluster.get_socket_file(0)) as client:
+        transactions = []
+        with pause_node(cluster):
+            for _ in range(2):
+                with pytest.raises(interlock.LockTimeoutError), client.begin_transaction() as block:
+                    transactions.append(block)
+                    block.acquire(name, "EX", timeout=0)
+        assert len({int(transaction.id, 16) for transaction in transactions}) == 2
+        client.begin_transaction().acquire(name, "EX", no_wait=True)

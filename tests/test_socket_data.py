@@ -84,3 +84,14 @@ def test_pipelined_writes_stay_inside_their_lock(cluster, name):
     for index, client in enumerate(clients):
         replies = [client.read_reply() for _ in range(4 * round_count)]
         assert replies[2::4] == [b"%d" % index] * round_count
+
+
+@pytest.mark.parametrize("release", ["UNLOCK", "UNLOCKALL", "TXN.END"])
+def test_release_can_invalidate_the_value(cluster, name, release):
+    writer = cluster.connect(0)
+    lock_id = writer.acquire_lock(name, "EX")
+    writer.run_command("VALUE.SET", lock_id, "incomplete")
+    arguments = [lock_id] if release == "UNLOCK" else []
+    assert get_error_code(writer.run_command(release, *arguments, "INVALID")) == "ERR"
+    assert writer.run_command(release, *arguments, "invalidate") in ("OK", 1)
+    assert read_value(cluster.connect(1), name) is None

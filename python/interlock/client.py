@@ -43,7 +43,9 @@ class Client:
 
     def begin_transaction(self, *, join_id: str | None = None) -> Transaction:
         """Begins a transaction, or takes part in the one whose `id` is join_id, on any node."""
-        return self._connection.create_handle(client_calls.begin_transaction(join_id), Transaction)
+        # On a paused node, the caller must reach its first request, which may have a timeout.
+        call = client_calls.begin_transaction(join_id, lock_calls.ANSWER_GRACE_PERIOD)
+        return self._connection.create_handle(call, Transaction)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None, persistent: bool = False,

@@ -35,7 +35,6 @@ class LockHandle(Generic[ConnectionType]):
 
 class TransactionHandle(Generic[ConnectionType]):
     def __init__(self, connection: ConnectionType, state: TransactionState) -> None:
-        self.id = state.id
         self._connection = connection
         self._state = state
 

@@ -25,8 +25,9 @@ class Lock(LockHandle[Connection]):
 
     @protect_entry
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        self._connection.run_release(lambda: lock_calls.release_lock(self._state),
-                                     has_failed=error is not None)
+        has_failed = error is not None
+        self._connection.run_release(
+            lambda: lock_calls.release_lock(self._state, has_failed), has_failed)
 
     @property
     def mode(self) -> Mode | None:

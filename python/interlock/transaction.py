@@ -15,6 +15,12 @@ from interlock.modes import Mode
 class Transaction(TransactionHandle[Connection]):
     """A client's current transaction. Leaving its `with` block ends it. Thread-safe."""
 
+    @property
+    def id(self) -> str:
+        if not self._state.id:  # The node had not answered when begin_transaction() returned.
+            self._connection.run_call(client_calls.run_command("DISK.SIZE"))
+        return self._state.id
+
     @protect_entry
     def __enter__(self) -> Self:
         try:
@@ -26,8 +32,9 @@ class Transaction(TransactionHandle[Connection]):
 
     @protect_entry
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        self._connection.run_release(lambda: client_calls.end_transaction(self._state),
-                                     has_failed=error is not None)
+        has_failed = error is not None
+        self._connection.run_release(
+            lambda: client_calls.end_transaction(self._state, has_failed), has_failed)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None, persistent: bool = False,

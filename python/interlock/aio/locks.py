@@ -19,8 +19,9 @@ class Lock(LockHandle[Connection]):
 
     async def __aexit__(self, _type: object, error: BaseException | None,
                         _traceback: object) -> None:
-        await self._connection.run_release(lock_calls.release_lock(self._state),
-                                           has_failed=error is not None)
+        has_failed = error is not None
+        await self._connection.run_release(
+            lock_calls.release_lock(self._state, has_failed), has_failed)
 
     async def get_mode(self) -> Mode | None:
         """Returns the held mode, or None unless the lock is held and the lease is valid."""

@@ -15,14 +15,19 @@ from interlock.modes import Mode
 class Transaction(TransactionHandle[Connection]):
     """As interlock.Transaction, with coroutines."""
 
+    @property
+    def id(self) -> str:
+        return self._state.id
+
     async def __aenter__(self) -> Self:
         self._state.enter_scope(self._connection.get_scope())
         return self
 
     async def __aexit__(self, _type: object, error: BaseException | None,
                         _traceback: object) -> None:
-        await self._connection.run_release(client_calls.end_transaction(self._state),
-                                           has_failed=error is not None)
+        has_failed = error is not None
+        await self._connection.run_release(
+            client_calls.end_transaction(self._state, has_failed), has_failed)
 
     @allow_async_with
     async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,

@@ -9,7 +9,7 @@ from interlock.core.call import Call, Result, Steps
 from interlock.core.protocol import NoticeState, Protocol, read_lease_clock
 from interlock.core.resp import Argument
 from interlock.core.state import TransactionState
-from interlock.errors import CommandError, ConnectionClosedError, InterlockError
+from interlock.errors import CommandError, ConnectionClosedError, FencedError, InterlockError
 
 # The node closes a connection that declares a longer argument.
 MAX_TRANSFER_SIZE = 16 << 20
@@ -56,7 +56,12 @@ def open_session(name: str) -> Call[None]:
 def write_disk(offset: int, data: bytes) -> Call[None]:
     if len(data) > MAX_TRANSFER_SIZE:
         raise CommandError(f"data has {len(data)} bytes; the limit is {MAX_TRANSFER_SIZE}")
-    return run_command("DISK.WRITE", offset, data)
+
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        protocol.write_count += 1
+        yield ("DISK.WRITE", offset, data)
+
+    return Call(make_steps)
 
 
 def locate_resource(name: str | bytes) -> Call[Location]:
@@ -109,30 +114,43 @@ def _restore_notice(key: object, notice: NoticeState) -> Call[None]:
     return Call(make_steps)
 
 
-def begin_transaction(join_id: str | None) -> Call[TransactionState]:
-    def make_steps(protocol: Protocol, call: Call[TransactionState]) -> Steps[TransactionState]:
-        if protocol.transaction is not None and not protocol.transaction.has_ended:
-            raise CommandError(f"transaction {protocol.transaction.id} has not ended")
-        transaction = protocol.transaction = TransactionState()
-        call.undo = lambda: end_transaction(transaction)
+def begin_transaction(join_id: str | None, timeout: float | None = None) -> Call[TransactionState]:
+    """After `timeout`, the result has no ID yet, and the remaining steps run in the background."""
+    transaction = TransactionState()
+
+    def make_steps(protocol: Protocol, _call: Call[TransactionState]) -> Steps[TransactionState]:
         try:
+            if protocol.transaction is not None and not protocol.transaction.has_ended:
+                raise CommandError(f"transaction {protocol.transaction.id} has not ended")
+            protocol.transaction = transaction
+            transaction.initial_write_count = protocol.write_count
+            call.undo = lambda: end_transaction(transaction)
             if join_id is not None:
                 yield ("TXN.JOIN", join_id)
-            transaction.id = (yield ("TXN.ID",)).decode()
-        except Exception:
-            transaction.has_ended = True
+            transaction.id = join_id.lower() if join_id else (yield ("TXN.ID",)).decode()
+        except Exception as error:
+            if not call.is_done:
+                transaction.has_ended = True
+            elif not isinstance(error, FencedError):
+                protocol.close(f"a transaction that is in use could not begin: {error}")
             raise
         return transaction
 
-    return Call(make_steps)
+    def get_timeout_result(_protocol: Protocol) -> TransactionState:
+        call.is_cancellable = False
+        return transaction
+
+    call: Call[TransactionState] = Call(make_steps, timeout=timeout,
+                                        get_timeout_result=get_timeout_result)
+    return call
 
 
-def end_transaction(transaction: TransactionState) -> Call[None]:
+def end_transaction(transaction: TransactionState, has_failed: bool = False) -> Call[None]:
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         transaction.leave_scope()
         if not transaction.has_ended:
             transaction.has_ended = True
-            yield ("TXN.END",)
+            yield ("TXN.END", *protocol.get_release_options(transaction, has_failed))
             for lock in list(transaction.locks):
                 protocol.remove_lock(lock)
 

@@ -135,14 +135,14 @@ def get_value(lock: LockState) -> Call[bytes | None]:
     return run_query(lambda reply: None if reply is None else bytes(reply), "VALUE.GET", lock.id)
 
 
-def release_lock(lock: LockState) -> Call[None]:
+def release_lock(lock: LockState, has_failed: bool = False) -> Call[None]:
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         lock.leave_scope()
         if lock.id in protocol.locks:
             lock.is_release_sent = True
             # The node refuses the ID if the request has just failed, or it was released already.
             with contextlib.suppress(CommandError):
-                yield ("UNLOCK", lock.id)
+                yield ("UNLOCK", lock.id, *protocol.get_release_options(lock, has_failed))
             protocol.remove_lock(lock)
 
     return Call(make_steps, is_cancellable=False)

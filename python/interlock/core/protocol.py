@@ -6,7 +6,7 @@ from typing import Any
 
 from interlock.core.call import Call
 from interlock.core.resp import IncompleteMessageError, Push, encode_command, parse_message
-from interlock.core.state import LockState, TransactionState, Waiters
+from interlock.core.state import LockState, ScopeMember, TransactionState, Waiters
 from interlock.errors import (
     CancelledError,
     ConnectionClosedError,
@@ -41,6 +41,7 @@ class Protocol:
         self.notices: OrderedDict[object, NoticeState] = OrderedDict()
         self.notice_waiters: Waiters = {}
         self.lease_expiry = 0.0
+        self.write_count = 0
         self.close_reason: str | None = None
         self._input = bytearray()
         self._calls_awaiting_replies: deque[Call[Any]] = deque()
@@ -49,6 +50,11 @@ class Protocol:
 
     def has_valid_lease(self) -> bool:
         return read_lease_clock() < self.lease_expiry
+
+    def get_release_options(self, member: ScopeMember, has_failed: bool) -> list[str]:
+        """A block that raises after a disk write may have left an update incomplete."""
+        has_written = self.write_count > member.initial_write_count
+        return ["INVALIDATE"] if has_failed and has_written else []
 
     def start_call(self, call: Call[Any]) -> None:
         if self._reverting_calls:
@@ -108,6 +114,7 @@ class Protocol:
 
     def add_lock(self, lock: LockState) -> LockState:
         self.locks[lock.id] = lock
+        lock.initial_write_count = self.write_count
         if lock.transaction is not None:
             lock.transaction.locks.add(lock)
         return lock

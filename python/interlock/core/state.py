@@ -17,6 +17,7 @@ class ScopeMember:
     """A lock or transaction that a `with` block can own."""
 
     _scope: Scope | None = None
+    initial_write_count = 0  # Protocol.write_count when it began.
 
     def enter_scope(self, scope: Scope) -> None:
         self.leave_scope()

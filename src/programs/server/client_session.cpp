@@ -127,10 +127,6 @@ Status ClientSession::join_transaction(TransactionId id) {
   return transaction.get_status();
 }
 
-ReleaseOptions ClientSession::get_release_options() const {
-  return {.acknowledge = true, .invalidate_value = is_closed_};
-}
-
 void ClientSession::begin_release(ClientLock& record, bool is_ended_with_transaction,
                                   PendingReply& reply) {
   const LockId lock = record.lock;
@@ -142,17 +138,19 @@ void ClientSession::begin_release(ClientLock& record, bool is_ended_with_transac
     push_lock_event("failed", lock, get_error_code(StatusCode::cancelled));
   }
   if (has_async_request || !is_ended_with_transaction) {
-    count_release(get_service().queue.release(lock, get_release_options(), get_context()), reply);
+    count_release(get_service().queue.release(lock, release_options_, get_context()), reply);
   }
 }
 
 // The reply's initial event count of 1 stands for the submission of the releases.
-void ClientSession::release_lock(ClientLock& record) {
+void ClientSession::release_lock(ClientLock& record, ReleaseOptions options) {
+  release_options_ = options;
   begin_release(record, /*is_ended_with_transaction=*/false, reply_.emplace());
   count_awaited_event(StatusCode::ok);
 }
 
-void ClientSession::end_transaction(bool includes_notxn_locks) {
+void ClientSession::end_transaction(bool includes_notxn_locks, ReleaseOptions options) {
+  release_options_ = options;
   reply_ = {.type = ReplyType::integer};
   task_ = includes_notxn_locks ? Task::release_all : Task::end_transaction;
   run_release_slice();
@@ -160,7 +158,8 @@ void ClientSession::end_transaction(bool includes_notxn_locks) {
 
 void ClientSession::close() {
   is_closed_ = true;
-  if (!is_fenced_) {
+  if (!is_fenced_ && task_ != Task::release_all) {
+    release_options_ = {.acknowledge = true, .invalidate_value = true};
     task_ = Task::release_all;
   }
   run_task_slice();
@@ -212,7 +211,7 @@ void ClientSession::run_release_slice() {
       begin_release(*record, /*is_ended_with_transaction=*/true, reply);
     } else if (transaction_) {
       count_release(
-          get_service().queue.end_transaction(*transaction_, get_release_options(), get_context()),
+          get_service().queue.end_transaction(*transaction_, release_options_, get_context()),
           reply);
       transaction_.reset();
       transaction_label_.reset();

@@ -101,8 +101,8 @@ class ClientSession {
   Result<Transaction*> get_transaction();
   Status join_transaction(TransactionId id);
   // These reply once the releases are acknowledged.
-  void release_lock(ClientLock& record);
-  void end_transaction(bool includes_notxn_locks);
+  void release_lock(ClientLock& record, ReleaseOptions options);
+  void end_transaction(bool includes_notxn_locks, ReleaseOptions options);
 
   // Events, sliced work and the end of the connection.
 
@@ -126,7 +126,6 @@ class ClientSession {
   void publish_label();
   TransactionOptions make_transaction_options();
   bool has_disk_operation() const { return reply_ && !reply_->bytes.empty(); }
-  ReleaseOptions get_release_options() const;
   // Removes `record`, and releases its lock unless the end of the transaction will.
   void begin_release(ClientLock& record, bool is_ended_with_transaction, PendingReply& reply);
   void run_release_slice();
@@ -153,6 +152,7 @@ class ClientSession {
   LockSet locks_;
   std::optional<PendingReply> reply_;
   Task task_ = Task::none;
+  ReleaseOptions release_options_;  // Of the releases in progress.
   bool allows_unguarded_writes_ = false;
   bool has_new_push_ = false;
   bool has_input_ended_ = false;

@@ -80,4 +80,14 @@ Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyn
   return request;
 }
 
+Result<ReleaseOptions> parse_release_options(Arguments arguments) {
+  if (!arguments.empty() && !matches_keyword(arguments.front(), "INVALIDATE")) {
+    return Status(
+        StatusCode::invalid_argument,
+        fmt::format("wrong number of arguments, or unknown option {}: expected INVALIDATE",
+                    quote_argument(arguments.front())));
+  }
+  return ReleaseOptions{.acknowledge = true, .invalidate_value = !arguments.empty()};
+}
+
 }  // namespace interlock::server

@@ -32,4 +32,7 @@ struct RequestSyntax {
 // Parses `mode [option]...`.
 Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyntax syntax);
 
+// Parses `[INVALIDATE]`.
+Result<ReleaseOptions> parse_release_options(Arguments arguments);
+
 }  // namespace interlock::server

@@ -60,6 +60,76 @@ Result<Transaction*> prepare_new_lock(ClientSession& session, const RequestArgum
   return request.is_transactional ? session.get_transaction() : Result<Transaction*>(nullptr);
 }
 
+Progress submit_lock(ClientSession& session, std::string_view name,
+                     const RequestArguments& request) {
+  const Result<Transaction*> transaction = prepare_new_lock(session, request);
+  if (!transaction.is_ok()) {
+    return session.reply_with_status(transaction.get_status());
+  }
+  LockService& service = session.get_service();
+  const Result<LockId> lock = service.queue.request_lock(*transaction, name, request.mode,
+                                                         request.options, session.get_context());
+  if (!lock.is_ok()) {
+    return session.reply_with_status(lock.get_status());
+  }
+  session.get_locks().add_lock(service.locks, *lock, name, request.is_transactional);
+  return session.await_request({.type = ReplyType::lock_id, .lock = *lock}, request.is_async);
+}
+
+Progress submit_hold(ClientSession& session, std::string_view name,
+                     const RequestArguments& request) {
+  const Result<Transaction*> transaction = prepare_new_lock(session, request);
+  if (!transaction.is_ok()) {
+    return session.reply_with_status(transaction.get_status());
+  }
+  LockService& service = session.get_service();
+  const Result<HoldResult> hold = service.queue.request_at_least(
+      **transaction, name, request.mode, request.options, session.get_context());
+  if (!hold.is_ok()) {
+    return session.reply_with_status(hold.get_status());
+  }
+  if (session.get_locks().find_lock(hold->lock) == nullptr) {
+    session.get_locks().add_lock(service.locks, hold->lock, name,
+                                 /*is_transactional=*/true);
+  }
+  return session.await_request(
+      {.type = ReplyType::hold_result,
+       .lock = hold->lock,
+       .prior_mode = hold->prior_mode,
+       .granted_mode = combine_modes(hold->prior_mode.value_or(Mode::NL), request.mode)},
+      request.is_async);
+}
+
+Progress submit_conversion(ClientSession& session, std::string_view lock_id,
+                           const RequestArguments& request) {
+  const Result<LockId> lock = parse_own_lock(session, lock_id);
+  if (!lock.is_ok()) {
+    return session.reply_with_status(lock.get_status());
+  }
+  LockSet& locks = session.get_locks();
+  if (locks.get_async_requests().contains(*lock)) {
+    return session.reply_with_status(make_lock_error(*lock, "already has a pending request"));
+  }
+  const Status status = session.get_service().queue.request_conversion(
+      *lock, request.mode, request.options, session.get_context());
+  if (!status.is_ok()) {
+    return session.reply_with_status(status);
+  }
+  locks.begin_conversion(*locks.find_lock(*lock), request.mode);
+  return session.await_request({.lock = *lock}, request.is_async);
+}
+
+// Returns submit(session, name or lock ID, request), unless the request is invalid or must wait.
+Progress run_request(ClientSession& session, Arguments arguments, RequestSyntax syntax,
+                     decltype(&submit_lock) submit) {
+  const Result<RequestArguments> request = parse_request(session, arguments, syntax);
+  if (!request.is_ok()) {
+    return session.reply_with_status(request.get_status());
+  }
+  return must_defer_request(session, *request) ? Progress::blocked
+                                               : submit(session, arguments[0], *request);
+}
+
 }  // namespace
 
 Result<LockId> parse_own_lock(ClientSession& session, std::string_view text) {
@@ -71,25 +141,7 @@ Result<LockId> parse_own_lock(ClientSession& session, std::string_view text) {
 }
 
 Progress run_lock(ClientSession& session, Arguments arguments) {
-  const auto request = parse_request(session, arguments, kLockSyntax);
-  if (!request.is_ok()) {
-    return session.reply_with_status(request.get_status());
-  }
-  if (must_defer_request(session, *request)) {
-    return Progress::blocked;
-  }
-  const Result<Transaction*> transaction = prepare_new_lock(session, *request);
-  if (!transaction.is_ok()) {
-    return session.reply_with_status(transaction.get_status());
-  }
-  LockService& service = session.get_service();
-  const Result<LockId> lock = service.queue.request_lock(*transaction, arguments[0], request->mode,
-                                                         request->options, session.get_context());
-  if (!lock.is_ok()) {
-    return session.reply_with_status(lock.get_status());
-  }
-  session.get_locks().add_lock(service.locks, *lock, arguments[0], request->is_transactional);
-  return session.await_request({.type = ReplyType::lock_id, .lock = *lock}, request->is_async);
+  return run_request(session, arguments, kLockSyntax, submit_lock);
 }
 
 // An ASYNC request does not delay the next command, so it gains nothing from a prefetch. A
@@ -102,58 +154,11 @@ void prefetch_lock(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_lock_at_least(ClientSession& session, Arguments arguments) {
-  const auto request = parse_request(session, arguments, {});
-  if (!request.is_ok()) {
-    return session.reply_with_status(request.get_status());
-  }
-  if (must_defer_request(session, *request)) {
-    return Progress::blocked;
-  }
-  const Result<Transaction*> transaction = prepare_new_lock(session, *request);
-  if (!transaction.is_ok()) {
-    return session.reply_with_status(transaction.get_status());
-  }
-  LockService& service = session.get_service();
-  const Result<HoldResult> hold = service.queue.request_at_least(
-      **transaction, arguments[0], request->mode, request->options, session.get_context());
-  if (!hold.is_ok()) {
-    return session.reply_with_status(hold.get_status());
-  }
-  if (session.get_locks().find_lock(hold->lock) == nullptr) {
-    session.get_locks().add_lock(service.locks, hold->lock, arguments[0],
-                                 /*is_transactional=*/true);
-  }
-  return session.await_request(
-      {.type = ReplyType::hold_result,
-       .lock = hold->lock,
-       .prior_mode = hold->prior_mode,
-       .granted_mode = combine_modes(hold->prior_mode.value_or(Mode::NL), request->mode)},
-      request->is_async);
+  return run_request(session, arguments, {}, submit_hold);
 }
 
 Progress run_convert(ClientSession& session, Arguments arguments) {
-  const auto request = parse_request(session, arguments, {});
-  if (!request.is_ok()) {
-    return session.reply_with_status(request.get_status());
-  }
-  if (must_defer_request(session, *request)) {
-    return Progress::blocked;
-  }
-  const Result<LockId> lock = parse_own_lock(session, arguments[0]);
-  if (!lock.is_ok()) {
-    return session.reply_with_status(lock.get_status());
-  }
-  LockSet& locks = session.get_locks();
-  if (locks.get_async_requests().contains(*lock)) {
-    return session.reply_with_status(make_lock_error(*lock, "already has a pending request"));
-  }
-  const Status status = session.get_service().queue.request_conversion(
-      *lock, request->mode, request->options, session.get_context());
-  if (!status.is_ok()) {
-    return session.reply_with_status(status);
-  }
-  locks.begin_conversion(*locks.find_lock(*lock), request->mode);
-  return session.await_request({.lock = *lock}, request->is_async);
+  return run_request(session, arguments, {}, submit_conversion);
 }
 
 Progress run_cancel(ClientSession& session, Arguments arguments) {
@@ -185,12 +190,17 @@ Progress run_unlock(ClientSession& session, Arguments arguments) {
   if (!lock.is_ok()) {
     return session.reply_with_status(lock.get_status());
   }
-  session.release_lock(*session.get_locks().find_lock(*lock));
+  const Result<ReleaseOptions> options = parse_release_options(arguments.subspan(1));
+  if (!options.is_ok()) {
+    return session.reply_with_status(options.get_status());
+  }
+  session.release_lock(*session.get_locks().find_lock(*lock), *options);
   return Progress::done;
 }
 
 void prefetch_unlock(ClientSession& session, Arguments arguments) {
-  if (const Result<LockId> lock = parse_own_lock(session, arguments[0]); lock.is_ok()) {
+  if (const Result<LockId> lock = parse_own_lock(session, arguments[0]);
+      lock.is_ok() && arguments.size() == 1) {
     static_cast<void>(session.get_service().node.prefetch_release(*lock));
   }
 }
@@ -223,7 +233,8 @@ Progress run_locate(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_lease(ClientSession& session, Arguments /*arguments*/) {
-  session.get_writer().write_integer(session.get_service().node.is_lease_valid() ? 1 : 0);
+  session.get_writer().write_integer(session.get_service().node.get_remaining_lease() /
+                                     std::chrono::milliseconds(1));
   return Progress::done;
 }
 

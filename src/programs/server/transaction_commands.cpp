@@ -18,6 +18,15 @@ Progress update_transaction(ClientSession& session, Status (Transaction::*method
                                        : transaction.get_status());
 }
 
+Progress end_transaction(ClientSession& session, Arguments arguments, bool includes_notxn_locks) {
+  const Result<ReleaseOptions> options = parse_release_options(arguments);
+  if (!options.is_ok()) {
+    return session.reply_with_status(options.get_status());
+  }
+  session.end_transaction(includes_notxn_locks, *options);
+  return Progress::done;
+}
+
 // Begins the transaction of a group, which is a part of the connection's if `is_part`.
 Result<Transaction> begin_group(ClientSession& session, bool is_part) {
   Node& node = session.get_service().node;
@@ -33,14 +42,12 @@ Result<Transaction> begin_group(ClientSession& session, bool is_part) {
 
 }  // namespace
 
-Progress run_unlock_all(ClientSession& session, Arguments /*arguments*/) {
-  session.end_transaction(/*includes_notxn_locks=*/true);
-  return Progress::done;
+Progress run_unlock_all(ClientSession& session, Arguments arguments) {
+  return end_transaction(session, arguments, /*includes_notxn_locks=*/true);
 }
 
-Progress run_transaction_end(ClientSession& session, Arguments /*arguments*/) {
-  session.end_transaction(/*includes_notxn_locks=*/false);
-  return Progress::done;
+Progress run_transaction_end(ClientSession& session, Arguments arguments) {
+  return end_transaction(session, arguments, /*includes_notxn_locks=*/false);
 }
 
 Progress run_transaction_id(ClientSession& session, Arguments /*arguments*/) {
