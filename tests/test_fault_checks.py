@@ -19,11 +19,11 @@ def reverse_conversions(resource):
     first.client.queue_conversion(first.lock_id, "EX")
 
 
-@pytest.mark.parametrize("disturb, message", [
+@pytest.mark.parametrize("modify_queue, message", [
     (release_holder, "lost its holder"), (reverse_conversions, "lost its order")])
-def test_disturbed_queue_is_detected(cluster, disturb, message):
+def test_modified_queue_is_detected(cluster, modify_queue, message):
     resource = QueuedResource(cluster, 0, [1, 2])
-    disturb(resource)
+    modify_queue(resource)
     with pytest.raises(AssertionError, match=message):
         resource.verify()
 

@@ -37,7 +37,7 @@ def test_node_that_alone_has_no_lease_is_evicted_until_its_path_is_repaired():
         proxy.round_trip = SLOW_ROUND_TRIP
         wait_until(lambda: not observer.get_info()["lease_valid"], "the lease has lapsed")
         slow_client.send_command("LOCK", "@0/seat", "EX")
-        wait_until(lambda: not healthy_client.can_lock("@0/seat"), "node 1 withholds the grant")
+        wait_until(lambda: not healthy_client.can_lock("@0/seat"), "the grant is undelivered")
         healthy_client.acquire_lock("@0/seat", "EX", "TIMEOUT", round(REBUILD_BOUND * 1000))
 
         wait_for_problems(cluster, ["not_member"])

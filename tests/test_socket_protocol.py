@@ -46,7 +46,7 @@ BAD_COMMANDS = [
 ]
 
 
-def test_bad_command_gets_an_error_and_disturbs_no_lock(cluster, name):
+def test_bad_command_gets_an_error_and_affects_no_lock(cluster, name):
     client = cluster.connect(0)
     lock_id = client.acquire_lock(name, "EX")
     for command, expected_text in BAD_COMMANDS:
@@ -86,7 +86,7 @@ def test_malformed_input_is_refused_at_once_and_closes_the_connection(cluster, n
     cluster.connect(1).acquire_lock(f"@1/{name}", "EX")
 
 
-def test_random_bytes_disturb_no_other_connection(cluster, name):
+def test_random_bytes_affect_no_other_connection(cluster, name):
     holder = cluster.connect(0)
     holder.acquire_lock(name, "EX")
     generator = random.Random(1)

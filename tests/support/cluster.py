@@ -154,13 +154,13 @@ class Cluster:
         """Waits until each of `node_ids` sees exactly these members, and has rebuilt."""
         expected = ",".join(map(str, sorted(node_ids)))
 
-        def is_settled(node_id):
+        def is_ready(node_id):
             self._check_running(f"node-{node_id}", self.nodes[node_id])
             info = self.get_info(node_id)
             return (str(info.get("member_ids")) == expected and info["lease_valid"]
                     and not info["rebuilding"] and not info["unrecovered"])
 
-        wait_until(lambda: all(map(is_settled, node_ids)), f"the members are {expected}")
+        wait_until(lambda: all(map(is_ready, node_ids)), f"the members are {expected}")
 
     def wait_for_pending_requests(self, node_id, count):
         wait_until(lambda: self.get_info(node_id)["pending_request_count"] == count,

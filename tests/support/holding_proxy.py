@@ -12,7 +12,7 @@ LARGE_CHUNK_SIZE = 8192
 class HoldingProxy:
     """Forwards a loopback port to `address`, HOST:PORT, on a thread. A context manager.
 
-    From a client's first large chunk until release(), that connection's bytes are held back.
+    From a client's first large chunk until release(), that connection's bytes are buffered.
     """
 
     def __init__(self, address):

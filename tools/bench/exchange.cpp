@@ -63,7 +63,7 @@ class ClusterExchange final : public Exchange {
       return exchange_parameters(value, wait);
     }
     publish_value(get_step_key(step, incarnation_), value);
-    // Polling must not disturb the measurement of the idle round trip.
+    // Polling must not affect the measurement of the idle round trip.
     const Duration interval = step == ExchangeStep::probed ? kIdlePollInterval : kPollInterval;
     std::vector<std::string> values;
     for (NodeId peer = 0; peer < node_count_; ++peer) {

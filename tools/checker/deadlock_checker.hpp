@@ -24,7 +24,7 @@ class DeadlockChecker {
 
   // Events must come in time order.
   void apply_event(const LockEvent& event);
-  // Judges what the events before `now` settle; kNever settles everything. See WaitGraph for
+  // Judges what the events before `now` decide; kNever decides everything. See WaitGraph for
   // `progress_times`.
   void judge_requests(MonotonicTime now, std::span<const MonotonicTime> progress_times);
 

@@ -34,8 +34,8 @@ TEST_F(AttachedClientTest, LocksWaitsAndReachesDisk) {
 
 TEST_F(AttachedClientTest, DetachEndsOnlyItsLocksAfterItsWrites) {
   const Lock anchor = acquire_lock(1, "@1/row", Mode::NL);
-  Node bystander = attach_to_node(nodes_[0]);
-  const Lock other_lock = get_value(bystander.acquire("other", Mode::EX));
+  Node other_client = attach_to_node(nodes_[0]);
+  const Lock other_lock = get_value(other_client.acquire("other", Mode::EX));
   Node node = attach_to_node(nodes_[0]);
   CompletionQueue queue = get_value(node.create_queue());
   Transaction transaction = get_value(node.begin_transaction());

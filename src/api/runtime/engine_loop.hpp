@@ -25,7 +25,7 @@ class EngineLoop {
 
   TaskQueue& get_tasks() { return tasks_; }
   void request_leave();
-  // Stops the node without a word to the cluster.
+  // Stops the node without recording its departure.
   void request_abort();
 
   // For tasks.

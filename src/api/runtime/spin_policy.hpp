@@ -1,7 +1,7 @@
 // Decides when the threads of a node poll instead of sleeping.
 #pragma once
 
-#include "base/time.hpp"
+#include "posix/preemption_monitor.hpp"
 
 namespace interlock::detail {
 
@@ -15,19 +15,18 @@ class SpinPolicy {
   void record_idle_period(Duration duration);
   // One step of a spin, which may include sched_yield(), ran from `start_time` to `end_time`.
   // Returns whether the thread kept its core.
-  bool record_step(MonotonicTime start_time, MonotonicTime end_time);
+  bool record_step(MonotonicTime start_time, MonotonicTime end_time) {
+    return preemptions_.record_step(start_time, end_time);
+  }
 
   // Whether other threads have recently needed the core.
-  bool is_core_shared(MonotonicTime now) const { return now < suspension_end_time_; }
+  bool is_core_shared(MonotonicTime now) const { return preemptions_.is_core_shared(now); }
   // How long to spin from the start of an idle period.
   Duration get_spin_time(MonotonicTime now) const;
 
  private:
   Duration mean_idle_period_ = std::chrono::milliseconds(1);
-  Duration lost_time_{};  // Recent time in which other threads ran during a spin.
-  MonotonicTime loss_time_;
-  Duration suspension_period_{};
-  MonotonicTime suspension_end_time_;
+  posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8)};
 };
 
 }  // namespace interlock::detail

@@ -42,7 +42,7 @@ class Pool {
     if (index >= end_) [[unlikely]] {
       extend_to(index);
     }
-    chunks_[index / kChunkSize].quiet_pass_count = 0;
+    chunks_[index / kChunkSize].idle_pass_count = 0;
     new (get_slot(index)) Record;
     ++size_;
     return index;
@@ -56,14 +56,14 @@ class Pool {
     --size_;
   }
 
-  // Discards the free pages of chunks that have had no allocation for kQuietPassCount calls, so a
+  // Discards the free pages of chunks that have had no allocation for kIdlePassCount calls, so a
   // load that merely fluctuates causes no page faults.
   void trim_memory(TrimBudget& budget) {
     for (std::size_t index = chunks_.size(); index-- > 1 && !budget.is_spent();) {
       Chunk& chunk = chunks_[index];
-      if (chunk.has_freed_slot && ++chunk.quiet_pass_count >= kQuietPassCount) {
+      if (chunk.has_freed_slot && ++chunk.idle_pass_count >= kIdlePassCount) {
         chunk.has_freed_slot = false;
-        chunk.quiet_pass_count = 0;
+        chunk.idle_pass_count = 0;
         discard_free_pages(index * kChunkSize, budget);
       }
     }
@@ -95,11 +95,11 @@ class Pool {
 
  private:
   static constexpr std::uint32_t kChunkSize = 1024;
-  static constexpr std::uint8_t kQuietPassCount = 20;
+  static constexpr std::uint8_t kIdlePassCount = 20;
 
   struct Chunk {
     PageBuffer buffer;
-    std::uint8_t quiet_pass_count = 0;
+    std::uint8_t idle_pass_count = 0;
     bool has_freed_slot = false;  // Since its free pages were last discarded.
   };
 
@@ -115,7 +115,7 @@ class Pool {
   }
 
   void discard_free_pages(PoolIndex chunk_start, TrimBudget& budget) {
-    budget.spend(0);
+    budget.consume_bytes(0);
     const PoolIndex chunk_end = chunk_start + kChunkSize;
     for (PoolIndex index = chunk_start; index < chunk_end; ++index) {
       const PoolIndex run_start = index;
@@ -124,7 +124,7 @@ class Pool {
       }
       if (const std::size_t size =
               discard_pages(get_slot(run_start), (index - run_start) * sizeof(Record))) {
-        budget.spend(size);
+        budget.consume_bytes(size);
       }
     }
   }

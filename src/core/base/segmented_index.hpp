@@ -46,7 +46,7 @@ class SegmentedIndex {
       const std::size_t size = segment.bucket_count() * sizeof(Slot);
       if (size >= kMinMappedSize / 2 && segment.size() < segment.bucket_count() * 3 / 8) {
         segment.rehash(segment.size() * 4 / 3);
-        budget.spend(4 * size);
+        budget.consume_bytes(4 * size);
       }
     }
   }

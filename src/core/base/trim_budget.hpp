@@ -14,15 +14,15 @@ inline constexpr Duration kTrimInterval = std::chrono::milliseconds(50);
 // Counts bytes that are discarded or rehashed. A whole budget takes about 0.3 ms.
 class TrimBudget {
  public:
-  bool is_spent() const { return spent_size_ >= kMaxSize; }
+  bool is_spent() const { return consumed_size_ >= kMaxSize; }
   // Records one operation on `size` bytes.
-  void spend(std::size_t size) { spent_size_ += std::max(size, kMinOperationSize); }
+  void consume_bytes(std::size_t size) { consumed_size_ += std::max(size, kMinOperationSize); }
 
  private:
   static constexpr std::size_t kMaxSize = std::size_t{1} << 20;
   static constexpr std::size_t kMinOperationSize = 32 * 1024;  // The cost of a system call.
 
-  std::size_t spent_size_ = 0;
+  std::size_t consumed_size_ = 0;
 };
 
 }  // namespace interlock

@@ -41,9 +41,9 @@ class DeadlockEngineTest : public ::testing::Test, private simulator::ClusterObs
     wait_for_answers();
   }
 
-  // Submits all but the last `withheld_count` requests, and returns once they are queued.
-  void queue_requests(std::size_t withheld_count = 0) {
-    for (; next_index_ + withheld_count < locks_.size(); ++next_index_) {
+  // Submits all but the last `omitted_count` requests, and returns once they are queued.
+  void queue_requests(std::size_t omitted_count = 0) {
+    for (; next_index_ + omitted_count < locks_.size(); ++next_index_) {
       Lock& lock = locks_[next_index_];
       if (lock.spec.requested_mode) {
         request_mode(lock, *lock.spec.requested_mode);

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // A round is stalled once it has had no report for this long.
 constexpr Duration kStallTimeout = 30ms;
-// After this much waiting, reports no longer postpone that: a slow link can deliver them steadily.
+// After this much waiting, reports no longer delay that: a slow link can deliver them steadily.
 constexpr Duration kMaxTotalWaitDuration = 400ms;
 constexpr Duration kJobPollInterval = 250us;
 // The steps that a job counts for each reported lock, which lengthen the pause after the round.

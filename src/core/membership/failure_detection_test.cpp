@@ -226,7 +226,7 @@ TEST_P(FailureDetectionTest, LargerSideWinsBehindRefusingFirewallRightAfterItsJo
   expect_stable_members(0x06, 1);
 }
 
-TEST_P(FailureDetectionTest, RepeatedPausesDoNotPostponePartitionDecisionForever) {
+TEST_P(FailureDetectionTest, RepeatedPausesDoNotDelayPartitionDecisionForever) {
   form_cluster();
   cluster_.set_links(0x01, 0x80, LinkState::blocked);
   for (int round = 0; round < 8; ++round) {

@@ -39,7 +39,7 @@ class Takeover {
   void restore_lock(PoolIndex resource, const RestoreMessage& message);
   // Whether every lock on `resource` is recorded, or belongs to an owner whose lease has expired.
   bool are_live_locks_known(PoolIndex resource) const;
-  // Has the holders of a quiet resource restore their locks at its new directory node, and erases
+  // Has the holders of the resource restore their locks at its new directory node, and erases
   // it. Returns false, and changes nothing, if the resource must stay.
   bool relinquish_resource(PoolIndex resource);
 

@@ -9,7 +9,7 @@
 namespace interlock {
 
 // A packet costs far more than a message. On a busy link, a release that nobody is known to wait
-// for is therefore held until the next message to that node, for max_delay at most. On a quiet
+// for is therefore held until the next message to that node, for max_delay at most. On an idle
 // link, or if it writes the value block, it is sent at once. See journal/batching.md.
 class ReleaseDelay {
  public:

@@ -29,7 +29,7 @@ class ReleaseDelayTest : public testing::Test {
   ReleaseDelay delay_{context_, 1ms};
 };
 
-TEST_F(ReleaseDelayTest, SendsAtOnceOnQuietLink) {
+TEST_F(ReleaseDelayTest, SendsAtOnceOnIdleLink) {
   send_traffic(1ms);
   delay_.send_release(kMaster, {}, false);
   EXPECT_TRUE(is_pending());

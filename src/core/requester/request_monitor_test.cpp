@@ -60,8 +60,8 @@ TEST_F(NameSamplingTest, EstimatesTheRateOfEachStepOfARepeatedTransaction) {
 
 TEST_F(NameSamplingTest, CountsEveryRequestOnceTheRateHasFallen) {
   run_requests({"peak"}, 10us, 1s);
-  run_requests({"quiet"}, 10ms, 10s);
-  EXPECT_EQ(sum_weights(1s)["quiet"], 100);
+  run_requests({"infrequent"}, 10ms, 10s);
+  EXPECT_EQ(sum_weights(1s)["infrequent"], 100);
 }
 
 }  // namespace

@@ -54,7 +54,7 @@ void OperatorEndpoint::run_loop() {
     poller_.wait_until(get_next_deadline());
     const MonotonicTime now = std::chrono::steady_clock::now();
     poller_.dispatch(now);
-    sessions_.remove_if([now](const Session& session) { return now >= session.deadline; });
+    sessions_.remove_if([now](const QuerySession& session) { return now >= session.deadline; });
     if (now >= next_slice_time_) {
       run_next_slice(now);
     }
@@ -64,7 +64,7 @@ void OperatorEndpoint::run_loop() {
 
 MonotonicTime OperatorEndpoint::get_next_deadline() const {
   MonotonicTime deadline = kNever;
-  for (const Session& session : sessions_) {
+  for (const QuerySession& session : sessions_) {
     deadline = std::min(deadline, session.task ? next_slice_time_ : session.deadline);
   }
   return deadline;
@@ -107,9 +107,9 @@ void OperatorEndpoint::start_session(MonotonicTime now, posix::FileDescriptor so
 
 // The client closes the connection once it has the report, or has given up.
 void OperatorEndpoint::handle_progress(MonotonicTime now, transport::Connection& connection) {
-  const auto session = std::find_if(sessions_.begin(), sessions_.end(), [&](const Session& other) {
-    return other.connection.get() == &connection;
-  });
+  const auto session = std::find_if(
+      sessions_.begin(), sessions_.end(),
+      [&](const QuerySession& other) { return other.connection.get() == &connection; });
   const bool has_extra_input = session->has_query && connection.read_segment();
   if (connection.is_authenticated()) {
     session->deadline = now + kSessionTimeout;
@@ -125,7 +125,7 @@ void OperatorEndpoint::handle_progress(MonotonicTime now, transport::Connection&
   }
 }
 
-void OperatorEndpoint::receive_query(Session& session) try {
+void OperatorEndpoint::receive_query(QuerySession& session) try {
   if (!session.has_query && read_message(*session.connection, session.query)) {
     session.has_query = true;
     session.task = create_query_task(inspector_, std::exchange(session.query, {}));
@@ -136,8 +136,9 @@ void OperatorEndpoint::receive_query(Session& session) try {
 }
 
 void OperatorEndpoint::run_next_slice(MonotonicTime now) {
-  const auto session = std::find_if(sessions_.begin(), sessions_.end(),
-                                    [](const Session& other) { return other.task != nullptr; });
+  const auto session =
+      std::find_if(sessions_.begin(), sessions_.end(),
+                   [](const QuerySession& other) { return other.task != nullptr; });
   if (session == sessions_.end()) {
     return;
   }

@@ -33,7 +33,7 @@ class OperatorEndpoint final : private transport::PollHandler, private transport
   void stop();
 
  private:
-  struct Session {
+  struct QuerySession {
     std::unique_ptr<transport::Connection> connection;
     MonotonicTime deadline;
     std::string query;
@@ -47,7 +47,7 @@ class OperatorEndpoint final : private transport::PollHandler, private transport
   void handle_events(MonotonicTime now, std::uint32_t events) override;
   void start_session(MonotonicTime now, posix::FileDescriptor socket);
   void handle_progress(MonotonicTime now, transport::Connection& connection) override;
-  void receive_query(Session& session);
+  void receive_query(QuerySession& session);
   void run_next_slice(MonotonicTime now);
   void log_rejection(MonotonicTime now, std::string_view cause);
 
@@ -61,7 +61,7 @@ class OperatorEndpoint final : private transport::PollHandler, private transport
   // Used on thread_ only.
   transport::TlsContext tls_;
   transport::Poller poller_;
-  std::list<Session> sessions_;  // The first one with a task has the next slice.
+  std::list<QuerySession> sessions_;  // The first one with a task has the next slice.
   MonotonicTime next_slice_time_;
   MonotonicTime next_log_time_;
   std::thread thread_;

@@ -28,7 +28,7 @@ ClientThread::ClientThread(ChannelSource get_channels) : get_channels_(std::move
   });
 }
 
-void ClientThread::post(Task task) {
+void ClientThread::post_task(Task task) {
   std::unique_lock lock(mutex_);
   const bool was_empty = tasks_.empty();
   tasks_.push_back(std::move(task));

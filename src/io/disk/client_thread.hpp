@@ -22,7 +22,7 @@ class ClientThread {
   ~ClientThread() { stop(); }
 
   // Thread-safe.
-  void post(Task task);
+  void post_task(Task task);
   // Makes the thread call get_channels() soon. Thread-safe.
   void wake_thread() { wake_event_.set_readable(); }
   // Joins the thread, which an exception may have ended already. Allocates nothing.

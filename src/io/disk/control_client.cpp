@@ -82,7 +82,7 @@ class DiskControlClient::Implementation {
         thread_([this] { return get_channels(); }) {}
 
   void submit(ControlRequest request) {
-    thread_.post([this, request = std::move(request)] { start_request(request); });
+    thread_.post_task([this, request = std::move(request)] { start_request(request); });
   }
 
  private:

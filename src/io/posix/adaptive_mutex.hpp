@@ -3,7 +3,6 @@
 
 #include <sched.h>
 
-#include <atomic>
 #include <mutex>
 
 #include "base/time.hpp"
@@ -22,9 +21,6 @@ class AdaptiveMutex {
   bool try_lock() { return mutex_.try_lock(); }
   void unlock() { mutex_.unlock(); }
 
-  // Whether a thread has given up spinning, and sleeps in lock().
-  bool has_sleepers() const { return sleeper_count_.load(std::memory_order_relaxed) != 0; }
-
  private:
   static constexpr Duration kMaxSpinTime = std::chrono::microseconds(100);
 
@@ -36,13 +32,10 @@ class AdaptiveMutex {
         return;
       }
     }
-    sleeper_count_.fetch_add(1, std::memory_order_relaxed);
     mutex_.lock();
-    sleeper_count_.fetch_sub(1, std::memory_order_relaxed);
   }
 
   std::mutex mutex_;
-  std::atomic<int> sleeper_count_ = 0;
 };
 
 }  // namespace interlock::posix

@@ -9,7 +9,7 @@ namespace interlock::transport {
 
 // A network with a long round trip is usually tunnelled, and each packet costs tens of microseconds
 // of CPU. There, a busy connection sends once per quarter of the round trip. On a fast network, and
-// for the first two sends after a quiet period, nothing waits. See journal/batching.md.
+// for the first two sends after an idle period, nothing waits. See journal/batching.md.
 class SendPacer {
  public:
   // `round_trip` is the path's minimum, which excludes queueing.

@@ -1,7 +1,7 @@
 // Decides when a thread polls instead of sleeping.
 #pragma once
 
-#include "base/time.hpp"
+#include "posix/preemption_monitor.hpp"
 
 namespace interlock::bench {
 
@@ -16,17 +16,16 @@ class SpinPolicy {
   // Input arrived at `now`.
   void record_input(MonotonicTime now);
   // One step of a spin, which may include sched_yield(), ran from `start_time` to `end_time`.
-  void record_step(MonotonicTime start_time, MonotonicTime end_time);
+  void record_step(MonotonicTime start_time, MonotonicTime end_time) {
+    preemptions_.record_step(start_time, end_time);
+  }
   // `send_time` is when this node last sent, and so since when it may expect a reply.
   bool should_spin(MonotonicTime now, MonotonicTime send_time) const;
 
  private:
   MonotonicTime input_time_;
-  int score_ = 0;         // Rises with each short gap between inputs, and falls with each long one.
-  Duration lost_time_{};  // Recent time in which other threads ran during a spin.
-  MonotonicTime loss_time_;
-  Duration suspension_period_{};
-  MonotonicTime suspension_end_time_;
+  int score_ = 0;  // Rises with each short gap between inputs, and falls with each long one.
+  posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(2)};
 };
 
 }  // namespace interlock::bench

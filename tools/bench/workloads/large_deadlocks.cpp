@@ -22,14 +22,14 @@ constexpr Duration kCommitDelay = 300ms;
 constexpr Duration kNextGroupDelay = 1000ms;
 
 // Adds a think step that ends in the phase at `phase_offset`, at the turn of `index` of `count`.
-void add_think_until_turn(Script& script, Duration phase_offset, std::uint32_t index,
+void add_think_until_slot(Script& script, Duration phase_offset, std::uint32_t index,
                           std::uint32_t count) {
   script.add_think_until(script.start_time + phase_offset + kPhaseLength * index / count);
 }
 
 void generate_waiter(Script& script, const LargeDeadlock& deadlock, std::uint32_t waiter) {
   script.category = Category::chain;
-  add_think_until_turn(script, kWaiterOffset, waiter, deadlock.waiter_count);
+  add_think_until_slot(script, kWaiterOffset, waiter, deadlock.waiter_count);
   script.add_lock(Mode::EX, kCyclePrefix, script.tag, "/0");
 }
 
@@ -39,7 +39,7 @@ void generate_cycle_member(Script& script, const LargeDeadlock& deadlock, std::u
   const std::uint32_t row = member % deadlock.cycle_length;
   script.category = Category::cycle;
   script.tag = script.tag * deadlock.cycle_count + member / deadlock.cycle_length;
-  add_think_until_turn(script, {}, member, member_count);
+  add_think_until_slot(script, {}, member, member_count);
   script.add_lock(Mode::EX, kCyclePrefix, script.tag, "/", row);
   if (row == 0) {
     // Each step awaits its grant, so names without this home node would take 10 times as long.
@@ -48,7 +48,7 @@ void generate_cycle_member(Script& script, const LargeDeadlock& deadlock, std::u
     }
     script.add_think_until(script.start_time + deadlock.get_closing_offset());
   } else {
-    add_think_until_turn(script, kMemberWaitOffset, member, member_count);
+    add_think_until_slot(script, kMemberWaitOffset, member, member_count);
   }
   script.add_lock(Mode::EX, kCyclePrefix, script.tag, "/",
                   (row == 0 ? deadlock.cycle_length : row) - 1);

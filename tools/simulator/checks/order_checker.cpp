@@ -16,29 +16,29 @@ class OrderChecker : public Checker {
 
   // Reported positions must agree with the order that the applications can observe.
   void handle_queued(const Lock& lock, const Request& request) override {
-    visit_queued_rivals(lock, [&](const Lock& rival, const Request& earlier) {
+    visit_queued_waiters(lock, [&](const Lock& waiter, const Request& earlier) {
       if (earlier.kind == request.kind && earlier.queued->step < request.submitted.step &&
           earlier.sequence >= request.sequence &&
           (earlier.queued_event || !lock.owner->is_unaware_of_demotion(model_.epoch))) {
         throw Violation("order", "{} got a position ahead of {}", format_lock(lock),
-                        format_lock(rival));
+                        format_lock(waiter));
       }
     });
   }
 
-  // A rival whose grant may be in flight proves nothing, unless that grant would conflict.
+  // A waiter whose grant may be in flight proves nothing, unless that grant would conflict.
   void handle_grant(const Lock& lock, const Request& request) override {
     if (!request.is_subject_to_queue()) {
       return;
     }
-    check_reported_rivals(lock, request);
+    check_reported_waiters(lock, request);
     if (lock.owner->is_unaware_of_demotion(model_.epoch)) {
       return;  // Until it knows of the takeover, only `queued` events bind it.
     }
-    visit_queued_rivals(lock, [&](const Lock& rival, const Request& earlier) {
+    visit_queued_waiters(lock, [&](const Lock& waiter, const Request& earlier) {
       if (was_ahead_at_grant(earlier, request) &&
-          (are_in_conflict(earlier.mode, request.mode) || has_live_blocker(rival, earlier.mode))) {
-        throw Violation("order", "{} overtook {}", format_lock(lock), format_lock(rival));
+          (are_in_conflict(earlier.mode, request.mode) || has_live_blocker(waiter, earlier.mode))) {
+        throw Violation("order", "{} overtook {}", format_lock(lock), format_lock(waiter));
       }
     });
   }
@@ -58,25 +58,25 @@ class OrderChecker : public Checker {
 
  private:
   // A `queued` event also binds an evicted node, which delivers grants until its lease expires.
-  static void check_reported_rivals(const Lock& lock, const Request& request) {
-    for (const Lock* rival : lock.resource->locks) {
-      if (rival == &lock || !rival->owner->is_live() || !rival->request) {
+  static void check_reported_waiters(const Lock& lock, const Request& request) {
+    for (const Lock* waiter : lock.resource->locks) {
+      if (waiter == &lock || !waiter->owner->is_live() || !waiter->request) {
         continue;
       }
-      const Request& earlier = *rival->request;
+      const Request& earlier = *waiter->request;
       if (earlier.queued_event && earlier.queued_event->step < request.submitted.step &&
           request.kind == RequestKind::new_lock && are_in_conflict(earlier.mode, request.mode)) {
-        throw Violation("order", "{} overtook {}", format_lock(lock), format_lock(*rival));
+        throw Violation("order", "{} overtook {}", format_lock(lock), format_lock(*waiter));
       }
     }
   }
 
   template <typename Visitor>
-  static void visit_queued_rivals(const Lock& lock, Visitor&& visit) {
-    for (const Lock* rival : lock.resource->locks) {
-      if (rival != &lock && rival->request && rival->request->queued && rival->owner->is_live() &&
-          lock.owner->is_live()) {
-        visit(*rival, *rival->request);
+  static void visit_queued_waiters(const Lock& lock, Visitor&& visit) {
+    for (const Lock* waiter : lock.resource->locks) {
+      if (waiter != &lock && waiter->request && waiter->request->queued &&
+          waiter->owner->is_live() && lock.owner->is_live()) {
+        visit(*waiter, *waiter->request);
       }
     }
   }
@@ -90,11 +90,11 @@ class OrderChecker : public Checker {
   }
 
   static bool may_have_predecessor(const Lock& lock, const Request& request) {
-    return std::any_of(lock.resource->locks.begin(), lock.resource->locks.end(),
-                       [&](const Lock* rival) {
-                         return rival != &lock && rival->request &&
-                                (!rival->request->queued || is_ahead_of(*rival->request, request));
-                       });
+    return std::any_of(
+        lock.resource->locks.begin(), lock.resource->locks.end(), [&](const Lock* waiter) {
+          return waiter != &lock && waiter->request &&
+                 (!waiter->request->queued || is_ahead_of(*waiter->request, request));
+        });
   }
 };
 

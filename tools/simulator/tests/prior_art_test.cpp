@@ -232,7 +232,7 @@ TEST_P(PriorArtTest, FencesPausedHolderBeforeItsLockIsGrantedAgain) {
   EXPECT_TRUE(cluster_.get_disk().get_storage().is_fenced(holder.owner));
 }
 
-TEST_P(PriorArtTest, WithholdsGrantFromWaiterWhoseLeaseExpiredInQueue) {
+TEST_P(PriorArtTest, DeliversNoGrantToWaiterWhoseLeaseExpiredInQueue) {
   ClientLock& holder = acquire_row(0, Mode::EX);
   const ClientLock& paused_waiter = queue_row(1, Mode::EX);
   const ClientLock& next_waiter = queue_row(2, Mode::EX);

@@ -92,7 +92,7 @@ TEST_F(RegressionTest, AcknowledgesReleaseOnlyOnceNoMemberAsksEvictedMaster) {
   EXPECT_TRUE(is_master_evicted(1));
 }
 
-TEST_F(RegressionTest, SeesNoCycleThroughModeThatWithheldConversionGivesUp) {
+TEST_F(RegressionTest, SeesNoCycleThroughModeThatUndeliveredConversionGivesUp) {
   cluster_.acquire_lock(cluster_.begin_transaction(2), "other", Mode::EX);
   ClientTransaction& converting = cluster_.begin_transaction(0);
   ClientLock& converter = cluster_.acquire_lock(converting, kRow, Mode::PR);
