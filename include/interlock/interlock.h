@@ -100,10 +100,23 @@ typedef struct interlock_request_options {
   size_t size;
   int64_t timeout_ns; /* With has_timeout. Must not be negative. */
   bool has_timeout;
-  bool no_wait;         /* Fail with INTERLOCK_CONFLICT instead of waiting. */
-  bool notify_blockers; /* With no_wait: send blocking notices to the conflicting holders. */
-  bool acknowledge;     /* Complete a down-conversion only when every later request sees it. */
+  bool no_wait;          /* Fail with INTERLOCK_CONFLICT instead of waiting. */
+  bool notify_blockers;  /* With no_wait: send blocking notices to the conflicting holders. */
+  bool acknowledge;      /* Complete a down-conversion only when every later request sees it. */
+  uint32_t padding;      /* Ignored. */
+  bool persistent;       /* Retain the lock in CR and PR too if its node fails. */
+  bool fail_if_retained; /* Fail with INTERLOCK_CONFLICT instead of waiting for a recovery. */
 } interlock_request_options;
+
+/* A lock that a failed incarnation keeps until its recovery. Later versions may append fields. */
+typedef struct interlock_retained_lock {
+  const char* name; /* Valid during the visit. */
+  size_t name_size;
+  interlock_mode mode; /* An upper bound of what it held. */
+  bool is_persistent;
+} interlock_retained_lock;
+
+typedef void (*interlock_retained_lock_visitor)(const interlock_retained_lock* lock, void* context);
 
 typedef struct interlock_release_options {
   size_t size;
@@ -268,6 +281,18 @@ interlock_status interlock_node_get_membership(const interlock_node* node,
                                                interlock_membership* membership);
 interlock_status interlock_node_get_statistics(const interlock_node* node,
                                                interlock_statistics* statistics);
+/* For the node that recovers `incarnation`: calls `visit`, which may call the library, for each of
+ * its retained locks. A name that only `incarnation` knew is missing, and grants nothing until the
+ * recovery is complete. */
+interlock_status interlock_node_list_retained_locks(interlock_node* node,
+                                                    interlock_incarnation incarnation,
+                                                    interlock_retained_lock_visitor visit,
+                                                    void* context);
+/* Ends its retained locks on `name`, if it has any. The caller has durably recorded that no later
+ * recovery may write under them. */
+interlock_status interlock_node_release_retained_lock(interlock_node* node,
+                                                      interlock_incarnation incarnation,
+                                                      const char* name, size_t name_size);
 /* Reports that the data of `incarnation` is repaired or covered by adopted locks. */
 interlock_status interlock_node_complete_recovery(interlock_node* node,
                                                   interlock_incarnation incarnation);

@@ -314,6 +314,12 @@ class INTERLOCK_API Node {
   Status flush_disk();
   std::uint64_t get_disk_size() const;
 
+  // For the node that recovers `incarnation`: its retained locks, in no order. A name may repeat.
+  // A name that only `incarnation` knew is missing, and grants nothing until complete_recovery().
+  Result<std::vector<RetainedLock>> list_retained_locks(Incarnation incarnation);
+  // Ends its retained locks on `name`, if it has any. The caller has durably recorded that no later
+  // recovery may write under them.
+  Status release_retained_lock(Incarnation incarnation, std::string_view name);
   // Reports that the data of `incarnation` is repaired or covered by adopted locks.
   Status complete_recovery(Incarnation incarnation);
 

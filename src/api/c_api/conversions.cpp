@@ -69,7 +69,9 @@ RequestOptions convert_options(const interlock_request_options* options) {
   const interlock_request_options source = read_struct(options);
   RequestOptions target{.no_wait = source.no_wait,
                         .notify_blockers = source.notify_blockers,
-                        .acknowledge = source.acknowledge};
+                        .acknowledge = source.acknowledge,
+                        .persistent = source.persistent,
+                        .fail_if_retained = source.fail_if_retained};
   if (source.has_timeout) {
     target.timeout = std::chrono::nanoseconds(source.timeout_ns);
   } else if (source.timeout_ns != 0) {

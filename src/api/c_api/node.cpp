@@ -93,6 +93,34 @@ interlock_status interlock_node_get_statistics(const interlock_node* node,
   });
 }
 
+interlock_status interlock_node_list_retained_locks(interlock_node* node,
+                                                    interlock_incarnation incarnation,
+                                                    interlock_retained_lock_visitor visit,
+                                                    void* context) {
+  return run_call([&] {
+    require_pointer(visit, "visit");
+    const auto locks = unwrap(node).list_retained_locks({incarnation.node, incarnation.number});
+    if (locks.is_ok()) {
+      for (const RetainedLock& lock : *locks) {
+        const interlock_retained_lock converted_lock{lock.name.data(), lock.name.size(),
+                                                     static_cast<interlock_mode>(lock.mode),
+                                                     lock.is_persistent};
+        visit(&converted_lock, context);
+      }
+    }
+    return locks.get_status();
+  });
+}
+
+interlock_status interlock_node_release_retained_lock(interlock_node* node,
+                                                      interlock_incarnation incarnation,
+                                                      const char* name, size_t name_size) {
+  return run_call([&] {
+    return unwrap(node).release_retained_lock({incarnation.node, incarnation.number},
+                                              make_text(name, name_size, "name"));
+  });
+}
+
 interlock_status interlock_node_complete_recovery(interlock_node* node,
                                                   interlock_incarnation incarnation) {
   return run_call([&] {

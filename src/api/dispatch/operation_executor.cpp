@@ -101,6 +101,15 @@ Status OperationExecutor::run_operation() {
       return write_reply(Result(engine_.reserve_transaction_sequences(kSequenceRangeSize)));
     case OperationType::complete_recovery:
       return complete_recovery();
+    case OperationType::list_retained_locks:
+      session_->retained_locks = std::make_shared<std::deque<RetainedLock>>();
+      return engine_.list_retained_locks(static_cast<MemberId>(operation_.argument),
+                                         session_->retained_locks, get_target());
+    case OperationType::take_retained_lock:
+      return write_reply(Result(take_retained_lock()));
+    case OperationType::release_retained_lock:
+      return engine_.release_retained_lock(static_cast<MemberId>(operation_.argument), payload_,
+                                           get_target());
     case OperationType::get_membership:
       return write_reply(Result(context_.get_membership()));
     case OperationType::get_statistics:
@@ -402,6 +411,17 @@ Status OperationExecutor::check_capacity() {
           fmt::format("this node has reached {}={}",
                       exceeds_lock_limit ? "max_lock_count" : "max_transaction_count",
                       exceeds_lock_limit ? limits.max_lock_count : limits.max_transaction_count)};
+}
+
+RetainedLockReply OperationExecutor::take_retained_lock() {
+  RetainedLockReply reply;
+  if (session_->retained_locks && !session_->retained_locks->empty()) {
+    const RetainedLock& lock = session_->retained_locks->front();
+    reply = {lock.mode, lock.is_persistent};
+    reply.name_size = lock.name.copy(reply.name.data(), reply.name.size());
+    session_->retained_locks->pop_front();
+  }
+  return reply;
 }
 
 Status OperationExecutor::complete_recovery() {

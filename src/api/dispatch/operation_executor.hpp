@@ -45,6 +45,7 @@ class OperationExecutor {
   Status close_queue();
   Status check_capacity();
   Status complete_recovery();
+  RetainedLockReply take_retained_lock();
 
   DispatchContext& context_;
   Engine& engine_;

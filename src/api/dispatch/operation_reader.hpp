@@ -1,6 +1,7 @@
 // Merges the submission rings of one client in the order of their tickets.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct SessionState {
   SubmissionReader submissions{block.submissions};
   Operation next_operation;  // Valid while is_ready.
   bool is_ready = false;
+  std::shared_ptr<std::deque<RetainedLock>> retained_locks;  // The rest of its latest list.
 };
 
 // A round reads the ticket counter and then the rings, and runs the operations below that ticket.

@@ -50,6 +50,18 @@ Status run_disk_call(Client& client, const detail::DiskCall& call) {
   return {};
 }
 
+// Makes `incarnation` the argument of `operation`.
+Status prepare_recovery_call(detail::Client& client, Incarnation incarnation,
+                             Operation& operation) {
+  if (incarnation.node >= kMaxNodeCount || incarnation.number > kMaxEpoch) {
+    return {StatusCode::invalid_argument, fmt::format("node {} incarnation {} is out of range",
+                                                      incarnation.node, incarnation.number)};
+  }
+  operation.argument =
+      static_cast<std::uint64_t>(make_member_id(incarnation.node, incarnation.number));
+  return client.check_running();
+}
+
 }  // namespace
 
 Node HandleAccess::make_attached_node(std::shared_ptr<Client> client) {
@@ -225,15 +237,34 @@ Status Node::flush_disk() { return run_disk_call(*client_, {OperationType::flush
 
 std::uint64_t Node::get_disk_size() const { return client_->get_page().disk_size; }
 
-Status Node::complete_recovery(Incarnation incarnation) {
-  if (incarnation.node >= kMaxNodeCount || incarnation.number > kMaxEpoch) {
-    return {StatusCode::invalid_argument, fmt::format("node {} incarnation {} is out of range",
-                                                      incarnation.node, incarnation.number)};
+Result<std::vector<RetainedLock>> Node::list_retained_locks(Incarnation incarnation) {
+  Operation operation{.type = OperationType::list_retained_locks};
+  INTERLOCK_RETURN_IF_ERROR(prepare_recovery_call(*client_, incarnation, operation));
+  ClientSession& session = *client_->get_session();
+  INTERLOCK_RETURN_IF_ERROR(session.run_call(operation));
+  for (std::vector<RetainedLock> locks;;) {
+    const auto reply = session.query_engine<detail::RetainedLockReply>(
+        {.type = OperationType::take_retained_lock});
+    INTERLOCK_RETURN_IF_ERROR(reply.get_status());
+    if (reply->name_size == 0) {
+      return locks;
+    }
+    locks.push_back(
+        {std::string(reply->name.data(), reply->name_size), reply->mode, reply->is_persistent});
   }
-  INTERLOCK_RETURN_IF_ERROR(client_->check_running());
-  const MemberId member = make_member_id(incarnation.node, incarnation.number);
-  return client_->get_session()->call_engine(
-      {.type = OperationType::complete_recovery, .argument = static_cast<std::uint64_t>(member)});
+}
+
+Status Node::release_retained_lock(Incarnation incarnation, std::string_view name) {
+  Operation operation{.type = OperationType::release_retained_lock};
+  INTERLOCK_RETURN_IF_ERROR(prepare_recovery_call(*client_, incarnation, operation));
+  INTERLOCK_RETURN_IF_ERROR(validate_name(name));
+  return client_->get_session()->run_call(operation, name);
+}
+
+Status Node::complete_recovery(Incarnation incarnation) {
+  Operation operation{.type = OperationType::complete_recovery};
+  INTERLOCK_RETURN_IF_ERROR(prepare_recovery_call(*client_, incarnation, operation));
+  return client_->get_session()->call_engine(operation);
 }
 
 bool Node::is_lease_valid() const { return client_->get_remaining_lease() != Duration::zero(); }

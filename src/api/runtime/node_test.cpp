@@ -158,6 +158,42 @@ TEST_F(NodeTest, IsolatedNodeIsFencedRecoveredAndRejoins) {
   acquire_lock(2, "@0/row");
 }
 
+TEST_F(NodeTest, HandlerListsAndReleasesRetainedLocks) {
+  open_nodes({.has_recovery_handler = true});
+  const Incarnation victim = nodes_[2].get_incarnation();
+  Transaction transaction = begin_transaction(2);
+  const Lock null_lock = acquire_lock(1, "@1/table", Mode::NL);  // Keeps node 1 its master.
+  // Neither the delegation nor a lock under it may serve a persistent request.
+  ASSERT_TRUE(wait_until([&] {
+    return begin_transaction(2).acquire("@1/table", Mode::PR).is_ok() &&
+           nodes_[2].get_statistics().local_grant_count > 10;
+  }));
+  EXPECT_OK(transaction.acquire("@1/table", Mode::PR));
+  EXPECT_OK(transaction.hold_at_least("@1/table", Mode::PR, {.persistent = true}));
+  EXPECT_OK(transaction.acquire("@1/table", Mode::PR, {.persistent = true}));
+  EXPECT_OK(transaction.acquire("@0/read", Mode::PR));
+  const LockId row = get_value(transaction.acquire("@0/row", Mode::EX));
+  EXPECT_CODE(nodes_[2].convert(row, Mode::PR, {.persistent = true}), invalid_argument);
+  EXPECT_CODE(nodes_[0].list_retained_locks(victim), invalid_argument);
+  set_blocked_peers(nodes_[2], ~NodeMask{0});
+  CompletionQueue queue = create_queue(0);
+  EXPECT_OK(queue.subscribe_membership(nullptr));
+  skip_to_event(queue, EventType::recovery_requested);
+
+  const RetainedLock table_lock{"@1/table", Mode::PR, true};
+  EXPECT_THAT(
+      get_value(nodes_[0].list_retained_locks(victim)),
+      testing::UnorderedElementsAre(table_lock, table_lock, RetainedLock{"@0/row", Mode::EX}));
+  EXPECT_TRUE(is_free(1, "@0/read"));
+  EXPECT_CODE(nodes_[1].acquire("@1/table", Mode::EX, {.fail_if_retained = true}), conflict);
+  EXPECT_CODE(nodes_[1].release_retained_lock(victim, "@1/table"), invalid_argument);
+  EXPECT_OK(nodes_[0].release_retained_lock(victim, "@1/table"));
+  EXPECT_TRUE(is_free(1, "@1/table"));
+  EXPECT_FALSE(is_free(1, "@0/row"));
+  EXPECT_OK(nodes_[0].complete_recovery(victim));
+  acquire_lock(1, "@0/row");
+}
+
 TEST_F(NodeTest, NoGrantFollowsFencedDiskOperation) {
   open_nodes();
   EXPECT_OK(nodes_[2].flush_disk());

@@ -37,43 +37,46 @@ inline constexpr PortId kSessionPort = UINT32_MAX;
 
 // The comments name the fields of Operation that a type uses, and after "->" its reply.
 enum class OperationType : std::uint8_t {
-  padding,             // The next operation is at the start of the ring.
-  request_lock,        // lock, transaction, mode, argument (timeout), notice_*, payload (name).
-  request_at_least,    // The same -> HoldResult.
-  convert,             // lock, mode, argument (timeout).
-  release,             // lock.
-  cancel,              // lock -> bool.
-  get_value,           // lock -> ValueReply.
-  set_value,           // lock, payload.
-  prefetch_lock,       // mode, payload (name).
-  prefetch_release,    // lock.
-  locate,              // payload (name).
-  begin_transaction,   // transaction, argument (sequence), lock (joined origin), size (victim
-                       // cost), notice_*, payload (label).
-  set_label,           // transaction, payload.
-  set_victim_cost,     // transaction, size.
-  attach_lock,         // transaction, lock.
-  detach_lock,         // transaction, lock.
-  cancel_requests,     // transaction -> bool.
-  end_transaction,     // transaction.
-  read_disk,           // argument (offset), size, lock (buffer address or descriptor tag).
-  write_disk,          // The same.
-  flush_disk,          //
-  transfer_fast_lock,  // argument (block), size (slot).
-  sample_fast_grant,   // mode, payload (name).
-  open_queue,          // argument (block), lock (descriptor or its tag) -> PortId.
-  close_queue,         // argument (port).
-  set_congested,       // argument (port), size (0 or 1).
-  subscribe,           // notice_*.
-  unsubscribe,         // argument (port).
-  refill_ring,         // argument (port): moves its overflow to the ring.
-  await_lease,         // The port gets CompletionKind::lease once the lease is valid.
-  check_capacity,      // size (locks), transaction (0 or 1).
-  issue_indexes,       // Refills the ring of handle indexes.
-  issue_sequences,     // -> the first of kSequenceRangeSize transaction sequence numbers.
-  complete_recovery,   // argument (MemberId).
-  get_membership,      // -> MembershipReply.
-  get_statistics,      // -> Statistics.
+  padding,                // The next operation is at the start of the ring.
+  request_lock,           // lock, transaction, mode, argument (timeout), notice_*, payload (name).
+  request_at_least,       // The same -> HoldResult.
+  convert,                // lock, mode, argument (timeout).
+  release,                // lock.
+  cancel,                 // lock -> bool.
+  get_value,              // lock -> ValueReply.
+  set_value,              // lock, payload.
+  prefetch_lock,          // mode, payload (name).
+  prefetch_release,       // lock.
+  locate,                 // payload (name).
+  begin_transaction,      // transaction, argument (sequence), lock (joined origin), size (victim
+                          // cost), notice_*, payload (label).
+  set_label,              // transaction, payload.
+  set_victim_cost,        // transaction, size.
+  attach_lock,            // transaction, lock.
+  detach_lock,            // transaction, lock.
+  cancel_requests,        // transaction -> bool.
+  end_transaction,        // transaction.
+  read_disk,              // argument (offset), size, lock (buffer address or descriptor tag).
+  write_disk,             // The same.
+  flush_disk,             //
+  transfer_fast_lock,     // argument (block), size (slot).
+  sample_fast_grant,      // mode, payload (name).
+  open_queue,             // argument (block), lock (descriptor or its tag) -> PortId.
+  close_queue,            // argument (port).
+  set_congested,          // argument (port), size (0 or 1).
+  subscribe,              // notice_*.
+  unsubscribe,            // argument (port).
+  refill_ring,            // argument (port): moves its overflow to the ring.
+  await_lease,            // The port gets CompletionKind::lease once the lease is valid.
+  check_capacity,         // size (locks), transaction (0 or 1).
+  issue_indexes,          // Refills the ring of handle indexes.
+  issue_sequences,        // -> the first of kSequenceRangeSize transaction sequence numbers.
+  complete_recovery,      // argument (MemberId).
+  list_retained_locks,    // argument (MemberId).
+  take_retained_lock,     // -> RetainedLockReply, from the session's latest list.
+  release_retained_lock,  // argument (MemberId), payload (name).
+  get_membership,         // -> MembershipReply.
+  get_statistics,         // -> Statistics.
 };
 
 // Returns the event that ends a failed operation, or nothing if its type has no events.
@@ -178,6 +181,13 @@ inline void* decode_context(std::uint64_t context) {
 struct ValueReply {
   ValueBlock value;
   bool has_pending_request = false;  // Its grant may change the value.
+};
+
+struct RetainedLockReply {
+  Mode mode = Mode::NL;
+  bool is_persistent = false;
+  std::uint8_t name_size = 0;  // 0 after the last lock.
+  std::array<char, kMaxNameSize> name{};
 };
 
 struct MembershipReply {

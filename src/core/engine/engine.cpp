@@ -1,6 +1,8 @@
 #include "engine/engine.hpp"
 
+#include "base/status_macros.hpp"
 #include "engine/engine_components.hpp"
+#include "protocol/validation.hpp"
 
 namespace interlock {
 
@@ -123,6 +125,24 @@ Status Engine::prefetch_release(LockId lock) {
 
 Status Engine::locate(std::string_view name, EventTarget target) {
   return components_->run_operation([&] { return components_->locator.locate(name, target); });
+}
+
+Status Engine::list_retained_locks(MemberId member, std::shared_ptr<std::deque<RetainedLock>> locks,
+                                   EventTarget target) {
+  return components_->run_operation([&]() -> Status {
+    INTERLOCK_RETURN_IF_ERROR(components_->rebuild.validate_recovery(member));
+    components_->retained_lock_client.start_query(member, {}, std::move(locks), target);
+    return {};
+  });
+}
+
+Status Engine::release_retained_lock(MemberId member, std::string_view name, EventTarget target) {
+  return components_->run_operation([&]() -> Status {
+    INTERLOCK_RETURN_IF_ERROR(components_->rebuild.validate_recovery(member));
+    INTERLOCK_RETURN_IF_ERROR(validate_name(name));
+    components_->retained_lock_client.start_query(member, name, nullptr, target);
+    return {};
+  });
 }
 
 Status Engine::complete_recovery(MemberId member) {

@@ -74,6 +74,10 @@ class Engine {
   Status prefetch_lock(std::string_view name, Mode mode);
   Status prefetch_release(LockId lock);
   Status locate(std::string_view name, EventTarget target);
+  // These two end with the event `released`. The first has then filled `locks`.
+  Status list_retained_locks(MemberId member, std::shared_ptr<std::deque<RetainedLock>> locks,
+                             EventTarget target);
+  Status release_retained_lock(MemberId member, std::string_view name, EventTarget target);
   Status complete_recovery(MemberId member);
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();

@@ -57,8 +57,9 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
                 .max_unfiltered_wait_count = config.slice_size / kSliceSizePerUnfilteredWait,
                 .max_inline_lock_count = config.slice_size / kSliceSizePerInlineLock,
                 .job_executor = config.job_executor}),
-      rebuild(context, membership, {requester, locator, serving}),
-      stall_monitor(context, membership, rebuild, {requester, locator, serving}) {
+      rebuild(context, membership, {requester, locator, retained_lock_client, serving}),
+      stall_monitor(context, membership, rebuild,
+                    {requester, locator, retained_lock_client, serving}) {
   outbox.set_local_node(config.membership.node);
 }
 
@@ -91,7 +92,7 @@ bool Engine::Components::is_outdated(MemberId sender, MessageType type) const {
   };
   if (is_one_of<GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage,
                 ReleasedMessage, RecallMessage, LocatedMessage, RemoveMessage, RegisterMessage,
-                UnbindMessage, ReleasePreparedMessage>(type)) {
+                UnbindMessage, ReleasePreparedMessage, RetainedLockConflict>(type)) {
     return has_ended(get_node(sender));
   }
   if (is_one_of<UpdateMessage, ReleaseMessage, SplitMessage, PrepareReleaseMessage>(type)) {
@@ -116,9 +117,14 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
                   &AnswerHandler::handle_granted, &AnswerHandler::handle_refused,
                   &AnswerHandler::handle_queued, &AnswerHandler::handle_bound,
                   &AnswerHandler::handle_blocking, &AnswerHandler::handle_released,
-                  &AnswerHandler::handle_recall, &AnswerHandler::handle_release_prepared) ||
+                  &AnswerHandler::handle_recall, &AnswerHandler::handle_release_prepared,
+                  &AnswerHandler::handle_retained_conflict) ||
       dispatch_to(requester.get_restorer(), sender, {type, payload}, &Restorer::handle_unbind) ||
       dispatch_to(locator, sender, {type, payload}, &Locator::handle_located) ||
+      dispatch_to(retained_lock_client, sender, {type, payload},
+                  &RetainedLockClient::handle_report) ||
+      dispatch_to(serving.retained_lock_service, sender, {type, payload},
+                  &RetainedLockService::handle_query) ||
       dispatch_to<WitnessRecordMessage, WitnessCompleteMessage>(serving.witness, sender, type,
                                                                 payload) ||
       dispatch_to<WitnessAcknowledgementMessage>(master.get_witness_link(), sender, type,
@@ -267,6 +273,7 @@ void Engine::Components::stop_requests() {
   if (std::exchange(is_active_, false)) {
     requester.stop_requests();
     locator.fail_older(kNever, StatusCode::fenced);
+    retained_lock_client.fail_older(kNever, StatusCode::fenced);
   }
 }
 

@@ -55,6 +55,7 @@ class Engine::Components final : private MembershipListener {
   Router router;
   Requester requester;
   Locator locator;
+  RetainedLockClient retained_lock_client{context};
   RequesterWaitSource wait_source;
   DeadlockDetector detector;
   Rebuild rebuild;

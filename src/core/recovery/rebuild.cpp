@@ -126,6 +126,7 @@ void Rebuild::enter_phase(RebuildPhase phase) {
     // Restores run beside the registrations. A directory node defers those that come early.
     restorer_.begin_restoration();
     roles_.locator.resend_lost_queries();
+    roles_.retained_lock_client.resend_lost_queries();
   } else if (phase == RebuildPhase::restoring) {
     roles_.serving.directory.finish_registration();
     restorer_.restore_unbound_locks();

@@ -9,12 +9,14 @@
 #include "recovery/serving_roles.hpp"
 #include "requester/locator.hpp"
 #include "requester/requester.hpp"
+#include "requester/retained_lock_client.hpp"
 
 namespace interlock {
 
 struct Roles {
   Requester& requester;
   Locator& locator;
+  RetainedLockClient& retained_lock_client;
   ServingRoles& serving;
 };
 

@@ -38,6 +38,7 @@ class StallMonitor {
     degraded_since_ = std::min(degraded_since_, context_.now);
     if (context_.now - degraded_since_ >= kStallTimeout) {
       restorer.fail_stalled_requests(context_.now - kMinimumAge, unusable_masters);
+      roles_.retained_lock_client.fail_older(context_.now - kStallTimeout, StatusCode::retryable);
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
       roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
     }

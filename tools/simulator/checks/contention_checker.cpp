@@ -89,9 +89,13 @@ class ContentionChecker : public Checker {
     }
   }
 
-  // A fenced member's revocable grants are retained, since it may have used them.
+  // A fenced member's revocable grants are retained, since it may have used them. A request with
+  // fail_if_retained also fails on a name that is frozen until the recovery.
   bool may_meet_retained_grant(const Resource& resource, const Request& request) const {
-    return model_.last_retention_step > request.submitted.step &&
+    if (model_.last_retention_step <= request.submitted.step) {
+      return false;
+    }
+    return request.options.fail_if_retained ||
            std::ranges::any_of(resource.requesters, [this](MemberId member) {
              return model_.members.at(member).fence_time.has_value();
            });

@@ -144,6 +144,7 @@ void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock
     }
   }
   notify_checkers(&Checker::handle_grant, lock, request);
+  lock.is_persistent = lock.is_persistent || request.options.persistent;
   const bool is_unconfirmed = request.has_lowered_mode && may_have_expired(request);
   if (value && (value->is_valid || !is_unconfirmed)) {
     notify_checkers(&Checker::handle_read, lock, request, *value);
@@ -276,6 +277,12 @@ void History::record_exit(MemberId member) {
     }
   });
   record_departure();
+}
+
+void History::record_retained_release(MemberId owner, std::string_view name) {
+  for (Lock* lock : get_resource(name).locks) {
+    lock->is_released_by_handler = lock->is_released_by_handler || lock->owner->id == owner;
+  }
 }
 
 void History::record_recovery(MemberId member) { get_member(member).is_recovered = true; }

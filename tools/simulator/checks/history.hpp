@@ -46,6 +46,7 @@ class History {
   void record_pause(MemberId member, bool is_paused);
   void record_leave(MemberId member);
   void record_exit(MemberId member);
+  void record_retained_release(MemberId owner, std::string_view name);
   void record_recovery(MemberId member);
 
   // To be called periodically.

@@ -97,9 +97,14 @@ struct Lock {
   Instant held_since;  // The latest change of held_mode or transaction.
   std::optional<Request> request;
   std::optional<std::string> staged_value;
+  bool is_persistent = false;
+  bool is_released_by_handler = false;
 
   // Whether it outlasts the lease of a departed owner.
-  bool is_retained() const { return held_mode && is_as_strong_as(*held_mode, Mode::CW); }
+  bool is_retained() const {
+    return held_mode && !is_released_by_handler &&
+           (is_persistent || is_as_strong_as(*held_mode, Mode::CW));
+  }
   bool blocks(Mode mode) const { return held_mode && are_in_conflict(*held_mode, mode); }
 };
 

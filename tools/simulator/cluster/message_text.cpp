@@ -4,6 +4,7 @@
 
 #include "base/text.hpp"
 #include "deadlock/messages.hpp"
+#include "protocol/retained_lock_messages.hpp"
 #include "protocol/takeover_messages.hpp"
 #include "simulator/cluster/scheduler.hpp"
 
@@ -69,9 +70,10 @@ std::string format_message(std::string_view bytes) {
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
-      InvalidationMarkMessage, ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery,
-      HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport,
-      OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest, Vote>(
+      InvalidationMarkMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
+      ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport,
+      ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport, OmittedWaitQuery,
+      TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest, Vote>(
       static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
 }
 

@@ -150,9 +150,10 @@ void Client::request_at_least(ClientTransaction& transaction, std::string_view n
         }
         lock.outcome.reset();
         lock.is_reused = is_as_strong_as(*result->prior_mode, mode);
-        history_.record_conversion(
-            *lock.model, get_upper_bound(*result->prior_mode, mode),
-            {options.no_wait, options.notify_blockers, false, options.timeout});
+        RequestOptions recorded_options = options;
+        recorded_options.acknowledge = false;
+        history_.record_conversion(*lock.model, get_upper_bound(*result->prior_mode, mode),
+                                   recorded_options);
       });
 }
 
@@ -274,6 +275,30 @@ const std::optional<ResourceLocation>& Client::locate(NodeId node, std::string_v
       },
       [](const Status&) {});
   return query.location;
+}
+
+std::shared_ptr<std::deque<RetainedLock>> Client::list_retained_locks(NodeId node, MemberId owner) {
+  ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
+  auto locks = std::make_shared<std::deque<RetainedLock>>();
+  call_engine(
+      query.owner, "list_retained_locks",
+      [&](Engine& engine) {
+        return engine.list_retained_locks(owner, locks, {&query, kQueryQueue});
+      },
+      [](const Status&) {});
+  return locks;
+}
+
+void Client::release_retained_lock(NodeId node, MemberId owner, std::string_view name) {
+  INTERLOCK_TRACE(cluster_.get_scheduler(), "node {} releases {} of {}", node, name,
+                  format_member(owner));
+  ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
+  call_engine(
+      query.owner, "release_retained_lock",
+      [&](Engine& engine) {
+        return engine.release_retained_lock(owner, name, {&query, kQueryQueue});
+      },
+      [&](const Status&) { history_.record_retained_release(owner, name); });
 }
 
 // The engine refuses the call if the recovery has meanwhile been completed or reassigned.

@@ -43,6 +43,9 @@ class Client {
   void use_stale_lock(const ClientLock& lock);
   // The result is filled when the answer arrives.
   const std::optional<ResourceLocation>& locate(NodeId node, std::string_view name);
+  // The result is complete once has_unanswered_query() is false.
+  std::shared_ptr<std::deque<RetainedLock>> list_retained_locks(NodeId node, MemberId owner);
+  void release_retained_lock(NodeId node, MemberId owner, std::string_view name);
   void complete_recovery(NodeId node, MemberId recovered_member);
 
   // Whether a running node has yet to deliver an acknowledgement or a location.

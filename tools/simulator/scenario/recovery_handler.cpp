@@ -49,8 +49,14 @@ void RecoveryHandler::run_step(Recovery& recovery) {
           recovery.adopted_locks.begin(), recovery.adopted_locks.end(),
           [](const ClientLock* lock) { return lock->is_pending() && !lock->model->held_mode; })) {
     schedule_step(recovery, kMaxStepDelay);
-  } else if (!std::exchange(recovery.has_adopted, true)) {
+  } else if (!recovery.retained_locks) {
+    recovery.retained_locks = client_.list_retained_locks(node, recovery.recovered_member);
     adopt_locks(recovery);
+    schedule_step(recovery, kMaxStepDelay);
+  } else if (!recovery.retained_locks->empty() && random_.draw_chance(70)) {
+    client_.release_retained_lock(node, recovery.recovered_member,
+                                  recovery.retained_locks->back().name);
+    recovery.retained_locks->pop_back();
     schedule_step(recovery, kMaxStepDelay);
   } else {
     client_.complete_recovery(node, recovery.recovered_member);

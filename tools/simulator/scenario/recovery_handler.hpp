@@ -1,5 +1,5 @@
-// The applications' recovery handler: it adopts some of the dead member's locks, and reports
-// completion after a random time.
+// The applications' recovery handler: it adopts and releases some of the dead member's locks, and
+// reports completion after a random time.
 #pragma once
 
 #include "simulator/scenario/fault_injector.hpp"
@@ -16,7 +16,7 @@ class RecoveryHandler : private ClusterObserver {
   struct Recovery {
     MemberId handler = MemberId::none;
     MemberId recovered_member = MemberId::none;
-    bool has_adopted = false;
+    std::shared_ptr<std::deque<RetainedLock>> retained_locks;  // Set at the first step.
     std::vector<const ClientLock*> adopted_locks;
   };
 

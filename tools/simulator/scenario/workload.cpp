@@ -214,7 +214,11 @@ void Workload::run_lock_operation(Operation operation, ClientLock& lock) {
     stage_value(lock);
     const Mode mode =
         random_.draw_chance(50) ? random_.draw_element(kModes) : draw_mode(get_name_profile(lock));
-    client_.request_conversion(lock, mode, draw_request_options());
+    RequestOptions options = draw_request_options();
+    const Mode held_mode = lock.model->held_mode.value_or(Mode::NL);
+    options.persistent =
+        options.persistent && (mode == held_mode || !is_as_strong_as(held_mode, mode));
+    client_.request_conversion(lock, mode, options);
   }
 }
 
@@ -332,6 +336,8 @@ RequestOptions Workload::draw_request_options() {
   RequestOptions options{.no_wait = random_.draw_chance(profile_.no_wait_percent),
                          .acknowledge = random_.draw_chance(profile_.acknowledge_percent)};
   options.notify_blockers = options.no_wait && random_.draw_chance(30);
+  options.persistent = random_.draw_chance(8);
+  options.fail_if_retained = random_.draw_chance(8);
   if (random_.draw_chance(profile_.timeout_percent)) {
     options.timeout = random_.draw_duration(
         {}, random_.draw_choice<Duration>({0ms, 8 * profile_.burst_interval, 40ms, 1500ms}));

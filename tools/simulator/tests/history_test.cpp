@@ -99,6 +99,24 @@ TEST_F(HistoryTest, KeepsDeadMembersLockUntilLeaseAndRecoveryEnd) {
   EXPECT_NO_THROW(history_.record_grant(lock, Mode::EX));
 }
 
+TEST_F(HistoryTest, KeepsPersistentReadLockUntilHandlerReleasesIt) {
+  history_.record_grant(request_lock(kSecond, Mode::PR, {.persistent = true}), Mode::PR);
+  crash_second_member();
+  advance_time(300ms, false);
+  Lock& lock = request_lock(kFirst, Mode::EX);
+  EXPECT_VIOLATION(history_.record_grant(lock, Mode::EX), "is not recovered");
+  history_.record_retained_release(kSecond, "row");
+  EXPECT_NO_THROW(history_.record_grant(lock, Mode::EX));
+}
+
+TEST_F(HistoryTest, RejectsRetainedConflictWithoutFailure) {
+  hold_lock(kSecond, Mode::EX);
+  Lock& lock = request_lock(kFirst, Mode::EX, {.fail_if_retained = true});
+  EXPECT_VIOLATION(history_.record_failure(lock, StatusCode::conflict), "without a cause");
+  crash_second_member();
+  EXPECT_NO_THROW(history_.record_failure(lock, StatusCode::conflict));
+}
+
 TEST_F(HistoryTest, RejectsGrantAfterFenceAndLease) {
   history_.record_fence(kSecond);
   advance_time(299ms, false);

@@ -1,6 +1,8 @@
 // A failed or demoted master's resources are served again at once, and no promise is lost.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "directory/shard_map.hpp"
 #include "simulator/scenario/scripted_cluster.hpp"
 
@@ -143,6 +145,82 @@ TEST_F(TakeoverTest, RetainsOnlyWriteLocksDuringRecovery) {
   for (const auto& [name, mode] : locks) {
     EXPECT_TRUE(is_granted_at_once(2, name, Mode::EX)) << name;
   }
+}
+
+TEST_F(TakeoverTest, RetainsPersistentReadLocks) {
+  // At the failing master and at another, under a delegation, and after a conversion.
+  const std::array names{make_name(), make_name(1, 0), make_name(1, 0), make_name()};
+  obtain_delegation(kFailingNode, names[2], Mode::PR);
+  ClientLock& converted_lock = acquire_lock(kFailingNode, names[3], Mode::PR);
+  client_.request_at_least(*converted_lock.transaction, names[3], Mode::CR, {.persistent = true});
+  for (int index = 0; index < 3; ++index) {
+    client_.prefetch_lock(converted_lock.owner, names[index], Mode::PR);
+    cluster_.wait_for_outcome(
+        request_lock(kFailingNode, names[index], Mode::PR, {.persistent = true}));
+  }
+  const MemberId member = crash_node();
+  for (const std::string& name : names) {
+    EXPECT_FALSE(is_granted_at_once(2, name, Mode::EX)) << name;
+    EXPECT_TRUE(is_granted_at_once(2, name, Mode::PR)) << name;
+  }
+  recover_member(member);
+  for (const std::string& name : names) {
+    EXPECT_TRUE(is_granted_at_once(2, name, Mode::EX)) << name;
+  }
+}
+
+TEST_F(TakeoverTest, ListsRetainedLocksAndReleasesThemOneByOne) {
+  std::set<RetainedLock> expected_locks;
+  for (int count = 0; count < 1200; ++count) {
+    const RetainedLock lock{count % 2 == 0 ? make_name() : make_name(1, 0),
+                            count % 3 == 0 ? Mode::PR : Mode::EX, count % 3 == 0};
+    cluster_.wait_for_outcome(
+        request_lock(kFailingNode, lock.name, lock.mode, {.persistent = lock.is_persistent}));
+    expected_locks.insert(lock);
+  }
+  acquire_lock(kFailingNode, make_name(), Mode::PR);
+  const MemberId member = crash_node();
+  const auto locks = client_.list_retained_locks(0, member);
+  cluster_.wait_until([this] { return !client_.has_unanswered_query(); });
+  ASSERT_EQ(locks->size(), expected_locks.size());
+  EXPECT_EQ(std::set(locks->begin(), locks->end()), expected_locks);
+
+  const ClientLock& first = queue_lock(2, locks->front().name, Mode::EX);
+  const ClientLock& second = queue_lock(2, locks->back().name, Mode::EX);
+  client_.release_retained_lock(0, member, locks->front().name);
+  cluster_.run_for(5ms);
+  EXPECT_EQ(first.outcome, StatusCode::ok);
+  EXPECT_TRUE(second.is_pending());
+  client_.release_retained_lock(0, member, locks->back().name);
+  cluster_.run_for(5ms);
+  EXPECT_EQ(second.outcome, StatusCode::ok);
+  EXPECT_THROW(client_.release_retained_lock(1, member, "row/0"), Violation);
+}
+
+TEST_F(TakeoverTest, FailsRequestsThatWouldWaitForTheRecovery) {
+  constexpr RequestOptions kOptions{.fail_if_retained = true};
+  const std::string seat = make_name(1, 0);
+  const std::string table = make_name();
+  const std::string other_seat = make_name();
+  acquire_lock(kFailingNode, seat, Mode::EX);
+  acquire_lock(kFailingNode, table, Mode::CW);
+  acquire_lock(1, other_seat, Mode::EX);
+  const ClientLock& earlier_request = request_lock(2, seat, Mode::PR, kOptions);
+  const ClientLock& unrelated_request = request_lock(2, other_seat, Mode::PR, kOptions);
+  cluster_.run_for(5ms);
+  crash_node();
+  const auto get_outcome = [&](std::string_view name, Mode mode) {
+    const ClientLock& lock = request_lock(2, name, mode, kOptions);
+    cluster_.run_for(2ms);
+    return lock.outcome;
+  };
+  EXPECT_EQ(earlier_request.outcome, StatusCode::conflict);
+  EXPECT_EQ(get_outcome(seat, Mode::CR), StatusCode::conflict);
+  EXPECT_EQ(get_outcome("@3/frozen", Mode::CR), StatusCode::conflict);
+  EXPECT_EQ(get_outcome(table, Mode::CW), StatusCode::ok);
+  queue_lock(1, table, Mode::EX);
+  EXPECT_EQ(get_outcome(table, Mode::CW), StatusCode::conflict);
+  EXPECT_TRUE(unrelated_request.is_pending());
 }
 
 TEST_F(TakeoverTest, FreezesHomeNamesUntilTheirNodeReports) {
