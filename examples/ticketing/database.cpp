@@ -52,6 +52,8 @@ bool Session::sell_seats(const Booking& booking) {
     lock_seat(transaction, seat, Mode::EX);
   }
   require_value(transaction.acquire(kTicketTableLock, Mode::CW));
+  // A recovery may write the ticket with this schema version, so the lock must outlast this server.
+  require_value(transaction.acquire(kSchemaLock, Mode::PR, {.persistent = true}));
   const LogRecord record = {.ticket = {booking, kSchemaVersion.read_row(node_, 0)},
                             .owner = node_.get_incarnation()};
   run_critical_section([&] { write_booking(record); });
@@ -65,7 +67,9 @@ bool Session::sell_seats(const Booking& booking) {
 void Session::lock_seat(Transaction& transaction, SeatId seat, Mode mode) const {
   require_value(transaction.hold_at_least(kSeatTableLock, mode == Mode::EX ? Mode::CW : Mode::CR));
   if (!test_options_.skips_row_locks) {
-    require_value(transaction.hold_at_least(get_seat_lock_name(seat), mode));
+    // The order fails if a failed server holds the seat, so the session can serve other buyers.
+    require_value(
+        transaction.hold_at_least(get_seat_lock_name(seat), mode, {.fail_if_retained = true}));
   }
 }
 
@@ -89,8 +93,8 @@ void Session::write_booking(const LogRecord& record) {
 void Session::alter_schema() {
   Transaction transaction = require_value(
       node_.begin_transaction({.label = "alter table", .victim_cost = kDdlVictimCost}));
-  for (const std::string_view table : {kSeatTableLock, kTicketTableLock}) {
-    require_value(transaction.acquire(table, Mode::EX, {.timeout = kDdlTimeout}));
+  for (const std::string_view name : {kSeatTableLock, kTicketTableLock, kSchemaLock}) {
+    require_value(transaction.acquire(name, Mode::EX, {.timeout = kDdlTimeout}));
   }
   // One atomic write needs no log record.
   kSchemaVersion.write_row(node_, 0, kSchemaVersion.read_row(node_, 0) + 1);

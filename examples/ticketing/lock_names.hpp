@@ -7,9 +7,12 @@
 
 namespace ticketing {
 
-// Readers of rows hold CR, writers CW, and DDL holds EX. They also guard kSchemaVersion.
+// Readers of rows hold CR, writers CW, and DDL holds EX.
 inline constexpr std::string_view kSeatTableLock = "table/seat";
 inline constexpr std::string_view kTicketTableLock = "table/ticket";
+
+// Guards kSchemaVersion. A booking holds PR, and DDL holds EX.
+inline constexpr std::string_view kSchemaLock = "schema";
 
 // Readers hold PR, and a writer EX.
 inline std::string get_seat_lock_name(SeatId seat) {

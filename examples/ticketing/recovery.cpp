@@ -42,6 +42,18 @@ std::map<std::string, Mode> list_locks(const LogRecords& records, const TestOpti
   return locks;
 }
 
+// No log record names these locks, so neither this handler nor a successor writes under them.
+void release_unneeded_locks(Node& node, interlock::Incarnation fenced_server,
+                            const std::map<std::string, Mode>& needed_locks) {
+  require_ok(node.flush_disk());  // The fenced server clears its records without a flush.
+  for (const interlock::RetainedLock& lock :
+       require_value(node.list_retained_locks(fenced_server))) {
+    if (!needed_locks.contains(lock.name)) {
+      require_ok(node.release_retained_lock(fenced_server, lock.name));
+    }
+  }
+}
+
 // An ordinary request would wait for this very recovery. adopt_lock() goes ahead of every waiter.
 void adopt_locks(Node& node, interlock::Transaction& transaction,
                  const std::map<std::string, Mode>& locks) {
@@ -116,10 +128,12 @@ RecoveryResult recover_server(Node& node, interlock::Incarnation fenced_server,
         test_options.on_fault_point(point, record);
       }
     };
-    adopt_locks(node, transaction, list_locks(records, test_options));
+    const std::map<std::string, Mode> locks = list_locks(records, test_options);
+    retry_transaction([&] { release_unneeded_locks(node, fenced_server, locks); });
+    adopt_locks(node, transaction, locks);
     take_over_records(node, records);
     reach_fault_point(FaultPoint::before_recovery_completion);
-    // The cluster resumes here. Only the adopted rows wait for the repair.
+    // From here on, only the adopted rows wait for the repair.
     require_ok(node.complete_recovery(fenced_server));
     reach_fault_point(FaultPoint::after_recovery_completion);
     result = repair_bookings(node, records);

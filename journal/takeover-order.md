@@ -1,0 +1,32 @@
+# Order across a takeover
+
+## Problem
+
+A request that a paused master never answers has no position. After the eviction each node sent such requests again in the order of
+their pool indexes, and the new master served them as they arrived. A request made 500 ms later won 20 of 40 pairs between two nodes,
+and 20 of 20 on one node, where earlier timeouts had freed the low indexes.
+
+## Options
+
+1. **Sort each frozen resource's queue when it resumes.** A frozen resource gives positions early, so that deadlocks are found during
+   the rebuild. Reordering them later would remove edges from which a victim may already have been chosen.
+2. **Derive positions from wall clocks.** Hosts' clocks differ, and no other promise depends on them.
+3. **Sort before any resource exists (chosen).** The directory node already defers every message for a moved shard until the
+   registrations are complete. Each member now reports that only after it has sent its lost requests again, and the deferred messages
+   are kept in the order of their submission. The master's queues did not change.
+
+## Details that mattered
+
+- An age measured at each send varies with the packet's delay, which reorders two close requests of one node. The age is therefore
+  measured at the start of the epoch, and the receiver subtracts it from the arrival time of that node's flush marker. One node's order is
+  exact. Between nodes the error is the difference between two markers' delays.
+- Calls of one batch have the same time, so each node makes its send times unique.
+- A conversion used to follow its restore by one round trip, in the order of the answers. It now travels in the restore.
+- The deferred messages are routed in slices. A message that arrives between two slices is deferred too.
+- The lost requests ignore the window of unanswered restores. No master answers before it has them all, so a window would deadlock.
+
+## Limits
+
+- A master that resumes before its demotion reads one connection after another, and so may serve a later request first. Only requests
+  that are sent again carry an age.
+- The barrier does not wait for a demoted member, so its unanswered requests come last.
