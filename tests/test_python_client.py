@@ -32,6 +32,15 @@ def test_lock_is_held_within_its_block(clients, name):
     assert clients[1].acquire(name, Mode.EX, no_wait=True).mode is Mode.EX
 
 
+def test_persistent_reaches_the_engine(clients, name):
+    with clients[0].acquire(name, Mode.EX, fail_if_retained=True, timeout=0) as lock:
+        with pytest.raises(interlock.CommandError, match="persistent"):
+            lock.convert(Mode.PR, persistent=True)
+    with clients[0].acquire(name, Mode.EX, persistent=True) as lock:
+        lock.convert(Mode.PR, persistent=True)
+        assert lock.mode is Mode.PR
+
+
 def test_exception_ends_the_transaction_and_keeps_other_locks(clients, name):
     cached = clients[0].acquire(f"{name}/cached", Mode.PR)
     with pytest.raises(KeyError), clients[0].begin_transaction() as transaction:

@@ -296,6 +296,56 @@ static void test_leave(void) {
   interlock_transaction_destroy(transaction);
 }
 
+static interlock_incarnation recovered_incarnation;
+
+static void release_retained_lock(const interlock_retained_lock* lock, void* count) {
+  EXPECT(lock->mode == INTERLOCK_PR && lock->is_persistent);
+  EXPECT_OK(interlock_node_release_retained_lock(nodes[0], recovered_incarnation, lock->name,
+                                                 lock->name_size));
+  ++*(int*)count;
+}
+
+/* A node that leaves with a persistent lock needs a recovery. */
+static void test_retained_locks(const char* config_file) {
+  const interlock_node_options node_options = {.size = sizeof node_options,
+                                               .has_recovery_handler = true};
+  interlock_request_options options = {
+      .size = sizeof options, .padding = UINT32_MAX, .persistent = true, .fail_if_retained = true};
+  for (uint32_t index = 0; index < 2; ++index) {
+    EXPECT_OK(interlock_node_open(config_file, index, &node_options, &nodes[index]));
+  }
+  interlock_transaction* reader = begin_transaction(1);
+  interlock_transaction* writer = begin_transaction(0);
+  interlock_lock_id lock = 0;
+  EXPECT_OK(
+      interlock_transaction_acquire(reader, NAME("@0/prepared"), INTERLOCK_PR, &options, &lock));
+  EXPECT_OK(interlock_node_leave(nodes[1]));
+  EXPECT_OK(interlock_node_create_queue(nodes[0], &queues[0]));
+  EXPECT_OK(interlock_queue_subscribe_membership(queues[0], NULL));
+  interlock_event event = receive_event(queues[0]);
+  while (event.type != INTERLOCK_EVENT_RECOVERY_REQUESTED) {
+    event = receive_event(queues[0]);
+  }
+  recovered_incarnation = event.incarnation;
+
+  EXPECT(interlock_transaction_acquire(writer, NAME("@0/prepared"), INTERLOCK_EX, &options,
+                                       &lock) == INTERLOCK_CONFLICT);
+  int count = 0;
+  EXPECT_INVALID(interlock_node_list_retained_locks(nodes[0], event.incarnation, NULL, NULL),
+                 "visit");
+  EXPECT_OK(interlock_node_list_retained_locks(nodes[0], event.incarnation, release_retained_lock,
+                                               &count));
+  EXPECT(count == 1);
+  EXPECT_OK(
+      interlock_transaction_acquire(writer, NAME("@0/prepared"), INTERLOCK_EX, &options, &lock));
+  EXPECT_OK(interlock_node_complete_recovery(nodes[0], event.incarnation));
+  commit_transaction(writer);
+  interlock_transaction_destroy(reader);
+  interlock_queue_destroy(queues[0]);
+  interlock_node_destroy(nodes[1]);
+  interlock_node_destroy(nodes[0]);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   test_text_forms();
@@ -314,6 +364,7 @@ int main(int argument_count, char** arguments) {
   interlock_queue_destroy(queues[1]);
   interlock_node_destroy(nodes[0]);
   interlock_queue_destroy(queues[0]);
+  test_retained_locks(arguments[1]);
   puts("passed");
   return EXIT_SUCCESS;
 }
