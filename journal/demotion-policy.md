@@ -1,0 +1,51 @@
+# When to demote and promote
+
+**Problem.** A paused node was noticed after 1 s, and a flapping, starved or lossy one never. A request that conflicts
+with nothing should wait at most 100 ms. That leaves about 30 ms for detection on one host, while healthy separate
+machines have delays of 40 ms.
+
+## The signal
+
+| Option | Verdict |
+|---|---|
+| Disk heartbeats | Not built. One write and one read take up to 100 ms, and say nothing about the network. |
+| Silence alone | Not built. A node behind a slow link is never silent, and an idle one always is. |
+| The age of unanswered lock requests | Not built. A healthy master that waits for a paused node's recall or acknowledgement would be blamed. |
+| A ping every 5 ms on every link | Not built. 22,000 messages/s among 8 nodes, also when idle. |
+| A ping after 5 ms of silence or 50 ms of traffic | Chosen. About 2,200 messages/s at peak by that rule, and no extra timer when idle. |
+
+In an idle cluster only one member waits for the paused node. It reports the node at 60% of the threshold, and the
+others ping it then. A report at the full threshold would double the detection time.
+
+The threshold comes from the *other* peers. With the node's own history, a slow node would make slowness normal.
+
+Packet loss stalls one link at a time for a retransmission, so a majority rarely sees a delay together. Hence the second
+rule, with a decaying score per link. Stalls just below the threshold escape both, hence the rule on the mean.
+
+## What the tests corrected
+
+| First version | Result in simulation | Now |
+|---|---|---|
+| Ignore a report that lists most peers | A 4-4 partition demoted nodes. I blamed the order of the answers when it healed, and stopped counting shared time. The demotions remained: the test cluster never pinged node 0. | Both rules stay. The gain of the second by itself is unmeasured. |
+| Shared delay resets a ping's age | With widely spread delays, a pause took 660 ms or more to detect at a threshold of 250 ms. | Only the shared time is left out. |
+| Every sample raises the peak | Of two nodes, a flapping one raised its own threshold above its pauses, and was demoted 3 times in 20 s. | A demoted peer's stall counts only if its previous answer was overdue too. |
+| No second demotion while the first node is overdue | Two nodes that paused together were both demoted in 2 of 8 seeds. | Silent suffices. |
+| One demoted node among fewer than 8 | A healthy node that awaited promotion blocked the demotion of a paused one. | Two may be unresponsive. |
+| Decaying evidence alone | Nodes were demoted as slow seconds after the fault, in about 1 of 3,000 random seeds. | The proposer's last sample must be slow too. |
+| A mean over 16 samples | One seed in 12,000 stayed demoted for 18 s too long, since an idle link has 4 samples a second. | Samples are weighted by time. |
+
+## Gain
+
+`interlock bench --workload ticketing` at peak on one host with 32 vCPUs, at commit 2d38887, with only automatic demotion
+switched. Three interleaved pairs; median and worst.
+
+| Options | Figure | Off | On |
+|---|---|---|---|
+| `--duration 2 --fault pause:3@0.3` | Stall, transaction-seconds | 10,936, 11,186 | 523, 524 |
+| | Longest wait without a conflict, ms | 1,072, 1,107 | 44.5, 45.0 |
+| `--duration 3 --fault starve:3@0.3` | Stall, transaction-seconds | 4,737, 11,695 | 1,981, 2,030 |
+| | Longest wait without a conflict, ms | 476, 769 | 182, 282 |
+
+The demotion was proposed when a ping was 25 to 27 ms old in all six runs. The starved node misses the 100 ms all the
+same: its rebuild took about 800 ms. Nobody was demoted in three runs of 14 s on the quiet host, or in three of 8 s
+beside 48 busy processes. The minimum of 25 ms was chosen from the time budget, and no other value was measured.
