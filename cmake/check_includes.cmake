@@ -21,7 +21,7 @@ endfunction()
 
 file(REAL_PATH ${SOURCE_DIRECTORY} SOURCE_DIRECTORY)
 file(GLOB_RECURSE files RELATIVE ${SOURCE_DIRECTORY} ${SOURCE_DIRECTORY}/*.[ch]pp)
-list(FILTER files EXCLUDE REGEX "_test\\.cpp$|/testing/|_fixture|_benchmark")
+list(FILTER files EXCLUDE REGEX "_test\\.cpp$|/testing/")
 foreach(file IN LISTS files)
   string(REPLACE "/" ";" path_elements ${file})
   list(POP_FRONT path_elements layer component)

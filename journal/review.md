@@ -135,3 +135,69 @@ extension, so a timeout, a cancel and `retryable` must still be on time.
 One use was looser than it must be. `timely_withdrawal` measures from the timeout or the cancel, but
 it counted the outage from the request's start. So an outage that had ended before the timeout excused
 a grant long after it. Only the part after the timeout counts now.
+
+## Third review: takeover, sessions, the image's identity and the new tree
+
+A model that wrote none of the code since abe284a read the fixes, tried further cases of each kind of fault on running
+clusters, and read every removed line of a test or checker.
+
+### Faults
+
+| Case | Result before | Change |
+|---|---|---|
+| One node's `disk.address` leads to an accepted copy | It served locks beside the original's nodes. | [A check after each join](image-identity.md#nodes-split-between-two-copies), and `split_cluster` in `status` |
+| A Python `with` block raises after `write_disk` | The next holder read the old value as valid. The C++ destructors had been fixed, and this instance was missed. | `INVALIDATE` on the socket's releases |
+| Python's `begin_transaction` on a paused node | It blocked before the `timeout` of the first request applied. | It no longer waits for the node. |
+| The disk service logs a bad key file to a full pipe | The write held a mutex of every handshake, so no node could rejoin. | It drops a line that the pipe cannot take. |
+| A key file is missing or incomplete at the start | Exit status 2, which systemd never restarts. | Exit status 1 |
+
+### Structure
+
+| Finding | Change |
+|---|---|
+| The simulator's `Client` was the last class split over files by topic. | `EventRecorder` owns the event handling and its two tables. |
+| The detection of a shared core was in both `SpinPolicy` classes. | `PreemptionMonitor` |
+| `format_nodes` in the node's log repeated `format_node_list`. | Deleted. The remaining one writes "nodes 1, 2" for operators. |
+| `quiet_pass_count`, `has_room`, `spend`, `is_settled`, `withheld`, `rival`, `bystander`, `disturb`, "a lie" | Renamed. `kept_out` stays, since operators see it. |
+| Dead: `AdaptiveMutex::has_sleepers` and its counter; two exemptions of the include check. | Deleted. No fixture is outside a `testing/` directory. |
+| The architecture page lacked eight directories, the witness in a request's path, and ten terms. | Added. Its state diagrams agree with the transition tables. |
+| "Bound" names a lock's binding and a witness's record; `ClientSession` names two classes. | Left. The glossary has both meanings of "bound". |
+| The list of message types is in the fuzzer and in the simulator's trace; the `__enter__` of Python's locks and transactions. | Left. |
+| Containers and the disk clients keep one-word methods, such as `insert` and `flush`. | Left. |
+
+The restructuring did not shorten the code. Without tests and fixtures, `src/` and `include/` had 33,529 lines at abe284a
+and 47,375 at eaef1a3, and the requester 3,612 and 4,642. Both counts include the features that were added meanwhile.
+
+### Checks that were changed
+
+Changes of names and signatures are omitted.
+
+| Check | Change | Verdict |
+|---|---|---|
+| Simulator: contention | After a fence, any try-lock could get `conflict`. | **Too loose.** Now only on a resource that a fenced member has requested or prefetched. |
+| Simulator: liveness | Load control could delay any new lock. | **Too loose.** Now never a try-lock. Seeds 0 to 49,999 pass with both changes. It still excuses a running transaction's request, and from 3 waiters instead of the default 160. |
+| Simulator: value | A writer's invalidation must outlive the locks. An unheld resource may read invalid after any earlier failure, and a lost value may return. | Stricter for lost updates. **Looser** for needless invalidations, as the marks on whole shards require. A stale valid value is still a violation. |
+| Simulator: exclusion | Read locks end with the lease, which counts from the last renewal. | As strict for the new contract. A late grant is caught earlier by the same time. |
+| Simulator: order | Only `queued` events bind a member that is unaware of its demotion. | As strict for the promise, which starts at that event. |
+| Simulator: timeouts | 0 is a try-lock; an unqueued request lasts 20 ms. | Stricter: a needless `timeout` is now a violation. |
+| Simulator: faults | Three more classes. | Stricter. A seed now means another run, so equal verdicts do not mean equal schedules. |
+| Three simulator tests with a timeout of 0 | They pause the master and use 20 or 30 ms. | As strict: the timeout still precedes the answer. |
+| `KeepsStalledRequestAheadUntilItsOwnerKnowsOfRefusal` | CW and CR instead of PR and PR. | As strict: the same conflicts, with a lock that is still retained. |
+| History checker: order | A compatible request may overtake around any rebuild, not only an eviction. | **Looser** in runs with a join, because a history does not show demotions. A conflicting overtake is still a violation. |
+| History checker: deadlocks | A blocking call's grant may have been queued. | As strict: it concerns only the new kind of history. |
+| Audit: disk outages | They extend no limit. | Stricter. |
+| `EvictsCrashedNodeWithFewSwaps` | At least 245 ms from the eviction, not 300 ms from the fence. | As strict: the fixture still fails on any overlap with a lease, and a new test keeps the old bound where it applies. |
+| `ShortIsolationEvictsNobody` | Compares the incarnations, since a demotion raises the epoch. | As strict for evictions. Its timing is unchanged. |
+| `test_events_explain_evictions_afterwards` | Permits demotion events. | As strict: it checks the added lines. |
+| Deadlock: two tests of epochs | Replaced by tests of terms. | As strict. One asserted that a paused member stalls detection. |
+| Deadlock: victim rules | The cost decides first. | As strict, for the new rule. |
+| Deadlock: no cycle inside a victim's cycle | Sought after the round's cancels. | Looser alone. The new property that each victim is on a cycle that the other cancels leave makes up for it. |
+| Gate: deadlines and suspension | A bounded wait; the suspension's test went with it. | As strict: exact values. |
+| `StartsBesideThrottledSessions` (new) | After a failure its window moved by 200 ms. | d5614cb restored it. Its first draft also required running sessions to continue; they do not, and `docs/flow-control.md` says so. |
+| `test_retry_loop_commits_although_it_always_converts_last` (new) | After a failure it waits for an outcome instead of any push. | As strict: it had taken a notice for the outcome. |
+| `FailsFlushOfWritesFromBeforeRemount` | Deleted. | It asserted the fault. Its assertions now run on a real loss of the cache. |
+| Tests that replace the image | They also delete `disk.state`. | As strict: only the nodes can notice, as before. |
+| Key files, timing settings, trailing bytes, a second disk service | Expect the new behaviour. | As strict. |
+| Socket writes | They name their lock, or send `DISK.UNGUARDED`. | As strict. The paused holder's late writer stays unguarded. |
+| `EventQueueTest` | Its five cases moved to two files. | The same assertions. |
+| `ScanDetectorTest`, `SendPolicyTest` | Deleted with their classes. | Right. |
