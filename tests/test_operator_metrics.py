@@ -46,6 +46,14 @@ def run_promtool(*arguments, text=None):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
+def test_metrics_show_a_demotion_and_its_cause(cluster):
+    for command, expected in (("drain", 1), ("undrain", 0)):
+        run_operator(cluster, command, 0)
+        metrics = read_metrics(cluster)
+        assert metrics['demoted{cause="drained"}'] == expected
+        assert metrics["demoted_members"] >= expected
+
+
 def test_metrics_follow_the_requests_and_hold_no_user_bytes(cluster):
     holder = cluster.connect(1)
     holder.acquire_lock(HOSTILE_BYTES, "EX")

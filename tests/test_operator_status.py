@@ -1,5 +1,6 @@
 """`status`, `events`, `evict` and `admit`, and partial results, through faults."""
 
+import concurrent.futures
 import re
 import signal
 
@@ -43,9 +44,13 @@ def test_paused_node_makes_each_result_partial():
         cluster.pause_node(2)
 
         options = {"status": 1, "timeout": PAUSE_TIMEOUT}
-        reports = {arguments[0]: get_report(cluster, *arguments, **options) for arguments in (
-            ["status"], ["locks"], ["blockers"], ["deadlocks"], ["top"],
-            ["abort", waiter.transaction])}
+        # In parallel, because a request behind a silent node's lock fails within 10 s.
+        commands = ["status", "locks", "blockers", "deadlocks"]
+        with concurrent.futures.ThreadPoolExecutor(len(commands)) as executor:
+            reports = dict(zip(commands, executor.map(
+                lambda command: get_report(cluster, command, **options), commands)))
+        reports["abort"] = get_report(cluster, "abort", waiter.transaction, **options)
+        reports["top"] = get_report(cluster, "top", **options)
         for report in reports.values():
             assert report["is_partial"]
             assert report["unanswered_nodes"] == [{
