@@ -37,7 +37,8 @@ def test_locks_lists_each_resource_in_queue_order(cluster):
     assert report["locks"][0]["transaction"] == holder.transaction
     assert {lock["master"] for lock in report["locks"]} == {holder.run_command("LOCATE", "row")[1]}
     assert report["match_count"] == 4 and not (report["is_partial"] or report["is_truncated"])
-    assert re.search(rf"row +converting +PR .* EX .* {converter.transaction} +converter\n",
+    assert re.search(rf"row +converting +PR .* EX .* {converter.transaction} +127.0.0.1 +"
+                     r"\d+ +converter\n",
                      get_text(cluster, "locks"))
 
 

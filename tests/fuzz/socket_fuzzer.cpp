@@ -9,9 +9,8 @@
 
 #include <charconv>
 
-#include "cluster/local_cluster.hpp"
 #include "fuzzer.hpp"
-#include "posix/temporary_directory.hpp"
+#include "live_cluster.hpp"
 #include "server/connection_set.hpp"
 
 namespace interlock::fuzz {
@@ -26,16 +25,7 @@ constexpr std::uint8_t kFirstSwitchByte = 0xf8;
 class Server {
  public:
   Server() {
-    const std::filesystem::path config_file = get_config_file(directory_.get_path());
-    config_.disk.size = kMinDiskSize;
-    config_.timing.lease_period = config_.timing.suspicion_timeout = 30s;
-    std::ignore = create_config_files(config_, config_file);
-    const char* program = std::getenv("INTERLOCK_BINARY");
-    INTERLOCK_CHECK(program != nullptr, "INTERLOCK_BINARY is not set");
-    disk_ = get_or_abort(ChildProcess::spawn(
-        {{program, "disk", "--config", config_file}, directory_.get_path() / "disk.log"}));
-    ::setenv("INTERLOCK_LOG_LEVEL", "off", /*replace=*/1);
-    Node node = get_or_abort(Node::open(config_file, 0));
+    Node node = cluster_.open_node(0);
     CompletionQueue queue = get_or_abort(node.create_queue());
     state_.service = std::make_unique<server::LockService>(std::move(node), std::move(queue));
   }
@@ -78,9 +68,7 @@ class Server {
   }
 
  private:
-  posix::TemporaryDirectory directory_;
-  ClusterConfig config_ = get_or_abort(make_local_config(directory_.get_path(), 1));
-  std::optional<ChildProcess> disk_;
+  LiveCluster cluster_{1};
   posix::FileDescriptor epoll_{::epoll_create1(EPOLL_CLOEXEC)};
   spdlog::logger logger_{"without sinks"};
   server::ServerState state_{

@@ -1,7 +1,6 @@
 """Runs the operator commands against a Cluster."""
 
 import json
-import re
 
 from support.cluster import run_interlock
 from support.waiting import TIMEOUT, wait_until
@@ -14,12 +13,12 @@ HOSTILE_TEXT = r'\x1b[2J"\\\x0a\x0d\x00\xff\xc2\x9b&lt;{}%s'
 def run_operator(cluster, *arguments, status=0, timeout=TIMEOUT, config_file=None):
     """Returns the CompletedProcess. `timeout` is that of the command, in seconds.
 
-    Checks the exit status unless `status` is None, and that the output is printable ASCII.
+    Checks the exit status unless `status` is None, and that the output is printable.
     """
     result = run_interlock(*arguments, "--config", config_file or cluster.config_file,
                            "--timeout", round(timeout * 1000))
     assert status in (None, result.returncode), result
-    assert re.fullmatch(r"[ -~\n]*", result.stdout + result.stderr), result
+    assert (result.stdout + result.stderr).replace("\n", "").isprintable(), result
     return result
 
 

@@ -24,6 +24,7 @@ struct DispatchContext {
   ClientTable clients;
   MembershipFeed membership_feed{ports};
   DelegationPublisher publisher{engine, page.delegations, clients};
+  Duration default_lock_timeout{};  // Zero means none.
   std::uint64_t refusal_count = 0;  // By OperationType::check_capacity.
 };
 

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "dispatch/operation_executor.hpp"
+#include "posix/descriptor_limit.hpp"
 #include "posix/descriptor_passing.hpp"
 
 namespace interlock::detail {
@@ -92,10 +93,14 @@ void Dispatcher::add_embedded_client(std::shared_ptr<ClientChannel> channel) {
 void Dispatcher::attach_process(posix::FileDescriptor socket, int page_file) {
   std::shared_ptr<ClientChannel> channel;
   try {
+    if (const rlim_t limit = posix::get_descriptor_limit();
+        std::cmp_greater_equal(socket.get(), posix::get_client_descriptor_limit(limit))) {
+      throw std::runtime_error(fmt::format("the node is near its limit of {} open files", limit));
+    }
     channel =
         std::make_shared<ClientChannel>(ClientChannel::create_doorbell(), Segment::create_file());
   } catch (const std::exception& error) {
-    const std::string reply = fmt::format("-RETRYABLE {}\r\n", error.what());
+    const std::string reply = fmt::format("-TRYAGAIN {}\r\n", error.what());
     ::send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     return;
   }
@@ -117,24 +122,22 @@ HandleBinding* Dispatcher::find_binding(void* notice_context) {
   return client != nullptr && client->bindings.contains(index) ? &client->bindings[index] : nullptr;
 }
 
-OwnerDescription Dispatcher::describe_owner(EventTarget notice_target) {
-  const HandleBinding* const binding = find_binding(notice_target.context);
+LockClient Dispatcher::find_owner(LockId lock) {
+  void* const key = context_.engine.get_notice_context(lock);
+  const HandleBinding* const binding = find_binding(key);
   if (binding == nullptr) {
     return {};
   }
-  return {{decode_context(binding->notice_context), notice_target.queue},
-          context_.clients[BindingKey::decode(notice_target.context).client_id]->process_id};
+  return {context_.clients[BindingKey::decode(key).client_id].get(), binding->notice_context};
 }
 
-bool Dispatcher::terminate_owner(EventTarget notice_target, std::string_view reason) {
-  if (find_binding(notice_target.context) == nullptr) {
+bool Dispatcher::terminate_client(std::uint32_t client_id, std::string_view reason) {
+  Connection& connection = *connections_[client_id];
+  if (connection.client.is_closed) {
     return false;
   }
-  Connection& connection = *connections_[BindingKey::decode(notice_target.context).client_id];
-  if (connection.client.is_attached() && !connection.client.is_closed) {
-    close_client(connection, reason);
-  }
-  return connection.client.is_attached();
+  close_client(connection, reason);
+  return true;
 }
 
 void Dispatcher::start_polling(Connection& connection) {

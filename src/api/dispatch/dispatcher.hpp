@@ -6,10 +6,9 @@
 
 namespace interlock::detail {
 
-// The application's view of the owner of a lock or a transaction.
-struct OwnerDescription {
-  EventTarget notice_target;
-  pid_t process_id = 0;  // Of an attached process.
+struct LockClient {
+  const ClientState* client = nullptr;
+  std::uint64_t notice_context = 0;  // The application's.
 };
 
 // Polls the clients that have been active recently; the others ring their doorbell. An attached
@@ -29,10 +28,10 @@ class Dispatcher final : private RequesterObserver {
   void add_embedded_client(std::shared_ptr<ClientChannel> channel);
   // Answers the kAttachRequest that `socket` has sent. `page_file` has the NodePage.
   void attach_process(posix::FileDescriptor socket, int page_file);
-  // `notice_target` is the engine's, of a lock or a transaction.
-  OwnerDescription describe_owner(EventTarget notice_target);
-  // Closes the owner if it is an attached process, and returns whether it is.
-  bool terminate_owner(EventTarget notice_target, std::string_view reason);
+  // Takes the engine's ID of a lock. The result is empty unless an application has that lock.
+  LockClient find_owner(LockId lock);
+  // Closes an attached client. Returns false if it was closed already.
+  bool terminate_client(std::uint32_t client_id, std::string_view reason);
 
   // Runs a bounded number of operations. Returns whether there was any work.
   bool run_operations();

@@ -7,6 +7,14 @@
 namespace interlock::detail {
 namespace {
 
+bool may_wait_without_limit(const Operation& operation) {
+  return get_failure_event_type(operation.type) == EventType::failed &&
+         (operation.flags & (kTimeoutFlag | kNoWaitFlag | kAdoptionFlag)) == 0;
+}
+
+}  // namespace
+namespace {
+
 // The engine refuses transactions while it has a backlog of at least this much work.
 constexpr Duration kLocalRefusalPeriod = std::chrono::milliseconds(10);
 
@@ -21,6 +29,10 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
   const bool has_one_port = operation_.notice_port == operation_.port;
   operation_.port = resolve_port(operation_.port);
   operation_.notice_port = has_one_port ? operation_.port : resolve_port(operation_.notice_port);
+  if (context_.default_lock_timeout != Duration::zero() && may_wait_without_limit(operation_)) {
+    operation_.set_flag(kTimeoutFlag);
+    operation_.argument = context_.default_lock_timeout.count();
+  }
   if (operation_.has_flag(kTimeoutFlag)) {
     context_.update_time();  // The round may have begun before the call.
   }

@@ -26,6 +26,7 @@ EngineLoop::EngineLoop(NodeResources resources, NodePage& page,
       send_thread_(send_queue_, resources.config.policy.send_thread_threshold_percent),
       driver_(resources, engine_, poller_, send_queue_, tasks_),
       dispatcher_(engine_, page, resources.config.limits, driver_, poller_) {
+  context_.default_lock_timeout = resources.config.sessions.default_lock_timeout;
   dispatcher_.add_embedded_client(std::move(channel));
 }
 

@@ -11,6 +11,7 @@ struct HandleAccess {
   static Runtime& get_runtime(Node& node) { return *node.runtime_; }
   static Client& get_client(Node& node) { return *node.client_; }
   static EventQueue& get_queue(CompletionQueue& queue) { return *queue.queue_; }
+  static Result<Node> make_opened_node(Result<std::unique_ptr<Runtime>> runtime);
   static Node make_attached_node(std::shared_ptr<Client> client);
 
   // Returns null for null, and an error unless `transaction` is of `client`.

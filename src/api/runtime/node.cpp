@@ -74,8 +74,17 @@ SubmissionBatch::~SubmissionBatch() = default;
 
 Result<Node> Node::open(const std::filesystem::path& config_path, NodeId id,
                         const NodeOptions& options) {
-  Result<std::unique_ptr<detail::Runtime>> runtime =
-      detail::Runtime::open(config_path, id, options);
+  return HandleAccess::make_opened_node(detail::Runtime::open(config_path, id, options, nullptr));
+}
+
+Result<Node> open_server_node(const std::filesystem::path& config_path, NodeId id,
+                              const NodeOptions& options,
+                              std::shared_ptr<admin::ConnectionRegistry> connections) {
+  return HandleAccess::make_opened_node(
+      detail::Runtime::open(config_path, id, options, std::move(connections)));
+}
+
+Result<Node> HandleAccess::make_opened_node(Result<std::unique_ptr<detail::Runtime>> runtime) {
   INTERLOCK_RETURN_IF_ERROR(runtime.get_status());
   Node node;
   node.runtime_ = *std::move(runtime);

@@ -43,6 +43,11 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
       .job_executor = posix::make_thread_executor()};
 }
 
+EngineConfig set_owner_describer(EngineConfig config, OwnerDescriber describe_owner) {
+  config.describe_owner = std::move(describe_owner);
+  return config;
+}
+
 NodePage& get_page(const posix::MemoryMapping& mapping) {
   return *reinterpret_cast<NodePage*>(mapping.get_bytes().data());
 }
@@ -58,8 +63,9 @@ std::shared_ptr<posix::MemoryMapping> create_page(int file, const ClusterConfig&
 
 }  // namespace
 
-Result<std::unique_ptr<Runtime>> Runtime::open(const std::filesystem::path& config_path, NodeId id,
-                                               const NodeOptions& options) try {
+Result<std::unique_ptr<Runtime>> Runtime::open(
+    const std::filesystem::path& config_path, NodeId id, const NodeOptions& options,
+    std::shared_ptr<admin::ConnectionRegistry> connections) try {
   const auto threads = std::make_shared<posix::ThreadGroup>();
   const posix::ThreadGroup::Scope scope(threads.get());
   const Result<ClusterConfig> config = load_config(config_path);
@@ -81,8 +87,9 @@ Result<std::unique_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
   if (!listener.is_ok()) {
     return listener.get_status();
   }
-  auto runtime = std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
-                                           current_keys.keys, *std::move(listener));
+  auto runtime =
+      std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
+                                current_keys.keys, *std::move(listener), std::move(connections));
   if (Status status = runtime->join(options); !status.is_ok()) {
     return status;
   }
@@ -90,6 +97,9 @@ Result<std::unique_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
       !status.is_ok()) {
     static_cast<void>(runtime->leave());
     return status;
+  }
+  if (!runtime->connections_) {
+    runtime->start_attach_listener(node->socket_file);
   }
   return runtime;
 } catch (const std::runtime_error& error) {
@@ -99,15 +109,19 @@ Result<std::unique_ptr<Runtime>> Runtime::open(const std::filesystem::path& conf
 }
 
 Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
-                 std::vector<PresharedKey> keys, posix::FileDescriptor listening_socket)
+                 std::vector<PresharedKey> keys, posix::FileDescriptor listening_socket,
+                 std::shared_ptr<admin::ConnectionRegistry> connections)
     : threads_(posix::ThreadGroup::get_current()->shared_from_this()),
       config_(std::move(config)),
+      connections_(std::move(connections)),
       log_(engine_config.membership.node),
       page_file_(posix::create_memory_file("interlock-node", sizeof(NodePage))),
       page_(create_page(page_file_.get(), config_)),
       channel_(std::make_shared<ClientChannel>(ClientChannel::create_doorbell())),
       client_(Client::create(page_, channel_)),
-      loop_({config_, engine_config, keys, std::move(listening_socket), log_,
+      loop_({config_,
+             set_owner_describer(engine_config, std::bind_front(&Runtime::describe_owner, this)),
+             keys, std::move(listening_socket), log_,
              [this](posix::FileDescriptor socket) {
                operator_endpoint_.adopt_connection(std::move(socket));
              }},
@@ -130,7 +144,47 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
       throw std::runtime_error("the node has stopped");  // This ends the endpoint's thread.
     }
   };
-  return {config_, node, run_on_engine, [this] { return loop_.get_driver().get_disk_run_id(); }};
+  return {config_,
+          node,
+          run_on_engine,
+          std::bind_front(&Runtime::describe_owner, this),
+          std::bind_front(&Runtime::terminate_owner, this),
+          [this] { return loop_.get_driver().get_disk_run_id(); }};
+}
+
+SessionDescription Runtime::describe_owner(LockId lock) {
+  const auto [client, notice_context] = loop_.get_dispatcher().find_owner(lock);
+  if (client != nullptr && client->is_attached()) {
+    return {SessionType::attached, client->id, static_cast<std::uint32_t>(client->process_id),
+            fmt::format("pid {}", client->process_id)};
+  }
+  if (!connections_) {
+    return {.process_id = static_cast<std::uint32_t>(::getpid())};
+  }
+  admin::ConnectionRegistry::Entry entry = connections_->get_entry(notice_context);
+  return {SessionType::socket, notice_context, entry.process_id, std::move(entry.label)};
+}
+
+void Runtime::terminate_owner(LockId lock) {
+  const SessionDescription owner = describe_owner(lock);
+  if (owner.session_type == SessionType::socket) {
+    connections_->request_termination(owner.session_id);
+  } else if (owner.session_type == SessionType::attached &&
+             loop_.get_dispatcher().terminate_client(owner.session_id, admin::kTerminationReason)) {
+    log_.get_logger().warn("terminated attached process {}: {}", owner.process_id,
+                           admin::kTerminationReason);
+  }
+}
+
+// An application that attaches no process needs no socket, so a failure does not stop the node.
+void Runtime::start_attach_listener(const std::filesystem::path& socket_file) {
+  auto listener = std::make_unique<SocketListener>();
+  if (const Status status = listener->publish_socket(socket_file, config_.sessions);
+      status.is_ok()) {
+    attach_listener_.emplace(std::move(listener), std::bind_front(&Runtime::attach_process, this));
+  } else {
+    log_.get_logger().warn("no process can attach: {}", status.get_message());
+  }
 }
 
 Status Runtime::join(const NodeOptions& options) {
@@ -161,6 +215,7 @@ Status Runtime::join(const NodeOptions& options) {
 
 Status Runtime::leave() {
   const std::lock_guard lock(leave_mutex_);
+  attach_listener_.reset();
   // The reply follows every operation that was submitted before this call.
   client_->run_cleanup([this] { return client_->get_session()->wait_for_engine(); });
   loop_.request_leave();

@@ -5,9 +5,11 @@
 #include <memory>
 #include <thread>
 
+#include "admin/connection_registry.hpp"
 #include "admin/metrics_endpoint.hpp"
 #include "admin/operator_endpoint.hpp"
 #include "client/client.hpp"
+#include "runtime/attach_listener.hpp"
 #include "runtime/engine_loop.hpp"
 
 namespace interlock::detail {
@@ -16,12 +18,14 @@ namespace interlock::detail {
 // its port and connections, and exits. Thread-safe.
 class Runtime {
  public:
-  // Implements Node::open().
-  static Result<std::unique_ptr<Runtime>> open(const std::filesystem::path& config_path, NodeId id,
-                                               const NodeOptions& options);
+  // Implements Node::open(). With `connections`, the caller serves the node's socket.
+  static Result<std::unique_ptr<Runtime>> open(
+      const std::filesystem::path& config_path, NodeId id, const NodeOptions& options,
+      std::shared_ptr<admin::ConnectionRegistry> connections);
   // Needs a current ThreadGroup. Throws std::runtime_error and std::invalid_argument.
   Runtime(ClusterConfig config, const EngineConfig& engine_config, std::vector<PresharedKey> keys,
-          posix::FileDescriptor listening_socket);
+          posix::FileDescriptor listening_socket,
+          std::shared_ptr<admin::ConnectionRegistry> connections);
   Runtime(const Runtime&) = delete;
   Runtime& operator=(const Runtime&) = delete;
   ~Runtime();
@@ -39,11 +43,15 @@ class Runtime {
  private:
   Status join(const NodeOptions& options);
   admin::NodeInspector make_inspector(NodeId node);
+  SessionDescription describe_owner(LockId lock);
+  void terminate_owner(LockId lock);
+  void start_attach_listener(const std::filesystem::path& socket_file);
   void run_engine_thread();
   void report_join_or_stop();
 
   const std::shared_ptr<posix::ThreadGroup> threads_;
   const ClusterConfig config_;
+  const std::shared_ptr<admin::ConnectionRegistry> connections_;  // Null in an embedded node.
   NodeLog log_;
   const posix::FileDescriptor page_file_;
   const std::shared_ptr<posix::MemoryMapping> page_;
@@ -60,6 +68,7 @@ class Runtime {
   std::mutex leave_mutex_;
   bool is_departure_recorded_ = false;  // Valid once the engine thread has exited.
   std::thread engine_thread_;
+  std::optional<AttachListener> attach_listener_;
 };
 
 }  // namespace interlock::detail

@@ -3,9 +3,15 @@
 
 #include <interlock/interlock.hpp>
 
+#include "admin/connection_registry.hpp"
 #include "posix/file_descriptor.hpp"
 
 namespace interlock {
+
+// As Node::open(), but the caller serves the node's socket, and lists its clients in `connections`.
+Result<Node> open_server_node(const std::filesystem::path& config_path, NodeId id,
+                              const NodeOptions& options,
+                              std::shared_ptr<admin::ConnectionRegistry> connections);
 
 // Answers the ATTACH command that `socket` has sent, and serves that process. `node` is one that
 // this process has opened. Thread-safe.

@@ -56,7 +56,8 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
                {.wall_clock_offset = config.membership.wall_clock_offset,
                 .max_unfiltered_wait_count = config.slice_size / kSliceSizePerUnfilteredWait,
                 .max_inline_lock_count = config.slice_size / kSliceSizePerInlineLock,
-                .job_executor = config.job_executor}),
+                .job_executor = config.job_executor,
+                .describe_owner = config.describe_owner}),
       rebuild(context, membership, {requester, locator, retained_lock_client, serving}),
       stall_monitor(context, membership, rebuild,
                     {requester, locator, retained_lock_client, serving}) {

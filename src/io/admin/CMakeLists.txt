@@ -2,7 +2,7 @@
 interlock_add_component(admin
   SOURCES activity_task.cpp chunks.cpp holders_task.cpp lock_list_task.cpp messages.cpp
           metrics_endpoint.cpp metrics_text.cpp node_exchange.cpp node_inspector.cpp
-          operator_endpoint.cpp query_task.cpp split_check.cpp
+          operator_endpoint.cpp query_task.cpp terminate_task.cpp split_check.cpp
   LIBRARIES interlock_engine interlock_transport)
 set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
                             INTERLOCK_VERSION="${PROJECT_VERSION}")

@@ -4,13 +4,14 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <set>
 #include <string>
 
 #include "posix/event_descriptor.hpp"
 
 namespace interlock::admin {
+
+inline constexpr std::string_view kTerminationReason = "an operator ran `interlock terminate`";
 
 // The socket server fills it. A connection's ID is the notice context of its locks. Thread-safe.
 class ConnectionRegistry {
@@ -28,10 +29,11 @@ class ConnectionRegistry {
     const std::lock_guard lock(mutex_);
     entries_.erase(id);
   }
-  std::optional<Entry> find_entry(std::uint64_t id) const {
+  // Returns an empty entry for a connection that has closed.
+  Entry get_entry(std::uint64_t id) const {
     const std::lock_guard lock(mutex_);
     const auto entry = entries_.find(id);
-    return entry == entries_.end() ? std::nullopt : std::optional(entry->second);
+    return entry == entries_.end() ? Entry() : entry->second;
   }
 
   void request_termination(std::uint64_t id) {

@@ -11,6 +11,7 @@
 #include "config/cluster_config.hpp"
 #include "deadlock/deadlock_report.hpp"
 #include "membership/membership.hpp"
+#include "protocol/session_description.hpp"
 #include "recovery/rebuild_progress.hpp"
 
 namespace interlock::admin {
@@ -21,7 +22,16 @@ inline constexpr std::uint32_t kMaxEntryCount = 20'000;
 // The most names, and the most transactions, in a HoldersQuery.
 inline constexpr std::size_t kMaxFilterCount = 50'000;
 
-enum class QueryType : std::uint8_t { status, activity, locks, waits, holders, deadlocks, abort };
+enum class QueryType : std::uint8_t {
+  status,
+  activity,
+  locks,
+  waits,
+  holders,
+  deadlocks,
+  abort,
+  terminate
+};
 
 // Precedes each query.
 struct QueryHeader {
@@ -44,6 +54,8 @@ struct LockEntry {
   std::uint64_t sequence = 0;  // Orders queued requests; 0 if not queued.
   Duration hold_age{};
   Duration wait_age{};
+  std::string host;
+  std::uint32_t process_id = 0;
   UnknownFields unknown_fields;
 };
 
@@ -172,6 +184,13 @@ struct AbortReport {
 struct AbortQuery {
   static constexpr QueryType kType = QueryType::abort;
   using Report = AbortReport;
+  TransactionId transaction;
+};
+
+// Ends each socket or attached session that has a lock of `transaction`.
+struct TerminateQuery {
+  static constexpr QueryType kType = QueryType::terminate;
+  using Report = std::vector<SessionDescription>;  // An embedded one has not ended.
   TransactionId transaction;
 };
 

@@ -68,17 +68,20 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
 }
 
 LockEntry NodeInspector::make_entry(const LockDescription& lock) const {
+  const SessionDescription owner = describe_owner(lock.lock);
   return {.node = node,
           .lock = lock.lock,
           .name = std::string(lock.name),
           .transaction = lock.transaction,
-          .label = std::string(lock.label),
+          .label = std::string(owner.select_label(lock.label)),
           .master = lock.master,
           .held_mode = lock.held_mode,
           .requested_mode = lock.requested_mode,
           .sequence = lock.sequence,
           .hold_age = lock.hold_age,
-          .wait_age = lock.wait_age};
+          .wait_age = lock.wait_age,
+          .host = config.find_node(node)->address.host,
+          .process_id = owner.process_id};
 }
 
 }  // namespace interlock::admin

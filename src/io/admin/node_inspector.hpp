@@ -18,6 +18,9 @@ struct NodeInspector {
   const ClusterConfig& config;
   NodeId node = 0;
   EngineRunner run_on_engine;
+  // These two are called within run_on_engine. The second ignores an embedded session.
+  OwnerDescriber describe_owner;
+  std::function<void(LockId lock)> terminate_owner;
   std::function<std::uint64_t()> get_disk_run_id;
 
   // Occupies that thread for a time that depends only on the number of members.

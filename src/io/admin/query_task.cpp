@@ -116,6 +116,8 @@ std::unique_ptr<QueryTask> create_query_task(const NodeInspector& inspector,
       return decode_task<HoldersQuery>(inspector, decoder);
     case QueryType::deadlocks:
       return decode_task<DeadlocksQuery>(inspector, decoder);
+    case QueryType::terminate:
+      return decode_task<TerminateQuery>(inspector, decoder);
     case QueryType::abort:
       return decode_task<AbortQuery>(inspector, decoder);
   }

@@ -25,10 +25,9 @@ std::string format_abort(const Json& report) {
                         format_field(report, "notified_nodes"));
   }
   if (const std::uint64_t count = report["remaining_lock_count"]; count != 0) {
-    text += fmt::format(
-        "It still holds {}. If its owner does not react, end that session in the application, or "
-        "evict the node.\n",
-        format_count(count, "lock"));
+    text +=
+        fmt::format("It still holds {}. If its owner does not react, run `interlock terminate`.\n",
+                    format_count(count, "lock"));
   }
   return text;
 }
@@ -42,10 +41,7 @@ int abort_transaction(const OperatorOptions& options, TransactionId transaction,
     notified_nodes |= result.part_count != 0 ? get_node_bit(node) : 0;
     cancelled_count += result.cancelled_count;
   }
-  std::uint64_t lock_count = 0;
-  for (const auto& [node, list] : client.query_nodes(LocksQuery{.transaction = transaction})) {
-    lock_count += list.match_count;
-  }
+  const std::uint64_t lock_count = count_transaction_locks(client, transaction);
   const bool is_found = notified_nodes != 0 || cancelled_count != 0 || lock_count != 0;
   const int exit_status = print_node_report(options, client.get_survey(),
                                             {{"transaction", format_transaction_id(transaction)},

@@ -20,6 +20,8 @@ constexpr auto kRootColumns = std::to_array<Column>({
     {"HOLDS", "held_mode"},
     {"FOR", "hold_age_ms"},
     {"ON", "name"},
+    {"HOST", "host"},
+    {"PID", "pid"},
     {"LABEL", "label"},
 });
 
@@ -29,8 +31,9 @@ struct BlockersOptions : OperatorOptions {
 
 std::string format_owner(const Json& lock) {
   const std::string label = lock["label"];
-  return fmt::format("{} on node {}{}", format_field(lock, "transaction"),
-                     format_field(lock, "node"), label.empty() ? "" : " (" + label + ")");
+  return fmt::format("{} on node {}{}, pid {} on {}", format_field(lock, "transaction"),
+                     format_field(lock, "node"), label.empty() ? "" : " (" + label + ")",
+                     format_field(lock, "pid"), format_field(lock, "host"));
 }
 
 // Returns text such as "2001 waiters (2000 CW, 1 EX)".

@@ -16,6 +16,8 @@ constexpr auto kCycleColumns = std::to_array<Column>({
     {"WAITS ON", "name"},
     {"HELD", "held_mode"},
     {"REQUESTED", "requested_mode"},
+    {"HOST", "host"},
+    {"PID", "pid"},
     {"LABEL", "label"},
 });
 
@@ -24,11 +26,13 @@ struct DeadlocksOptions : OperatorOptions {
   bool is_graphviz = false;
 };
 
-Json make_deadlock_json(const DeadlockReport& deadlock) {
+Json make_deadlock_json(const DeadlockReport& deadlock, const Survey& survey) {
   Json cycle = Json::array();
   for (const DeadlockParticipant& participant : deadlock.cycle) {
     cycle.push_back({{"transaction", format_transaction_id(participant.transaction)},
                      {"node", participant.node},
+                     {"host", get_node_host(survey, participant.node)},
+                     {"pid", participant.process_id},
                      {"label", escape_bytes(participant.label)},
                      {"name", escape_bytes(participant.name)},
                      {"held_mode", make_mode_json(participant.held_mode)},
@@ -107,7 +111,7 @@ int show_deadlocks(const DeadlocksOptions& options, ClusterClient& client) {
   Json report = make_coverage_json(client.get_survey());
   report["deadlocks"] = Json::array();
   for (const DeadlockReport& deadlock : deadlocks) {
-    report["deadlocks"].push_back(make_deadlock_json(deadlock));
+    report["deadlocks"].push_back(make_deadlock_json(deadlock, client.get_survey()));
   }
   if (!options.is_graphviz) {
     return print_node_report(options, client.get_survey(), std::move(report), format_deadlocks);

@@ -20,6 +20,8 @@ constexpr auto kLockColumns = std::to_array<Column>({
     {"NODE", "node"},
     {"MASTER", "master"},
     {"TRANSACTION", "transaction"},
+    {"HOST", "host"},
+    {"PID", "pid"},
     {"LABEL", "label"},
 });
 

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "base/text.hpp"
+
 namespace interlock::cli {
 
 CommandRunner define_operator_command(CLI::App& command, OperatorOptions& options,
@@ -100,6 +102,20 @@ std::string format_coverage(const Json& report) {
                         admin::format_field(node, "error"));
   }
   return text;
+}
+
+Json get_node_host(const admin::Survey& survey, NodeId node) {
+  const auto entry = survey.nodes.find(node);
+  return entry == survey.nodes.end() ? Json() : Json(escape_bytes(entry->second.address.host));
+}
+
+std::uint64_t count_transaction_locks(admin::ClusterClient& client, TransactionId transaction) {
+  std::uint64_t lock_count = 0;
+  for (const auto& [node, list] :
+       client.query_nodes(admin::LocksQuery{.transaction = transaction})) {
+    lock_count += list.match_count;
+  }
+  return lock_count;
 }
 
 Result<MembershipRecord> change_node(

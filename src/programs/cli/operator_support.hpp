@@ -52,6 +52,10 @@ std::string format_coverage(const Json& report);
 // Returns kExitFailure if no node answered, or if one that did not may be a member.
 int get_coverage_exit_status(const admin::Survey& survey);
 
+// Returns null for a node that `survey` does not have.
+Json get_node_host(const admin::Survey& survey, NodeId node);
+std::uint64_t count_transaction_locks(admin::ClusterClient& client, TransactionId transaction);
+
 // Runs RecordClient::update_record(), but returns invalid_argument for a `node` that neither the
 // configuration nor the record names.
 Result<MembershipRecord> change_node(

@@ -82,6 +82,10 @@ class ClientSession {
   void end_input() { has_input_ended_ = true; }
   bool has_input_ended() const { return has_input_ended_; }
 
+  // After ATTACH: the socket passes to the library, which sends the reply.
+  void request_attachment() { has_input_ended_ = is_attaching_ = true; }
+  bool is_attaching() const { return is_attaching_; }
+
   // Replies.
 
   bool has_pending_reply() const { return reply_.has_value(); }
@@ -156,6 +160,7 @@ class ClientSession {
   bool allows_unguarded_writes_ = false;
   bool has_new_push_ = false;
   bool has_input_ended_ = false;
+  bool is_attaching_ = false;
   bool is_fenced_ = false;
   bool is_closed_ = false;
 };

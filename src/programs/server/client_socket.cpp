@@ -47,7 +47,8 @@ void ClientSocket::record_readiness(std::uint32_t epoll_events) {
 
 void ClientSocket::read_input(ByteQueue& input) {
   discard_peeked_input();
-  std::array<char, kReadSize> buffer;  // NOLINT(*-member-init): recv() fills it.
+  // Not on the stack, which cannot grow once the address space is exhausted.
+  static thread_local std::array<char, kReadSize> buffer;
   const std::size_t capacity = expects_short_input_ ? kPeekSize : kReadSize;
   const ssize_t result =
       ::recv(socket_.get(), buffer.data(), capacity, expects_short_input_ ? MSG_PEEK : 0);

@@ -69,6 +69,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"SELECT", " 0", 1, 1, run_select, Requirement::none},
     {"CONFIG", " GET parameter", 2, 2, run_config, Requirement::none},
     {"COMMAND", " [subcommand]...", 0, kAny, run_command_documentation, Requirement::none},
+    {"ATTACH", "", 0, 0, run_attach},
     {"QUIT", "", 0, 0, run_quit, Requirement::none},
 });
 

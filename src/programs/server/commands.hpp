@@ -52,6 +52,7 @@ Progress run_hello(ClientSession& session, Arguments arguments);
 Progress run_select(ClientSession& session, Arguments arguments);
 Progress run_config(ClientSession& session, Arguments arguments);
 Progress run_command_documentation(ClientSession& session, Arguments arguments);
+Progress run_attach(ClientSession& session, Arguments arguments);
 Progress run_quit(ClientSession& session, Arguments arguments);
 
 // client_command.cpp

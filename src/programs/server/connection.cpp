@@ -1,5 +1,6 @@
 #include "server/connection.hpp"
 
+#include "runtime/server_hooks.hpp"
 #include "server/commands.hpp"
 #include "server/limits.hpp"
 
@@ -28,6 +29,11 @@ void Connection::run_time_slice() {
     return;
   }
   pause_ = run_commands();
+  if (session_.is_attaching()) {
+    attach_process(session_.get_service().node, socket_.release_descriptor());
+    session_.close();
+    return;
+  }
   if (session_.has_pending_reply() && !session_.is_waiting_in_queue() &&
       !socket_.has_peer_closed()) {
     prefetch_commands();

@@ -1,4 +1,4 @@
-// The Redis commands that clients and tools send to set up a connection.
+// The commands that clients and tools send to set up a connection.
 #include <fmt/core.h>
 
 #include "server/command_arguments.hpp"
@@ -86,6 +86,14 @@ Progress run_config(ClientSession& session, Arguments arguments) {
 // An interactive redis-cli asks for COMMAND DOCS. The empty answer time slices its Redis hints off.
 Progress run_command_documentation(ClientSession& session, Arguments /*arguments*/) {
   session.get_writer().begin_array(0);
+  return Progress::done;
+}
+
+Progress run_attach(ClientSession& session, Arguments /*arguments*/) {
+  if (session.get_locks().get_size() != 0 || !session.get_writer().get_buffer().is_empty()) {
+    return session.reply_with_error("ATTACH needs a new connection; Node::attach sends it");
+  }
+  session.request_attachment();
   return Progress::done;
 }
 

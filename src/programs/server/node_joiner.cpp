@@ -3,6 +3,7 @@
 #include <spdlog/logger.h>
 
 #include "config/cluster_config.hpp"
+#include "runtime/server_hooks.hpp"
 
 namespace interlock::server {
 namespace {
@@ -10,11 +11,13 @@ namespace {
 constexpr auto kRetryDelay = std::chrono::milliseconds(100);
 
 JoinResult open_service(const JoinOptions& options, const std::stop_token& stop_token) {
-  Result<Node> node = Node::open(options.config_file, options.node_id, {.stop_token = stop_token});
+  Result<Node> node = open_server_node(options.config_file, options.node_id,
+                                       {.stop_token = stop_token}, options.registry);
   Result<CompletionQueue> queue = node.is_ok() ? node->create_queue() : node.get_status();
   if (!queue.is_ok()) {
     return queue.get_status();
   }
+  disable_write_ordering(*queue);
   return std::make_unique<LockService>(std::move(*node), std::move(*queue));
 }
 

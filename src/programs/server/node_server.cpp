@@ -6,11 +6,12 @@
 
 #include <array>
 
+#include "base/status_macros.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/files.hpp"
 #include "runtime/node_log.hpp"
+#include "runtime/socket_listener.hpp"
 #include "server/connection_set.hpp"
-#include "server/listener.hpp"
 #include "server/node_joiner.hpp"
 
 namespace interlock::server {
@@ -23,8 +24,6 @@ constexpr std::uint64_t kListenerTag = UINT64_MAX;
 constexpr std::uint64_t kStopTag = UINT64_MAX - 1;
 constexpr std::uint64_t kTerminationTag = UINT64_MAX - 2;
 
-// Clients never get these descriptors, so that the node can always reconnect to its peers.
-constexpr rlim_t kReservedDescriptorCount = 256;
 constexpr std::size_t kMaxAcceptsPerIteration = 64;
 
 // How long lock commands wait for the membership to be confirmed. A node that resumes after a pause
@@ -38,10 +37,6 @@ constexpr Duration kUnconfirmedInterval = 5ms;
 // While events keep coming, the sockets are polled this often, to save system calls.
 constexpr Duration kBusySocketInterval = 20us;
 
-rlim_t get_max_connection_count(rlim_t descriptor_limit) {
-  return descriptor_limit - std::min(kReservedDescriptorCount, descriptor_limit / 2);
-}
-
 class NodeServer {
  public:
   explicit NodeServer(const NodeServerOptions& options)
@@ -51,7 +46,8 @@ class NodeServer {
         state_{.node_id = options.node_id,
                .logger = &log_.get_logger(),
                .start_time = std::chrono::steady_clock::now(),
-               .max_connection_count = get_max_connection_count(posix::raise_descriptor_limit())},
+               .max_connection_count =
+                   posix::get_client_descriptor_limit(posix::raise_descriptor_limit())},
         connections_(state_, epoll_.get()) {}
 
   Status run() {
@@ -120,7 +116,7 @@ class NodeServer {
         is_stop_requested_ = true;
       } else if (event.data.u64 == kTerminationTag) {
         for (const ConnectionId id : state_.registry->take_termination_requests()) {
-          connections_.terminate_connection(id, "an operator ran `interlock terminate`");
+          connections_.terminate_connection(id, admin::kTerminationReason);
         }
       } else if (event.data.u64 == kListenerTag) {
         next_accept_time_ = MonotonicTime::min();
@@ -191,9 +187,10 @@ class NodeServer {
   }
 
   Status start_listening() {
-    Status status = listener_.emplace().publish_files(options_.socket_file, options_.pid_file,
-                                                      options_.sessions);
-    return status.is_ok() ? watch_descriptor(listener_->get_descriptor(), kListenerTag) : status;
+    detail::SocketListener& listener = listener_.emplace();
+    INTERLOCK_RETURN_IF_ERROR(listener.publish_pid_file(options_.pid_file));
+    INTERLOCK_RETURN_IF_ERROR(listener.publish_socket(options_.socket_file, options_.sessions));
+    return watch_descriptor(listener.get_descriptor(), kListenerTag);
   }
 
   void update_membership_flags() {
@@ -218,8 +215,7 @@ class NodeServer {
   void accept_connections() {
     for (std::size_t count = 0; count < kMaxAcceptsPerIteration && listener_ && can_accept();
          ++count) {
-      posix::FileDescriptor socket(
-          ::accept4(listener_->get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      posix::FileDescriptor socket = listener_->accept_connection();
       if (socket.is_open()) {
         connections_.add_connection(std::move(socket));
       } else {
@@ -247,7 +243,7 @@ class NodeServer {
   ServerState state_;
   ConnectionSet connections_;
   std::optional<NodeJoiner> joiner_;
-  std::optional<Listener> listener_;
+  std::optional<detail::SocketListener> listener_;
   std::array<Event, 1024> events_;
   std::array<epoll_event, 1024> socket_events_{};
   MonotonicTime& now_ = state_.now;
@@ -263,7 +259,7 @@ class NodeServer {
 }  // namespace
 
 Status run_node_server(const NodeServerOptions& options) try {
-  return NodeServer(options).run();
+  return std::make_unique<NodeServer>(options)->run();
 } catch (const std::invalid_argument& error) {
   return {StatusCode::invalid_argument, error.what()};
 }

@@ -21,6 +21,8 @@ Json make_lock_json(const LockEntry& lock) {
           {"node", lock.node},
           {"master", lock.master ? Json(*lock.master) : Json()},
           {"transaction", format_transaction_id(lock.transaction)},
+          {"host", escape_bytes(lock.host)},
+          {"pid", lock.process_id},
           {"label", escape_bytes(lock.label)},
           {"held_mode", make_mode_json(lock.held_mode)},
           {"requested_mode", make_mode_json(lock.requested_mode)},

@@ -1,5 +1,5 @@
 // The JSON forms that several operator reports share. A user's bytes appear as escape_bytes()
-// writes them, so every string is printable ASCII, and no byte is lost.
+// writes them, so every string is printable UTF-8, and no byte is lost.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -1,4 +1,4 @@
-#include "server/listener.hpp"
+#include "runtime/socket_listener.hpp"
 
 #include <fmt/core.h>
 #include <grp.h>
@@ -9,10 +9,11 @@
 #include <climits>
 #include <cstdio>
 
+#include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "posix/files.hpp"
 
-namespace interlock::server {
+namespace interlock::detail {
 namespace {
 
 // Returns 0 if the file does not exist.
@@ -41,7 +42,7 @@ Result<gid_t> find_group(const std::string& name) {
 
 }  // namespace
 
-Listener::~Listener() {
+SocketListener::~SocketListener() {
   for (const PublishedFile& file : files_) {
     if (get_inode(file.path) == file.inode) {
       ::unlink(file.path.c_str());
@@ -49,20 +50,24 @@ Listener::~Listener() {
   }
 }
 
-Status Listener::publish_files(const std::filesystem::path& socket_file,
-                               const std::filesystem::path& pid_file, const SessionConfig& config) {
-  const Result<gid_t> group = find_group(config.socket_group);
-  if (!group.is_ok()) {
-    return group.get_status();
-  }
-  if (Status status = posix::write_pid_file(pid_file, ::getpid()); !status.is_ok()) {
-    return status;
-  }
+Status SocketListener::publish_pid_file(const std::filesystem::path& pid_file) {
+  INTERLOCK_RETURN_IF_ERROR(posix::write_pid_file(pid_file, ::getpid()));
   files_.push_back({pid_file, get_inode(pid_file)});
+  return {};
+}
 
+posix::FileDescriptor SocketListener::accept_connection() const {
+  return posix::FileDescriptor(
+      ::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+Status SocketListener::publish_socket(const std::filesystem::path& socket_file,
+                                      const SessionConfig& config) {
+  const Result<gid_t> group = find_group(config.socket_group);
+  INTERLOCK_RETURN_IF_ERROR(group.get_status());
   sockaddr_un address{.sun_family = AF_UNIX};
   // The name is short, since the final path may already fill the address.
-  const std::string temporary_path = socket_file.parent_path() / fmt::format("~{:x}", ::getpid());
+  const std::string temporary_path = socket_file.parent_path() / fmt::format("~{:x}", ::gettid());
   if (temporary_path.copy(address.sun_path, sizeof(address.sun_path) - 1) < temporary_path.size()) {
     return posix::make_file_error("listen on", socket_file, ENAMETOOLONG);
   }
@@ -87,4 +92,4 @@ Status Listener::publish_files(const std::filesystem::path& socket_file,
   return {};
 }
 
-}  // namespace interlock::server
+}  // namespace interlock::detail
