@@ -158,6 +158,6 @@ Both sides must run the same load generator. This builds today's benchmark on th
     git restore --source=main tools/{bench,checker,history,measurement,workloads}
     git restore tools/bench/backends/{sockets,connection_set}.{c,h}pp
     sed 's/kBenchDescription/"Benchmark"/' tools/bench/bench_command.cpp > src/cli/bench_command.cpp
-    sed -i /subcommand_program/d tools/*/CMakeLists.txt
+    sed -i '/subcommand_program/d; s|backends/spin_policy.cpp||' tools/*/CMakeLists.txt
     sed -i -E 's/Node::attach\(([a-z_.]+)\)/Node::open(\1, 0)/' tools/bench/{.,sessions}/*.cpp
     scripts/build

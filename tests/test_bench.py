@@ -82,7 +82,7 @@ def test_rows_counts_only_granted_requests(backend):
     assert report["requests_per_s"] <= 2 * report["committed_count"]
 
 
-SESSION_MODELS = ["workers", "threads"]
+SESSION_MODELS = ["workers", "threads", "processes", "socket"]
 
 
 @pytest.mark.parametrize("model", SESSION_MODELS)

@@ -5,13 +5,13 @@ interlock_add_component(bench_input
 
 interlock_add_component(bench
   SOURCES backends/connection_set.cpp backends/echo_backend.cpp backends/interlock_backend.cpp
-          backends/sockets.cpp
-          backends/spin_policy.cpp backends/valkey_backend.cpp backends/valkey_server.cpp benchmark.cpp
-          config_settings.cpp exchange.cpp history_check.cpp host_run.cpp interruption.cpp
-          load_run.cpp local_run.cpp meter.cpp plan.cpp plan_file.cpp process_usage.cpp
-          recovery_tracker.cpp report.cpp run_state.cpp sessions/api_client.cpp
-          sessions/blocking_session.cpp sessions/dispatcher.cpp sessions/executor.cpp
-          sessions/session_memory.cpp sessions/session_pool.cpp sessions/worker_group.cpp
+          backends/sockets.cpp backends/spin_policy.cpp backends/valkey_backend.cpp
+          backends/valkey_server.cpp benchmark.cpp config_settings.cpp exchange.cpp
+          history_check.cpp host_run.cpp interruption.cpp load_run.cpp local_run.cpp meter.cpp
+          plan.cpp plan_file.cpp process_usage.cpp recovery_tracker.cpp report.cpp run_state.cpp
+          sessions/api_client.cpp sessions/blocking_session.cpp sessions/dispatcher.cpp
+          sessions/executor.cpp sessions/session_memory.cpp sessions/session_pool.cpp
+          sessions/session_processes.cpp sessions/socket_client.cpp sessions/worker_group.cpp
           slow_faults.cpp text_report.cpp usage_sampler.cpp worker.cpp workloads/arrivals.cpp
           workloads/deadlocks.cpp workloads/hot_table.cpp workloads/large_deadlocks.cpp
           workloads/probes.cpp workloads/resident_locks.cpp workloads/ticketing.cpp

@@ -186,9 +186,22 @@ CommandRunner define_worker_command(CLI::App& command) {
   };
 }
 
+CommandRunner define_sessions_command(CLI::App& command) {
+  auto options = std::make_shared<bench::SessionProcessOptions>();
+  command.group("");
+  command.add_option("model", options->model)->required();
+  command.add_option("socket", options->socket_file)->required();
+  command.add_option("count", options->session_count)->required();
+  command.add_option("descriptor", options->memory_descriptor)->required();
+  return [options] { return report_status(bench::run_session_processes(*options)); };
+}
+
 const CommandRegistration kRegistration("bench", kBenchDescription, define_bench_command);
 const CommandRegistration kWorkerRegistration("bench-worker", "Run one node of `interlock bench`",
                                               define_worker_command);
+const CommandRegistration kSessionsRegistration("bench-sessions",
+                                                "Run the session processes of one node",
+                                                define_sessions_command);
 
 }  // namespace
 }  // namespace interlock::cli

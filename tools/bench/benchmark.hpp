@@ -19,4 +19,13 @@ std::string format_report(const nlohmann::json& report);
 Status run_worker_process(const std::filesystem::path& work_directory, NodeId node,
                           int state_descriptor);
 
+struct SessionProcessOptions {
+  SessionModel model = SessionModel::processes;
+  std::filesystem::path socket_file;
+  std::uint32_t session_count = 0;
+  int memory_descriptor = -1;
+};
+// The body of the process that forks a node's sessions. It returns in each of them too.
+Status run_session_processes(const SessionProcessOptions& options);
+
 }  // namespace interlock::bench

@@ -30,8 +30,9 @@ inline constexpr std::array<std::string_view, 12> kWorkloadNames{
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
 
-enum class SessionModel : std::uint8_t { queue, workers, threads };
-inline constexpr std::array<std::string_view, 3> kSessionModelNames{"queue", "workers", "threads"};
+enum class SessionModel : std::uint8_t { queue, workers, threads, processes, socket };
+inline constexpr std::array<std::string_view, 5> kSessionModelNames{"queue", "workers", "threads",
+                                                                    "processes", "socket"};
 
 inline constexpr std::uint32_t kMaxWorkerCount = 8;
 inline constexpr double kMaxRequestRate = 1e9;

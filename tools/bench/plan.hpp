@@ -46,6 +46,8 @@ struct Plan {
   bool is_trace() const { return options.workload == WorkloadKind::trace; }
   bool is_across_hosts() const { return !options.config_file.empty(); }
   bool has_blocking_sessions() const { return options.session_model >= SessionModel::threads; }
+  // Whether each node is an `interlock node` process, and not embedded in its worker.
+  bool has_session_processes() const { return options.session_model >= SessionModel::processes; }
   std::uint32_t get_sessions_per_node() const { return (session_count - 1) / node_count + 1; }
   // How soon an idle thread notices a fault, or without faults, the end of the run.
   Duration get_poll_interval() const { return std::chrono::milliseconds(faults.empty() ? 10 : 1); }

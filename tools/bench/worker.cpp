@@ -16,6 +16,7 @@ namespace interlock::bench {
 namespace {
 
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kAttachTimeout = 40s;  // Longer than `interlock node` tries to join.
 constexpr Duration kPhaseTimeout = 10min;
 constexpr Duration kCalibrationTime = 300ms;
 // The calibration records no history. This margin keeps a run below the limit from being sampled.
@@ -74,7 +75,9 @@ bool Worker::join_cluster() {
     }
     std::this_thread::sleep_for(kPollInterval);
   }
-  if (plan_.options.backend == BackendKind::interlock || plan_.is_across_hosts()) {
+  if (plan_.has_session_processes()) {
+    attach_to_node_process();
+  } else if (plan_.options.backend == BackendKind::interlock || plan_.is_across_hosts()) {
     const InterruptionWatcher watcher;
     node_ = take_value(
         Node::open(plan_.config_file, node_id_,
@@ -90,8 +93,26 @@ bool Worker::join_cluster() {
   return true;
 }
 
+void Worker::attach_to_node_process() {
+  const std::filesystem::path log_file = plan_.get_log_file(fmt::format("server-{}", node_id_));
+  const std::filesystem::path socket_file = load_node_config().socket_file;
+  ChildProcess& process =
+      node_process_.emplace(take_value(start_node(plan_.config_file, node_id_, log_file)));
+  for (const MonotonicTime deadline = read_clock() + kAttachTimeout; !node_;) {
+    require_no_interruption();
+    if (process.wait_for_exit(kPollInterval)) {
+      throw Failure("`interlock node` has exited; its log ends with:\n" + read_log_tail(log_file));
+    }
+    if (Result<Node> node = Node::attach(socket_file); node.is_ok() || read_clock() > deadline) {
+      node_ = take_value(std::move(node));
+    }
+  }
+}
+
 void Worker::start_blocking_sessions() {
-  if (plan_.has_blocking_sessions()) {
+  if (plan_.has_session_processes()) {
+    session_pool_.emplace(plan_, node_id_).start_processes(load_node_config().socket_file);
+  } else if (plan_.has_blocking_sessions()) {
     session_pool_.emplace(plan_, node_id_).start_threads(node_.value());
   }
 }

@@ -22,6 +22,7 @@ class Worker {
  private:
   // Returns false if the run ended first.
   bool join_cluster();
+  void attach_to_node_process();
   void start_blocking_sessions();
   NodeConfig load_node_config() const;
   std::unique_ptr<Backend> make_backend();

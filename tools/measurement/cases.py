@@ -157,7 +157,7 @@ def create_thrashing_cases() -> list[Case]:
 def create_session_cases() -> list[Case]:
     """2,500 blocking sessions per node fit a host whose kernel.pid_max is 32,768."""
     cases = []
-    for model in ("queue", "workers", "threads"):
+    for model in ("queue", "workers", "threads", "processes", "socket"):
         sessions = "" if model in ("queue", "workers") else "--sessions 20000"
         for load, rate in (("tenth", 30_000), ("peak", 300_000), ("triple", 900_000)):
             cases += create_bench_cases(

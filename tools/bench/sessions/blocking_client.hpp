@@ -22,5 +22,7 @@ class BlockingClient {
 
 // Uses the C++ API of an embedded or attached `node`, which must outlive the client.
 std::unique_ptr<BlockingClient> make_api_client(Node& node);
+// Sends one RESP command at a time.
+std::unique_ptr<BlockingClient> make_socket_client(const std::filesystem::path& socket_file);
 
 }  // namespace interlock::bench
