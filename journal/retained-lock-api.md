@@ -33,5 +33,8 @@ Only the master can retain a lock, so a persistent request bypasses delegations,
 A down-conversion ends as granted at its timeout, with no answer, so it could report persistence that no master has recorded. It is
 therefore an error to lower a lock and make it persistent in one request.
 
+Of three planted bugs, 3,000 random seeds caught only a release that ignores the owner. A persistent request that uses a delegation, and a
+restore that drops the flag, each need a scripted test, and now have one.
+
 The two new fields of `interlock_request_options` would have fitted in its padding, which an older program need not have zeroed. They
 follow it instead.

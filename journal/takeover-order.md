@@ -25,6 +25,16 @@ and 20 of 20 on one node, where earlier timeouts had freed the low indexes.
 - The deferred messages are routed in slices. A message that arrives between two slices is deferred too.
 - The lost requests ignore the window of unanswered restores. No master answers before it has them all, so a window would deadlock.
 
+## Result
+
+| Master paused for | Later request first, before | With ages alone | With ages and demotion |
+|---|---|---|---|
+| 2 s, two nodes | 20 of 40 | 0 | 0 |
+| 2 s, one node | 20 of 20 | 0 | 0 |
+| 0.6 s, two nodes | not recorded | 20 of 40 | 0 |
+
+Of the 32 cases of `takeover_order_test.cpp`, all fail if the ages are ignored, and 8 if a message may pass between two slices.
+
 ## Limits
 
 - A master that resumes before its demotion reads one connection after another, and so may serve a later request first. Only requests

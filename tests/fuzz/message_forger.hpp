@@ -7,6 +7,7 @@
 #include "deadlock/messages.hpp"
 #include "fuzzer.hpp"
 #include "protocol/lock_messages.hpp"
+#include "protocol/retained_lock_messages.hpp"
 #include "protocol/takeover_messages.hpp"
 #include "stepped_cluster.hpp"
 
@@ -31,11 +32,12 @@ class MessageForger {
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
-      InvalidationMarkMessage, deadlock::ConversionAlert, deadlock::RoundRequest,
-      deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
-      deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
-      deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
-      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;
+      InvalidationMarkMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
+      deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
+      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
+      deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
+      deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
+      deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)

@@ -14,7 +14,7 @@ inline constexpr RequestFlags kAdoption = 4;
 inline constexpr RequestFlags kDelegation = 8;
 // The requester expects a conversion, and asks for the right to make it without a message.
 inline constexpr RequestFlags kUpgradeExpected = 16;
-// The request is a prefetch: the master records a recallable lock at once, or refuses it.
+// The request is a prefetch: the master records a revocable lock at once, or refuses it.
 inline constexpr RequestFlags kReservation = 32;
 // From this request on, the lock is retained in any mode if its node fails.
 inline constexpr RequestFlags kPersistent = 64;

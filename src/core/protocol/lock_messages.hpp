@@ -204,7 +204,7 @@ struct UnbindMessage {
   bool is_value_lost = false;  // It ended with a master, so an NL lock has nothing to carry.
 };
 
-// Asks the master to make a held lock recallable, so that its release needs no acknowledgement.
+// Asks the master to make a held lock revocable, so that its release needs no acknowledgement.
 struct PrepareReleaseMessage {
   static constexpr MessageType kType = 22;
   MasterHandle handle = 0;

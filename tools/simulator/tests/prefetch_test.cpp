@@ -108,7 +108,7 @@ TEST_F(PrefetchTest, PrefetchedReleaseThatWritesTheValueAwaitsTheMaster) {
   EXPECT_TRUE(client_.has_unanswered_query());
 }
 
-// PW is compatible with CR, but a recallable CR holds a copy of the value block.
+// PW is compatible with CR, but a revocable CR holds a copy of the value block.
 class PrefetchedWriterTest : public PrefetchTest {
  protected:
   void expect_reader_sees_prefetched_write() {

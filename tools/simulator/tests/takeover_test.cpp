@@ -169,6 +169,15 @@ TEST_F(TakeoverTest, RetainsPersistentReadLocks) {
   }
 }
 
+TEST_F(TakeoverTest, KeepsLockPersistentAtItsNextMaster) {
+  const std::string name = make_name(1, 0);
+  cluster_.wait_for_outcome(request_lock(kFailingNode, name, Mode::PR, {.persistent = true}));
+  recover_member(crash_node(1));
+  crash_node();
+  EXPECT_FALSE(is_granted_at_once(2, name, Mode::EX));
+  EXPECT_TRUE(is_granted_at_once(2, name, Mode::PR));
+}
+
 TEST_F(TakeoverTest, ListsRetainedLocksAndReleasesThemOneByOne) {
   std::set<RetainedLock> expected_locks;
   for (int count = 0; count < 1200; ++count) {
