@@ -2,6 +2,7 @@
 
 #include "client/lock_calls.hpp"
 #include "client/request_submitter.hpp"
+#include "client/undelivered_grant.hpp"
 
 namespace interlock::detail {
 namespace {
@@ -38,6 +39,7 @@ Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType ty
                                 const LockSpecification& specification) {
   INTERLOCK_RETURN_IF_ERROR(request.client.check_running());
   ClientSession& session = *request.client.get_session();
+  const MonotonicTime deadline = get_request_deadline(request.options);
   const Operation operation = begin_call(session, request, type);
   const Result<SubmittedRequest> submitted = [&]() -> Result<SubmittedRequest> {
     RequestSubmitter submitter(session, request.transaction, operation, true);
@@ -46,6 +48,8 @@ Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType ty
   }();
   INTERLOCK_RETURN_IF_ERROR(submitted.get_status());
   if (submitted->is_granted) {
+    request.client.get_handles().replace_held_mode(static_cast<Handle>(submitted->hold.lock),
+                                                   specification.mode);
     return submitted->hold;
   }
   if (Status status = session.wait_for_outcome(); !status.is_ok()) {
@@ -54,7 +58,9 @@ Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType ty
     }
     return status;
   }
-  INTERLOCK_RETURN_IF_ERROR(session.wait_for_lease());
+  const UndeliveredGrant grant(request.client, submitted->hold.lock, session.get_event().mode,
+                               !submitted->hold.prior_mode, deadline);
+  INTERLOCK_RETURN_IF_ERROR(grant.wait_for_lease(session));
   return submitted->hold;
 }
 
@@ -63,6 +69,7 @@ Status acquire_all_locks(const BlockingRequest& request,
                          std::span<LockId> locks) {
   INTERLOCK_RETURN_IF_ERROR(prepare_lock_ids(specifications.size(), locks));
   ClientSession& session = *request.client.get_session();
+  const MonotonicTime deadline = get_request_deadline(request.options);
   const Client::FailureGuard failure_guard(request.client);
   const Result<std::size_t> pending_count =
       submit_requests(session, request, specifications, locks);
@@ -71,8 +78,10 @@ Status acquire_all_locks(const BlockingRequest& request,
   for (std::size_t count = 0; status.is_ok() && count < *pending_count; ++count) {
     status = session.wait_for_outcome();
   }
-  if (status.is_ok()) {
-    status = session.wait_for_lease();
+  for (std::size_t index = 0; status.is_ok() && index < locks.size(); ++index) {
+    status =
+        UndeliveredGrant(request.client, locks[index], specifications[index].mode, true, deadline)
+            .wait_for_lease(session);
   }
   for (LockId& lock : status.is_ok() ? std::span<LockId>() : locks) {
     static_cast<void>(release_lock(session, std::exchange(lock, LockId::none), {}));

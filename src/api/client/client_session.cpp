@@ -9,6 +9,8 @@
 namespace interlock::detail {
 namespace {
 
+// After a longer wait, the next one does not spin: the host may lack cores.
+constexpr Duration kMaxShortWait = std::chrono::microseconds(400);
 constexpr Duration kPollInterval = std::chrono::microseconds(50);
 
 std::string describe_failure(StatusCode code) {
@@ -106,12 +108,9 @@ Status ClientSession::wait_for_outcome() {
   return get_outcome();
 }
 
-Status ClientSession::wait_for_lease() {
-  LeaseState lease = client_.get_lease_state();
-  for (; lease == LeaseState::lapsed; lease = client_.get_lease_state()) {
-    static_cast<void>(run_call({.type = OperationType::await_lease}));
-  }
-  return lease == LeaseState::valid ? Status() : client_.make_stopped_error();
+void ClientSession::wait_for_renewal(MonotonicTime deadline) {
+  static_cast<void>(run_call(
+      {.type = OperationType::await_lease, .argument = std::bit_cast<std::uint64_t>(deadline)}));
 }
 
 void ClientSession::wait_for_completion(bool is_reply) {
@@ -143,7 +142,8 @@ void ClientSession::wait_for_ring() {
     return block_.completions.get_size() != 0 || (!has_overflow && header.overflow_count != 0) ||
            client_.is_stopped();
   };
-  if (client_.spin_until(posix::read_boot_clock(), kNever, is_ready)) {
+  const MonotonicTime start_time = posix::read_boot_clock();
+  if (should_spin_ && client_.spin_until(start_time, kNever, is_ready)) {
     return;
   }
   header.wait_word.state = WaitState::futex;
@@ -151,6 +151,7 @@ void ClientSession::wait_for_ring() {
     client_.sleep_on_word(header.wait_word, Duration::max());
   }
   header.wait_word.state.store(WaitState::awake, std::memory_order_relaxed);
+  should_spin_ = posix::read_boot_clock() - start_time < kMaxShortWait;
 }
 
 Status ClientSession::get_outcome() const {

@@ -52,8 +52,8 @@ class ClientSession {
   void begin_call(Operation& operation);
   // Blocks until one operation of the call ends.
   Status wait_for_outcome();
-  // Blocks while the lease has lapsed. It follows each grant of a blocking call.
-  Status wait_for_lease();
+  // Blocks until the engine has a valid lease, the client stops or `deadline` has come.
+  void wait_for_renewal(MonotonicTime deadline);
   // The event that ended the last wait_for_outcome().
   const Event& get_event() const { return completion_.event; }
   // The three steps of a blocking call with one operation.
@@ -89,6 +89,7 @@ class ClientSession {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t sequence_end_ = 0;
   std::uint32_t sample_countdown_ = 0;
+  bool should_spin_ = true;  // The latest wait was short.
   std::minstd_rand random_;
   boost::container::static_vector<std::uint32_t, 2 * kIndexBatchSize> indexes_;
   Completion completion_;

@@ -15,12 +15,17 @@ void EventBuffer::reserve_events(std::size_t count) {
 
 std::size_t EventBuffer::take_events(std::span<Event> output, LeaseState lease) {
   if (!deferred_events_.empty() && lease != LeaseState::lapsed) [[unlikely]] {
-    events_.insert(events_.begin() + head_index_, deferred_events_.begin(), deferred_events_.end());
-    deferred_events_ = PageVector<Event>();
-    deferred_locks_ = PageHashSet<LockId>();
+    const PageVector<Event> deferred = take_deferred_events();
+    events_.insert(events_.begin() + head_index_, deferred.begin(), deferred.end());
   }
   std::size_t count = 0;
   while (count < output.size() && get_size() != 0) {
+    if (!resolved_events_.empty()) [[unlikely]] {
+      output[count] = resolved_events_.front();
+      resolved_events_.pop_front();
+      count += lease != LeaseState::lost || filter_event(output[count], lease) ? 1 : 0;
+      continue;
+    }
     output[count] = events_[head_index_++];
     if (lease == LeaseState::valid || filter_event(output[count], lease)) {
       ++count;
@@ -28,6 +33,16 @@ std::size_t EventBuffer::take_events(std::span<Event> output, LeaseState lease) 
   }
   discard_taken_events();
   return count;
+}
+
+PageVector<Event> EventBuffer::take_deferred_events() {
+  deferred_locks_ = PageHashSet<LockId>();
+  return std::exchange(deferred_events_, {});
+}
+
+void EventBuffer::defer_event(const Event& event) {
+  deferred_locks_.insert(event.lock);
+  deferred_events_.push_back(event);
 }
 
 bool EventBuffer::filter_event(Event& event, LeaseState lease) {
@@ -38,13 +53,10 @@ bool EventBuffer::filter_event(Event& event, LeaseState lease) {
     }
     return event.type != EventType::blocking;
   }
-  if (event.type == EventType::granted) {
-    deferred_locks_.insert(event.lock);
-  }
-  if (!deferred_locks_.contains(event.lock)) {
+  if (event.type != EventType::granted && !is_deferred(event.lock)) {
     return true;
   }
-  deferred_events_.push_back(event);
+  defer_event(event);
   return false;
 }
 

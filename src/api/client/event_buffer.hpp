@@ -1,6 +1,7 @@
 // The events that a completion queue is about to hand over, and the lease check at that point.
 #pragma once
 
+#include <list>
 #include <span>
 
 #include "base/page_containers.hpp"
@@ -16,7 +17,7 @@ namespace interlock::detail {
 // Not thread-safe. Allocates nothing in a steady state.
 class EventBuffer {
  public:
-  std::size_t get_size() const { return events_.size() - head_index_; }
+  std::size_t get_size() const { return events_.size() - head_index_ + resolved_events_.size(); }
   std::size_t get_deferred_count() const { return deferred_events_.size(); }
 
   // The next `count` calls of push_event() will not allocate.
@@ -25,6 +26,12 @@ class EventBuffer {
   // Stores up to output.size() events, and returns their number.
   std::size_t take_events(std::span<Event> output, LeaseState lease);
 
+  // These let the owner end the wait of single grants. A resolved event needs no lease.
+  PageVector<Event> take_deferred_events();
+  bool is_deferred(LockId lock) const { return deferred_locks_.contains(lock); }
+  void defer_event(const Event& event);
+  void push_resolved_event(const Event& event) { resolved_events_.push_back(event); }
+
  private:
   // Returns whether `event`, which it may change, can be handed over without a valid lease.
   bool filter_event(Event& event, LeaseState lease);
@@ -32,6 +39,7 @@ class EventBuffer {
 
   PageVector<Event> events_;
   std::size_t head_index_ = 0;
+  std::list<Event> resolved_events_;
   PageVector<Event> deferred_events_;
   PageHashSet<LockId> deferred_locks_;
 };

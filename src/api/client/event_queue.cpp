@@ -55,10 +55,8 @@ Status EventQueue::Submission::check_overload() {
 }
 
 void EventQueue::Submission::complete_operation(PoolIndex index, EventType type) {
-  const PendingOperation& operation = queue_.pending_[index];
-  queue_.buffer_.push_event(
-      {.type = type, .mode = operation.mode, .lock = operation.lock, .context = operation.context});
-  queue_.pending_.remove_operation(index);
+  queue_.buffer_.push_event(queue_.pending_.translate_event(
+      {.type = type, .mode = queue_.pending_[index].mode, .context = decode_context(index)}));
   if (!queue_.has_buffered_events_.load(std::memory_order_relaxed)) {
     queue_.has_buffered_events_ = true;
     queue_.wake_consumer();
@@ -72,7 +70,7 @@ EventQueue::EventQueue(std::shared_ptr<Client> client)
                  : posix::FileDescriptor()),
       block_entry_(client_->borrow_queue_block()),
       ring_(client_->get_segment().get_block<QueueBlock>(block_entry_.value)),
-      pending_(*client_) {}
+      pending_(*client_, port_) {}
 
 Status EventQueue::open() {
   const Result<PortId> port = client_->get_session()->query_engine<PortId>(
@@ -143,12 +141,17 @@ std::size_t EventQueue::take_events(std::span<Event> events) {
       count += buffer_.take_events(events.subspan(count), client_->get_lease_state());
     }
   } while (count < events.size() && buffer_.get_deferred_count() != 0 && ring_.get_size() != 0);
+  const MonotonicTime grant_deadline = pending_.expire_grants(buffer_);
   has_buffered_events_.store(buffer_.get_size() != 0, std::memory_order_relaxed);
   if (count != 0) {
     has_activity_.store(true, std::memory_order_relaxed);
   }
-  if (buffer_.get_deferred_count() != 0 && !std::exchange(is_awaiting_lease_, true)) [[unlikely]] {
-    client_->get_session()->submit_operation({.type = OperationType::await_lease, .port = port_});
+  if (buffer_.get_deferred_count() != 0 && lease_wait_deadline_ != grant_deadline) [[unlikely]] {
+    lease_wait_deadline_ = grant_deadline;
+    client_->get_session()->submit_operation(
+        {.type = OperationType::await_lease,
+         .port = port_,
+         .argument = std::bit_cast<std::uint64_t>(grant_deadline)});
   }
   update_congestion(count);
   if (is_exported_) {
@@ -164,7 +167,7 @@ void EventQueue::read_ring(std::size_t max_count) {
     for (std::size_t index = 0; index < count; ++index) {
       if (const Completion completion = ring_.take_completion();
           completion.kind == CompletionKind::lease) [[unlikely]] {
-        is_awaiting_lease_ = false;
+        lease_wait_deadline_.reset();
       } else {
         buffer_.push_event(pending_.translate_event(completion.event));
         --max_count;

@@ -88,7 +88,7 @@ class EventQueue {
   std::atomic<bool> has_activity_ = false;
   std::atomic<bool> is_exported_ = false;
   std::atomic<bool> has_reported_stop_ = false;
-  bool is_awaiting_lease_ = false;
+  std::optional<MonotonicTime> lease_wait_deadline_;  // Of an unanswered await_lease.
   bool is_congested_ = false;
   std::size_t unreported_event_count_ = 0;
 };

@@ -32,6 +32,7 @@ class HandleTable {
   // Returns the next handle with `index`.
   Handle make_next_handle(std::uint32_t index) {
     const HandleRecord record = get_record(index).load();
+    held_modes_.get_element<Mode>(index);  // A grant must not fail to map it.
     std::uint32_t last_index = last_index_.load(std::memory_order_relaxed);
     while (last_index < index && !last_index_.compare_exchange_weak(last_index, index)) {
     }
@@ -56,6 +57,16 @@ class HandleTable {
     return get_record(get_handle_index(handle)).compare_exchange_strong(expected, record);
   }
 
+  // Returns the mode that was recorded before. Writes nothing if it is the same.
+  Mode replace_held_mode(Handle lock, Mode mode) {
+    auto& held_mode = held_modes_.get_element<std::atomic<Mode>>(get_handle_index(lock));
+    const Mode prior_mode = held_mode.load(std::memory_order_relaxed);
+    if (prior_mode != mode) {
+      held_mode.store(mode, std::memory_order_relaxed);
+    }
+    return prior_mode;
+  }
+
   // Whether the transaction of a lock with `record`, if it has one, is still running.
   bool has_live_owner(HandleRecord record) {
     if (record.owner == 0) {
@@ -77,6 +88,7 @@ class HandleTable {
   const std::uint32_t first_generation_;
   std::atomic<std::uint32_t> last_index_ = 0;
   Segment records_;
+  Segment held_modes_;
 };
 
 }  // namespace interlock::detail

@@ -44,6 +44,12 @@ Event PendingOperations::translate_event(Event event) {
     return event;
   }
   operations_.free(index);
+  if (operation.failure != StatusCode::ok) [[unlikely]] {
+    event = {EventType::failed, operation.failure, operation.mode, event.lock, event.context};
+  } else if (event.type == EventType::granted) {
+    grants_.emplace_back(client_, event.lock, event.mode,
+                         operation.type == OperationType::request_lock, operation.deadline);
+  }
   if (event.type == EventType::failed && operation.type == OperationType::request_lock) {
     forget_lock(client_, event.lock);
   } else if (event.type == EventType::granted || event.type == EventType::failed) {
@@ -59,6 +65,58 @@ Event PendingOperations::translate_event(Event event) {
     }
   }
   return event;
+}
+
+MonotonicTime PendingOperations::expire_grants(EventBuffer& buffer) {
+  const std::size_t event_count = buffer.get_size() + buffer.get_deferred_count();
+  if (grants_.size() > 2 * event_count) {
+    grants_.erase(grants_.begin(), grants_.end() - event_count);
+  }
+  if (buffer.get_deferred_count() == 0 || buffer.get_size() != 0) [[likely]] {
+    return kNever;
+  }
+  const MonotonicTime now = posix::read_boot_clock();
+  MonotonicTime next_deadline = kNever;
+  const PageVector<Event> events = buffer.take_deferred_events();
+  const std::vector<UndeliveredGrant> grants = std::exchange(grants_, {});
+  auto next_grant = grants.end() - std::ranges::count(events, EventType::granted, &Event::type);
+  for (const Event& event : events) {
+    if (event.type != EventType::granted) {
+      buffer.is_deferred(event.lock) ? buffer.defer_event(event)
+                                     : buffer.push_resolved_event(event);
+      continue;
+    }
+    const UndeliveredGrant& grant = *next_grant++;
+    const MonotonicTime deadline =
+        buffer.is_deferred(event.lock) ? kNever : grant.get_deadline(client_);
+    if (now < deadline) {
+      buffer.defer_event(event);
+      grants_.push_back(grant);
+      next_deadline = std::min(next_deadline, deadline);
+    } else if (const std::optional<Event> outcome = resolve_grant(grant, event)) {
+      buffer.push_resolved_event(*outcome);
+    }
+  }
+  return next_deadline;
+}
+
+std::optional<Event> PendingOperations::resolve_grant(const UndeliveredGrant& grant, Event event) {
+  event.status = grant.get_outcome();
+  if (event.status == StatusCode::ok) {
+    return event;
+  }
+  ClientSession& session = *client_.get_session();
+  if (grant.is_new_lock()) {
+    static_cast<void>(release_lock(session, event.lock, {}));
+    event.type = EventType::failed;
+    return event;
+  }
+  Operation operation = grant.make_reverse_conversion(client_);
+  operation.port = port_;
+  operation.context =
+      add_operation({operation.type, event.mode, event.lock, event.context, kNever, event.status});
+  session.submit_operation(operation);
+  return std::nullopt;
 }
 
 void PendingOperations::fail_operations(EventBuffer& buffer) {

@@ -20,7 +20,7 @@ class Dispatcher final : private RequesterObserver {
              transport::Poller& poller);
   Dispatcher(const Dispatcher&) = delete;
   Dispatcher& operator=(const Dispatcher&) = delete;
-  ~Dispatcher();
+  ~Dispatcher() override;
 
   DispatchContext& get_context() { return context_; }
 

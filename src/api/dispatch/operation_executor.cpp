@@ -102,7 +102,8 @@ Status OperationExecutor::run_operation() {
       context_.ports.refill_ring(require_port(operation_.argument));
       return {};
     case OperationType::await_lease:
-      context_.ports.add_lease_waiter(get_target());
+      context_.ports.add_lease_waiter(get_target(),
+                                      std::bit_cast<MonotonicTime>(operation_.argument));
       return {};
     case OperationType::check_capacity:
       return check_capacity();
@@ -191,7 +192,7 @@ TransactionHandle OperationExecutor::get_transaction() const {
 bool OperationExecutor::defer_behind_writes(const HandleBinding& binding) {
   WriteBarrier& barrier = client_.write_barrier;
   if (!barrier.has_writes(WriteBarrier::kAllQueues) || was_deferred_ ||
-      !is_at_least(binding.max_mode, Mode::CW)) [[likely]] {
+      operation_.has_flag(kUnorderedFlag) || !is_at_least(binding.max_mode, Mode::CW)) [[likely]] {
     return false;
   }
   const PortId scope =
@@ -262,14 +263,21 @@ Status OperationExecutor::convert_lock() {
   if (binding->has_deferred_conversion && !was_deferred_) {
     return {StatusCode::invalid_argument, "the lock already has a pending request"};
   }
-  const bool may_lower_mode = !is_at_least(operation_.mode, binding->max_mode);
-  binding->has_deferred_conversion = may_lower_mode && defer_behind_writes(*binding);
+  const LockId lock = binding->get_lock();
+  binding->has_deferred_conversion =
+      engine_.gives_up_write_mode(lock, operation_.mode) && defer_behind_writes(*binding);
   if (binding->has_deferred_conversion) {
-    return {};
+    if (binding->transaction != 0) {
+      client_.bindings[binding->transaction].has_deferred_conversion = true;
+    }
+    return engine_.set_lowering(lock, true);
+  }
+  if (was_deferred_) {
+    INTERLOCK_RETURN_IF_ERROR(engine_.set_lowering(lock, false));
   }
   client_.raise_max_mode(*binding, operation_.mode);
-  return engine_.request_conversion(binding->get_lock(), operation_.mode,
-                                    operation_.get_request_options(), get_target());
+  return engine_.request_conversion(lock, operation_.mode, operation_.get_request_options(),
+                                    get_target());
 }
 
 Status OperationExecutor::release_lock() {
@@ -279,7 +287,7 @@ Status OperationExecutor::release_lock() {
   }
   if (defer_behind_writes(*binding)) {
     binding->has_deferred_end = true;
-    static_cast<void>(engine_.cancel_request(binding->get_lock()));
+    static_cast<void>(engine_.prepare_release(binding->get_lock()));
     return {};
   }
   return engine_.release_lock(binding->get_lock(), operation_.get_release_options(), get_target());

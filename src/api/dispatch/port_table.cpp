@@ -26,11 +26,24 @@ void PortTable::refill_ring(Port& port) {
   mark_changed(port);
 }
 
-void PortTable::notify_lease_waiters() {
-  for (const auto& [id, context] : lease_waiters_) {
-    push_completion(id, {{.context = context}, CompletionKind::lease});
+void PortTable::add_lease_waiter(EventTarget target, MonotonicTime deadline) {
+  lease_waiters_[target.queue] = {target.context, deadline};
+  next_deadline_ = std::min(next_deadline_, deadline);
+}
+
+void PortTable::notify_lease_waiters(MonotonicTime now, bool is_lease_valid) {
+  if (lease_waiters_.empty() || (!is_lease_valid && now < next_deadline_)) [[likely]] {
+    return;
   }
-  lease_waiters_.clear();
+  next_deadline_ = kNever;
+  for (const auto& [id, waiter] : std::exchange(lease_waiters_, {})) {
+    const auto [context, deadline] = waiter;
+    if (is_lease_valid || now >= deadline) {
+      push_completion(id, {{.context = context}, CompletionKind::lease});
+    } else {
+      add_lease_waiter({context, id}, deadline);
+    }
+  }
 }
 
 void PortTable::mark_changed(Port& port) {

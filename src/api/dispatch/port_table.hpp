@@ -40,9 +40,10 @@ class PortTable {
   }
   void refill_ring(Port& port);
 
-  // `target` gets CompletionKind::lease at the next notify_lease_waiters().
-  void add_lease_waiter(EventTarget target) { lease_waiters_[target.queue] = target.context; }
-  void notify_lease_waiters();
+  // `target` gets CompletionKind::lease once the lease is valid or `deadline` has come.
+  void add_lease_waiter(EventTarget target, MonotonicTime deadline);
+  void notify_lease_waiters(MonotonicTime now, bool is_lease_valid);
+  MonotonicTime get_next_deadline() const { return next_deadline_; }
 
   // Makes the new completions visible to consumers that poll.
   void publish_completions();
@@ -56,7 +57,8 @@ class PortTable {
   PortId last_id_ = 0;
   std::vector<Port*> unpublished_ports_;
   std::vector<Port*> unwoken_ports_;
-  std::map<PortId, void*> lease_waiters_;
+  std::map<PortId, std::pair<void*, MonotonicTime>> lease_waiters_;
+  MonotonicTime next_deadline_ = kNever;
 };
 
 }  // namespace interlock::detail

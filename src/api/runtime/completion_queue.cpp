@@ -42,8 +42,9 @@ Status submit_requests(EventQueue& queue, const Transaction* transaction, Operat
   const detail::Client::FailureGuard failure_guard(client);
   detail::PendingOperations& pending = submission.get_pending();
   for (std::size_t index = 0; index < specifications.size(); ++index) {
-    const PoolIndex pending_index = pending.add_operation(
-        {OperationType::request_lock, specifications[index].mode, LockId::none, context});
+    const PoolIndex pending_index =
+        pending.add_operation({OperationType::request_lock, specifications[index].mode,
+                               LockId::none, context, detail::get_request_deadline(options)});
     const auto request = submitter.submit_request(specifications[index], pending_index);
     if (!request.is_ok()) {
       pending.remove_operation(pending_index);
@@ -184,8 +185,8 @@ Status CompletionQueue::request_conversion(LockId lock, Mode mode, const Request
   const Result<detail::HandleRecord> record = detail::prepare_lock_operation(session, lock);
   INTERLOCK_RETURN_IF_ERROR(record.get_status());
   const detail::Client::FailureGuard failure_guard(client);
-  const PoolIndex index =
-      submission.get_pending().add_operation({OperationType::convert, mode, lock, context});
+  const PoolIndex index = submission.get_pending().add_operation(
+      {OperationType::convert, mode, lock, context, detail::get_request_deadline(options)});
   Operation operation{.type = OperationType::convert,
                       .mode = mode,
                       .port = queue_->get_port(),

@@ -72,7 +72,8 @@ bool EngineLoop::run_iteration() {
   }
   publish_membership();
   send_output();
-  deadline_ = std::min({engine_.get_next_deadline(), driver_.get_next_deadline(), drain_deadline_});
+  deadline_ = std::min({engine_.get_next_deadline(), driver_.get_next_deadline(),
+                        context_.ports.get_next_deadline(), drain_deadline_});
   if (has_input) {
     spin_policy_.record_idle_period(start_time - idle_start_time_);
     idle_start_time_ = posix::read_boot_clock();
@@ -117,9 +118,7 @@ void EngineLoop::publish_membership() {
   if (expiry != page_.lease_expiry.load(std::memory_order_relaxed)) {
     page_.lease_expiry = expiry;
   }
-  if (context_.now < expiry) {
-    context_.ports.notify_lease_waiters();
-  }
+  context_.ports.notify_lease_waiters(context_.now, context_.now < expiry);
   if (membership.get_self() != MemberId::none) {
     log_.log_progress(engine_, context_.now);
   }

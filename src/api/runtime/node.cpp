@@ -2,6 +2,7 @@
 #include "client/attach.hpp"
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
+#include "client/undelivered_grant.hpp"
 #include "protocol/validation.hpp"
 #include "runtime/fault_injection.hpp"
 #include "runtime/handle_access.hpp"
@@ -167,15 +168,18 @@ Result<Lock> Node::acquire(std::string_view name, Mode mode, const RequestOption
 }
 
 Status Node::convert(LockId lock, Mode mode, const RequestOptions& options) {
-  return call_with_lock(*client_, OperationType::convert, lock,
-                        [&](ClientSession& session, Operation operation) {
-                          INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, options));
-                          operation.mode = mode;
-                          operation.set_options(options);
-                          const Status status = session.run_call(operation);
-                          detail::invalidate_cached_value(*client_, lock);
-                          return status.is_ok() ? session.wait_for_lease() : status;
-                        });
+  return call_with_lock(
+      *client_, OperationType::convert, lock, [&](ClientSession& session, Operation operation) {
+        INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, options));
+        operation.mode = mode;
+        operation.set_options(options);
+        const MonotonicTime deadline = detail::get_request_deadline(options);
+        const Status status = session.run_call(operation);
+        detail::invalidate_cached_value(*client_, lock);
+        return status.is_ok() ? detail::UndeliveredGrant(*client_, lock, mode, false, deadline)
+                                    .wait_for_lease(session)
+                              : status;
+      });
 }
 
 Status Node::release(LockId lock, const ReleaseOptions& options) {

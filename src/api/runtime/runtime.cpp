@@ -27,6 +27,8 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                                 const NodeOptions& options) {
   std::random_device random;
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  // GCC 12 destroys `membership` twice if a later initializer throws.
+  JobExecutor job_executor = posix::make_thread_executor();
   return {
       .membership = {.cluster_id = config.cluster_id,
                      .node = node.id,
@@ -40,7 +42,7 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
       .limits = config.limits,
       .policy = config.policy,
       .first_transaction_sequence = static_cast<std::uint64_t>(wall_time.count()),
-      .job_executor = posix::make_thread_executor()};
+      .job_executor = std::move(job_executor)};
 }
 
 EngineConfig set_owner_describer(EngineConfig config, OwnerDescriber describe_owner) {

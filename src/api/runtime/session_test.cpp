@@ -1,6 +1,7 @@
 // What sessions promise across threads: order, independence, cancellation and write ordering.
 #include <atomic>
 #include <csignal>
+#include <map>
 
 #include "runtime/testing/cluster_fixture.hpp"
 
@@ -49,6 +50,40 @@ TEST_F(SessionTest, ReleasesWaitForEarlierAsynchronousWrite) {
     EXPECT_OK(transaction.hold_at_least("@1/row", Mode::CR));
     EXPECT_OK(transaction.hold_at_least("@1/row", mode));
     verify_release_follows_write(queue, [&] { EXPECT_OK(transaction.end()); });
+  }
+}
+
+TEST_F(SessionTest, LockThatAwaitsOnlyWriteIsPartOfNoDeadlock) {
+  static constexpr std::array<std::byte, 8> kBytes{};
+  for (const std::string_view method : {"release", "convert", "end"}) {
+    SCOPED_TRACE(method);
+    CompletionQueue queue = create_queue(0);
+    CompletionQueue other_queue = create_queue(1);
+    Transaction first = begin_transaction(0);
+    Transaction joined = get_value(nodes_[0].join_transaction(first.get_id()));
+    Transaction second = begin_transaction(1);
+    const LockId lock = get_value((method == "end" ? joined : first).acquire("a", Mode::EX));
+    EXPECT_OK(second.acquire("b", Mode::EX));
+    disk_.value().send_signal(SIGSTOP);
+    std::this_thread::sleep_for(20ms);  // The signal is asynchronous.
+    EXPECT_OK(queue.write_disk(0, kBytes, false, nullptr));
+    if (method == "release") {
+      EXPECT_OK(queue.release(lock, {}, nullptr));
+      EXPECT_FALSE(get_value(create_queue(0).request_at_least(first, "a", Mode::NL, {}, nullptr))
+                       .prior_mode);
+    } else if (method == "convert") {
+      EXPECT_OK(queue.request_conversion(lock, Mode::NL, {}, nullptr));
+      EXPECT_CODE(queue.request_at_least(first, "a", Mode::EX, {}, nullptr), invalid_argument);
+    } else {
+      EXPECT_OK(queue.end_transaction(joined, {}, nullptr));
+    }
+    EXPECT_OK(queue.request_lock(&first, "b", Mode::EX, {}, nullptr));
+    EXPECT_OK(other_queue.request_lock(&second, "a", Mode::EX, {}, nullptr));
+    std::this_thread::sleep_for(200ms);
+    disk_.value().send_signal(SIGCONT);
+    ASSERT_EQ(nodes_[0].get_statistics().deadlock_count + nodes_[1].get_statistics().deadlock_count,
+              0);
+    skip_to_event(other_queue, EventType::granted);
   }
 }
 
@@ -107,6 +142,34 @@ TEST_F(SessionTest, ValueThatWasReadFollowsEachLaterGrant) {
   EXPECT_EQ(read_value(), "3");
   EXPECT_OK(nodes_[0].set_value(lock, "4"));
   EXPECT_EQ(read_value(), "4");
+}
+
+TEST_F(SessionTest, UnpolledGrantsEndAtTheirTimeoutsWhileLeaseHasLapsed) {
+  const Lock raised = acquire_lock(0, "raised", Mode::CR);
+  const Lock lowered = acquire_lock(0, "lowered");
+  CompletionQueue queue = create_queue(0);
+  const RequestOptions options{.timeout = 1500ms};
+  const LockId kept = get_value(queue.request_lock(nullptr, "kept", Mode::EX, {}, nullptr));
+  const LockId lock = get_value(queue.request_lock(nullptr, "new", Mode::EX, options, nullptr));
+  EXPECT_OK(queue.request_conversion(raised.get_id(), Mode::EX, options, nullptr));
+  EXPECT_OK(queue.request_conversion(lowered.get_id(), Mode::NL, options, nullptr));
+  ASSERT_TRUE(wait_until([this] { return nodes_[0].get_statistics().pending_request_count == 0; }));
+  disk_.value().send_signal(SIGSTOP);
+  ASSERT_TRUE(wait_until([this] { return !nodes_[0].is_lease_valid(); }));
+  std::map<LockId, StatusCode> outcomes;
+  while (outcomes.size() < 3 && is_readable(queue.get_file_descriptor(), kTestTimeout)) {
+    if (Event event; queue.poll({&event, 1}, 0s) == 1) {
+      outcomes[event.lock] = event.status;
+    }
+  }
+  disk_.value().send_signal(SIGCONT);
+  EXPECT_EQ(outcomes, (decltype(outcomes){{lock, StatusCode::timeout},
+                                          {raised.get_id(), StatusCode::timeout},
+                                          {lowered.get_id(), StatusCode::ok}}));
+  EXPECT_EQ(skip_to_event(queue, EventType::granted).lock, kept);
+  acquire_lock(1, "new");
+  acquire_lock(1, "raised", Mode::PW);
+  EXPECT_FALSE(is_free(1, "raised"));
 }
 
 TEST_F(SessionTest, AcquireAllExceedsBothRings) {

@@ -37,43 +37,43 @@ inline constexpr PortId kSessionPort = UINT32_MAX;
 
 // The comments name the fields of Operation that a type uses, and after "->" its reply.
 enum class OperationType : std::uint8_t {
-  padding,                // The next operation is at the start of the ring.
-  request_lock,           // lock, transaction, mode, argument (timeout), notice_*, payload (name).
-  request_at_least,       // The same -> HoldResult.
-  convert,                // lock, mode, argument (timeout).
-  release,                // lock.
-  cancel,                 // lock -> bool.
-  get_value,              // lock -> ValueReply.
-  set_value,              // lock, payload.
-  prefetch_lock,          // mode, payload (name).
-  prefetch_release,       // lock.
-  locate,                 // payload (name).
-  begin_transaction,      // transaction, argument (sequence), lock (joined origin), size (victim
-                          // cost), notice_*, payload (label).
-  set_label,              // transaction, payload.
-  set_victim_cost,        // transaction, size.
-  attach_lock,            // transaction, lock.
-  detach_lock,            // transaction, lock.
-  cancel_requests,        // transaction -> bool.
-  end_transaction,        // transaction.
-  read_disk,              // argument (offset), size, lock (buffer address or descriptor tag).
-  write_disk,             // The same.
-  flush_disk,             //
-  transfer_fast_lock,     // argument (block), size (slot).
-  sample_fast_grant,      // mode, payload (name).
-  open_queue,             // argument (block), lock (descriptor or its tag) -> PortId.
-  close_queue,            // argument (port).
-  set_congested,          // argument (port), size (0 or 1).
-  subscribe,              // notice_*.
-  unsubscribe,            // argument (port).
-  refill_ring,            // argument (port): moves its overflow to the ring.
-  await_lease,            // The port gets CompletionKind::lease once the lease is valid.
-  check_capacity,         // size (locks), transaction (0 or 1).
-  issue_indexes,          // Refills the ring of handle indexes.
-  issue_sequences,        // -> the first of kSequenceRangeSize transaction sequence numbers.
-  complete_recovery,      // argument (MemberId).
-  list_retained_locks,    // argument (MemberId).
-  take_retained_lock,     // -> RetainedLockReply, from the session's latest list.
+  padding,              // The next operation is at the start of the ring.
+  request_lock,         // lock, transaction, mode, argument (timeout), notice_*, payload (name).
+  request_at_least,     // The same -> HoldResult.
+  convert,              // lock, mode, argument (timeout).
+  release,              // lock.
+  cancel,               // lock -> bool.
+  get_value,            // lock -> ValueReply.
+  set_value,            // lock, payload.
+  prefetch_lock,        // mode, payload (name).
+  prefetch_release,     // lock.
+  locate,               // payload (name).
+  begin_transaction,    // transaction, argument (sequence), lock (joined origin), size (victim
+                        // cost), notice_*, payload (label).
+  set_label,            // transaction, payload.
+  set_victim_cost,      // transaction, size.
+  attach_lock,          // transaction, lock.
+  detach_lock,          // transaction, lock.
+  cancel_requests,      // transaction -> bool.
+  end_transaction,      // transaction.
+  read_disk,            // argument (offset), size, lock (buffer address or descriptor tag).
+  write_disk,           // The same.
+  flush_disk,           //
+  transfer_fast_lock,   // argument (block), size (slot).
+  sample_fast_grant,    // mode, payload (name).
+  open_queue,           // argument (block), lock (descriptor or its tag) -> PortId.
+  close_queue,          // argument (port).
+  set_congested,        // argument (port), size (0 or 1).
+  subscribe,            // notice_*.
+  unsubscribe,          // argument (port).
+  refill_ring,          // argument (port): moves its overflow to the ring.
+  await_lease,          // argument (deadline): CompletionKind::lease follows then, or at a renewal.
+  check_capacity,       // size (locks), transaction (0 or 1).
+  issue_indexes,        // Refills the ring of handle indexes.
+  issue_sequences,      // -> the first of kSequenceRangeSize transaction sequence numbers.
+  complete_recovery,    // argument (MemberId).
+  list_retained_locks,  // argument (MemberId).
+  take_retained_lock,   // -> RetainedLockReply, from the session's latest list.
   release_retained_lock,  // argument (MemberId), payload (name).
   get_membership,         // -> MembershipReply.
   get_statistics,         // -> Statistics.
@@ -108,7 +108,7 @@ enum OperationFlag : std::uint16_t {
   kInvalidateValueFlag = 1 << 4,
   kAdoptionFlag = 1 << 5,
   kDurableFlag = 1 << 6,
-  kUnorderedFlag = 1 << 7,  // A write for which no release waits.
+  kUnorderedFlag = 1 << 7,  // The write barrier ignores this write or conversion.
   // The session gets a reply when the operation is accepted or refused. Without this flag only a
   // refusal is reported: as a reply to a session's port, or as the final event to a queue's.
   kReplyFlag = 1 << 8,

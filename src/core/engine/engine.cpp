@@ -187,6 +187,18 @@ Status Engine::prepare_end(TransactionHandle transaction) {
   return components_->run_request(&TransactionOperations::prepare_end, transaction);
 }
 
+Status Engine::prepare_release(LockId lock) {
+  return components_->run_request(&Requester::prepare_release, lock);
+}
+
+Status Engine::set_lowering(LockId lock, bool is_lowering) {
+  return components_->run_request(&Requester::set_lowering, lock, is_lowering);
+}
+
+bool Engine::gives_up_write_mode(LockId lock, Mode mode) const {
+  return components_->requester.gives_up_write_mode(lock, mode);
+}
+
 bool Engine::has_request(LockId lock) const {
   const LockTable& table = components_->requester.get_table();
   return table[table.find_record(lock)].request != 0;

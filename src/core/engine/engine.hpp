@@ -93,8 +93,13 @@ class Engine {
   // Keeps the delegation from expiring, and informs the request monitor.
   void record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count);
   Status set_notice_target(TransactionHandle transaction, EventTarget target);
-  // Does what end_transaction() does, except that the transaction keeps its granted locks.
+  // These three announce an end, a release or a down-conversion that the driver delays behind disk
+  // writes. The locks keep their modes meanwhile, but are no longer part of any deadlock.
   Status prepare_end(TransactionHandle transaction);
+  Status prepare_release(LockId lock);
+  Status set_lowering(LockId lock, bool is_lowering);
+  // Whether a conversion of `lock` to `mode` would be accepted and end its CW, PW or EX.
+  bool gives_up_write_mode(LockId lock, Mode mode) const;
   // These two need a lock that exists.
   bool has_request(LockId lock) const;
   void* get_notice_context(LockId lock) const;

@@ -57,6 +57,11 @@ void LockTable::set_held_mode(PoolIndex lock, Mode mode) {
   wait_index_.record_hold_change(lock);
 }
 
+void LockTable::set_lowering(PoolIndex lock, bool is_lowering) {
+  locks_[lock].is_lowering = is_lowering;
+  wait_index_.record_hold_change(lock);
+}
+
 void LockTable::mark_blocking(PoolIndex lock) {
   locks_[lock].has_blocked = true;
   wait_index_.add_lock(lock);

@@ -27,6 +27,7 @@ class LockTable {
   // `transaction` may be 0.
   void set_attachment(PoolIndex lock, PoolIndex transaction);
   void set_held_mode(PoolIndex lock, Mode mode);
+  void set_lowering(PoolIndex lock, bool is_lowering);
   void mark_blocking(PoolIndex lock);
   // Every lock ends here. Needs a lock without a request.
   void mark_released(PoolIndex lock, PoolIndex acknowledgement);

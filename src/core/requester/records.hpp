@@ -59,7 +59,8 @@ struct LockRecord {
   bool is_persistent : 1 = false;
   bool has_staged_value : 1 = false;
   bool has_unsent_value : 1 = false;
-  std::uint32_t version = 0;  // See LockVersion. A request's attempt is the version it created.
+  bool is_lowering : 1 = false;  // See Engine::set_lowering().
+  std::uint32_t version = 0;     // See LockVersion. A request's attempt is the version it created.
   PoolIndex transaction = 0;
   ListLinks links;  // In one of its transaction's lists.
   PoolIndex request = 0;
@@ -129,6 +130,7 @@ struct TransactionRecord {
   TransactionLoad load;
   bool has_remote_answer = false;  // Another node has granted or queued one of its requests.
   bool is_stalled = false;         // A rebuild delayed its latest grant. See TransactionGate.
+  bool is_ending = false;          // See Engine::prepare_end().
   bool is_ended = false;
   bool is_joined = false;
   bool is_indexed = false;  // Its locks are in the name index.

@@ -124,6 +124,9 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
     return id.is_ok() ? Result(HoldResult{.lock = *id}) : id.get_status();
   }
   const HoldResult result{table_.get_lock_id(lock), table_[lock].held_mode};
+  if (table_[lock].is_lowering) {
+    return make_lock_error(result.lock, "already has a pending request");
+  }
   const Mode mode = combine_modes(result.prior_mode.value_or(Mode::NL), request.mode);
   if (mode == result.prior_mode && table_[lock].request == 0 && context_.is_lease_valid() &&
       !adds_persistence(table_[lock], request.options)) {
@@ -204,6 +207,30 @@ void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& op
 Result<bool> Requester::cancel_request(LockId id) {
   const PoolIndex lock = table_.find_lock(id);
   return lock != 0 ? Result(completer_.cancel_request(lock)) : make_unknown_lock_error(id);
+}
+
+bool Requester::gives_up_write_mode(LockId id, Mode mode) const {
+  const PoolIndex lock = table_.find_lock(id);
+  const Mode held_mode = lock != 0 ? table_[lock].held_mode.value_or(Mode::NL) : Mode::NL;
+  return is_at_least(held_mode, Mode::CW) && !is_at_least(mode, held_mode) &&
+         table_[lock].request == 0;
+}
+
+Status Requester::set_lowering(LockId id, bool is_lowering) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  table_.set_lowering(lock, is_lowering);
+  return {};
+}
+
+Status Requester::prepare_release(LockId id) {
+  static_cast<void>(cancel_request(id));
+  if (const PoolIndex lock = table_.find_lock(id); lock != 0 && table_[lock].request == 0) {
+    table_.set_attachment(lock, 0);
+  }
+  return set_lowering(id, true);
 }
 
 Status Requester::release_lock(LockId id, const ReleaseOptions& options, EventTarget target) {

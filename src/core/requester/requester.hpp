@@ -29,6 +29,9 @@ class Requester {
   Status set_value(LockId id, std::string_view bytes);
   Status prefetch_lock(std::string_view name_bytes, Mode mode);
   Status prefetch_release(LockId id);
+  bool gives_up_write_mode(LockId id, Mode mode) const;
+  Status set_lowering(LockId id, bool is_lowering);
+  Status prepare_release(LockId id);
   LockId add_delegated_lock(LockId delegation_id, TransactionHandle transaction,
                             EventTarget notice_target);
   void record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count);

@@ -72,6 +72,13 @@ std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
   if (!held_mode) {
     return std::nullopt;
   }
+  // The application has given the mode up, so waiters depend on the disk and not on its
+  // transaction.
+  if (const PoolIndex transaction = table_[lock].transaction;
+      table_[lock].is_lowering ||
+      (transaction != 0 && table_.get_transactions()[transaction].is_ending)) {
+    return std::nullopt;
+  }
   // A conversion between PR and CW gives up its mode without waiting for its transaction, so only
   // what both modes exclude is certain to stay blocked.
   if (table_[lock].request != 0 &&

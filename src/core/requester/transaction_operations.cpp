@@ -51,6 +51,7 @@ Status TransactionOperations::prepare_end(TransactionHandle handle) {
   if (transaction == 0) {
     return make_unknown_transaction_error();
   }
+  transactions_[transaction].is_ending = true;
   for (const PoolIndex lock : list_active_locks(transaction)) {
     if (table_[lock].is_attached) {
       table_.set_attachment(lock, 0);

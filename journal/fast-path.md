@@ -1,0 +1,39 @@
+# The fast path for delegated locks
+
+## Problem
+
+About 40% of the requests of `ticketing` are covered by a delegation, and need no message. Under the engine's mutex, eight
+threads took such locks more slowly than one. With an engine thread each would cost a round trip, and often a wake-up.
+
+## Design
+
+As in PostgreSQL, a session records the lock in a slot of its own, and a conflicting request moves the slots into the main
+table. PostgreSQL guards the slots with a lightweight lock. A session here may stall or die at any instruction, so each
+slot is one atomic word instead.
+
+| Option | Verdict |
+|---|---|
+| A holder count per delegation | Every grant writes one shared cache line, and a dead process leaks its count. |
+| Slots, with the recall answered once the rings have drained | The rebuild's cursor could pass a lock that is added later. |
+| Slots, taken over inside the engine's call that closes the delegation | Chosen. Nothing else in the engine sees a fast lock. |
+
+Only the last was built. Three other shared writes had to go: the handles' reference count is now per thread, a transaction
+reaches the engine only with its first other operation, and a slot keeps its lock's index from one lock to the next.
+
+A recall reads the slots of every session. So a delegation is published only after 32 grants in 100 ms.
+
+## Memory ordering
+
+The session stores its slot and then loads the delegation's token. The engine clears the token and then loads the slot.
+`fast_slot_test` runs the production template under every schedule of the two, on a model with store buffers. In each, the
+engine ends with exactly the locks that the client believes it holds. With weaker stores the same checker finds a lock that
+the engine misses. The model does not reorder loads.
+
+**Wrong first design: a slot that names the delegation by its table index.** A session can stall after its lookup, while the
+entry is reused for another name. The engine would then take over a lock on the wrong name. The slot therefore holds the
+token of one publication, and the test includes that reuse.
+
+## Limits
+
+- A transaction whose first lock is fast counts its age from the transfer or from its next request, in the choice of a victim.
+- Joined transactions, persistent locks, and threads other than the one that began the transaction use the engine.

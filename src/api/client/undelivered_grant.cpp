@@ -1,0 +1,69 @@
+#include "client/undelivered_grant.hpp"
+
+#include "client/lock_calls.hpp"
+#include "lock/mode.hpp"
+
+namespace interlock::detail {
+namespace {
+
+// After this long without a lease, the engine fails the requests that it still has.
+constexpr Duration kMaxLeaseLapse = std::chrono::milliseconds(7500);
+
+}  // namespace
+
+UndeliveredGrant::UndeliveredGrant(Client& client, LockId lock, Mode mode, bool is_new_lock,
+                                   MonotonicTime request_deadline)
+    : lock_(lock), request_deadline_(request_deadline), mode_(mode) {
+  const Mode prior_mode = client.get_handles().replace_held_mode(static_cast<Handle>(lock), mode);
+  if (!is_new_lock) {
+    prior_mode_ = prior_mode;
+  }
+}
+
+MonotonicTime UndeliveredGrant::get_deadline(const Client& client) const {
+  // A conversion between CW and PR cannot be undone.
+  if (prior_mode_ && !is_at_least(*prior_mode_, mode_) && !is_at_least(mode_, *prior_mode_)) {
+    return kNever;
+  }
+  // The expiry is zero while the node stops, which ends the wait by itself.
+  const MonotonicTime expiry = client.get_page().lease_expiry;
+  return std::min(request_deadline_, expiry != MonotonicTime() ? expiry + kMaxLeaseLapse : kNever);
+}
+
+StatusCode UndeliveredGrant::get_outcome() const {
+  if (prior_mode_ && is_at_least(*prior_mode_, mode_)) {
+    return StatusCode::ok;
+  }
+  return posix::read_boot_clock() >= request_deadline_ ? StatusCode::timeout
+                                                       : StatusCode::retryable;
+}
+
+Operation UndeliveredGrant::make_reverse_conversion(Client& client) const {
+  Operation operation{.type = OperationType::convert,
+                      .mode = prior_mode_.value_or(Mode::NL),
+                      .lock = static_cast<Handle>(lock_)};
+  operation.set_options(RequestOptions{.timeout = Duration(1)});
+  client.get_handles().replace_held_mode(operation.lock, operation.mode);
+  return operation;
+}
+
+Status UndeliveredGrant::wait_for_lease(ClientSession& session) const {
+  Client& client = session.get_client();
+  LeaseState lease = client.get_lease_state();
+  for (; lease == LeaseState::lapsed && posix::read_boot_clock() < get_deadline(client);
+       lease = client.get_lease_state()) {
+    session.wait_for_renewal(get_deadline(client));
+  }
+  if (lease != LeaseState::lapsed) [[likely]] {
+    return lease == LeaseState::valid ? Status() : client.make_stopped_error();
+  }
+  const StatusCode outcome = get_outcome();
+  if (outcome == StatusCode::ok) {
+    return {};
+  }
+  static_cast<void>(is_new_lock() ? release_lock(session, lock_, {}).get_status()
+                                  : session.run_call(make_reverse_conversion(client)));
+  return {outcome, "the node's lease lapsed before the grant could be handed over"};
+}
+
+}  // namespace interlock::detail

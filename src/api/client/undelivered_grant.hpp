@@ -1,0 +1,40 @@
+// A grant that the engine has made, and that the application has not received yet.
+#pragma once
+
+#include "client/client.hpp"
+
+namespace interlock::detail {
+
+// If the lease lapses in between, the grant waits, but not beyond the request's timeout or the
+// bound on a node without a lease. A down-conversion is then handed over, since the old mode is
+// gone. Any other grant is undone, and its request fails.
+class UndeliveredGrant {
+ public:
+  // Records `mode` as the held mode of `lock`.
+  UndeliveredGrant(Client& client, LockId lock, Mode mode, bool is_new_lock,
+                   MonotonicTime request_deadline);
+
+  // When the wait for the lease ends.
+  MonotonicTime get_deadline(const Client& client) const;
+  // The request's outcome at that time.
+  StatusCode get_outcome() const;
+  bool is_new_lock() const { return !prior_mode_; }
+  // Needs a conversion that fails. The operation has no port yet, and ends within milliseconds.
+  Operation make_reverse_conversion(Client& client) const;
+
+  // For a blocking call: waits for the lease, or undoes the grant.
+  Status wait_for_lease(ClientSession& session) const;
+
+ private:
+  LockId lock_;
+  MonotonicTime request_deadline_;
+  Mode mode_;
+  std::optional<Mode> prior_mode_;
+};
+
+// Returns when a request that starts now times out.
+inline MonotonicTime get_request_deadline(const RequestOptions& options) {
+  return options.timeout ? posix::add_timeout(posix::read_boot_clock(), *options.timeout) : kNever;
+}
+
+}  // namespace interlock::detail
