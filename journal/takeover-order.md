@@ -31,7 +31,7 @@ and 20 of 20 on one node, where earlier timeouts had freed the low indexes.
 |---|---|---|---|
 | 2 s, two nodes | 20 of 40 | 0 | 0 |
 | 2 s, one node | 20 of 20 | 0 | 0 |
-| 0.6 s, two nodes | not recorded | 20 of 40 | 0 |
+| 0.6 s, two nodes | 20 of 40 | 20 of 40 | 0 |
 
 Of the 32 cases of `takeover_order_test.cpp`, all fail if the ages are ignored, and 8 if a message may pass between two slices.
 

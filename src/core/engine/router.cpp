@@ -176,6 +176,7 @@ void Router::handle_unmastered(const DirectoryAnswer& /*answer*/, const HashedNa
 void Router::assign_master(const HashedName& name, const AcquireMessage& message) {
   ++context_.statistics.remastered_resource_count;
   directory_.record_master(name, get_node(message.route.origin), true);
+  serving_.marks.send_name_marks(message.route.origin, name);
   context_.send(message.route.origin, AssignMessage{message});
 }
 

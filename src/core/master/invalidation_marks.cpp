@@ -68,6 +68,17 @@ void InvalidationMarks::handle_message(MemberId /*sender*/,
   }
 }
 
+void InvalidationMarks::send_name_marks(MemberId master, const HashedName& name) const {
+  if (!contains(name)) {
+    return;
+  }
+  for (const Mark& mark : shards_.at(get_shard(name))) {
+    if (mark.id == 0 || mark.name_hash == name.hash) {
+      context_.send(master, InvalidationMarkMessage{get_shard(name), mark.name_hash, mark.id});
+    }
+  }
+}
+
 void InvalidationMarks::send_marks(const View& previous_view, const ShardMap& previous_map,
                                    const ShardMap& shard_map) const {
   NodeMask joined_nodes = 0;

@@ -27,6 +27,9 @@ class InvalidationMarks {
 
   // Throws ProtocolError.
   void handle_message(MemberId sender, const InvalidationMarkMessage& message);
+  // Precedes the assignment of `name` to `master`, which may not have its former master's marks
+  // yet.
+  void send_name_marks(MemberId master, const HashedName& name) const;
   // Sends all marks to the members that are not in `previous_view`, and those of each shard that
   // has moved since `previous_map` to its owner in `shard_map`.
   void send_marks(const View& previous_view, const ShardMap& previous_map,

@@ -535,6 +535,21 @@ TEST_F(DefaultTakeoverTest, KeepsInvalidationThroughRemastering) {
   EXPECT_EQ(read_value(2, name), std::nullopt);
 }
 
+TEST(InvalidationMarkTest, AssignmentDoesNotOvertakeMarkOfFormerMaster) {
+  ScriptedCluster cluster({.node_count = 3,
+                           .engine = {.policy = {.placement = Placement::first_requester,
+                                                 .max_idle_resource_count = 0}}});
+  ClientLock& writer = cluster.acquire_lock(cluster.begin_transaction(1), "@0/row", Mode::EX);
+  cluster.get_injector().cut_links(get_node_bit(1), get_node_bit(2), false, 100ms);
+  cluster.get_client().release_lock(writer, {.invalidate_value = true});
+  cluster.run_for(5ms);
+
+  const ClientLock& reader = cluster.acquire_lock(cluster.begin_transaction(2), "@0/row", Mode::PR);
+
+  ASSERT_EQ(cluster.get_master(reader), 2U);
+  EXPECT_FALSE(cluster.read_value(2, reader.id)->is_valid);
+}
+
 TEST_F(DefaultTakeoverTest, WitnessesOnlyAssignmentOfNameThatItsDirectoryNodeDominates) {
   for (int count = 0; count < 10; ++count) {
     client_.release_lock(acquire_lock(kFailingNode, name_, Mode::EX));
