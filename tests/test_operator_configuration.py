@@ -59,6 +59,17 @@ def test_disk_size_accepts_units(value):
         assert cluster.start().connect(0).run_command("DISK.SIZE") == 3 << 20
 
 
+@pytest.mark.parametrize("node_value", ['"1MiB"', '"9MiB"'])
+def test_node_takes_the_size_from_the_disk(node_value):
+    with create_fault_cluster(1, TOLERANT_TIMING) as cluster:
+        write_disk_size(cluster, node_value)
+        cluster.write_node_config(0, cluster.config_file.read_text())
+        write_disk_size(cluster, '"3MiB"')
+        client = cluster.start().connect(0)
+        assert client.run_command("DISK.SIZE") == 3 << 20
+        assert client.run_command("DISK.READ", (3 << 20) - 1, 1) == b"\0"
+
+
 def test_disk_size_refuses_ambiguous_and_extreme_values():
     with create_fault_cluster(1) as cluster:
         for value in ['"3MB"', '"MiB"', '"-3MiB"', '"1KiB"', '"16385PiB"', '"1.5GiB"']:

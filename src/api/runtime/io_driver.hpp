@@ -43,6 +43,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
                           Callback callback) override;
   // Thread-safe.
   std::uint64_t get_disk_run_id() const { return disk_positions_->get_connected_run_id(); }
+  std::uint64_t get_disk_size() const { return disk_positions_->get_data_size(); }
   // Whether the disk has refused an operation as fenced.
   bool is_fenced_from_disk() const { return is_fenced_from_disk_; }
   // These two follow TaskQueue::close(). After the first, no operation's buffer is in use.

@@ -55,11 +55,10 @@ NodePage& get_page(const posix::MemoryMapping& mapping) {
 }
 
 // Returns the only writable mapping that `file` will have.
-std::shared_ptr<posix::MemoryMapping> create_page(int file, const ClusterConfig& config) {
+std::shared_ptr<posix::MemoryMapping> create_page(int file) {
   auto mapping = std::make_shared<posix::MemoryMapping>(file, sizeof(NodePage));
   posix::check_result(::fcntl(file, F_ADD_SEALS, F_SEAL_FUTURE_WRITE), "F_ADD_SEALS");
   get_page(*mapping).layout_version = kLayoutVersion;
-  get_page(*mapping).disk_size = config.disk.size;
   return mapping;
 }
 
@@ -95,6 +94,7 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
   if (Status status = runtime->join(options); !status.is_ok()) {
     return status;
   }
+  get_page(*runtime->page_).disk_size = runtime->loop_.get_driver().get_disk_size();
   if (Status status = admin::verify_common_disk(runtime->inspector_, current_keys.keys);
       !status.is_ok()) {
     static_cast<void>(runtime->leave());
@@ -118,7 +118,7 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
       connections_(std::move(connections)),
       log_(engine_config.membership.node),
       page_file_(posix::create_memory_file("interlock-node", sizeof(NodePage))),
-      page_(create_page(page_file_.get(), config_)),
+      page_(create_page(page_file_.get())),
       channel_(std::make_shared<ClientChannel>(ClientChannel::create_doorbell())),
       client_(Client::create(page_, channel_)),
       loop_({config_,

@@ -64,7 +64,7 @@ class DiskDataClient::Implementation {
  public:
   Implementation(const ClusterConfig& config, MemberId member,
                  std::shared_ptr<disk::PositionTracker> positions)
-      : disk_size_(config.disk.size),
+      : disk_size_(positions->get_data_size() != 0 ? positions->get_data_size() : config.disk.size),
         is_read_only_(disk::is_observer(member)),
         positions_(std::move(positions)),
         channel_(config, disk::ExportKind::data, member, kSilenceTimeout, *positions_),

@@ -45,15 +45,17 @@ std::optional<ExportName> parse_export_name(std::string_view text) {
 }
 
 std::string format_identity(const ServiceIdentity& identity) {
-  return fmt::format("{}2 position {} cache {:016x} {}", kIdentityPrefix,
-                     format_position(identity.position), identity.cache_id, kVersionNotice);
+  return fmt::format("{}2 position {} cache {:016x} size {:016x} {}", kIdentityPrefix,
+                     format_position(identity.position), identity.cache_id, identity.data_size,
+                     kVersionNotice);
 }
 
 std::optional<ServiceIdentity> parse_identity(const std::string& text) {
   ServiceIdentity identity;
   std::string label;
   std::string position;
-  std::istringstream(text) >> std::hex >> label >> label >> position >> label >> identity.cache_id;
+  std::istringstream(text) >> std::hex >> label >> label >> position >> label >>
+      identity.cache_id >> label >> identity.data_size;
   identity.position = parse_position(position).value_or(ImagePosition{});
   return format_identity(identity) == text ? std::optional(identity) : std::nullopt;
 }

@@ -42,6 +42,7 @@ struct ServiceIdentity {
   ImagePosition position;  // When the connection opened.
   // Changes when writes that were not flushed may have been lost.
   std::uint64_t cache_id = 0;
+  std::uint64_t data_size = 0;
 };
 
 std::string format_identity(const ServiceIdentity& identity);

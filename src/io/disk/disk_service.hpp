@@ -24,7 +24,9 @@ class DiskService {
 
   explicit DiskService(std::unique_ptr<DiskImage> image);
 
-  ServiceIdentity get_identity() const { return {image_->get_position(), image_->get_cache_id()}; }
+  ServiceIdentity get_identity() const {
+    return {image_->get_position(), image_->get_cache_id(), data_size_};
+  }
   std::uint64_t get_export_size(const ExportName& connection) const;
   // While this holds, the caller ends every connection, and reports no command as successful.
   bool is_image_invalid() const { return image_->is_invalid(); }

@@ -29,6 +29,9 @@ class PositionTracker {
   std::uint64_t get_connected_run_id() const { return connected_run_id_; }
   // Calls may come out of order, since they report the replies of several connections.
   void record_position(const ImagePosition& position);
+  // The size that the service stated for the latest connection, or 0 before the first.
+  std::uint64_t get_data_size() const { return data_size_; }
+  void record_data_size(std::uint64_t size) { data_size_ = size; }
 
  private:
   void store_positions(StateFile& file, ImagePosition stored_position,
@@ -38,6 +41,7 @@ class PositionTracker {
   std::condition_variable state_changed_;
   ImagePosition position_;
   std::atomic<std::uint64_t> connected_run_id_ = 0;
+  std::atomic<std::uint64_t> data_size_ = 0;
   bool is_thread_idle_ = false;
   bool is_stopping_ = false;
   std::thread thread_;
