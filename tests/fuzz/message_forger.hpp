@@ -32,9 +32,9 @@ class MessageForger {
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
-      InvalidationMarkMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
-      deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
-      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
+      InvalidationMarkMessage, ValueHandoverMessage, RetainedLockQuery, RetainedLockReport,
+      RetainedLockConflict, deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery,
+      deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
       deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
       deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
       deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;

@@ -80,14 +80,12 @@ bool ReportTable::have_all_reported_or_expired(RestorationStage stage) const {
   });
 }
 
-NodeMask ReportTable::get_unreported_members(RestorationStage stage) const {
-  NodeMask nodes = 0;
-  for (const Entry& entry : entries_) {
-    if (context_.view.contains(entry.member) && !has_reported(entry, stage)) {
-      nodes |= get_node_bit(get_node(entry.member));
-    }
-  }
-  return nodes;
+bool ReportTable::have_serving_members_reported() const {
+  return std::all_of(entries_.begin(), entries_.end(), [this](const Entry& entry) {
+    return has_reported(entry, RestorationStage::blocking_locks) ||
+           !context_.view.contains(entry.member) ||
+           context_.view.is_demoted(get_node(entry.member));
+  });
 }
 
 }  // namespace interlock

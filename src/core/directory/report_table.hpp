@@ -43,7 +43,8 @@ class ReportTable {
   bool has_reported(MemberId member, RestorationStage stage) const;
   bool have_all_reported(RestorationStage stage, MemberId exempt_member = MemberId::none) const;
   bool have_all_reported_or_expired(RestorationStage stage) const;
-  NodeMask get_unreported_members(RestorationStage stage) const;
+  // Whether the serving members have reported their blocking locks.
+  bool have_serving_members_reported() const;
   // The members that have finished the restoration of the current epoch.
   NodeMask get_restored_nodes() const { return restored_nodes_; }
 

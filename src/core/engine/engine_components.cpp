@@ -130,6 +130,8 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
                                                                 payload) ||
       dispatch_to<WitnessAcknowledgementMessage>(master.get_witness_link(), sender, type,
                                                  payload) ||
+      dispatch_to<ValueHandoverMessage>(master.get_value_handover(), sender, type, payload) ||
+      dispatch_to<ValueHandoverMessage>(master.get_value_handover(), sender, type, payload) ||
       dispatch_to<InvalidationMarkMessage>(serving.marks, sender, type, payload) ||
       dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, BlockingLocksRestoredMessage,
                   RestorationDoneMessage>(rebuild, sender, type, payload);

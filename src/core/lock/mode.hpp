@@ -62,6 +62,8 @@ void visit_modes(ModeMask modes, Visitor&& visit) {
 // Whether any number of locks may hold `mode` together, and it excludes something.
 constexpr bool is_shared_mode(Mode mode) { return mode != Mode::NL && are_compatible(mode, mode); }
 
+inline constexpr ModeMask kWriterModes = get_mode_bit(Mode::PW) | get_mode_bit(Mode::EX);
+
 // Whether a holder of `mode` may write the value block.
 constexpr bool can_write_value(Mode mode) { return mode == Mode::PW || mode == Mode::EX; }
 

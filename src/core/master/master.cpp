@@ -16,6 +16,7 @@ Master::Master(NodeContext& context, const LockPolicy& policy, const ShardMap& s
       reports_(reports),
       marks_(marks),
       resources_(context, policy, shard_map),
+      value_handover_(context, shard_map, resources_, values_),
       witness_link_(context, shard_map, resources_, queues_),
       notices_(context, witness_link_) {}
 
@@ -41,6 +42,7 @@ void Master::destroy_lock(PoolIndex lock) {
 
 void Master::write_value(PoolIndex resource, const ValueField& value) {
   values_.assign(resources_[resource].value, value);
+  value_handover_.record_write(resource);
   if (!value) {
     marks_.mark_name(resources_.get_name(resource));
   } else if (!marks_.is_empty()) {

@@ -8,6 +8,7 @@
 #include "master/invalidation_marks.hpp"
 #include "master/notice_batch.hpp"
 #include "master/resource_table.hpp"
+#include "master/value_handover.hpp"
 
 namespace interlock {
 
@@ -58,6 +59,7 @@ class Master final : private QueueListener {
   const ResourceTable& get_resources() const { return resources_; }
   LockQueues& get_queues() { return queues_; }
   ValueStore& get_values() { return values_; }
+  ValueHandover& get_value_handover() { return value_handover_; }
   WitnessLink& get_witness_link() { return witness_link_; }
   const WitnessLink& get_witness_link() const { return witness_link_; }
   PoolIndex create_lock(PoolIndex resource, MemberId owner, LockId id, bool is_persistent);
@@ -116,6 +118,7 @@ class Master final : private QueueListener {
   ResourceTable resources_;
   LockQueues queues_{*this};
   ValueStore values_;
+  ValueHandover value_handover_;
   WitnessLink witness_link_;
   NoticeBatch notices_;
   bool has_conversion_deadlock_ = false;

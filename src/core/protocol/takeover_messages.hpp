@@ -56,4 +56,12 @@ struct InvalidationMarkMessage {
   bool is_removal = false;
 };
 
+// The value of a resource that the sender mastered until its demotion in `epoch`.
+struct ValueHandoverMessage {
+  static constexpr MessageType kType = 37;
+  std::uint32_t epoch = 0;
+  std::string_view name;
+  std::string_view value;
+};
+
 }  // namespace interlock

@@ -21,8 +21,7 @@ bool RetainedLockService::has_background_work() const {
   return (can_answer_query() || request_cursor_ || !master_.get_fail_fast_locks().empty() ||
           (!context_.view.departures.empty() && checked_version_ != reports_.get_version())) &&
          !takeover_.has_background_work() && !retained_locks_.has_background_work() &&
-         (reports_.get_unreported_members(RestorationStage::blocking_locks) &
-          context_.view.get_serving_nodes()) == 0;
+         reports_.have_serving_members_reported();
 }
 
 void RetainedLockService::run_slice() {

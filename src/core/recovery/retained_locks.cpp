@@ -5,11 +5,6 @@
 #include "base/sparse_scan.hpp"
 
 namespace interlock {
-namespace {
-
-constexpr ModeMask kWriterModes = get_mode_bit(Mode::PW) | get_mode_bit(Mode::EX);
-
-}  // namespace
 
 template <typename Predicate>
 bool RetainedLocks::has_holder(const Resource& resource, ModeMask modes,
@@ -33,6 +28,9 @@ bool RetainedLocks::has_unexpired_holder(const Resource& resource, Mode mode) co
 }
 
 void RetainedLocks::run_slice() {
+  if (!has_background_work()) {
+    return;
+  }
   cursor_ =
       run_sparse_scan(queues_.get_locks(), cursor_, context_.slice_size, [this](PoolIndex lock) {
         const bool is_departed = !context_.view.contains(queues_.get_lock(lock).owner);

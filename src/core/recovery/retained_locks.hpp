@@ -24,7 +24,8 @@ class RetainedLocks {
 
   // An owner has departed, its lease has expired, or it is recovered.
   void begin_scan() { cursor_ = 0; }
-  bool has_background_work() const { return cursor_.has_value(); }
+  // Each lost writer costs a broadcast, so the restoration of blocking locks goes first.
+  bool has_background_work() const { return cursor_ && reports_.have_serving_members_reported(); }
   void run_slice();
 
   // Records as much of a witnessed bound of `owner` as the members' locks leave possible.

@@ -12,10 +12,6 @@ constexpr int kSequenceEpochShift = 64 - std::bit_width(kMaxEpoch);
 std::vector<ShardId> ServingRoles::install_view(const View& previous_view) {
   const NodeMask changed_masters = context.get_changed_masters(previous_view);
   master.get_witness_link().install_view();
-  if ((changed_masters & get_node_bit(context.get_local_node())) != 0) {
-    master.clear();
-    takeover.clear();
-  }
   master.get_resources().set_erasure_allowed(false);
   master.get_queues().reserve_sequences(std::uint64_t{context.view.epoch} << kSequenceEpochShift);
 
@@ -26,6 +22,13 @@ std::vector<ShardId> ServingRoles::install_view(const View& previous_view) {
   }
   const ShardMap previous_map = directory.get_shard_map();
   std::vector<ShardId> unregistered_shards = directory.install_view(previous_view, witnessed_nodes);
+  if (changed_masters != 0) {
+    master.get_value_handover().handle_master_change(previous_view);
+  }
+  if ((changed_masters & get_node_bit(context.get_local_node())) != 0) {
+    master.clear();
+    takeover.clear();
+  }
   reports.install_view(changed_masters != 0 || !unregistered_shards.empty());
   marks.send_marks(previous_view, previous_map, directory.get_shard_map());
   takeover.install_view(previous_view, std::move(bounds));

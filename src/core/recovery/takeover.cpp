@@ -207,9 +207,7 @@ bool Takeover::convert_expired_bounds() {
   const auto bounds = std::find_if(bounds_.begin(), bounds_.end(), [this](const auto& candidate) {
     return reports_.is_expired(candidate->get_master());
   });
-  if (bounds == bounds_.end() ||
-      (reports_.get_unreported_members(RestorationStage::blocking_locks) &
-       context_.view.get_serving_nodes()) != 0) {
+  if (bounds == bounds_.end() || !reports_.have_serving_members_reported()) {
     return false;
   }
   const auto retain = [&](const HashedName& name, LockBound bound) {
@@ -247,6 +245,7 @@ void Takeover::begin_pass() {
   });
   if (bounds_.empty() && reports_.have_all_reported_or_expired(RestorationStage::all_locks)) {
     are_values_unknown_ = false;
+    master_.get_value_handover().apply_values();
     directory_.resume_lookups([this](MemberId witnessed_master) {
       return reports_.have_all_reported(RestorationStage::all_locks, witnessed_master);
     });

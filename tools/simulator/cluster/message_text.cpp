@@ -70,10 +70,10 @@ std::string format_message(std::string_view bytes) {
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
-      InvalidationMarkMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
-      ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport,
-      ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport, OmittedWaitQuery,
-      TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest, Vote>(
+      InvalidationMarkMessage, ValueHandoverMessage, RetainedLockQuery, RetainedLockReport,
+      RetainedLockConflict, ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery,
+      HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport,
+      OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest, Vote>(
       static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
 }
 

@@ -18,6 +18,7 @@ class TakeoverTest : public testing::Test {
     ClusterOptions options{.node_count = kNodeCount};
     options.engine.membership.has_recovery_handler = true;
     options.engine.membership.demotes_automatically = false;
+    options.engine.slice_size = 32;
     options.engine.policy.placement = Placement::directory_node;
     return options;
   }
@@ -350,7 +351,7 @@ TEST_F(TakeoverTest, ReadsNoEmptyValueBeforeNullLockIsRestored) {
 }
 
 TEST_F(TakeoverTest, GrantsBeforeNullLocksHaveMoved) {
-  constexpr std::uint64_t kLockCount = 20'000;
+  constexpr std::uint64_t kLockCount = 1000;
   for (std::uint64_t index = 0; index < kLockCount; ++index) {
     const std::string name = make_name();
     ASSERT_TRUE(cluster_
@@ -370,6 +371,28 @@ TEST_F(TakeoverTest, GrantsBeforeNullLocksHaveMoved) {
     EXPECT_EQ(cluster_.get_master(acquire_lock(0, make_name(), Mode::EX)), master);
     EXPECT_LT(cluster_.get_engine(master).get_statistics().mastered_lock_count, kLockCount * 3 / 4);
   }
+}
+
+TEST_F(TakeoverTest, KeepsValueThroughDemotionAndPromotionUnlessOverwritten) {
+  const std::string overwritten = make_name();
+  const std::string written_in_flight = make_name();
+  for (const std::string& name : {name_, overwritten, written_in_flight}) {
+    acquire_lock(2, name, Mode::NL);
+    write_value(1, name, "old");
+  }
+  ClientLock& writer = acquire_lock(1, written_in_flight, Mode::EX);
+  client_.set_value(writer, "new");
+  injector_.cut_links(get_node_bit(1), get_node_bit(kFailingNode), false, 200ms);
+  client_.release_lock(writer);
+  demote_node();
+  client_.release_lock(acquire_lock(1, overwritten, Mode::EX), {.invalidate_value = true});
+  cluster_.wait_until_stable();
+  injector_.promote_node(kFailingNode);
+  cluster_.wait_until_stable();
+
+  EXPECT_EQ(read_value(1, name_), "old");
+  EXPECT_EQ(read_value(1, overwritten), std::nullopt);
+  EXPECT_EQ(read_value(1, written_in_flight), std::nullopt);
 }
 
 TEST_F(TakeoverTest, ReportsNoConflictForOutdatedBound) {
