@@ -1,6 +1,7 @@
 // A booking increments a counter on the disk in two writes, the primary and then its mirror, and
 // copies the count to the value block. A word holds count * 2^32 + the writer's incarnation number.
 #include <csignal>
+#include <future>
 
 #include "application_faults.hpp"
 #include "workload.hpp"
@@ -97,6 +98,25 @@ Task inject_handler_fault(Driver& driver, const Workload& workload) {
   }
 }
 
+// Releases the retained counters and cached locks of `departed`. The calls block, so they run on
+// another thread.
+Task release_retained_locks(Driver& driver, interlock::Incarnation departed) {
+  std::future<interlock::Status> result = std::async(std::launch::async, [&driver, departed] {
+    const auto locks = driver.node.list_retained_locks(departed);
+    interlock::Status status = locks.get_status();
+    for (std::size_t index = 0; status.is_ok() && index < locks->size(); ++index) {
+      if (const std::string& name = (*locks)[index].name;
+          name.starts_with("counter/") || name.starts_with("cache/")) {
+        status = driver.node.release_retained_lock(departed, name);
+      }
+    }
+    return status;
+  });
+  co_await driver.wait_until(
+      [&] { return result.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  driver.check_status(result.get(), "release_retained_lock");
+}
+
 // Completes the half-written bookings of `departed`: some at once, and the others under an adopted
 // lock after complete_recovery(). The adopter first signs the primary, in case it fails too.
 Task recover_incarnation(Driver& driver, const Workload& workload,
@@ -129,6 +149,9 @@ Task recover_incarnation(Driver& driver, const Workload& workload,
     const std::uint64_t base_index = lock.is_granted() ? kPrimaryIndex : kMirrorIndex;
     co_await complete_operation(driver, driver.write_word(base_index + index, word));
     driver.recorder.write_record("repair", read_clock(), index);
+  }
+  if (driver.draw_below(3) == 0) {
+    co_await release_retained_locks(driver, departed);
   }
   co_await inject_handler_fault(driver, workload);
   std::uint64_t mark = 1;

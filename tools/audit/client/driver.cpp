@@ -52,7 +52,6 @@ Driver::Driver(Node opened_node, Recorder& history, std::uint64_t seed)
   if (Result<CompletionQueue> created = node.create_queue();
       check_status(created.get_status(), "create_queue")) {
     queue.emplace(*std::move(created));
-    check_status(queue->subscribe_membership(nullptr), "subscribe_membership");
     start_task(record_lease());
     start_task(record_commits());
     start_task(record_statistics());

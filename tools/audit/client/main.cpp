@@ -1,5 +1,5 @@
-// The audit's recording client: one cluster node that runs the workload, and writes its history to
-// standard output. It rejoins after it is fenced, and leaves gracefully on SIGTERM.
+// The audit's recording client: a node, or a process attached to one, that runs the workload and
+// writes its history to standard output. It rejoins after it is fenced, and leaves on SIGTERM.
 #include <CLI/CLI.hpp>
 #include <csignal>
 
@@ -10,15 +10,49 @@ namespace {
 
 std::atomic<bool> is_stop_requested = false;
 
+struct ClientOptions {
+  std::string config_path;
+  interlock::NodeId node_id = 0;
+  std::string socket_path;  // Empty unless the client attaches.
+  bool is_secondary = false;
+  std::uint64_t seed = 1;
+};
+
+// Returns nothing while the node is not a member, and sets `has_failed` if no retry can help.
+std::optional<interlock::Node> open_node(const ClientOptions& options, audit::Recorder& recorder,
+                                         bool& has_failed) {
+  using interlock::StatusCode;
+  const bool is_attached = !options.socket_path.empty();
+  auto node = is_attached ? interlock::Node::attach(options.socket_path)
+                          : interlock::Node::open(options.config_path, options.node_id,
+                                                  {.has_recovery_handler = true});
+  if (node.is_ok()) {
+    return *std::move(node);
+  }
+  const StatusCode code = node.get_status().get_code();
+  has_failed = code != StatusCode::timeout &&
+               !(is_attached && (code == StatusCode::io_error || code == StatusCode::retryable));
+  if (has_failed) {
+    recorder.write_record("error", audit::read_clock(), "open", node.get_status().get_message());
+  }
+  return std::nullopt;
+}
+
 // Returns whether the incarnation left gracefully.
 bool run_incarnation(interlock::Node node, audit::Recorder& recorder,
-                     const audit::Workload& workload, std::uint64_t seed) {
-  audit::Driver driver(std::move(node), recorder, seed);
-  audit::start_bookings(driver, workload);
-  audit::start_probes(driver, workload);
-  audit::start_episodes(driver, workload);
+                     const audit::Workload& workload, const ClientOptions& options) {
+  audit::Driver driver(std::move(node), recorder, options.seed);
+  if (options.socket_path.empty() && driver.queue) {
+    driver.check_status(driver.queue->subscribe_membership(nullptr), "subscribe_membership");
+  }
+  if (!options.is_secondary) {
+    audit::start_bookings(driver, workload);
+    audit::start_pages(driver, workload);
+    audit::start_episodes(driver, workload);
+    audit::start_overloads(driver);
+  }
+  audit::start_probes(driver);
   audit::start_scans(driver, workload);
-  audit::start_overloads(driver);
   audit::start_transactions(driver, workload);
   driver.start_task(audit::inject_stalls(driver, workload));
   const std::vector<std::jthread> threads = audit::start_thread_sessions(driver, workload);
@@ -28,14 +62,17 @@ bool run_incarnation(interlock::Node node, audit::Recorder& recorder,
 }  // namespace
 
 int main(int argc, char** argv) {
-  std::string config_path;
-  interlock::NodeId node_id = 0;
-  std::uint64_t seed = 1;
+  ClientOptions options;
   audit::Workload workload;
   CLI::App app("Runs the audit's workload on one node, and prints its history.");
-  app.add_option("--config", config_path, "The cluster's configuration file")->required();
-  app.add_option("--id", node_id, "This node's ID")->required();
-  app.add_option("--seed", seed, "Seed of the workload");
+  app.add_option("--config", options.config_path, "The cluster's configuration file")->required();
+  app.add_option("--id", options.node_id, "This node's ID")->required();
+  app.add_option("--seed", options.seed, "Seed of the workload");
+  CLI::Option* attach =
+      app.add_option("--attach", options.socket_path, "Attach to the node at this socket");
+  app.add_flag("--secondary", options.is_secondary,
+               "Omit the parts that one process runs for the whole incarnation")
+      ->needs(attach);
   app.add_option("--fault-directory", workload.fault_directory,
                  "Where files request faults of the application");
   const auto add_count = [&](const char* name, int& count, const char* description) {
@@ -52,17 +89,14 @@ int main(int argc, char** argv) {
 
   std::signal(SIGTERM, [](int) { is_stop_requested = true; });
   audit::Recorder recorder;
-  recorder.write_record("started", audit::read_clock(), node_id);
-  while (!is_stop_requested) {
-    auto node = interlock::Node::open(config_path, node_id, {.has_recovery_handler = true});
-    if (node.is_ok()) {
-      if (run_incarnation(*std::move(node), recorder, workload, seed)) {
-        return 0;
-      }
-    } else if (node.get_status().get_code() != interlock::StatusCode::timeout) {
-      recorder.write_record("error", audit::read_clock(), "open", node.get_status().get_message());
-      return 1;
+  recorder.write_record("started", audit::read_clock(), options.node_id);
+  bool has_failed = false;
+  while (!is_stop_requested && !has_failed) {
+    std::optional<interlock::Node> node = open_node(options, recorder, has_failed);
+    if (node && run_incarnation(*std::move(node), recorder, workload, options)) {
+      break;
     }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  return 0;
+  return has_failed ? 1 : 0;
 }

@@ -73,8 +73,10 @@ Task contest_pages(Driver& driver, const Workload& workload) {
     co_await driver.sleep_for(50 * kMillisecond);
     interlock::Membership membership = driver.node.get_membership();
     std::vector<Incarnation>& owners = membership.unrecovered;
-    owners.insert(owners.end(), membership.members.begin(), membership.members.end());
-    owners.push_back(driver.incarnation);
+    if (owners.empty() || driver.draw_below(2) == 0) {
+      owners.insert(owners.end(), membership.members.begin(), membership.members.end());
+      owners.push_back(driver.incarnation);
+    }
     const Incarnation owner = owners[driver.draw_below(std::ssize(owners))];
     std::uint64_t beacon = 0;
     co_await driver.read_words(kBeaconIndex + owner.number, {&beacon, 1});
@@ -137,9 +139,12 @@ Task record_final_beacon(Driver& driver, Incarnation departed, std::string_view 
   }
 }
 
-void start_probes(Driver& driver, const Workload& workload) {
+void start_pages(Driver& driver, const Workload& workload) {
   driver.start_task(write_beacons(driver, workload));
   driver.start_task(contest_pages(driver, workload));
+}
+
+void start_probes(Driver& driver) {
   for (int index = 0; index < kCachedLockCount; ++index) {
     driver.start_task(cache_lock(driver, index));
   }

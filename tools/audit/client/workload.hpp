@@ -36,8 +36,10 @@ void start_transactions(Driver& driver, const Workload& workload);
 void start_episodes(Driver& driver, const Workload& workload);
 // Counters on the disk, and the recovery handler that repairs them.
 void start_bookings(Driver& driver, const Workload& workload);
-// Long-held locks, cached locks, the fence's beacon, and uncontended requests.
-void start_probes(Driver& driver, const Workload& workload);
+// Long-held locks, and the fence's beacon.
+void start_pages(Driver& driver, const Workload& workload);
+// Cached locks and uncontended requests.
+void start_probes(Driver& driver);
 // Scans that prefetch their locks, and writers of the same names.
 void start_scans(Driver& driver, const Workload& workload);
 // Short overloads of a second completion queue.

@@ -46,12 +46,12 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def record_run(arguments: argparse.Namespace) -> None:
-    client_arguments = ["--nodes", str(arguments.nodes), "--seed", str(arguments.seed),
+    client_arguments = ["--nodes", str(arguments.nodes),
                         "--sampling-interval", str(max(1, round(128 * arguments.load)))]
     for option, total in PEAK_LOAD.items():
         client_arguments += [option, str(max(1, round(total * arguments.load / arguments.nodes)))]
     cluster = Cluster(arguments.directory.resolve(), arguments.binary.resolve(), arguments.nodes,
-                      client_arguments)
+                      arguments.seed, client_arguments)
     run_faults(cluster, arguments.faults, arguments.seed, arguments.duration, arguments.gap,
                arguments.time_scale)
 

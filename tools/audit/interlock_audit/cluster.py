@@ -1,5 +1,6 @@
-"""The processes of a one-host run: one recording client per node, and the disk service."""
+"""The processes of a one-host run: the nodes with their recording clients, and the disk service."""
 
+import itertools
 import re
 import signal
 import subprocess
@@ -13,6 +14,10 @@ from .collector import create_history_file
 from .history import SECOND
 
 WAIT_TIMEOUT_SECONDS = 120
+# This node is `interlock node`, with two attached clients. Every other node is one client.
+ATTACHED_NODE = 0
+
+Process = subprocess.Popen[bytes]
 
 
 def wait_until(predicate: Callable[[], object], description: str) -> None:
@@ -23,10 +28,17 @@ def wait_until(predicate: Callable[[], object], description: str) -> None:
         time.sleep(0.05)
 
 
+def end_processes(processes: list[Process], number: signal.Signals) -> None:
+    for process in processes:
+        process.send_signal(number)
+    for process in processes:
+        process.wait(WAIT_TIMEOUT_SECONDS)
+
+
 class Cluster:
     """Hosts 0 to node_count - 1 are the nodes, and host node_count is the disk."""
 
-    def __init__(self, directory: Path, binary: Path, node_count: int,
+    def __init__(self, directory: Path, binary: Path, node_count: int, seed: int,
                  client_arguments: list[str]) -> None:
         self.directory = directory
         self.binary = binary
@@ -34,7 +46,8 @@ class Cluster:
         self.disk = node_count
         self.client_arguments = client_arguments
         self.config_path = directory / "cluster.toml"
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.processes: dict[int, list[Process]] = {}  # The node or the disk is first.
+        self.client_seeds = itertools.count(seed << 16)
         self.history_paths: dict[int, Path] = {}
 
     def create_hosts(self, time_scale: float) -> None:
@@ -51,28 +64,50 @@ class Cluster:
     def start_hosts(self, hosts: Iterable[int]) -> None:
         for host in hosts:
             if host == self.disk:
-                self.start_process(host, [str(self.binary), "disk"], None)
-                continue
-            with create_history_file(self.directory) as history:
-                self.history_paths[host] = Path(history.name)
-                self.start_process(host, [str(self.binary.with_name("interlock_audit_client")),
-                                          "--id", str(host), "--fault-directory",
-                                          str(self.directory), *self.client_arguments], history)
+                self.processes[host] = [self.start_process(host, [self.binary, "disk"], None)]
+            elif host == ATTACHED_NODE:
+                self.processes[host] = [
+                    self.start_process(host, [self.binary, "node", "--id", str(host)], None),
+                    self.start_client(host), self.start_client(host, is_secondary=True)]
+            else:
+                self.processes[host] = [self.start_client(host)]
 
-    def start_process(self, host: int, command: list[str], output: IO[bytes] | None) -> None:
+    def start_client(self, node: int, is_secondary: bool = False) -> Process:
+        command: list[str | Path] = [
+            self.binary.with_name("interlock_audit_client"), "--id", str(node), "--fault-directory",
+            self.directory, "--seed", str(next(self.client_seeds)), *self.client_arguments]
+        if node == ATTACHED_NODE:
+            command += ["--attach", self.directory / f"node-{node}.sock"]
+        with create_history_file(self.directory) as history:
+            if is_secondary:
+                command.append("--secondary")
+            else:
+                self.history_paths[node] = Path(history.name)
+            return self.start_process(node, command, history)
+
+    def start_process(self, host: int, command: list[str | Path],
+                      output: IO[bytes] | None) -> Process:
         with (self.directory / f"host-{host}.log").open("ab") as log:
-            self.processes[host] = subprocess.Popen(
-                [*network.get_command_prefix(host), *command, "--config", str(self.config_path)],
+            return subprocess.Popen(
+                [*network.get_command_prefix(host), *command, "--config", self.config_path],
                 stdout=output or log, stderr=log)
 
     def signal_hosts(self, hosts: Iterable[int], number: signal.Signals) -> None:
         for host in hosts:
-            self.processes[host].send_signal(number)
+            for process in self.processes[host]:
+                process.send_signal(number)
 
     def end_hosts(self, hosts: list[int], number: signal.Signals = signal.SIGKILL) -> None:
-        self.signal_hosts(hosts, number)
-        for host in hosts:
-            self.processes[host].wait(WAIT_TIMEOUT_SECONDS)
+        """A node dies before its attached clients, so that their locks are retained."""
+        groups = [[self.processes[host][0] for host in hosts],
+                  [client for host in hosts for client in self.processes[host][1:]]]
+        for group in groups if number == signal.SIGKILL else groups[::-1]:
+            end_processes(group, number)
+
+    def restart_secondary_client(self) -> None:
+        processes = self.processes[ATTACHED_NODE]
+        end_processes([processes.pop()], signal.SIGKILL)
+        processes.append(self.start_client(ATTACHED_NODE, is_secondary=True))
 
     def run_operator_command(self, *arguments: str) -> None:
         """Raises CalledProcessError if the command fails."""
@@ -88,7 +123,7 @@ class Cluster:
         return path
 
     def find_exited_nodes(self) -> list[int]:
-        return [node for node in self.nodes if self.processes[node].poll() is not None]
+        return [node for node in self.nodes if self.processes[node][0].poll() is not None]
 
     def has_recent_lease(self, node: int) -> bool:
         with self.history_paths[node].open("rb") as history:
@@ -99,9 +134,9 @@ class Cluster:
     def wait_for_members(self) -> None:
         """Raises TimeoutError unless all nodes get a lease. Raises if a process has exited."""
         def has_all_members() -> bool:
-            for host, process in self.processes.items():
+            for process in itertools.chain(*self.processes.values()):
                 if process.poll() is not None:
-                    raise ChildProcessError(f"host {host} exited with status {process.returncode}")
+                    raise subprocess.CalledProcessError(process.returncode, process.args)
             return all(map(self.has_recent_lease, self.nodes))
 
         wait_until(has_all_members, "a lease on every node")

@@ -7,7 +7,7 @@ import time
 from typing import NamedTuple
 
 from . import network
-from .cluster import Cluster, wait_until
+from .cluster import ATTACHED_NODE, Cluster, wait_until
 from .delay_line import delay_packets
 from .resource_limits import limit_descriptors, starve_process
 
@@ -135,6 +135,13 @@ class FaultInjector:
             self.cluster.start_hosts(nodes)
         return Effect(killed=nodes)
 
+    def inject_attached_crash(self) -> Effect:
+        """An attached process is killed repeatedly, and its node keeps running."""
+        for _ in range(6):
+            self.sleep_between(0.01, 1.2)
+            self.cluster.restart_secondary_client()
+        return Effect(killed=[ATTACHED_NODE])
+
     def inject_slow_handler(self) -> Effect:
         return Effect(killed=self.crash_with_handler_fault("handler-delay", 2, 14))
 
@@ -197,14 +204,14 @@ class FaultInjector:
 
     def inject_cpu_starvation(self) -> Effect:
         node, = self.draw_nodes(1)
-        with starve_process(self.cluster.processes[node].pid):
+        with starve_process(self.cluster.processes[node][0].pid):
             self.sleep_between(3, 6)
         return Effect(evictable=[node])
 
     def inject_descriptor_limit(self) -> Effect:
         """A node can open no descriptor while another one restarts and connects to it."""
         limited, restarted = self.draw_mortal_nodes(2)
-        with limit_descriptors(self.cluster.processes[limited].pid):
+        with limit_descriptors(self.cluster.processes[limited][0].pid):
             self.restart_hosts([restarted])
             self.sleep_between(1, 3)
         return Effect([restarted], [limited, restarted])

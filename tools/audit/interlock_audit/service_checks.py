@@ -2,6 +2,7 @@
 
 import statistics
 from collections import Counter, defaultdict
+from operator import attrgetter
 
 from .history import SECOND, Incarnation, Record
 from .report import Report
@@ -9,6 +10,7 @@ from .report import Report
 MEBIBYTE = 1 << 20
 MEMORY_CHECK_MIN_SECONDS = 600
 MAX_MEMORY_GROWTH = 1.1
+NODE_EXIT_REASON = "the node's process has closed the connection"
 
 
 def check_delays(report: Report) -> None:
@@ -43,7 +45,8 @@ def check_admission(report: Report) -> None:
 
 def is_ending_explained(report: Report, incarnation: Incarnation) -> bool:
     end = incarnation.get_unix_time(incarnation.end)
-    is_fenced = incarnation.ending == "fenced"
+    # An attached client also gets `fenced` when its node's process dies.
+    is_fenced = incarnation.ending == "fenced" and NODE_EXIT_REASON not in incarnation.reason
     # A killed client loses its last records, so its history can end before the fault starts.
     return incarnation.ending == "left" or any(
         incarnation.node in (fault.evictable if is_fenced else fault.killed)
@@ -53,7 +56,7 @@ def is_ending_explained(report: Report, incarnation: Incarnation) -> bool:
 def check_membership(report: Report) -> None:
     """Every eviction and process exit has a fault as its cause, and every node is back at last."""
     last_incarnations = {}
-    for incarnation in sorted(report.run.incarnations, key=lambda incarnation: incarnation.number):
+    for incarnation in sorted(report.run.incarnations, key=attrgetter("number", "start")):
         last_incarnations[incarnation.node] = incarnation
         report.verify("no_unexplained_exit", is_ending_explained(report, incarnation), incarnation,
                       incarnation.ending, f"at {incarnation.get_unix_time(incarnation.end):.3f}",
