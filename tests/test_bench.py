@@ -325,6 +325,8 @@ def test_hosts_start_together_and_share_their_results(config_file):
     for report in reports:
         for each in (report, *report["comparisons"]):
             assert each["missing_nodes"] == []
+            local_count = each["local_lock_time_us"]["count"]
+            assert 0 < local_count < each["transaction_lock_time_us"]["count"]
             assert 150 < each["committed_count"] < 260
         assert report["transaction_lock_time_us"] == reports[0]["transaction_lock_time_us"]
 

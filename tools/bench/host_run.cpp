@@ -17,6 +17,7 @@ Outcome run_across_hosts(const Plan& plan) {
   outcome.findings = check_run_history(plan, state->origin);
   const auto own_results = std::make_unique<Results>();
   state->merge_node_results(plan.options.local_node, plan.worker_count, *own_results);
+  outcome.local_lock_time = own_results->get_category(Category::main).lock_time;
   if (outcome.findings) {
     own_results->violation_count = outcome.findings->report.violation_count;
     own_results->eviction_count = outcome.findings->report.eviction_count;

@@ -26,6 +26,7 @@ struct Outcome {
   std::unique_ptr<HistoryFindings> findings;
   std::vector<FaultOutcome> faults;
   std::vector<NodeId> missing_nodes;  // Across hosts: the nodes that delivered no results.
+  Histogram local_lock_time;          // Across hosts: of this host's main transactions.
 };
 
 // Checks the plan's history directory. `origin` is the start of the load. Throws Failure.

@@ -311,6 +311,7 @@ json make_report(const Plan& plan, const Outcome& outcome) {
   }
   if (plan.is_across_hosts()) {
     report["missing_nodes"] = outcome.missing_nodes;
+    report["local_lock_time_us"] = summarize_histogram(outcome.local_lock_time, 1us);
   }
   return report;
 }
