@@ -47,6 +47,8 @@ These were compared on paper, by listing the races of each. Only the last was bu
 
 ## What it gives up
 
+[takeover.md](takeover.md) later replaced the rule for unfreezing.
+
 A graceful leave does not hand over value blocks, so one that only NL and CR locks keep becomes
 invalid.
 

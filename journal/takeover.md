@@ -25,7 +25,8 @@ promotion).
 **Witness records last for one epoch.** Keeping them across epochs needs a per-shard protocol for changes of witness. Sending
 them all again costs one scan and one message per self-mastered lock above NL. It also lets a master deliver every waiting
 answer when an epoch begins, since nobody trusts its records until it says that they are complete. The price is a window of
-some milliseconds per epoch in which a failure takes the old, slow path.
+tens of milliseconds per epoch in which a failure takes the old, slow path. The audit met it on an overloaded host: a
+crash 50 ms after a promotion froze free names for the whole 3 s of the handler.
 
 **A bound is a mask of excluded modes, not a lock.** As a revocable lock, a bound would have needed five exceptions in the
 queues: it may conflict with restored locks, cause no `conflict`, get no notice, exclude PW although it is CR, and let requests
@@ -45,6 +46,34 @@ delegations. Treating them like assigned names would have frozen them at the nex
 awaited. [deadlock-bound.md](deadlock-bound.md) rejected a fixed split of the 64 bits because a field could overflow. This is
 only a lower limit for one counter, so an overflow carries over.
 
+**A demoted master hands over its value blocks.** Otherwise each wrong demotion would invalidate every value that only NL locks
+keep. A copy counts only if the old master recorded no writer and the new one has had no write. Empty values are not sent, since
+that would double the messages of a rebuild, so they become invalid.
+
+## Results
+
+`scripts/benchmark 'stall/*/interlock'` on a 32-core AMD EPYC, three interleaved runs each. Before is 45c4920, the released engine
+with this benchmark, and after is 09b49f1, which also has the new runtime and load control. Median (worst). No run had a violation.
+
+| Fault | Stall before, s | After | Longest conflict-free wait before, ms | After |
+|---|---|---|---|---|
+| Crash | 1,026 (1,027) | 65 (72) | 328 (329) | 26 (26) |
+| Pause | 15,907 (16,907) | 771 (842) | 1,339 (1,373) | 44 (47) |
+| Crash and a 5 s handler | 561,567 (565,935) | 14,230 (14,600) | 5,339 (5,349) | 48 (53) |
+| Pause for 600 ms of each second | 23,407 (23,413) | 709 (839) | 607 (609) | 44 (45) |
+| Pause of the hot tables' master | not run | 1,380 (1,457) | not run | 42 (43) |
+| Crash, 2 million resident locks in EX | not run | 497 (535) | not run | 189 (192) |
+
+With the handler, at most 7,756 sessions were busy, against all of them before. The last row misses the target of 100 ms: all
+209,000 lost locks can block, so none is restored in the background. The marks for the dead node's EX locks also competed with the
+restores. They now follow them, which I have not measured.
+
+Demotion by itself, in three pairs at 2d38887 with it off and on, cut the stall of a pause from 10,936 s to 523 s. The crash rows
+need no demotion, and show the other parts together. Those were not measured one by one.
+
+Witnesses raise the messages per request from 1.13 to 1.29 on `ticketing` (counted at a third of the peak rate), and from 0.67 to
+0.70 on `affinity`. A record takes 38 to 49 bytes, for an eighth of the locks above NL on 8 nodes.
+
 ## Wrong guesses and faults
 
 - **I witnessed every lock in a node's own shards,** and estimated 0.75 messages per request for `affinity`. It was 0.86, even
@@ -59,12 +88,14 @@ only a lower limit for one counter, so an overflow carries over.
 - **The directory assigned resources to demoted requesters,** which dropped the request.
 - **A promotion at first waited for all NL locks,** as a join does, because they carry the value blocks. After a failure those
   values are lost anyway, so such locks now follow in the background.
+- **A demotion every 200 ms refused 1,233 requests in 8 s.** No rebuild ever completed, so after 7.5 s each check refused whatever
+  it met on a frozen resource. A request must now be stalled at two consecutive checks.
 - **Scans with 8 slices' worth of work per slice** raised the heap by 17 MB in `MemoryTest`. A sparse scan now ends its slice as
   soon as it finds work.
 
 ## Planted bugs
 
-Each is one edit of the engine. "Seed" is the first failing one of `interlock-simulator --count 1500`, with its check, and "Test"
+Each is one edit of the engine. "Seed" is the first failing one of `interlock-simulator --count 1500` (600 for the last four rows), with its check, and "Test"
 is in `takeover_test.cpp`. Seeds are those of the commits of that hour, and differ with any change of the source.
 
 | Race | Edit | Seed | Test |
@@ -88,3 +119,10 @@ is in `takeover_test.cpp`. Seeds are those of the commits of that hour, and diff
 | Retention | Read locks end before the lease | 0, `exclusion` | none |
 | | Bounds end with the lease | 55, `exclusion` | `RetainsOnlyWriteLocks…` |
 | Repeats starve recovery | A recovery waits for every lease | none | `RecoversLocksDuringCrashLoop` |
+| A persistent read lock | The witness does not learn that it is persistent | 429, `exclusion` | `RetainsPersistentReadLocks` |
+| A demoted node never reports | Bounds stop the 10 s timer | none | `RefusesRequestThatBoundDelaysTooLong` |
+| A stale value is handed over | Beside a writer | none | `KeepsValueThroughDemotion…` |
+| | After a write at the new master | none | the same |
+
+[retained-lock-api.md](retained-lock-api.md) and [deadlock-election.md](deadlock-election.md) have the planted bugs for persistent
+requests and for the resolver.
