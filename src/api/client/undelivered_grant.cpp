@@ -43,6 +43,7 @@ Operation UndeliveredGrant::make_reverse_conversion(Client& client) const {
                       .mode = prior_mode_.value_or(Mode::NL),
                       .lock = static_cast<Handle>(lock_)};
   operation.set_options(RequestOptions{.timeout = Duration(1)});
+  operation.set_flag(kUnorderedFlag);  // No write has relied on the higher mode.
   client.get_handles().replace_held_mode(operation.lock, operation.mode);
   return operation;
 }

@@ -24,8 +24,9 @@ struct DispatchContext {
   ClientTable clients;
   MembershipFeed membership_feed{ports};
   DelegationPublisher publisher{engine, page.delegations, clients};
-  Duration default_lock_timeout{};  // Zero means none.
-  std::uint64_t refusal_count = 0;  // By OperationType::check_capacity.
+  Duration default_lock_timeout{};           // Zero means none.
+  MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
+  std::uint64_t refusal_count = 0;           // By OperationType::check_capacity.
 };
 
 }  // namespace interlock::detail

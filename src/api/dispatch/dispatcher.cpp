@@ -166,7 +166,23 @@ bool Dispatcher::prepare_sleep() {
   return polled_connections_.empty();
 }
 
+void Dispatcher::expire_deferred_operations() {
+  context_.deferral_deadline = kNever;
+  for (const std::unique_ptr<ClientState>& client : context_.clients) {
+    if (client) {
+      const MonotonicTime deadline =
+          client->write_barrier.expire_operations(context_.now, [&](Operation& operation) {
+            OperationExecutor(context_, *client, operation).expire_deferred();
+          });
+      context_.deferral_deadline = std::min(context_.deferral_deadline, deadline);
+    }
+  }
+}
+
 bool Dispatcher::run_operations() {
+  if (context_.now >= context_.deferral_deadline) [[unlikely]] {
+    expire_deferred_operations();
+  }
   const std::size_t share = std::max(kRoundSize / (polled_connections_.size() + 1), kMinShare);
   std::size_t operation_count = 0;
   std::erase_if(polled_connections_, [&](Connection* connection) {

@@ -63,6 +63,7 @@ class Dispatcher final : private RequesterObserver {
   // Ends a slice of the locks of closed clients, and removes those that have none left.
   bool clean_closed_clients();
   void end_binding(ClientState& client, PoolIndex index);
+  void expire_deferred_operations();
   void route_notice(const EngineEvent& event);
   HandleBinding* find_binding(void* notice_context);
 

@@ -17,6 +17,8 @@ namespace {
 
 // The engine refuses transactions while it has a backlog of at least this much work.
 constexpr Duration kLocalRefusalPeriod = std::chrono::milliseconds(10);
+// An operation that waits for earlier writes gets its outcome after this long.
+constexpr Duration kMaxDeferral = std::chrono::milliseconds(7500);
 
 }  // namespace
 
@@ -202,8 +204,39 @@ bool OperationExecutor::defer_behind_writes(const HandleBinding& binding) {
   }
   Operation deferred = operation_;
   deferred.set_flag(kReplyFlag, false);
-  barrier.defer_operation(scope, deferred);
+  const Duration timeout = std::clamp(
+      operation_.get_request_options().timeout.value_or(kMaxDeferral), Duration(), kMaxDeferral);
+  // Deadlines are rounded up, so that one scan serves many operations.
+  const MonotonicTime deadline =
+      operation_.port == 0
+          ? kNever
+          : MonotonicTime(std::chrono::ceil<std::chrono::duration<std::int64_t, std::centi>>(
+                context_.now + timeout));
+  context_.deferral_deadline = std::min(context_.deferral_deadline, deadline);
+  barrier.defer_operation(scope, deferred, deadline);
   return true;
+}
+
+void OperationExecutor::expire_deferred() {
+  HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+  if (operation_.type != OperationType::convert || binding == nullptr) {
+    report_outcome({StatusCode::retryable, "the release still waits for earlier disk writes"});
+  } else if (operation_.mode != Mode::PR ||
+             engine_.gives_up_write_mode(binding->get_lock(), Mode::CW)) {
+    context_.ports.push_event(get_target(), {.type = EventType::granted, .mode = operation_.mode});
+  } else {
+    // A conversion from CW to PR needs its master, so it is withdrawn.
+    report_outcome(
+        {operation_.has_flag(kTimeoutFlag) && Duration(operation_.argument) <= kMaxDeferral
+             ? StatusCode::timeout
+             : StatusCode::retryable,
+         "the conversion still waits for earlier disk writes"});
+    binding->has_deferred_conversion = false;
+    static_cast<void>(engine_.set_lowering(binding->get_lock(), binding->has_deferred_end));
+    operation_.lock = 0;
+  }
+  operation_.port = 0;
+  operation_.set_flag(kAcknowledgeFlag, false);
 }
 
 Status OperationExecutor::request_lock() {
@@ -261,7 +294,9 @@ Status OperationExecutor::convert_lock() {
                          : make_unknown_lock_error(LockId{operation_.lock});
   }
   if (binding->has_deferred_conversion && !was_deferred_) {
-    return {StatusCode::invalid_argument, "the lock already has a pending request"};
+    // Without kReplyFlag, the application has had the outcome of that conversion.
+    return {operation_.has_flag(kReplyFlag) ? StatusCode::invalid_argument : StatusCode::retryable,
+            "an earlier conversion of the lock waits for disk writes"};
   }
   const LockId lock = binding->get_lock();
   binding->has_deferred_conversion =

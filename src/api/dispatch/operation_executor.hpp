@@ -15,6 +15,8 @@ class OperationExecutor {
   void run_submitted(SessionState& session, std::string_view payload);
   // For a release or a transaction's end on behalf of a closed client.
   void run_internal() { report_outcome(run_operation()); }
+  // Reports the outcome of an operation that has waited too long for earlier writes.
+  void expire_deferred();
 
  private:
   Status run_operation();

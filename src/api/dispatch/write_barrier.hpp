@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/time.hpp"
 #include "session/operation.hpp"
 
 namespace interlock::detail {
@@ -26,8 +27,25 @@ class WriteBarrier {
   }
 
   // Needs has_writes(scope).
-  void defer_operation(PortId scope, const Operation& operation) {
-    scopes_.at(scope).operations.push_back({last_write_number_, operation});
+  void defer_operation(PortId scope, const Operation& operation, MonotonicTime deadline) {
+    scopes_.at(scope).operations.push_back({last_write_number_, operation, deadline});
+  }
+
+  // Calls expire(operation) once for each operation whose deadline has come, and returns the next
+  // deadline. The operation, which the call may change, still runs after its writes.
+  template <typename Expire>
+  MonotonicTime expire_operations(MonotonicTime now, Expire&& expire) {
+    MonotonicTime next_deadline = kNever;
+    for (auto& [id, scope] : scopes_) {
+      for (DeferredOperation& deferred : scope.operations) {
+        if (deferred.deadline <= now) {
+          deferred.deadline = kNever;
+          expire(deferred.operation);
+        }
+        next_deadline = std::min(next_deadline, deferred.deadline);
+      }
+    }
+    return next_deadline;
   }
 
   // Calls run(operation), in their order, for the operations that waited only for this write.
@@ -51,6 +69,7 @@ class WriteBarrier {
   struct DeferredOperation {
     std::uint64_t last_write_number = 0;
     Operation operation;
+    MonotonicTime deadline;
   };
   struct Scope {
     std::set<std::uint64_t> write_numbers;  // Never empty.

@@ -72,8 +72,9 @@ bool EngineLoop::run_iteration() {
   }
   publish_membership();
   send_output();
-  deadline_ = std::min({engine_.get_next_deadline(), driver_.get_next_deadline(),
-                        context_.ports.get_next_deadline(), drain_deadline_});
+  deadline_ =
+      std::min({engine_.get_next_deadline(), driver_.get_next_deadline(),
+                context_.ports.get_next_deadline(), context_.deferral_deadline, drain_deadline_});
   if (has_input) {
     spin_policy_.record_idle_period(start_time - idle_start_time_);
     idle_start_time_ = posix::read_boot_clock();

@@ -87,6 +87,22 @@ TEST_F(SessionTest, LockThatAwaitsOnlyWriteIsPartOfNoDeadlock) {
   }
 }
 
+TEST_F(SessionTest, ConversionBehindStalledWriteEndsAtItsTimeout) {
+  static constexpr std::array<std::byte, 8> kBytes{};
+  CompletionQueue queue = create_queue(0);
+  const Lock row = acquire_lock(0, "row");
+  const Lock table = acquire_lock(0, "table", Mode::CW);
+  disk_.value().send_signal(SIGSTOP);
+  std::this_thread::sleep_for(20ms);  // The signal is asynchronous.
+  EXPECT_OK(queue.write_disk(0, kBytes, false, nullptr));
+  EXPECT_OK(nodes_[0].convert(row.get_id(), Mode::NL, {.timeout = 10ms}));
+  EXPECT_CODE(nodes_[0].convert(table.get_id(), Mode::PR, {.timeout = 10ms}), timeout);
+  EXPECT_CODE(nodes_[1].acquire("row", Mode::PR, {.no_wait = true, .timeout = 1s}), conflict);
+  disk_.value().send_signal(SIGCONT);
+  acquire_lock(1, "row");
+  acquire_lock(1, "table", Mode::CW);
+}
+
 TEST_F(SessionTest, EndFromOtherThreadCancelsAcquireAll) {
   const Lock holder = acquire_lock(1, "b");
   Transaction transaction = begin_transaction(0);

@@ -192,7 +192,8 @@ void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& op
     table_.commit_staged_value(lock);
     table_.set_held_mode(lock, mode);
   }
-  if (options.acknowledge || needs_fresh_value || !context_.is_lease_valid() ||
+  const bool awaits_lease = target.queue != 0 && !context_.is_lease_valid();
+  if (options.acknowledge || needs_fresh_value || awaits_lease ||
       adds_persistence(table_[lock], options)) {
     RequestRecord& request = table_.begin_request(lock, mode, options, target);
     request.needs_fresh_value = needs_fresh_value;
