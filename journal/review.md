@@ -175,7 +175,7 @@ Changes of names and signatures are omitted.
 | Check | Change | Verdict |
 |---|---|---|
 | Simulator: contention | After a fence, any try-lock could get `conflict`. | **Too loose.** Now only on a resource that a fenced member has requested or prefetched. |
-| Simulator: liveness | Load control could delay any new lock. | **Too loose.** Now never a try-lock. Seeds 0 to 49,999 pass with both changes. It still excuses a running transaction's request, and from 3 waiters instead of the default 160. |
+| Simulator: liveness | Load control could delay any new lock. | **Too loose.** Removed: load control now starts at 160 waiting transactions, which no seed was seen to need. |
 | Simulator: value | A writer's invalidation must outlive the locks. An unheld resource may read invalid after any earlier failure, and a lost value may return. | Stricter for lost updates. **Looser** for needless invalidations, as the marks on whole shards require. A stale valid value is still a violation. |
 | Simulator: exclusion | Read locks end with the lease, which counts from the last renewal. | As strict for the new contract. A late grant is caught earlier by the same time. |
 | Simulator: order | Only `queued` events bind a member that is unaware of its demotion. | As strict for the promise, which starts at that event. |

@@ -202,16 +202,17 @@ void Worker::prepare_load() {
 }
 
 void Worker::wait_for_members() {
-  const auto is_settled = [this](const Membership& membership) {
+  const auto is_ready = [this](const Membership& membership) {
     return !membership.is_rebuilding && membership.members.size() >= plan_.node_count;
   };
   const MonotonicTime deadline = read_clock() + 1min;
-  while (node_ && !is_settled(node_->get_membership())) {
+  while (node_ && !is_ready(node_->get_membership())) {
     if (const NodeStatus status = node_->get_status(); status.state != NodeState::member) {
       throw Failure("the node stopped before the load started: " + status.reason);
     }
     if (read_clock() > deadline) {
-      throw Failure(fmt::format("the cluster did not settle with {} members", plan_.node_count));
+      throw Failure(
+          fmt::format("the cluster did not become ready with {} members", plan_.node_count));
     }
     std::this_thread::sleep_for(kPollInterval);
   }

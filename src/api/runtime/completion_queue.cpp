@@ -276,6 +276,9 @@ int CompletionQueue::get_file_descriptor() {
 }
 
 Status CompletionQueue::watch_descriptor(int descriptor) {
+  if (queue_->get_client().is_forked_child()) {
+    return {StatusCode::invalid_argument, posix::kForkedChildMessage};
+  }
   if (descriptor != -1 && fcntl(descriptor, F_GETFD) < 0) {
     return {StatusCode::invalid_argument, fmt::format("descriptor={} is not open", descriptor)};
   }

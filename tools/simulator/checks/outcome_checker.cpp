@@ -1,5 +1,3 @@
-#include <set>
-
 #include "simulator/checks/checker.hpp"
 
 namespace interlock::simulator {
@@ -7,9 +5,6 @@ namespace {
 
 // Covers the slices of background work that precede a timer.
 constexpr Duration kTimerTolerance = 3ms;
-constexpr std::size_t kMinThrottlingWaitCount = 3;
-// Covers the interval between two checks, and the admission of the delayed transactions.
-constexpr Duration kThrottleEndTime = 50ms;
 
 class OutcomeChecker : public Checker {
  public:
@@ -49,9 +44,6 @@ class OutcomeChecker : public Checker {
       if (request.is_cancelled) {
         throw Violation("outcome", "{} is still pending after its cancel", format_lock(lock));
       }
-      if (!request.queued && may_be_throttled(lock, request)) {
-        admission_delays_[lock.index] = model_.now.time - request.submitted.time + kThrottleEndTime;
-      }
       if (!request.queued &&
           model_.has_propagated(request.submitted.time,
                                 model_.now.time - admission_delays_[lock.index])) {
@@ -62,19 +54,6 @@ class OutcomeChecker : public Checker {
   }
 
  private:
-  // Load control may delay a new lock while several transactions of its node wait. It never
-  // delays a try-lock.
-  bool may_be_throttled(const Lock& lock, const Request& request) const {
-    std::set<TransactionNumber> waiting_transactions;
-    model_.visit_pending_locks([&](const Lock& waiter, const Request& wait) {
-      if (wait.queued && waiter.owner == lock.owner) {
-        waiting_transactions.insert(waiter.transaction);
-      }
-    });
-    return request.kind == RequestKind::new_lock && !request.options.no_wait &&
-           waiting_transactions.size() >= kMinThrottlingWaitCount;
-  }
-
   bool has_cause(const Lock& lock, const Request& request, StatusCode status) const {
     const std::optional<TrueTime> stable_since = model_.faults.get_stable_since();
     switch (status) {
