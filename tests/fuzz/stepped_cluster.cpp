@@ -37,7 +37,7 @@ void SteppedCluster::collect_output(NodeId node) {
         engine.receive_control_reply(disk_.execute(request));
       }
     } else if (engine.get_next_deadline() <= now_) {
-      engine.advance();
+      engine.run_timers();
     } else {
       return;
     }

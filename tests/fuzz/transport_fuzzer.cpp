@@ -119,7 +119,7 @@ class Scenario final : private TransportListener {
       case 6:
         return tls.get_output().append(input_.take_bytes(input_.take_index(64)));
       default:
-        transport_.advance_time(now_ += std::chrono::microseconds(input_.take_index(256)));
+        transport_.run_timers(now_ += std::chrono::microseconds(input_.take_index(256)));
     }
   }
 

@@ -68,7 +68,7 @@ bool EngineLoop::run_iteration() {
     handle_request();
   }
   if (context_.now >= deadline_ && get_node_state(engine_) == NodeState::member) {
-    engine_.advance();
+    engine_.run_timers();
   }
   publish_membership();
   send_output();

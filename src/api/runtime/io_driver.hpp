@@ -33,7 +33,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
 
   // Sends the engine's messages, disk requests and probes.
   void send_output(MonotonicTime now);
-  void run_timers(MonotonicTime now) { transport_->advance_time(now); }
+  void run_timers(MonotonicTime now) { transport_->run_timers(now); }
   MonotonicTime get_next_deadline() const { return transport_->get_next_deadline(); }
   void set_blocked_nodes(NodeMask nodes) { transport_->set_blocked_nodes(nodes); }
 

@@ -138,18 +138,18 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
   }
 }
 
-void DeadlockDetector::advance_time(MonotonicTime now) {
+void DeadlockDetector::run_timers(MonotonicTime now) {
   if (std::exchange(alert_time_, kNever) != kNever) {
     outbox_.broadcast(view_.nodes, ConversionAlert{});
   }
   const auto run_slice = [&] {
-    election_->advance_time(now);
+    election_->run_timers(now);
     install_term(now);
     if (reporter_) {
-      reporter_->advance_time(now);
+      reporter_->run_timers(now);
     }
     if (resolver_) {
-      resolver_->advance_time(now);
+      resolver_->run_timers(now);
     }
   };
   pacer_.run_slices(now, run_slice, [&] { return get_next_deadline() <= now; });

@@ -38,7 +38,7 @@ class DeadlockDetector {
   void receive_message(MonotonicTime now, NodeId sender, MessageType type,
                        std::string_view payload);
   // Runs timers and one bounded slice of work, or a few if the call is late.
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
   // Read after every batch of input, so it must be cheap. A time in the past means more slices.
   MonotonicTime get_next_deadline() const;
 
@@ -63,7 +63,7 @@ class DeadlockDetector {
   SlicePacer pacer_;
   MemberId self_ = MemberId::none;
   std::array<MemberId, kMaxNodeCount> members_{};  // At the latest epoch change.
-  // The alert is sent by the next advance_time(), after the master's own messages.
+  // The alert is sent by the next run_timers(), after the master's own messages.
   MonotonicTime alert_time_ = kNever;
   std::deque<DeadlockReport> recent_deadlocks_;
   const std::unique_ptr<deadlock::ResolverElection> election_;

@@ -51,7 +51,7 @@ void Resolver::request_round(Schedule& schedule) {
   }
 }
 
-void Resolver::advance_time(MonotonicTime now) {
+void Resolver::run_timers(MonotonicTime now) {
   if (now < deadline_) {
     return;
   }

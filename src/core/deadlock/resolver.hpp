@@ -36,7 +36,7 @@ class Resolver {
     }
   }
 
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const { return deadline_; }
   bool is_idle() const;
 

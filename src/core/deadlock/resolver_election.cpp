@@ -95,7 +95,7 @@ void ResolverElection::receive_message(MonotonicTime now, NodeId sender, const V
   }
 }
 
-void ResolverElection::advance_time(MonotonicTime now) {
+void ResolverElection::run_timers(MonotonicTime now) {
   if (now >= state_.takeover_time) {
     begin_own_term(now);
   } else if (now >= state_.next_attempt_time) {

@@ -29,7 +29,7 @@ class ResolverElection {
   void receive_message(MonotonicTime now, NodeId sender, const VoteRequest& request);
   void receive_message(MonotonicTime now, NodeId sender, const Vote& vote);
 
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const;
 
  private:

@@ -44,7 +44,7 @@ void append_text(const std::optional<Record>& record, const LockCheck& check,
 
 }  // namespace
 
-void WaitReporter::advance_time(MonotonicTime now) {
+void WaitReporter::run_timers(MonotonicTime now) {
   if (now >= get_request_time()) {
     covered_change_count_ = context_.source.get_edge_change_count();
     earliest_request_time_ = now + kWaitThreshold;

@@ -46,7 +46,7 @@ class WaitReporter {
   void receive_message(MonotonicTime now, ConfirmationQuery query);
   void receive_message(MonotonicTime now, CancelCommand command);
 
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const;
 
  private:

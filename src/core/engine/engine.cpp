@@ -12,7 +12,7 @@ Engine::Engine(const EngineConfig& config, MonotonicTime now)
 Engine::~Engine() = default;
 
 void Engine::set_time(MonotonicTime now) { components_->context.now = now; }
-void Engine::advance() { components_->advance(); }
+void Engine::run_timers() { components_->run_timers(); }
 MonotonicTime Engine::get_next_deadline() const { return components_->get_next_deadline(); }
 
 Status Engine::receive_messages(MemberId sender, std::string_view bytes) {

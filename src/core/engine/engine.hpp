@@ -1,7 +1,7 @@
 // One incarnation of a node, as a deterministic state machine with no I/O, threads or clocks.
 //
 // The driver (the runtime or the simulator) repeats: set_time(); any number of inputs and
-// operations; advance() if get_next_deadline() has come; then it takes the events, the control
+// operations; run_timers() if get_next_deadline() has come; then it takes the events, the control
 // requests and the outbox. Not thread-safe.
 //
 // The driver must deliver the bytes between two incarnations in order and exactly once, for as
@@ -32,8 +32,8 @@ class Engine {
   // Sets the time of the calls that follow. `now` must not decrease.
   void set_time(MonotonicTime now);
   // Runs timers and one bounded slice of background work.
-  void advance();
-  // A time that has come means that advance() has work, and the driver should not sleep.
+  void run_timers();
+  // A time that has come means that run_timers() has work, and the driver should not sleep.
   MonotonicTime get_next_deadline() const;
 
   // `bytes` holds whole messages. `sender` need not be in the view yet: its first message

@@ -172,7 +172,7 @@ bool Engine::Components::can_route_deferred_messages() const {
   return router.has_deferred_messages() && rebuild.get_progress().phase >= RebuildPhase::restoring;
 }
 
-// Needs no deadline of its own, since each lease renewal calls advance().
+// Needs no deadline of its own, since each lease renewal calls run_timers().
 void Engine::Components::trim_memory() {
   next_trim_time_ = context.now + kTrimInterval;
   TrimBudget budget;
@@ -194,12 +194,12 @@ void Engine::Components::run_rebuild_slice() {
   }
 }
 
-void Engine::Components::advance() {
+void Engine::Components::run_timers() {
   if (next_trim_time_ <= context.now) {
     trim_memory();
   }
   if (membership.get_next_deadline() <= context.now) {
-    membership.advance_time(context.now);
+    membership.run_timers(context.now);
     context.lease_expiry = membership.get_lease_expiry();
   }
   if (is_active_) {
@@ -215,7 +215,7 @@ void Engine::Components::advance() {
     master.get_resources().expire_idle_resources();
     stall_monitor.run_timers();
     if (detector.get_next_deadline() <= context.now) {
-      detector.advance_time(context.now);
+      detector.run_timers(context.now);
     }
   }
   process_local_messages();

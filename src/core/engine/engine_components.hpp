@@ -17,7 +17,7 @@ class Engine::Components final : private MembershipListener {
   void dispatch_messages(MemberId sender, std::string_view bytes);
   // Ends each input and operation: delivers the messages that this node sent to itself.
   void process_local_messages();
-  void advance();
+  void run_timers();
   MonotonicTime get_next_deadline() const;
   // Ends this node's work as requester.
   void stop_requests();

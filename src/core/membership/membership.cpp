@@ -45,7 +45,7 @@ MembershipAgent::MembershipAgent(const MembershipConfig& config, Outbox& outbox,
                   config.timing.renewal_interval.count());
 }
 
-void MembershipAgent::advance_time(MonotonicTime now) {
+void MembershipAgent::run_timers(MonotonicTime now) {
   if (is_stopped()) {
     return;
   }
@@ -328,7 +328,7 @@ void MembershipAgent::run_pending_work(MonotonicTime now) {
   if (is_stopped()) {
     return;
   }
-  // An expiry that has come stays due until advance_time() has seen it, since the caller looks at
+  // An expiry that has come stays due until run_timers() has seen it, since the caller looks at
   // are_departures_expired() only then.
   next_deadline_ = std::min({next_tick_time_, next_peer_heartbeat_time_, next_poll_time_,
                              eviction_time_ > last_advance_time_ ? eviction_time_ : kNever,

@@ -62,19 +62,19 @@ struct MemberHealth {
   UnknownFields unknown_fields;
 };
 
-// Renewals and peer heartbeats leave only from advance_time(), so they stop when the engine hangs.
+// Renewals and peer heartbeats leave only from run_timers(), so they stop when the engine hangs.
 // Each change is recomputed from the newest record until a record shows it, so a swap whose outcome
 // is unknown is simply repeated.
 // Not thread-safe. The argument `now` must not decrease between calls.
 class MembershipAgent {
  public:
-  // Appends disk operations to `control_requests`. The first advance_time() starts the join.
+  // Appends disk operations to `control_requests`. The first run_timers() starts the join.
   MembershipAgent(const MembershipConfig& config, Outbox& outbox,
                   std::vector<ControlRequest>& control_requests, MembershipListener& listener);
   MembershipAgent(const MembershipAgent&) = delete;
   MembershipAgent& operator=(const MembershipAgent&) = delete;
 
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const {
     return is_stopped() ? kNever : std::min(next_deadline_, responses_.get_next_deadline());
   }

@@ -21,7 +21,7 @@ class NodeExchange final : private transport::ConnectionOwner {
 
   std::optional<Result<std::string>>& get_result() { return result_; }
 
-  void advance_time(MonotonicTime now, Duration timeout) {
+  void run_timers(MonotonicTime now, Duration timeout) {
     if (result_) {
       return;
     }
@@ -124,7 +124,7 @@ std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& 
       const MonotonicTime now = std::chrono::steady_clock::now();
       poller.dispatch(now);
       for (NodeExchange& exchange : exchanges) {
-        exchange.advance_time(now, timeout);
+        exchange.run_timers(now, timeout);
       }
       poller.wait_until(result ? now : now + kPollInterval);
     }

@@ -20,7 +20,7 @@ Acceptor::~Acceptor() {
   shutdown(listener_.get(), SHUT_RDWR);
 }
 
-void Acceptor::advance_time(MonotonicTime now) {
+void Acceptor::run_timers(MonotonicTime now) {
   std::erase_if(handshakes_, [&](const auto& connection) {
     return now - connection->get_start_time() >= environment_.config.timing.handshake_timeout;
   });

@@ -25,7 +25,7 @@ class Acceptor final : public PollHandler, public ConnectionOwner {
   Acceptor& operator=(const Acceptor&) = delete;
   ~Acceptor();
 
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
 
  private:
   void handle_events(MonotonicTime now, std::uint32_t events) override;

@@ -20,7 +20,7 @@ struct Environment {
   MemberId self = MemberId::none;
   MonotonicTime next_deadline{};
 
-  // Makes Transport::advance_time() run no later than `deadline`.
+  // Makes Transport::run_timers() run no later than `deadline`.
   void schedule_advance(MonotonicTime deadline) {
     next_deadline = std::min(next_deadline, deadline);
   }

@@ -67,7 +67,7 @@ Status Peer::adopt_connection(MonotonicTime now, std::unique_ptr<Connection>& co
   return {};
 }
 
-void Peer::advance_time(MonotonicTime now) {
+void Peer::run_timers(MonotonicTime now) {
   send_segments(now);
   const bool needs_connection = !connection_ || (is_client() && session_.is_stalled(now));
   if (!needs_connection || !address_ || has_ended_ || is_blocked_) {

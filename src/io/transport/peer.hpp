@@ -37,7 +37,7 @@ class Peer final : public ConnectionOwner {
   // Takes over `connection`, on which this peer sent `hello`, unless the result is an error.
   Status adopt_connection(MonotonicTime now, std::unique_ptr<Connection>& connection,
                           const Hello& hello, std::uint64_t peer_received_offset);
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
 
  private:
   static constexpr std::size_t kMaxAttemptCount = 4;

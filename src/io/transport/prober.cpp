@@ -10,7 +10,7 @@ constexpr int kAttemptTimeoutFactor = 5;
 
 }  // namespace
 
-void Prober::advance_time(MonotonicTime now, bool is_blocked) {
+void Prober::run_timers(MonotonicTime now, bool is_blocked) {
   if (now < next_attempt_time_) {
     return;
   }

@@ -18,7 +18,7 @@ class Prober final : public ConnectionOwner {
       : environment_(environment), member_(member), address_(std::move(address)) {}
 
   // Call it at least once per tick. With `is_blocked` each attempt fails, for fault injection.
-  void advance_time(MonotonicTime now, bool is_blocked);
+  void run_timers(MonotonicTime now, bool is_blocked);
 
  private:
   void handle_progress(MonotonicTime now, Connection& connection) override;

@@ -38,7 +38,7 @@ void Transport::start_probe(MemberId member, const std::string& address) {
   environment_.schedule_advance({});
 }
 
-void Transport::advance_time(MonotonicTime now) {
+void Transport::run_timers(MonotonicTime now) {
   if (now < std::min(environment_.next_deadline, next_tick_time_)) {
     return;
   }
@@ -47,12 +47,12 @@ void Transport::advance_time(MonotonicTime now) {
   const Duration tick_interval = environment_.config.timing.tick_interval;
   next_tick_time_ = now + tick_interval;
   environment_.next_deadline = now + tick_interval * 9 / 4;
-  acceptor_.advance_time(now);
+  acceptor_.run_timers(now);
   for (auto& [node, prober] : probers_) {
-    prober.advance_time(now, (blocked_nodes_ & get_node_bit(node)) != 0);
+    prober.run_timers(now, (blocked_nodes_ & get_node_bit(node)) != 0);
   }
   for (auto& [member, peer] : peers_) {
-    peer.advance_time(now);
+    peer.run_timers(now);
   }
 }
 

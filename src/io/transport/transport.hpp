@@ -13,7 +13,7 @@ namespace interlock::transport {
 
 // Delivers the bytes between two incarnations in order and exactly once, across connection resets,
 // for as long as both are in the view. It has no thread and never blocks: the owner calls
-// Poller::dispatch() when the poller is readable, and advance_time() at get_next_deadline().
+// Poller::dispatch() when the poller is readable, and run_timers() at get_next_deadline().
 // Not thread-safe.
 class Transport {
  public:
@@ -29,7 +29,7 @@ class Transport {
   // Probes `member` until it is reached, or until set_view(). Replaces the probe of its node.
   void start_probe(MemberId member, const std::string& address);
 
-  void advance_time(MonotonicTime now);
+  void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const { return environment_.next_deadline; }
 
   // Fault injection: exchanges nothing with `nodes`, but keeps the port open.

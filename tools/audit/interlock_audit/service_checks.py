@@ -92,7 +92,7 @@ def sum_by_second(records: list[Record], field_index: int) -> Counter[int]:
 def summarize_load(report: Report) -> None:
     run = report.run
     rates, resources = (sum_by_second(run.records["statistics"], index) for index in (0, 3))
-    quiet_seconds = [second for second in rates if not any(run.find_faults(second, second, 3))]
+    normal_seconds = [second for second in rates if not any(run.find_faults(second, second, 3))]
     table_outcomes = Counter(request.outcome for request in run.requests
                              if request.name.startswith("table/") and request.role == "ordered")
     report.figures |= {
@@ -100,9 +100,9 @@ def summarize_load(report: Report) -> None:
         "requests": rates.total(),
         "recorded requests": len(run.requests),
         "median requests/s between faults": statistics.median_low(
-            [rates[second] for second in quiet_seconds] or [0]),
+            [rates[second] for second in normal_seconds] or [0]),
         "median live resources between faults": statistics.median_low(
-            [resources[second] for second in quiet_seconds] or [0]),
+            [resources[second] for second in normal_seconds] or [0]),
         "recorded outcomes": dict(Counter(request.outcome for request in run.requests)),
         "sampled transactions refused":
             f"{table_outcomes['retryable']} of {table_outcomes.total()}",

@@ -352,12 +352,12 @@ void SimulatedCluster::run_timer(NodeId node) {
   }
   Engine& engine = prepare_engine(node);
   if (engine.get_next_deadline() <= read_clock(node)) {
-    engine.advance();
+    engine.run_timers();
   }
   const bool is_busy = engine.get_next_deadline() <= read_clock(node);
   state.busy_advance_count = is_busy ? state.busy_advance_count + 1 : 0;
   if (state.busy_advance_count > kMaxBusyAdvanceCount) {
-    throw Violation("liveness", "node {} still has work after {} consecutive calls of advance()",
+    throw Violation("liveness", "node {} still has work after {} consecutive calls of run_timers()",
                     node, kMaxBusyAdvanceCount);
   }
   collect_output(node);

@@ -128,7 +128,7 @@ void FakeCluster::process_events(NodeId id) {
     }
   });
   if (now_ >= std::max(node.detector->get_next_deadline(), node.slice_end_time)) {
-    measure_call([&] { node.detector->advance_time(now_); });
+    measure_call([&] { node.detector->run_timers(now_); });
     node.slice_end_time = now_ + kSliceDuration;
     ++node.slice_count;
   }

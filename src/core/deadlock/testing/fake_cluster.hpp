@@ -15,7 +15,7 @@ namespace interlock::deadlock {
 class FakeCluster {
  public:
   static constexpr Duration kLinkDelay = std::chrono::microseconds(100);
-  // The simulated time that one call of advance_time() takes.
+  // The simulated time that one call of run_timers() takes.
   static constexpr Duration kSliceDuration = std::chrono::microseconds(100);
 
   static constexpr NodeMask kAllNodes = get_node_bit(kScenarioNodeCount) - 1;

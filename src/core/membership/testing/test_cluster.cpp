@@ -223,7 +223,7 @@ void TestCluster::schedule_timer(TestProcess& process, MonotonicTime now) {
     process.scheduled_deadline = kNever;
     if (process.agent.get_next_deadline() <= timer_time) {
       ++process.timer_count;
-      process.agent.advance_time(timer_time);
+      process.agent.run_timers(timer_time);
     }
   };
   schedule(std::max(delay, Duration::zero()) + 1us, [this, &process, deadline, run_timer] {

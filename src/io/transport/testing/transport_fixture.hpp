@@ -101,7 +101,7 @@ class TransportFixture : public testing::Test {
       for (TestEndpoint* endpoint : {&server_, &client_}) {
         endpoint->poller.dispatch(read_time());
         if (endpoint->transport) {
-          endpoint->transport->advance_time(read_time());
+          endpoint->transport->run_timers(read_time());
         }
       }
     }
