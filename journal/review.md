@@ -150,6 +150,7 @@ clusters, and read every removed line of a test or checker.
 | Python's `begin_transaction` on a paused node | It blocked before the `timeout` of the first request applied. | It no longer waits for the node. |
 | The disk service logs a bad key file to a full pipe | The write held a mutex of every handshake, so no node could rejoin. | It drops a line that the pipe cannot take. |
 | A key file is missing or incomplete at the start | Exit status 2, which systemd never restarts. | Exit status 1 |
+| `watch_descriptor` in a forked child | It succeeded, without an effect on the parent. | It is refused. |
 
 ### Structure
 
@@ -159,6 +160,7 @@ clusters, and read every removed line of a test or checker.
 | The detection of a shared core was in both `SpinPolicy` classes. | `PreemptionMonitor` |
 | `format_nodes` in the node's log repeated `format_node_list`. | Deleted. The remaining one writes "nodes 1, 2" for operators. |
 | `quiet_pass_count`, `has_room`, `spend`, `is_settled`, `withheld`, `rival`, `bystander`, `disturb`, "a lie" | Renamed. `kept_out` stays, since operators see it. |
+| `advance`, `advance_time` and `run_timers` were one concept. | `run_timers` |
 | Dead: `AdaptiveMutex::has_sleepers` and its counter; two exemptions of the include check. | Deleted. No fixture is outside a `testing/` directory. |
 | The architecture page lacked eight directories, the witness in a request's path, and ten terms. | Added. Its state diagrams agree with the transition tables. |
 | "Bound" names a lock's binding and a witness's record; `ClientSession` names two classes. | Left. The glossary has both meanings of "bound". |
@@ -174,8 +176,8 @@ Changes of names and signatures are omitted.
 
 | Check | Change | Verdict |
 |---|---|---|
-| Simulator: contention | After a fence, any try-lock could get `conflict`. | **Too loose.** Now only on a resource that a fenced member has requested or prefetched. |
-| Simulator: liveness | Load control could delay any new lock. | **Too loose.** Removed: load control now starts at 160 waiting transactions, which no seed was seen to need. |
+| Simulator: contention | After a fence, any try-lock could get `conflict`. | **Too loose.** Now only on a resource that a fenced member has requested or prefetched. Seeds 0 to 49,999 passed with that. |
+| Simulator: liveness | Load control could delay any new lock. | **Too loose.** Removed: load control now starts at 160 waiting transactions, and none of seeds 0 to 29,999 needs it. |
 | Simulator: value | A writer's invalidation must outlive the locks. An unheld resource may read invalid after any earlier failure, and a lost value may return. | Stricter for lost updates. **Looser** for needless invalidations, as the marks on whole shards require. A stale valid value is still a violation. |
 | Simulator: exclusion | Read locks end with the lease, which counts from the last renewal. | As strict for the new contract. A late grant is caught earlier by the same time. |
 | Simulator: order | Only `queued` events bind a member that is unaware of its demotion. | As strict for the promise, which starts at that event. |
@@ -201,3 +203,7 @@ Changes of names and signatures are omitted.
 | Socket writes | They name their lock, or send `DISK.UNGUARDED`. | As strict. The paused holder's late writer stays unguarded. |
 | `EventQueueTest` | Its five cases moved to two files. | The same assertions. |
 | `ScanDetectorTest`, `SendPolicyTest` | Deleted with their classes. | Right. |
+| `test_paused_node_makes_each_result_partial` | Four commands run in parallel, since its waiter now fails within 10 s. | As strict: the same assertions and timeouts. The old order relied on a wait beyond the bound. |
+| `GrantsBeforeNullLocksHaveMoved` (new) | 1,000 locks instead of 20,000. | Stricter: the grant must precede the 750th, not the 15,000th. |
+| Output of operator commands | Printable Unicode instead of ASCII. | As strict for control characters. |
+| Audit: `no_unexplained_exit` | An attached client's `fenced` needs a kill if its node's process died. | As strict. |
