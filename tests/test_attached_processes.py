@@ -100,5 +100,7 @@ def test_attach_is_refused_before_the_node_runs_out_of_descriptors(create_cluste
             if (line := process.stdout.readline()) != "ready\n":
                 break
         assert index > 0 and "limit of 128 open files" in line
+        if not is_embedded:
+            wait_until(lambda: cluster.connect(0).has_input(0.01), "a connection is refused", 10)
         cluster.start_node(1)
         assert not cluster.connect(1).can_lock("0")

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/text.hpp"
+#include "posix/descriptor_limit.hpp"
 
 namespace interlock::server {
 namespace {
@@ -12,6 +13,13 @@ namespace {
 // The clients that one thread wakes need several cores themselves.
 constexpr unsigned kCoresPerIoThread = 4;
 constexpr unsigned kMaxIoThreadCount = 8;
+
+// Attached processes use descriptors too, and are not counted as connections.
+bool is_reserved(const posix::FileDescriptor& socket) {
+  const rlim_t limit = posix::get_descriptor_limit();
+  const rlim_t min_free_count = (limit - posix::get_client_descriptor_limit(limit)) / 4;
+  return std::cmp_greater_equal(socket.get(), limit - min_free_count);
+}
 
 }  // namespace
 
@@ -24,7 +32,7 @@ ConnectionSet::ConnectionSet(ServerState& server, int epoll)
 }
 
 void ConnectionSet::add_connection(posix::FileDescriptor socket) {
-  if (connections_.size() >= server_.max_connection_count) {
+  if (connections_.size() >= server_.max_connection_count || is_reserved(socket)) {
     ++server_.rejected_connection_count;
     const std::string error = fmt::format("-TRYAGAIN the node has the limit of {} connections\r\n",
                                           server_.max_connection_count);
