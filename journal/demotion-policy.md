@@ -49,3 +49,16 @@ switched. Three interleaved pairs; median and worst.
 The demotion was proposed when a ping was 25 to 27 ms old in all six runs. The starved node misses the 100 ms all the
 same: its rebuild took about 800 ms. Nobody was demoted in three runs of 14 s on the quiet host, or in three of 8 s
 beside 48 busy processes. The minimum of 25 ms was chosen from the time budget, and no other value was measured.
+
+## On separate machines
+
+Eight 4-core machines with a round trip of 2 to 3 ms, `ticketing` at peak, commit ffc5115, three interleaved runs of 20 s.
+With no fault there were 0, 1 and 2 demotions, and p99 was 27.7, 48.0 and 58.2 ms, against 29.8, 41.2 and 32.1 ms with
+demotion off. A threshold of only 27 ms was seen, since a machine's rare delays do not show in the peaks of the others.
+
+- 25 ms plus 10 times the mean slowed detection on a fast network by 10 ms, and reached the suspicion timeout on a very
+  slow one. The demotion tests failed, and it was dropped.
+- 16 times the mean, between 25 and 75 ms, was chosen. It changes nothing below a mean of 1.5 ms.
+
+With 5% of one machine's packets lost, p99 on another node was 34.9, 48.0 and 37.5 ms, against 133, 203 and 159 ms with
+demotion off.

@@ -19,6 +19,8 @@ constexpr Duration kPingInterval = 50ms;
 // kMinThreshold exceeds the scheduling delays of an unloaded host. See journal/demotion-policy.md.
 constexpr Duration kMinThreshold = 25ms;
 constexpr int kThresholdFactor = 2;
+// A longer path has longer rare delays, so the minimum follows the mean of the other peers.
+constexpr int kMeanFactor = 16;
 constexpr Duration kPeakHalfLife = 20s;
 // Parts of the threshold. A delay that most peers share is recognized before any of them is late.
 constexpr int kDelayedPercent = 40;
@@ -158,8 +160,11 @@ NodeMask ResponseMonitor::get_currently_slow_nodes() const {
 
 Duration ResponseMonitor::get_threshold(NodeId node) const {
   const Duration peak = peaks_.get_highest_except(node).value_or(links_[node].peak);
+  const Duration mean = means_.get_highest_except(node).value_or(Duration());
   const Duration minimum =
-      last_check_time_ < links_[node].rebuild_end_time ? kMinRebuildThreshold : kMinThreshold;
+      last_check_time_ < links_[node].rebuild_end_time
+          ? kMinRebuildThreshold
+          : std::clamp(kMeanFactor * mean, kMinThreshold, kMinRebuildThreshold);
   return std::min(std::max(kThresholdFactor * peak, minimum), config_.timing.suspicion_timeout);
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "protocol/retained_lock_messages.hpp"
-#include "requester/flow_control.hpp"
 #include "requester/request_completer.hpp"
 
 namespace interlock {
@@ -11,12 +10,10 @@ namespace interlock {
 class AnswerHandler {
  public:
   AnswerHandler(const NodeContext& context, LockTable& table, RevocableGrants& grants,
-                FlowControl& flow_control, MasterLink& link, BlockingNotifier& notifier,
-                RequestCompleter& completer)
+                MasterLink& link, BlockingNotifier& notifier, RequestCompleter& completer)
       : context_(context),
         table_(table),
         grants_(grants),
-        flow_control_(flow_control),
         link_(link),
         notifier_(notifier),
         completer_(completer) {}
@@ -48,7 +45,6 @@ class AnswerHandler {
   const NodeContext& context_;
   LockTable& table_;
   RevocableGrants& grants_;
-  FlowControl& flow_control_;
   MasterLink& link_;
   BlockingNotifier& notifier_;
   RequestCompleter& completer_;

@@ -46,7 +46,8 @@ bool FlowControl::throttle_request(PoolIndex lock, Progress progress) {
     return false;
   }
   return !load_control_.try_admit_transaction(table_.get_transactions().get_handle(index),
-                                              transaction.load);
+                                              transaction.load, table_[lock].name.get_view(),
+                                              table_.get_request(lock).target);
 }
 
 void FlowControl::resume_throttled_transactions(const LockVisitor& visit,

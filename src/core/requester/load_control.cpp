@@ -1,7 +1,9 @@
 #include "requester/load_control.hpp"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
+#include "base/name.hpp"
 #include "requester/transaction_gate.hpp"
 
 namespace interlock {
@@ -29,20 +31,27 @@ constexpr double kProbesPerSecond = 5;
 constexpr Duration kStallTime = std::chrono::milliseconds(100);
 // In a stall, only a transaction this recent is admitted. It exceeds the time between probes.
 constexpr Duration kMaxRecentAge = std::chrono::milliseconds(250);
+// How long a session keeps its priority between two transactions.
+constexpr Duration kMaxSessionGap = std::chrono::milliseconds(50);
 // No conflict takes this credit, so transactions that never wait keep running.
 constexpr double kReservedCredit = 16;
 
 }  // namespace
 
-bool LoadControl::is_contended() const {
-  return chained_count_ >= kMinChainedCount && conflict_ratio_ > kMaxConflictRatio &&
+bool LoadControl::has_many_waiters() const {
+  return chained_count_ >= kMinChainedCount &&
          (row_wait_count_ >= kMinRowWaitCount || context_.now < contention_end_time_);
 }
 
+bool LoadControl::is_contended() const {
+  return has_many_waiters() && conflict_ratio_ > kMaxConflictRatio;
+}
+
 // Behind a slow holder the backlog cannot drain. The newest transaction then goes first, so that
-// sessions with unrelated work, which finish and return, keep running.
+// sessions with unrelated work, which finish and return, keep running. It never passes a request
+// for the same name.
 bool LoadControl::is_stalled() const {
-  return is_contended() && context_.now - progress_time_ >= kStallTime;
+  return has_many_waiters() && context_.now - progress_time_ >= kStallTime;
 }
 
 double LoadControl::get_accrual_rate() const {
@@ -56,12 +65,16 @@ bool LoadControl::has_eligible_transaction() const {
 }
 
 void LoadControl::add_credit(double amount) {
-  credit_ = std::clamp<double>(credit_ + amount, 0, kMaxCredit);
+  credit_ = std::clamp<double>(credit_ + amount, -kReservedCredit, kMaxCredit);
 }
 
 void LoadControl::accrue_credit() {
   add_credit(get_accrual_rate() * Seconds(context_.now - accrual_time_).count());
   accrual_time_ = context_.now;
+  if (context_.now >= session_period_end_time_) {
+    session_period_end_time_ = context_.now + kMaxSessionGap;
+    unblocked_sessions_[1] = std::exchange(unblocked_sessions_[0], {});
+  }
   if (is_stalled() || !context_.is_lease_valid()) {
     backlog_start_time_ = overload_end_time_ = context_.now;
   } else if (backlog_.empty()) {
@@ -81,14 +94,33 @@ bool LoadControl::try_refuse_transaction() {
   return true;
 }
 
-bool LoadControl::try_admit_transaction(TransactionHandle transaction, TransactionLoad& load) {
+// Sessions that conflict lose the priority at their first wait, and unrelated ones keep it.
+bool LoadControl::take_session_priority(std::uint32_t session_hash) {
+  return unblocked_sessions_[0].erase(session_hash) + unblocked_sessions_[1].erase(session_hash) !=
+         0;
+}
+
+void LoadControl::record_unblocked_session(std::uint32_t session_hash) {
+  if (has_many_waiters()) {
+    unblocked_sessions_[0].insert(session_hash);
+  }
+}
+
+bool LoadControl::try_admit_transaction(TransactionHandle transaction, TransactionLoad& load,
+                                        std::string_view name, EventTarget target) {
   accrue_credit();
-  if (credit_ >= 1 && (backlog_.empty() || is_stalled())) {
+  load.session_hash_ = boost::hash_value(std::pair(target.queue, target.context));
+  const bool has_priority =
+      (credit_ < 1 || !backlog_.empty()) && take_session_priority(load.session_hash_);
+  if (credit_ >= (has_priority ? 1 - kReservedCredit : 1) &&
+      (backlog_.empty() ||
+       ((has_priority || is_stalled()) && !entry_counts_.contains(HashedName(name).hash)))) {
     record_admission(load);
     return true;
   }
   load.state_ = TransactionLoad::State::throttled;
-  backlog_.push_back({context_.now, transaction});
+  backlog_.push_back({context_.now, transaction, HashedName(name).hash});
+  ++entry_counts_[backlog_.back().name_hash];
   return false;
 }
 
@@ -109,8 +141,15 @@ MonotonicTime LoadControl::get_next_deadline() const {
   return std::max(context_.now, std::min(credit_time, backlog_.front().time + kMaxDelay));
 }
 
+TransactionHandle LoadControl::remove_name(const BacklogEntry& entry) {
+  if (--entry_counts_[entry.name_hash] == 0) {
+    entry_counts_.erase(entry.name_hash);
+  }
+  return entry.transaction;
+}
+
 TransactionHandle LoadControl::take_oldest_transaction() {
-  const TransactionHandle transaction = backlog_.front().transaction;
+  const TransactionHandle transaction = remove_name(backlog_.front());
   backlog_.pop_front();
   flushed_count_ -= flushed_count_ != 0 ? 1 : 0;
   return transaction;
@@ -124,10 +163,10 @@ TransactionHandle LoadControl::take_admissible_transaction() {
   if (flushed_count_ == 0 && (credit_ < 1 || !has_eligible_transaction())) {
     return TransactionHandle::none;
   }
-  if (flushed_count_ != 0 || !is_stalled()) {
+  if (flushed_count_ != 0 || !is_stalled() || entry_counts_[backlog_.back().name_hash] > 1) {
     return take_oldest_transaction();
   }
-  const TransactionHandle transaction = backlog_.back().transaction;
+  const TransactionHandle transaction = remove_name(backlog_.back());
   backlog_.pop_back();
   return transaction;
 }
@@ -161,6 +200,7 @@ void LoadControl::record_end(TransactionLoad& load) {
   } else if (load.state_ == TransactionLoad::State::admitted) {
     const double repayment = std::min(debt_, kMaxConflictRatio);
     debt_ -= repayment;
+    record_unblocked_session(load.session_hash_);
     return_credit(load, 1 + kMaxConflictRatio - repayment);
   }
   load = {};
@@ -217,6 +257,7 @@ void LoadControl::record_notice(TransactionHandle transaction, TransactionLoad& 
                                 bool is_row_lock) {
   if (!std::exchange(load.has_notice_, true) && load.is_throttled()) {
     backlog_.push_front({context_.now, transaction});
+    ++entry_counts_[backlog_.front().name_hash];
     ++flushed_count_;
   }
   if (is_row_lock && !std::exchange(load.has_blocked_, true) && load.is_chained()) {

@@ -1,6 +1,9 @@
 // Prevents lock thrashing, by delaying transactions that hold nothing yet.
 #pragma once
 
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "protocol/node_context.hpp"
@@ -21,6 +24,7 @@ class TransactionLoad {
 
   bool is_chained() const { return wait_count_ != 0 && has_blocked_; }
 
+  std::uint32_t session_hash_ = 0;
   std::uint32_t wait_count_ = 0;
   State state_ = State::created;
   bool has_notice_ = false;
@@ -50,8 +54,10 @@ class LoadControl {
 
   // Returns whether a new transaction is refused, because the backlog moves but does not drain.
   bool try_refuse_transaction();
-  // Returns whether the transaction may start. If not, it joins the backlog.
-  bool try_admit_transaction(TransactionHandle transaction, TransactionLoad& load);
+  // Returns whether the transaction may start. If not, it joins the backlog. `name` and `target`
+  // are those of its request.
+  bool try_admit_transaction(TransactionHandle transaction, TransactionLoad& load,
+                             std::string_view name, EventTarget target);
   // Ends the pacing of every transaction in the backlog, without changing their order.
   void flush_backlog() { flushed_count_ = backlog_.size(); }
 
@@ -76,8 +82,13 @@ class LoadControl {
   struct BacklogEntry {
     MonotonicTime time;
     TransactionHandle transaction = TransactionHandle::none;
+    std::uint64_t name_hash = 0;
   };
 
+  void record_unblocked_session(std::uint32_t session_hash);
+  // Whether the session may borrow a credit, and pass the backlog.
+  bool take_session_priority(std::uint32_t session_hash);
+  bool has_many_waiters() const;
   bool is_contended() const;
   bool is_stalled() const;
   double get_accrual_rate() const;  // Credits per second.
@@ -88,6 +99,7 @@ class LoadControl {
   void record_conflict(double cost);
   void record_chain();
   TransactionHandle take_oldest_transaction();
+  TransactionHandle remove_name(const BacklogEntry& entry);  // Returns its transaction.
 
   const NodeContext& context_;
   double credit_ = kMaxCredit;
@@ -99,7 +111,11 @@ class LoadControl {
   std::uint32_t row_wait_count_ = 0;  // Transactions that wait for PR, PW or EX.
   MonotonicTime contention_end_time_;
   MonotonicTime progress_time_;  // When a transaction last ceased to be chained.
+  // The hashes of the sessions whose latest transaction did not wait, in two periods.
+  std::array<boost::unordered_flat_set<std::uint32_t>, 2> unblocked_sessions_;
+  MonotonicTime session_period_end_time_;
   std::deque<BacklogEntry> backlog_;
+  boost::unordered_flat_map<std::uint64_t, std::uint32_t> entry_counts_;  // By name_hash.
   MonotonicTime backlog_start_time_;  // When the backlog was last empty or unable to move.
   MonotonicTime overload_end_time_;
   std::size_t flushed_count_ = 0;  // Entries at the front of backlog_ that need no credit.

@@ -275,10 +275,47 @@ TEST_F(UnrelatedWorkTest, IsNotDelayedByFewSessionsThatDeadlockConstantly) {
   EXPECT_LT(unrelated_.max_first_answer_delay, 5ms);
 }
 
+TEST_F(ThrashingRecoveryTest, KeepsOrderOfOneNodesRequestsForOneName) {
+  const LockId row = application_.request_exclusive_lock("row/0");
+  start_load();
+  application_.run_for(2s);
+  std::deque<SessionGroup> groups;
+  const auto has_committed = [](const SessionGroup& group) { return group.commit_count > 0; };
+  for (int count = 0; count < 30; ++count) {
+    groups.push_back({[] { return std::vector{std::pair(std::string("seat"), Mode::EX)}; }, 24h});
+    application_.start_sessions(groups.back(), 1, 0ms);
+  }
+  for (int step = 0; step < 10'000; ++step) {
+    application_.run_for(100us);
+    ASSERT_TRUE(std::ranges::is_partitioned(groups, has_committed));
+  }
+  application_.release_lock(row);
+  application_.run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(groups, has_committed));
+}
+
+TEST_F(UnrelatedWorkTest, ContinuesBesideThrottledSessions) {
+  application_.request_exclusive_lock("row/0");
+  start_load();
+  EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
+  EXPECT_GT(application_.measure_commit_rate(unrelated_, 0s), 0.9 * initial_rate_);
+}
+
+TEST_F(UnrelatedWorkTest, DoesNotPreventRecovery) {
+  start_load();
+  application_.hold_rows(8s);
+  verify_recovery();
+}
+
 TEST_F(UnrelatedWorkTest, StartsBesideThrottledSessions) {
   application_.request_exclusive_lock("row/0");
   start_load();
   EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
+  // Until the last related session has blocked, a node cannot tell it from a new, unrelated one.
+  for (int commit_count = -1;
+       std::exchange(commit_count, rows_.commit_count) != rows_.commit_count;) {
+    application_.run_for(500ms);
+  }
   SessionGroup late_group{unrelated_.make_steps, unrelated_.max_think_time};
   application_.start_sessions(late_group, kNodeCount, 1ms);
   constexpr Duration kProbeInterval = 200ms;

@@ -311,10 +311,12 @@ MonotonicTime Requester::get_next_deadline() const {
 }
 
 void Requester::run_timers() {
+  constexpr std::uint32_t kMaxTimeoutCount = 1024;  // Per call, so that other work is not stalled.
   link_.get_release_delay().send_aged_messages();
   completer_.deliver_grants();
   notifier_.deliver_pending_notices();
-  while (table_.get_next_timeout() <= context_.now) {
+  for (std::uint32_t count = 0;
+       count < kMaxTimeoutCount && table_.get_next_timeout() <= context_.now; ++count) {
     completer_.fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
   flow_control_.visit_due_requests(

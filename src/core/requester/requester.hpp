@@ -3,6 +3,7 @@
 #pragma once
 
 #include "requester/answer_handler.hpp"
+#include "requester/flow_control.hpp"
 #include "requester/restorer.hpp"
 #include "requester/transaction_operations.hpp"
 #include "requester/upgrade_predictor.hpp"
@@ -79,8 +80,7 @@ class Requester {
                    flow_control_.get_window(), policy_.max_release_delay};
   BlockingNotifier notifier_{context_, table_, grants_};
   RequestCompleter completer_{context_, table_, grants_, get_gate(), link_, notifier_};
-  AnswerHandler answer_handler_{context_, table_, grants_, flow_control_, link_, notifier_,
-                                completer_};
+  AnswerHandler answer_handler_{context_, table_, grants_, link_, notifier_, completer_};
   // clang-format on
   Restorer restorer_{context_, table_, acknowledgements_, link_, notifier_, completer_};
   TransactionOperations transactions_{context_, limits_, table_, acknowledgements_, completer_};
