@@ -17,4 +17,4 @@ target_link_options(interlock_library PRIVATE LINKER:--version-script=${version_
                     LINKER:--as-needed LINKER:--gc-sections LINKER:-z,nodelete)
 # SOVERSION rises with each incompatible change of the API or of a C++ struct's layout.
 set_target_properties(interlock_library PROPERTIES OUTPUT_NAME interlock EXPORT_NAME interlock
-                      VERSION ${PROJECT_VERSION} SOVERSION 0 LINK_DEPENDS ${version_script})
+                      VERSION ${PROJECT_VERSION} SOVERSION 1 LINK_DEPENDS ${version_script})
