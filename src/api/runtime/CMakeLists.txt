@@ -4,7 +4,7 @@ interlock_add_component(runtime
           transaction.cpp
   LIBRARIES interlock_admin interlock_client interlock_disk interlock_dispatch)
 
-interlock_add_test(runtime LIBRARIES interlock_runtime interlock_cluster
+interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluster
                    SOURCES attached_client_test.cpp blocking_call_test.cpp completion_queue_test.cpp
                            concurrency_test.cpp fast_path_test.cpp host_process_test.cpp
                            node_test.cpp overload_test.cpp session_test.cpp spin_policy_test.cpp)

@@ -9,12 +9,15 @@ if(INTERLOCK_BUILD_TESTS)
   interlock_add_component(deadlock_testing
     SOURCES testing/fake_cluster.cpp testing/fake_wait_source.cpp testing/scenario.cpp
     LIBRARIES interlock_deadlock)
-  interlock_add_test(deadlock SOURCES deadlock_detector_test.cpp resolver_election_test.cpp
+  interlock_add_test(deadlock SHARDS 3 SOURCES deadlock_detector_test.cpp resolver_election_test.cpp
                                       victim_rules_test.cpp
                      LIBRARIES interlock_deadlock_testing)
-  interlock_add_test(deadlock_property SOURCES deadlock_property_test.cpp
+  interlock_add_test(deadlock_property SHARDS 6 SOURCES deadlock_property_test.cpp
                      LIBRARIES interlock_deadlock_testing rapidcheck)
-  set_tests_properties(deadlock_property PROPERTIES ENVIRONMENT "RC_PARAMS=max_success=5000")
+  foreach(index RANGE 5)
+    set_tests_properties(deadlock_property/${index} PROPERTIES
+                         ENVIRONMENT "RC_PARAMS=max_success=5000")
+  endforeach()
   interlock_add_test(deadlock_engine SOURCES deadlock_engine_test.cpp
                      LIBRARIES interlock_deadlock_testing interlock_posix interlock_simulator)
   add_executable(deadlock_benchmark testing/deadlock_benchmark.cpp)
