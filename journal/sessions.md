@@ -84,3 +84,14 @@ Each change by itself, as p99 at peak:
 - Failing each allocation in turn found a pool that counted an index without its chunk, and a double free in GCC 12's
   cleanup of a nested aggregate. Neither appeared when only every 37th allocation failed.
 - A grant that was in the ring when the lease lapsed outlived its timeout and the 10 s bound. The client now undoes it.
+- **Wrong guess: that a release can wait for earlier writes without the engine knowing.** The audit found 32 deadlock victims
+  without a cycle in 16 s, because the lock still counted as its transaction's. `hold_at_least` could also have reused it. The
+  dispatcher now announces each delayed release, end and down-conversion to the engine.
+- The same wait had no deadline, so 99 requests outlasted a disk outage of 13 s. They now get their outcome after 7.5 s.
+
+## Open
+
+- `cancel()` does not reach a grant that is already in the ring when the lease lapses. That request ends after 7.5 s.
+- A session spins only if its previous wait took under 400 µs. That was added against the collapse of threads at 3x, after
+  the measurements above.
+- The client's tables of handles and values keep the size of their largest burst.

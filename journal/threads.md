@@ -1,5 +1,7 @@
 # Threads
 
+[Sessions](sessions.md) have since replaced this design.
+
 ## Problem
 
 Lock time per transaction is a few sequential round trips. With an engine thread, a round trip wakes
