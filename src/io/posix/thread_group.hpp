@@ -30,9 +30,11 @@ class ThreadGroup : public std::enable_shared_from_this<ThreadGroup> {
   // Returns the calling thread's group, or null.
   static ThreadGroup* get_current() { return current_group; }
 
-  // Records the exception that is being handled, unless it is not the first. Allocates nothing.
+  // Records the exception that is being handled, if it is the first. has_failed() holds
+  // afterwards. Allocates nothing.
   void record_exception() noexcept {
     if (is_recording_.exchange(true)) {
+      has_failed_.wait(false);
       return;
     }
     const char* description = "unknown exception";
@@ -45,6 +47,7 @@ class ThreadGroup : public std::enable_shared_from_this<ThreadGroup> {
     std::snprintf(failure_.data(), failure_.size(), "an exception stopped the node: %s",
                   description);
     has_failed_ = true;
+    has_failed_.notify_all();
   }
 
   bool has_failed() const { return has_failed_; }
