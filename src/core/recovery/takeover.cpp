@@ -146,7 +146,7 @@ void Takeover::clear() {
 void Takeover::install_view(const View& previous_view,
                             std::vector<std::unique_ptr<BoundSet>> bounds) {
   std::move(bounds.begin(), bounds.end(), std::back_inserter(bounds_));
-  if (!is_failure_free()) {
+  if ((context_.get_changed_masters(previous_view) & previous_view.get_serving_nodes()) != 0) {
     expect_null_locks();
   }
   const bool has_master_change = context_.get_changed_masters(previous_view) != 0;

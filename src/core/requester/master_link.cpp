@@ -270,9 +270,9 @@ void MasterLink::resend_lock(PoolIndex lock) {
   if (record.owner == LockOwner::none) {
     record_lost_release(lock);
     table_.take_unsent_value(lock);
-    // A demoted master may still record the lock, so only its successor can confirm the release.
-    const bool needs_master =
-        record.acknowledgement != 0 && record.held_mode && context_.view.demoted_nodes != 0;
+    // A demoted master may still record the lock, even one whose grant never arrived. So only its
+    // successor can confirm the release.
+    const bool needs_master = record.acknowledgement != 0 && context_.view.demoted_nodes != 0;
     return needs_master ? send_restore(lock) : forget_master(lock);
   }
   // The grants of the lost master are void, so a request with a position waits again.

@@ -22,7 +22,7 @@ class NoticeChecker : public Checker {
   void handle_request(const Lock& lock, const Request& request) override {
     NoticeState& state = get_or_create(states_, lock.index);
     if (state.request_count++ == 0) {
-      state.first_epoch = model_.epoch;
+      state.first_epoch = lock.owner->installed_epoch;
     }
     state.strongest_mode = get_upper_bound(state.strongest_mode, request.mode);
     if (!request.options.no_wait || request.options.notify_blockers) {

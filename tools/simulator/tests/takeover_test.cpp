@@ -342,6 +342,17 @@ TEST_F(TakeoverTest, AcknowledgesReleaseOfHomeNameOnlyAfterItsMasterHasStopped) 
   EXPECT_EQ(cluster_.try_lock(kFailingNode, "@3/row", Mode::EX), StatusCode::ok);
 }
 
+TEST_F(TakeoverTest, AcknowledgesReleaseOfUndeliveredGrantOnlyAfterItsMasterHasStopped) {
+  injector_.cut_links(get_node_bit(kFailingNode), get_node_bit(1), false, 200ms);
+  ClientLock& lock = request_lock(1, "@3/row", Mode::EX);
+  cluster_.run_for(5ms);
+  client_.release_lock(lock, {.acknowledge = true});
+  demote_node_unnoticed();
+  cluster_.wait_until([this] { return !client_.has_unanswered_query(); });
+
+  EXPECT_EQ(cluster_.try_lock(kFailingNode, "@3/row", Mode::EX), StatusCode::ok);
+}
+
 TEST_F(TakeoverTest, ReadsNoEmptyValueBeforeNullLockIsRestored) {
   acquire_lock(kFailingNode, name_, Mode::NL);
   write_value(1, name_, "sold");
