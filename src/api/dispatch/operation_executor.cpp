@@ -120,8 +120,8 @@ Status OperationExecutor::run_operation() {
       session_->retained_locks = std::make_shared<std::deque<RetainedLock>>();
       return engine_.list_retained_locks(static_cast<MemberId>(operation_.argument),
                                          session_->retained_locks, get_target());
-    case OperationType::take_retained_lock:
-      return write_reply(Result(take_retained_lock()));
+    case OperationType::take_retained_locks:
+      return write_reply(Result(take_retained_locks()));
     case OperationType::release_retained_lock:
       return engine_.release_retained_lock(static_cast<MemberId>(operation_.argument), payload_,
                                            get_target());
@@ -468,13 +468,18 @@ Status OperationExecutor::check_capacity() {
                       exceeds_lock_limit ? limits.max_lock_count : limits.max_transaction_count)};
 }
 
-RetainedLockReply OperationExecutor::take_retained_lock() {
-  RetainedLockReply reply;
-  if (session_->retained_locks && !session_->retained_locks->empty()) {
-    const RetainedLock& lock = session_->retained_locks->front();
-    reply = {lock.mode, lock.is_persistent};
-    reply.name_size = lock.name.copy(reply.name.data(), reply.name.size());
-    session_->retained_locks->pop_front();
+RetainedLocksReply OperationExecutor::take_retained_locks() {
+  RetainedLocksReply reply;
+  for (const auto& locks = session_->retained_locks; locks && !locks->empty(); locks->pop_front()) {
+    const RetainedLock& lock = locks->front();
+    if (reply.size + RetainedLocksReply::kEntryHeaderSize + lock.name.size() >
+        reply.entries.size()) {
+      break;
+    }
+    reply.entries[reply.size++] = static_cast<char>(lock.mode);
+    reply.entries[reply.size++] = static_cast<char>(lock.is_persistent);
+    reply.entries[reply.size++] = static_cast<char>(lock.name.size());
+    reply.size += lock.name.copy(reply.entries.data() + reply.size, lock.name.size());
   }
   return reply;
 }

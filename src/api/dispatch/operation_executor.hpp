@@ -47,7 +47,7 @@ class OperationExecutor {
   Status close_queue();
   Status check_capacity();
   Status complete_recovery();
-  RetainedLockReply take_retained_lock();
+  RetainedLocksReply take_retained_locks();
 
   DispatchContext& context_;
   Engine& engine_;

@@ -256,14 +256,19 @@ Result<std::vector<RetainedLock>> Node::list_retained_locks(Incarnation incarnat
   ClientSession& session = *client_->get_session();
   INTERLOCK_RETURN_IF_ERROR(session.run_call(operation));
   for (std::vector<RetainedLock> locks;;) {
-    const auto reply = session.query_engine<detail::RetainedLockReply>(
-        {.type = OperationType::take_retained_lock});
+    const auto reply = session.query_engine<detail::RetainedLocksReply>(
+        {.type = OperationType::take_retained_locks});
     INTERLOCK_RETURN_IF_ERROR(reply.get_status());
-    if (reply->name_size == 0) {
+    if (reply->size == 0) {
       return locks;
     }
-    locks.push_back(
-        {std::string(reply->name.data(), reply->name_size), reply->mode, reply->is_persistent});
+    constexpr std::size_t kHeaderSize = detail::RetainedLocksReply::kEntryHeaderSize;
+    for (std::string_view entries(reply->entries.data(), reply->size); !entries.empty();) {
+      const std::string_view name =
+          entries.substr(kHeaderSize, static_cast<std::uint8_t>(entries[2]));
+      locks.push_back({std::string(name), static_cast<Mode>(entries[0]), entries[1] != 0});
+      entries.remove_prefix(kHeaderSize + name.size());
+    }
   }
 }
 

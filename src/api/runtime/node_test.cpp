@@ -194,6 +194,24 @@ TEST_F(NodeTest, HandlerListsAndReleasesRetainedLocks) {
   acquire_lock(1, "@0/row");
 }
 
+TEST_F(NodeTest, ListsRetainedLocksOfEveryNameSize) {
+  open_nodes({.has_recovery_handler = true});
+  const Incarnation victim = nodes_[2].get_incarnation();
+  Transaction transaction = begin_transaction(2);
+  std::vector<RetainedLock> expected;
+  for (std::string name = "@0/"; name.size() <= kMaxNameSize; name += '\xff') {
+    EXPECT_OK(transaction.acquire(name, Mode::EX));
+    expected.push_back({name, Mode::EX});
+  }
+  set_blocked_peers(nodes_[2], ~NodeMask{0});
+  CompletionQueue queue = create_queue(0);
+  EXPECT_OK(queue.subscribe_membership(nullptr));
+  skip_to_event(queue, EventType::recovery_requested);
+
+  EXPECT_THAT(get_value(nodes_[0].list_retained_locks(victim)),
+              testing::UnorderedElementsAreArray(expected));
+}
+
 TEST_F(NodeTest, NoGrantFollowsFencedDiskOperation) {
   open_nodes();
   EXPECT_OK(nodes_[2].flush_disk());

@@ -73,7 +73,7 @@ enum class OperationType : std::uint8_t {
   issue_sequences,      // -> the first of kSequenceRangeSize transaction sequence numbers.
   complete_recovery,    // argument (MemberId).
   list_retained_locks,  // argument (MemberId).
-  take_retained_lock,   // -> RetainedLockReply, from the session's latest list.
+  take_retained_locks,  // -> RetainedLocksReply, from the session's latest list.
   release_retained_lock,  // argument (MemberId), payload (name).
   get_membership,         // -> MembershipReply.
   get_statistics,         // -> Statistics.
@@ -183,19 +183,21 @@ struct ValueReply {
   bool has_pending_request = false;  // Its grant may change the value.
 };
 
-struct RetainedLockReply {
-  Mode mode = Mode::NL;
-  bool is_persistent = false;
-  std::uint8_t name_size = 0;  // 0 after the last lock.
-  std::array<char, kMaxNameSize> name{};
-};
-
 struct MembershipReply {
   std::uint32_t epoch = 0;
   bool is_rebuilding = false;
   std::uint32_t member_count = 0;
   std::uint32_t total_count = 0;
   std::array<Incarnation, 3 * kMaxNodeCount> incarnations;  // The members, then the unrecovered.
+};
+
+// As many locks as fit. Each has its mode, is_persistent and name size in a byte each, and then its
+// name. `size` is 0 after the last lock.
+struct RetainedLocksReply {
+  static constexpr std::size_t kEntryHeaderSize = 3;
+
+  std::uint32_t size = 0;
+  std::array<char, sizeof(MembershipReply) - sizeof(size)> entries{};
 };
 
 }  // namespace interlock::detail
