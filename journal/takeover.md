@@ -68,6 +68,10 @@ With the handler, at most 7,756 sessions were busy, against all of them before. 
 209,000 lost locks can block, so none is restored in the background. The marks for the dead node's EX locks also competed with the
 restores. They now follow them, which I have not measured.
 
+A second series at b78a4bc, on a contended host, gave 102 s for the crash, 955 s for the pause and 219 ms with resident EX locks. With
+the handler it gave 3,121 to 63,914 s: in two runs 26,000 sessions blocked, and the longest conflict-free wait
+had a median of 276 ms. A starved node (194 ms) and 5% packet loss (114 ms) missed the 100 ms too.
+
 Demotion by itself, in three pairs at 2d38887 with it off and on, cut the stall of a pause from 10,936 s to 523 s. The crash rows
 need no demotion, and show the other parts together. Those were not measured one by one.
 
@@ -85,6 +89,8 @@ Witnesses raise the messages per request from 1.13 to 1.29 on `ticketing` (count
   only if no other master ends before its registration is complete.
 - **`queued` events waited only for the flush markers of demoted members.** A node can be demoted and promoted without noticing
   either, and then still queues requests on its `@N/` names. They now wait for every member.
+- **Only held locks had their release confirmed by the new master.** A request whose grant was in flight is a lock at the old
+  master too, which then gave its own try-lock a false `conflict`. This was the one failure in 100,000 seeds at 6ed91b2.
 - **The directory assigned resources to demoted requesters,** which dropped the request.
 - **A promotion at first waited for all NL locks,** as a join does, because they carry the value blocks. After a failure those
   values are lost anyway, so such locks now follow in the background.
