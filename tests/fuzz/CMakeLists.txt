@@ -6,14 +6,15 @@ interlock_add_component(stepped_cluster SOURCES stepped_cluster.cpp LIBRARIES in
 interlock_add_test(protocol_violation SOURCES protocol_violation_test.cpp
                    LIBRARIES interlock_stepped_cluster)
 
-if(NOT INTERLOCK_BUILD_FUZZERS)
-  return()
-endif()
-
 add_custom_target(fuzzers)
 
 # Defines the libFuzzer program NAME_fuzzer, which links the libraries that follow `name`.
 function(add_fuzzer name)
+  if(NOT INTERLOCK_BUILD_FUZZERS) # clang-tidy still needs the compile command.
+    add_library(${name}_fuzzer OBJECT EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
+    target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+    return()
+  endif()
   add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
