@@ -78,13 +78,17 @@ int TlsContext::find_server_key(SSL* ssl, const unsigned char* identity, std::si
 
 const std::vector<PresharedKey>& TlsContext::reload_keys(SSL* ssl) {
   auto& self = *static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
-  Result<std::vector<PresharedKey>> keys = load_keys(self.key_file_);
-  const std::string& error = keys.get_status().get_message();
-  if (keys.is_ok()) {
-    self.keys_ = *std::move(keys);
-    self.key_file_error_.clear();
-  } else if (std::exchange(self.key_file_error_, error) != error) {
-    self.logger_.error("keeping the previous keys: {}", error);
+  try {
+    Result<std::vector<PresharedKey>> keys = load_keys(self.key_file_);
+    const std::string& error = keys.get_status().get_message();
+    if (keys.is_ok()) {
+      self.keys_ = *std::move(keys);
+      self.key_file_error_.clear();
+    } else if (std::exchange(self.key_file_error_, error) != error) {
+      self.logger_.error("keeping the previous keys: {}", error);
+    }
+  } catch (const std::bad_alloc&) {
+    // No exception may cross OpenSSL's frames. The previous keys serve this handshake.
   }
   return self.keys_;
 }

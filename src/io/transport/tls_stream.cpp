@@ -91,9 +91,11 @@ int TlsStream::read_input(BIO* bio, char* buffer, int size) {
   return static_cast<int>(copied_size);
 }
 
-int TlsStream::write_output(BIO* bio, const char* bytes, int size) {
+int TlsStream::write_output(BIO* bio, const char* bytes, int size) try {
   static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(std::string_view(bytes, size));
   return size;
+} catch (const std::bad_alloc&) {
+  return -1;  // No exception may cross OpenSSL's frames. The handshake fails, and is retried.
 }
 
 // SSL_get_error() is not used, because it depends on the thread's error queue, in which the host
