@@ -71,7 +71,8 @@ Node HandleAccess::make_attached_node(std::shared_ptr<Client> client) {
   return node;
 }
 
-SubmissionBatch::~SubmissionBatch() = default;
+// Not trivial, so that compilers do not report a batch as an unused variable.
+SubmissionBatch::~SubmissionBatch() {}  // NOLINT(modernize-use-equals-default)
 
 Result<Node> Node::open(const std::filesystem::path& config_path, NodeId id,
                         const NodeOptions& options) {

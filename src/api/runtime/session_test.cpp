@@ -219,7 +219,8 @@ TEST_F(SessionTest, OperationsOfTwoThreadsRunInCausalOrder) {
     }
     EXPECT_OK(nodes_[0].release(lock));
   }
-  EXPECT_EQ(nodes_[0].get_statistics().lock_count, 0);
+  // If the node was demoted, a released lock counts until its remote master has answered.
+  EXPECT_TRUE(wait_until([this] { return nodes_[0].get_statistics().lock_count == 0; }));
 }
 
 std::atomic<bool> should_stall = false;
