@@ -225,3 +225,13 @@ def test_retry_loop_times_out_while_the_node_is_paused(cluster, name):
                     block.acquire(name, "EX", timeout=0)
         assert len({int(transaction.id, 16) for transaction in transactions}) == 2
         client.begin_transaction().acquire(name, "EX", no_wait=True)
+
+
+def test_down_conversion_succeeds_behind_a_request_that_is_being_reverted(cluster, name):
+    with interlock.Client(cluster.get_socket_file(0)) as client:
+        lock = client.acquire(name, "EX")
+        with pause_node(cluster):
+            pytest.raises(interlock.LockTimeoutError, client.acquire, "other", "EX", timeout=0)
+            lock.convert("PR", timeout=0)
+        cluster.connect(1).acquire_lock(name, "PR")
+        assert lock.mode is Mode.PR

@@ -79,11 +79,14 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             yield from _await_grant(lock, scope)
 
     def get_timeout_result(protocol: Protocol) -> None:
-        if not has_lowered_mode:
+        is_deferred = call.steps is None
+        if not (_apply_down_conversion(lock, request.mode) if is_deferred else has_lowered_mode):
             request.raise_timeout(protocol)
+        call.is_cancellable = False
 
-    return Call(make_steps, timeout=request.get_call_timeout(),
-                get_timeout_result=get_timeout_result)
+    call: Call[None] = Call(make_steps, timeout=request.get_call_timeout(),
+                            get_timeout_result=get_timeout_result)
+    return call
 
 
 def hold_at_least(name: str | bytes, request: Request, transaction: TransactionState,
