@@ -3,8 +3,11 @@
 import contextlib
 import dataclasses
 import random
+import re
+import subprocess
 import time
 
+from support.cluster import BINARY
 from support.counter_load import CounterLoad
 from support.fault_cluster import REBUILD_BOUND
 from support.resp import RespClient
@@ -43,9 +46,9 @@ class QueuedResource:
     of service differs from the order of arrival, of the lock IDs and of the node IDs.
     """
 
-    def __init__(self, cluster, master_id, survivor_ids):
+    def __init__(self, cluster, master_id, survivor_ids, index=0, may_move=False):
         generator = random.Random(master_id)
-        self._name = name = f"@{master_id}/queued"
+        self._name = name = f"@{master_id}/queued-{index}"
         self._prober = cluster.connect(generator.choice(survivor_ids))
         # Under every placement policy, a first request from the directory node makes it the master.
         first_lock = acquire_lock(cluster, master_id, name, "NL")
@@ -60,7 +63,8 @@ class QueuedResource:
         for converter in converters:
             converter.client.queue_conversion(converter.lock_id, "EX")
         self.queue = converters + waiters
-        assert self._prober.run_command("LOCATE", name) == [master_id, master_id]
+        self.is_on_master = self._prober.run_command("LOCATE", name) == [master_id, master_id]
+        assert self.is_on_master or may_move
 
     def verify(self):
         """Checks that the holder still excludes, then serves the queue and checks its order."""
@@ -86,6 +90,21 @@ class QueuedResource:
                 if position >= first_position and (outcomes := take_outcomes(lock.client))}
 
 
+def create_queued_resources(cluster, master_id, survivor_ids):
+    """The last resource is on `master_id`. A demotion, as on a busy host, moved any others."""
+    resources = [QueuedResource(cluster, master_id, survivor_ids, may_move=True)]
+    while not resources[-1].is_on_master:
+        log = subprocess.check_output(
+            [BINARY, "events", "--config", cluster.config_file], text=True)
+        assert re.search(rf"node {master_id} \S+ \S+ demoted", log) and len(resources) < 5
+        client = cluster.connect(master_id)
+        wait_until(lambda: client.run_command("LOCATE", f"@{master_id}/free")[0] == master_id,
+                   f"node {master_id} is promoted")
+        resources.append(
+            QueuedResource(cluster, master_id, survivor_ids, len(resources), may_move=True))
+    return resources
+
+
 class Takeover:
     """A resource that `victim_id` holds in EX, and for which `survivor_id` waits."""
 
@@ -108,8 +127,8 @@ class SurvivalCheck:
         self.survivor_ids = survivor_ids = sorted(cluster.nodes.keys() - set(victim_ids))
         self._cluster = cluster
         self._incarnations = cluster.get_incarnations(survivor_ids)
-        self._resources = [QueuedResource(cluster, master_id, survivor_ids)
-                           for master_id in cluster.nodes]
+        self._resources = [resource for master_id in cluster.nodes for resource
+                           in create_queued_resources(cluster, master_id, survivor_ids)]
         self._takeovers = [Takeover(cluster, victim_id, survivor_ids[-1], master_id)
                            for victim_id in victim_ids
                            for master_id in (victim_id, survivor_ids[0])]
