@@ -127,7 +127,31 @@ Both ran on commit ca713b5, with 553 and 566 million requests. No safety check f
 ## The second 30-minute runs: passed
 
 Both ran once on commit ecb3a76, at the same time, with the same fault seeds as before and the larger
-workload. They found no violation. docs/audit.md has all figures.
+workload. They found no violation.
+
+The host has 32 cores; its load average was 43 to 60 for the first four minutes and about 14 afterwards. The machines
+are virtual, with 4 cores each, about 80 to 90% busy, and a round trip of about 3 ms.
+
+| | One host | 8 machines and the disk's |
+|---|---|---|
+| Duration | 1,811 s | 2,050 s |
+| Requests; median rate between faults | 556 million; 305,253/s | 608 million; 303,581/s |
+| Sampled transactions that got `retryable` | 39 of 844,065 | 437 of 948,578 |
+| Faults | 135, of 18 kinds | 97: the same except `total_crash`, plus clock steps, and power loss on a node, on the disk's machine and on all machines |
+| Exclusion | no violation in 9,655,460 holds | no violation in 10,131,942 holds and 374,448 value increments |
+| Bookings repeated or lost | 0 of 468,223 | 0 of 446,809 |
+| Unequal values in a pair | 0 of 532,778 | 0 of 530,672 |
+| Locks lost early, or writes after a fence | 0 in 963,452 try-locks and 141 recoveries | 0 in 820,051 try-locks and 96 recoveries |
+| Requests overtaken | 0 of 1,038,007 | 0 of 1,279,844 |
+| False or second victims | 0 in 57,419 episodes | 0 in 54,107 episodes |
+| Worst deadlock resolution | 1.60 s of 47,230, under packet loss; 0.06 s with no fault | 1.11 s of 42,727, in a pause; 0.22 s with no fault |
+| Worst delay during a rebuild | 1.64 s, in a second fault | 1.76 s, in a 4-4 partition |
+| Worst delay in a disk outage | 11.5 s | 11.2 s |
+| Wrong refusals in deliberate overloads | 0 of 97,615 requests; 45,842 new transactions were refused | 0 of 108,202; 50,475 |
+| Evictions without a fault | 0 of 98 | 0 of 52 |
+| Memory of the oldest process, by minute | 82 to 106 MiB, ending at 86 | 75 to 92 MiB, ending at 92 |
+| Largest memory growth; the limit is 10% | 6%, among 7 processes | 7%, among 5 processes |
+| Every other check | no violation | no violation |
 
 | | ca713b5, one host | ecb3a76 | ca713b5, machines | ecb3a76 |
 |---|---|---|---|---|
@@ -149,3 +173,43 @@ The fix of that race delays `queued` on a frozen resource, and the audit counts 
 To exclude that this hides time, rings, conversions and joined cycles were also timed from each request's
 submission to its outcome, taking the shortest in each cycle. The worst was 1.65 s on one host and 1.11 s on the
 machines. No cycle needed the longer limit that the check allows under packet loss and multiple faults.
+
+## Slow and partial faults
+
+Those runs passed, and other checks then found wrong grants and stalls. The audit had tried only clean failures, and
+had adopted two exceptions from the docs: a disk outage extended the 10 s bound, and multiple faults the 2 s bound. Both
+exceptions are gone. It has 16 more kinds of fault, blocking threads that lock in random order, and attached processes.
+
+- **Delay one path, by any amount.** The test kernel has no netem, and wirefilter delayed a whole host. A relay between
+  TUN devices now carries only the routes in question.
+- **Every request's first answer.** A client records any request that had neither `queued` nor an outcome for 2 s, so the
+  bound is checked without sampling.
+- **Order without `queued`.** The old check began at that event, so a request that waited on its own node was invisible.
+  The limit of 2 s is my choice: it exceeds an eviction with its lease wait, during which a name can have no master.
+- **Commit rate.** The check covers a fault's survivors, because an evicted node waits on purpose before it rejoins. The time
+  for all nodes is printed beside it. The usual rate needs seconds without a fault, so `--gap` should be 5 or more.
+
+### Findings
+
+They come from about 20 runs of 15 to 230 s, most at 20 to 30% of the peak. Other work kept the host's load average between
+10 and 140. No run broke exclusion, retention, fencing, durability or the order of queued requests, and one run under
+ASan and UBSan reported nothing.
+
+8. **False deadlock victims: 32 in a 16 s run with a slow disk, and some with no fault.** A release waited for an unrelated
+   asynchronous write, while the transaction's next request did not. So the detector saw a lock that the application had
+   released. The rings that open just before they would close found it. Fixed in b78a4bc.
+9. **Answers after up to 13 s in a disk outage.** Commit 6014f49 bounded the requests in the engine, which left 622 in two
+   outages: grants that were already in a completion queue, and acknowledged down-conversions. Commit b78a4bc left 99 in one
+   outage, behind stalled writes. With a48a150 the worst of three outages was 7.8 s.
+10. **Listing 22,000 retained locks took from 50 ms to 1.8 s, and recoveries up to 3.5 s.** I first suspected the masters'
+    scans. The cause was one blocking round trip to the engine thread for each lock. Fixed in 414d290.
+11. **Load control lets later requests pass.** It holds a transaction's first request on its own node, where it has no queue
+    position. Requests submitted up to 4.97 s later were granted first. Such leads appeared in a disk outage, and whenever
+    a slow recovery or a stalled client made load control close.
+12. **A slow recovery can stall unrelated transactions.** At the peak, commits fell below 1% in two cases. In one, a node
+    crashed 50 ms after another's promotion, and new names stayed frozen for the 3 s of the handler. In the other, my handler
+    blocked its client's only polling thread for 4.5 s in the listing above, and load control closed on every node. Commits
+    were back at 90% after 4.6 and 3.5 s, at a load average of 55.
+13. **Two deadlocks took 2.2 and 3.0 s through a node whose peers were 0.6 s away.** That node stays a member, and a round needs
+    four round trips to it. Round trips of 0.16 to 0.35 s, and of 0.9 and 1.2 s, gave no case over 2 s. To try: evict a demoted
+    member whose round trip stays above a quarter of the bound.

@@ -174,6 +174,14 @@ def create_fault(kind, start, end, evictable=()):
     return {"kind": kind, "start": start, "end": end, "killed": [], "evictable": evictable}
 
 
+@pytest.mark.parametrize("stalls, is_violation", [([], True), (["stall 2400000 900000"], False)])
+def test_only_a_stall_of_the_victim_excuses_a_late_deadlock_error(tmp_path, stalls, is_violation):
+    histories = [[*stalls, format_ring_member(0, 2_500_000, "deadlock")],
+                 [format_ring_member(1, 2_600_000, "ok")]]
+    violations = check_histories(tmp_path, histories, faults=[create_fault("second_fault", 0, 3)])
+    assert ("deadlock_time" in violations) == is_violation
+
+
 def test_disk_outage_excuses_no_late_grant(tmp_path):
     probe = format_request(15_100_000, 1, "PR", 1_000_000, role="probe", timeout=12_000_000)
     violations = check_histories(tmp_path, [[probe]], faults=[create_fault("disk_pause", 1, 15)])

@@ -3,14 +3,10 @@
 from collections import defaultdict
 from typing import NamedTuple
 
-from .history import DISK_OUTAGES, SECOND, Incarnation
+from .history import Incarnation
 from .report import Report
 
 HOLDER_VALUE = "1"
-# The 2 s bound is promised through one node failure. These faults are more than that, and extend
-# the limit by their own duration.
-FAULTS_BEYOND_THE_BOUND = {"second_fault", "packet_loss", "total_crash", "total_power_loss",
-                           *DISK_OUTAGES}
 
 
 class Participant(NamedTuple):
@@ -74,6 +70,7 @@ def measure_resolution(report: Report, participants: list[Participant]) -> int |
     """Returns an upper bound on the time from the closing of the cycle to its end.
 
     The cycle closes when its last request is queued, and no request ends before the cycle does.
+    Time in which the victim's client could not receive the error does not count.
     """
     victims = [member for member in participants if member.outcome == "deadlock"]
     is_closed = len(participants) == participants[0].size and all(
@@ -82,11 +79,12 @@ def measure_resolution(report: Report, participants: list[Participant]) -> int |
         return None
     starts = [member.queued or member.submit for member in participants]
     if victims and participants[0].kind == "storm":
-        return max(victim.end - max(start for start in starts if start <= victim.end)
-                   for victim in victims)
+        return max(victim.owner.get_running_time(
+            max(start for start in starts if start <= victim.end), victim.end)
+            for victim in victims)
     bounds = [member.end - start for member, start in zip(participants, starts)]
     if victims and report.has_shared_clock:
-        bounds.append(max(0, victims[0].end - max(starts)))
+        bounds.append(max(0, victims[0].owner.get_running_time(max(starts), victims[0].end)))
     return min(bounds)
 
 
@@ -97,8 +95,5 @@ def check_resolution_time(report: Report, participants: list[Participant]) -> No
     first = min(participants, key=lambda member: member.owner.get_unix_time(member.end))
     report.record_duration("deadlock", first.owner, first.end, duration)
     end = first.owner.get_unix_time(first.end)
-    extension = sum(fault.end - fault.start
-                    for fault in report.run.find_faults(end - duration / SECOND, end, margin=0)
-                    if fault.kind in FAULTS_BEYOND_THE_BOUND)
-    report.verify("deadlock_time", duration <= report.get_limit(2) + extension * SECOND,
+    report.verify("deadlock_time", duration <= report.get_limit(2),
                   f"{duration} us at {end:.3f}", participants)

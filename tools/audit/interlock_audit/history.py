@@ -14,7 +14,6 @@ FAULT_LOG_NAME = "faults.jsonl"
 IMAGE_NAME = "disk.img"
 USER_DATA_OFFSET = 128 * 1024
 BEACON_INDEX = 1024
-DISK_OUTAGES = {"disk_pause", "long_disk_pause", "disk_restart", "disk_power_loss"}
 
 
 class Fault(NamedTuple):
