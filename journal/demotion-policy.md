@@ -58,7 +58,8 @@ demotion off. A threshold of only 27 ms was seen, since a machine's rare delays 
 
 - 25 ms plus 10 times the mean slowed detection on a fast network by 10 ms, and reached the suspicion timeout on a very
   slow one. The demotion tests failed, and it was dropped.
-- 16 times the mean, between 25 and 75 ms, was chosen. It changes nothing below a mean of 1.5 ms.
+- 16 times the mean, between 25 and 75 ms, was chosen. It changes nothing below a mean of 1.5 ms. Three more
+  pairs of runs, at 50f1589, had no demotion, and a p99 of 34.3, 27.3 and 30.3 ms, against 30.1, 32.0 and 32.0 ms.
 
 With 5% of one machine's packets lost, p99 on another node was 34.9, 48.0 and 37.5 ms, against 133, 203 and 159 ms with
 demotion off.

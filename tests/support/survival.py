@@ -4,10 +4,9 @@ import contextlib
 import dataclasses
 import random
 import re
-import subprocess
 import time
 
-from support.cluster import BINARY
+from support.cluster import run_interlock
 from support.counter_load import CounterLoad
 from support.fault_cluster import REBUILD_BOUND
 from support.resp import RespClient
@@ -94,8 +93,7 @@ def create_queued_resources(cluster, master_id, survivor_ids):
     """The last resource is on `master_id`. A demotion, as on a busy host, moved any others."""
     resources = [QueuedResource(cluster, master_id, survivor_ids, may_move=True)]
     while not resources[-1].is_on_master:
-        log = subprocess.check_output(
-            [BINARY, "events", "--config", cluster.config_file], text=True)
+        log = run_interlock("events", "--config", cluster.config_file).stdout
         assert re.search(rf"node {master_id} \S+ \S+ demoted", log) and len(resources) < 5
         client = cluster.connect(master_id)
         wait_until(lambda: client.run_command("LOCATE", f"@{master_id}/free")[0] == master_id,

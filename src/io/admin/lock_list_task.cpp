@@ -39,7 +39,7 @@ class LockListTask final : public QueryTask {
  private:
   LockScan scan_;
   LockSelection selection_;
-  // Once the list is full, a lock with a greater name need not be copied under the mutex.
+  // Once the list is full, a lock with a greater name need not be copied on the engine thread.
   std::optional<std::string> last_kept_name_;
   LockList report_;
 };

@@ -1,4 +1,4 @@
-// A pass over one node's locks that holds the node's mutex for one short slice at a time.
+// A pass over one node's locks that uses the engine thread for one short slice at a time.
 #pragma once
 
 #include <vector>
@@ -19,7 +19,7 @@ class LockScan {
   bool is_finished() const { return !cursor_; }
 
   // Returns copies of the next slice's locks for which is_selected(const LockDescription&) holds.
-  // `is_selected` runs under the mutex.
+  // `is_selected` runs on the engine thread.
   template <typename Predicate>
   std::vector<LockEntry> read_slice(Predicate&& is_selected) {
     std::vector<LockEntry> entries;

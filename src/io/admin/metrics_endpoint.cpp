@@ -22,7 +22,7 @@ using ErrorCode = boost::system::error_code;
 using Protocol = asio::generic::stream_protocol;
 
 constexpr Duration kConnectionTimeout = 10s;
-// Bounds the share of the node's mutex that a flood of scrapes can take.
+// Bounds the share of the engine thread that a flood of scrapes can take.
 constexpr Duration kAcceptInterval = 1ms;
 constexpr std::size_t kMaxRequestSize = 8192;
 

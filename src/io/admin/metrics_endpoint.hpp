@@ -8,7 +8,7 @@
 namespace interlock::admin {
 
 // Has its own thread, and holds at most kMaxConnectionCount connections; a new one displaces the
-// oldest. A scrape holds the node's mutex once, and at most one is answered per millisecond. Does
+// oldest. A scrape uses the engine thread once, and at most one is answered per millisecond. Does
 // nothing if the node has no metrics_address.
 class MetricsEndpoint {
  public:

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Longer than the wake-up of a thread that sleeps on the node's mutex.
+// Longer than the wake-up of a sleeping thread.
 constexpr Duration kSliceGap = 100us;
 constexpr Duration kProgressInterval = 50ms;
 // For the handshake, and then for each gap in the client's sending or reading.

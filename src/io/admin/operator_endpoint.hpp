@@ -14,7 +14,7 @@ namespace interlock::admin {
 
 // The peer port hands its connections over before their TLS handshake, so the handshake, the
 // encoding and the sending all run on the endpoint's own thread. Queries take turns, and each slice
-// is followed by a pause, so any number of them holds the node's mutex for a bounded share of the
+// is followed by a pause, so any number of them uses the engine thread for a bounded share of the
 // time. Holds at most kMaxSessionCount connections. Thread-safe.
 class OperatorEndpoint final : private transport::PollHandler, private transport::ConnectionOwner {
  public:

@@ -14,7 +14,7 @@ class QueryTask {
  public:
   virtual ~QueryTask() = default;
 
-  // Takes the node's mutex at most once, for some microseconds. Sorting and encoding run outside
+  // Uses the engine thread at most once, for some microseconds. Sorting and encoding run outside
   // it. Returns the encoded report after the last slice.
   virtual std::optional<std::string> run_slice() = 0;
 };
