@@ -94,5 +94,6 @@ delayed. Any admission control has that effect, unless the master reserves a pos
 **Session identity, after all.** The test of late sessions failed again with the name rule, at 45%. A session is now
 recognized by its event target, and may borrow a credit if its last transaction did not wait. The first test, of sessions
 that already run, then passed. Their admissions diluted the conflict ratio and reopened the backlog, so a stall no longer
-depends on that ratio. Late sessions still compete with related ones that have not blocked yet, and reached 24% of their
-rate among them. That remains a limit, and their test now starts them after the related load has stopped.
+depends on that ratio. Late sessions then competed with related ones that had not blocked yet, and reached 24% of their
+rate among them. Their test was at first changed to start them later, and review rejected that as looser. It is restored,
+and a session that the node has never seen may now borrow from a quarter of the reserve.

@@ -100,6 +100,13 @@ bool LoadControl::take_session_priority(std::uint32_t session_hash) {
          0;
 }
 
+bool LoadControl::register_session(std::uint32_t session_hash) {
+  const std::size_t index = session_hash % known_sessions_.size();
+  const bool is_new = !known_sessions_[index];
+  known_sessions_[index] = true;
+  return is_new;
+}
+
 void LoadControl::record_unblocked_session(std::uint32_t session_hash) {
   if (has_many_waiters()) {
     unblocked_sessions_[0].insert(session_hash);
@@ -112,7 +119,11 @@ bool LoadControl::try_admit_transaction(TransactionHandle transaction, Transacti
   load.session_hash_ = boost::hash_value(std::pair(target.queue, target.context));
   const bool has_priority =
       (credit_ < 1 || !backlog_.empty()) && take_session_priority(load.session_hash_);
-  if (credit_ >= (has_priority ? 1 - kReservedCredit : 1) &&
+  // A session that starts during a stall has no part in it, and may be the one that ends it.
+  const bool is_late_session = register_session(load.session_hash_) && is_stalled();
+  const double max_loan =
+      has_priority ? kReservedCredit : (is_late_session ? kReservedCredit / 4 : 0);
+  if (credit_ + max_loan >= 1 &&
       (backlog_.empty() ||
        ((has_priority || is_stalled()) && !entry_counts_.contains(HashedName(name).hash)))) {
     record_admission(load);

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <vector>
 
 #include "protocol/node_context.hpp"
 
@@ -85,6 +86,8 @@ class LoadControl {
     std::uint64_t name_hash = 0;
   };
 
+  // Returns whether the session is new. A hash collision makes a new one look known.
+  bool register_session(std::uint32_t session_hash);
   void record_unblocked_session(std::uint32_t session_hash);
   // Whether the session may borrow a credit, and pass the backlog.
   bool take_session_priority(std::uint32_t session_hash);
@@ -114,6 +117,7 @@ class LoadControl {
   // The hashes of the sessions whose latest transaction did not wait, in two periods.
   std::array<boost::unordered_flat_set<std::uint32_t>, 2> unblocked_sessions_;
   MonotonicTime session_period_end_time_;
+  std::vector<bool> known_sessions_ = std::vector<bool>(1 << 20);  // By hash.
   std::deque<BacklogEntry> backlog_;
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> entry_counts_;  // By name_hash.
   MonotonicTime backlog_start_time_;  // When the backlog was last empty or unable to move.

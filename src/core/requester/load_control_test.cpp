@@ -311,11 +311,6 @@ TEST_F(UnrelatedWorkTest, StartsBesideThrottledSessions) {
   application_.request_exclusive_lock("row/0");
   start_load();
   EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
-  // Until the last related session has blocked, a node cannot tell it from a new, unrelated one.
-  for (int commit_count = -1;
-       std::exchange(commit_count, rows_.commit_count) != rows_.commit_count;) {
-    application_.run_for(500ms);
-  }
   SessionGroup late_group{unrelated_.make_steps, unrelated_.max_think_time};
   application_.start_sessions(late_group, kNodeCount, 1ms);
   constexpr Duration kProbeInterval = 200ms;
