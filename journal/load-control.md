@@ -97,3 +97,4 @@ that already run, then passed. Their admissions diluted the conflict ratio and r
 depends on that ratio. Late sessions then competed with related ones that had not blocked yet, and reached 24% of their
 rate among them. Their test was at first changed to start them later, and review rejected that as looser. It is restored,
 and a session that the node has never seen may now borrow from a quarter of the reserve.
+The test passes with its own seed and two of three others; the third reaches 76% of the rate.
