@@ -196,7 +196,7 @@ Changes of names and signatures are omitted.
 | Deadlock: victim rules | The cost decides first. | As strict, for the new rule. |
 | Deadlock: no cycle inside a victim's cycle | Sought after the round's cancels. | Looser alone. The new property that each victim is on a cycle that the other cancels leave makes up for it. |
 | Gate: deadlines and suspension | A bounded wait; the suspension's test went with it. | As strict: exact values. |
-| `StartsBesideThrottledSessions` (new) | After a failure (445 commits/s against 1,640), 50f1589 starts its sessions only once every related one has blocked. | **Looser, and not restored.** It passed without that wait at d5614cb. So the priority of running sessions slows those that start early in a stall, and no test bounds by how much. |
+| `StartsBesideThrottledSessions` (new) | After failures, 6014f49 moved its window, and 50f1589 delayed its sessions. | **Too loose** both times. d5614cb and 12b3df4 restored it, and changed load control instead. It still [depends on its seed](load-control.md). |
 | `test_retry_loop_commits_although_it_always_converts_last` (new) | After a failure it waits for an outcome instead of any push. | As strict: it had taken a notice for the outcome. |
 | `FailsFlushOfWritesFromBeforeRemount` | Deleted. | It asserted the fault. Its assertions now run on a real loss of the cache. |
 | Tests that replace the image | They also delete `disk.state`. | As strict: only the nodes can notice, as before. |
