@@ -1,10 +1,12 @@
 """Each check of the audit accepts a correct history, and rejects one with a planted violation."""
 
+import inspect
 import json
 import struct
 
 import pytest
 from interlock_audit.checker import check_run
+from interlock_audit.faults import FAULT_KINDS, FaultInjector
 
 END = 100_000_000
 
@@ -208,3 +210,9 @@ def test_commit_rate_recovers_within_two_seconds(tmp_path, counts_after_fault, i
     history = [f"commits {index * 100_000 + 50_000} {count}" for index, count in enumerate(counts)]
     violations = check_histories(tmp_path, [history], faults=[create_fault("pause", 20, 21)])
     assert ("commit_recovery" in violations) == is_violation
+
+
+def test_no_helper_method_is_taken_for_a_fault_kind():
+    for kind in FAULT_KINDS:
+        method = getattr(FaultInjector, f"inject_{kind}")
+        assert list(inspect.signature(method).parameters) == ["self"], kind

@@ -52,7 +52,7 @@ class FaultInjector:
         self.sleep_between(shortest, longest)
         self.cluster.signal_hosts(hosts, signal.SIGCONT)
 
-    def inject_node_fault(self, node: int) -> Effect:
+    def interrupt_node(self, node: int) -> Effect:
         """Kills `node`, makes it leave or stops it, and then repairs that."""
         number = self.generator.choice([signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
         if number == signal.SIGSTOP:
@@ -166,7 +166,7 @@ class FaultInjector:
         nodes = self.draw_mortal_nodes(2)
         self.cluster.run_operator_command("drain", str(nodes[0]))
         self.sleep_between(0, 1)
-        effect = self.inject_node_fault(self.generator.choice(nodes))
+        effect = self.interrupt_node(self.generator.choice(nodes))
         self.cluster.wait_for_members()
         self.cluster.run_operator_command("undrain", str(nodes[0]))
         return effect
@@ -179,7 +179,7 @@ class FaultInjector:
                                      self.cluster.signal_hosts, ([first], signal.SIGCONT))
         resumption.start()
         self.sleep_between(0.01, 0.25)
-        effect = self.inject_node_fault(second)
+        effect = self.interrupt_node(second)
         resumption.join()
         return effect._replace(evictable=[first, *effect.evictable])
 
