@@ -16,7 +16,7 @@ sessions, on a 32-vCPU AMD EPYC VM that ran nothing else. One run each, the base
 
 The baseline's 60 s run was taken while other tenants disturbed the host: over that sitting the vCPUs waited for 3.5% of the time that they
 ran, against under 0.1% in the next one. There, three interleaved runs of 5 s gave it a p50 of 2,015 µs and a p99 of 5,243 (worst 5,603), against
-545 and 1,442 for the `valkey` backend. Those are the figures to compare with. [docs/performance.md](../docs/performance.md) has
+545 and 1,442 for the `valkey` backend. Those are the figures to compare with. [measurements-abe284a.md](measurements-abe284a.md) has
 the baseline's figure for each target.
 
 ## What it showed

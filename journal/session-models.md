@@ -36,3 +36,16 @@ limits remain unchecked in these models, because a client cannot know when it wa
 - Faults are refused with blocking sessions. A killed dispatcher loses the releases that are still in the log, and the
   checker would report their holds as overlaps.
 - The test host has `kernel.pid_max` 32,768, so 40,000 threads do not fit on it. The cases use 20,000.
+
+## First results
+
+[docs/performance.md](../docs/performance.md#session-models) has the figures. Two of them need an explanation that no
+run has yet given.
+
+- **20,000 attached processes gave three different results**: a p99 of 4.2 ms, one of 325 ms, and 14,000 refusals.
+  Messages per request were 1.33, 2.21 and 2.87. Rebuilds send such extra messages, so wrong demotions on the saturated
+  host are the first suspect. `--set policy.is_demotion_enabled=false` would test that.
+- **Light loads became slower.** At a tenth of the peak, p99 rose from 350 to 1,581 µs in interleaved runs. Against
+  [the earlier series](measurements-abe284a.md), `hot-row` fell from 34,500 to 5,476 handoffs a second, and the idle round
+  trip rose from 29 to 87 µs. Less spinning and the hop to the engine thread are the likely causes, with the witness in
+  `hot-row`. They were not measured separately.
