@@ -95,3 +95,18 @@ Each change by itself, as p99 at peak:
 - A session spins only if its previous wait took under 400 µs. That was added against the collapse of threads at 3x, after
   the measurements above.
 - The client's tables of handles and values keep the size of their largest burst.
+
+## The spin threshold
+
+A threshold of 70 µs made light loads slower than the peak: sleeping lengthens the idle periods, which keeps the node
+asleep. Medians of three runs of 1.5 s, interleaved in one binary, on a contended 32-vCPU host:
+
+| Highest mean idle period | `hot-row`, requests/s | p99 at 30,000 requests/s, µs | Cores per node there |
+|---|---|---|---|
+| 70 µs | 5,590 | 1,794 | 0.53 |
+| 200 µs (chosen) | 13,390 | 500 | 0.99 |
+| 400 µs | 13,625 | 512 | 0.98 |
+
+No setting reaches the target of 0.35 cores, and lock time is the main figure, so latency decided. `workers` and
+`threads` at peak varied more between runs than between 70 and 400 µs. In the most contended run, `threads` collapsed at
+both.

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSpinTime = 300us;
-constexpr Duration kMaxMeanIdlePeriod = 70us;
+constexpr Duration kMaxMeanIdlePeriod = 200us;
 constexpr int kSmoothingFactor = 64;
 
 }  // namespace
