@@ -67,7 +67,9 @@ def test_paused_node_makes_each_result_partial():
 
 
 def test_status_names_the_node_that_stalls_a_rebuild():
-    with start_fault_cluster(3, NO_EVICTION_TIMING) as cluster:
+    """A demoted node stalls no rebuild, and its demotion would race with the eviction."""
+    settings = NO_EVICTION_TIMING + "[policy]\nis_demotion_enabled = false\n"
+    with start_fault_cluster(3, settings) as cluster:
         cluster.pause_node(1)
         run_operator(cluster, "evict", 2, "--keep-out")
         report = wait_for_problems(
