@@ -178,7 +178,7 @@ machines. No cycle needed the longer limit that the check allows under packet lo
 
 Those runs passed, and other checks then found wrong grants and stalls. The audit had tried only clean failures, and
 had adopted two exceptions from the docs: a disk outage extended the 10 s bound, and multiple faults the 2 s bound. Both
-exceptions are gone. It has 16 more kinds of fault, blocking threads that lock in random order, and attached processes.
+exceptions are gone. It has 15 more kinds of fault, blocking threads that lock in random order, and attached processes.
 
 - **Delay one path, by any amount.** The test kernel has no netem, and wirefilter delayed a whole host. A relay between
   TUN devices now carries only the routes in question.
@@ -213,3 +213,14 @@ ASan and UBSan reported nothing.
 13. **Two deadlocks took 2.2 and 3.0 s through a node whose peers were 0.6 s away.** That node stays a member, and a round needs
     four round trips to it. Round trips of 0.16 to 0.35 s, and of 0.9 and 1.2 s, gave no case over 2 s. To try: evict a demoted
     member whose round trip stays above a quarter of the bound.
+
+### The 10-minute run
+
+The first attempt, on 2d09c6a, stopped after 189 s and 13 faults, because a renamed helper method had become a kind of fault.
+Its record had no wrong grant or victim, at a load average of up to 49. It had 5 requests overtaken by up to 2.4 s after TCP resets,
+commits that took 4.3 s to recover from a 4-4 partition, and 1,847 `admission` violations. Of the sampled transactions 4.7%
+were refused, some between faults; the run on ecb3a76 had 39 refusals in 844,065.
+
+The second attempt, on 994d8f3 with the same seed, is in docs/audit.md. It does not show that memory levels off. In the 15
+processes that ran for over 3 minutes, the median of the last third was from 25% below to 61% above that of the middle third,
+with partitions and rejoins throughout. No run with the new faults was made on separate machines.
