@@ -213,3 +213,5 @@ Changes of names and signatures are omitted.
 | `OperationsOfTwoThreadsRunInCausalOrder` (new) | After a failure it waits for a lock count of 0. | As strict: an overtaken release leaves its lock for ever. |
 | `SurvivalCheck` | After a failure, its set-up creates another resource if a demotion has moved the first. | As strict for the fault: it verifies both. It no longer fails on a demotion during the set-up. |
 | Audit: `deadlock_time` | No fault extends the 2 s; only the time in which the victim's client did not run is deducted. | Stricter for disk outages, packet loss and second faults. |
+| `test_status_names_the_node_that_stalls_a_rebuild` | Demotion is off, since it raced with the eviction. | As strict for a serving node, but the failure also exposed a product fault: a demoted node stalled the phase `fencing`, and `status` named only the disk and the leases. |
+| `test_status_explains_each_stage_of_a_cluster_without_running_nodes` | Demotion is off, since it raced with the second pause. | As strict: the same assertions. The `demoted` event was correct. |

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from support.cluster import TOLERANT_TIMING, pause_process
-from support.fault_cluster import create_fault_cluster, start_fault_cluster
+from support.fault_cluster import FAULT_TIMING, create_fault_cluster, start_fault_cluster
 from support.operator_commands import (connect_session, get_report, get_text, run_operator,
                                        wait_for_problems)
 from support.resp import get_error_code
@@ -17,6 +17,7 @@ from support.waiting import wait_until
 PAUSE_TIMEOUT = 3
 # No pause within a test causes an eviction.
 NO_EVICTION_TIMING = "[timing]\nlease_period_ms = 5000\nsuspicion_timeout_ms = 600000\n"
+DEMOTION_OFF = "[policy]\nis_demotion_enabled = false\n"
 
 
 def get_message(report, code):
@@ -67,9 +68,8 @@ def test_paused_node_makes_each_result_partial():
 
 
 def test_status_names_the_node_that_stalls_a_rebuild():
-    """A demoted node stalls no rebuild, and its demotion would race with the eviction."""
-    settings = NO_EVICTION_TIMING + "[policy]\nis_demotion_enabled = false\n"
-    with start_fault_cluster(3, settings) as cluster:
+    """Demotion is off, because the phase `flushing` does not wait for a demoted node."""
+    with start_fault_cluster(3, NO_EVICTION_TIMING + DEMOTION_OFF) as cluster:
         cluster.pause_node(1)
         run_operator(cluster, "evict", 2, "--keep-out")
         report = wait_for_problems(
@@ -104,7 +104,8 @@ def test_disk_outage_is_explained_and_locks_are_still_listed(is_paused):
 
 
 def test_status_explains_each_stage_of_a_cluster_without_running_nodes():
-    with create_fault_cluster(2) as cluster:
+    """Demotion is off, because node 1 could demote node 0 between the two pauses."""
+    with create_fault_cluster(2, FAULT_TIMING + DEMOTION_OFF) as cluster:
         wait_for_problems(cluster, ["disk_unavailable", "no_members", "node_down"])
         assert get_report(cluster, "locks", status=1)["is_partial"]
         cluster.spawn_node(0)
