@@ -79,6 +79,18 @@ def test_status_names_the_node_that_stalls_a_rebuild():
         assert [departure["node"] for departure in report["departures"]] == [2]
 
 
+def test_status_names_the_demoted_node_that_stalls_a_rebuild():
+    with start_fault_cluster(3, NO_EVICTION_TIMING) as cluster:
+        cluster.pause_node(1)
+        wait_until(lambda: "demoted by" in get_text(cluster, "events", "--node", 1),
+                   "node 1 is demoted")
+        run_operator(cluster, "evict", 2, "--keep-out")
+        report = wait_for_problems(
+            cluster, ["member_unreachable", "not_member", "rebuild_incomplete"],
+            timeout=PAUSE_TIMEOUT)
+        assert "phase `fencing` waits for node 1" in get_message(report, "rebuild_incomplete")
+
+
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_disk_outage_is_explained_and_locks_are_still_listed(is_paused):
     with start_fault_cluster(2) as cluster:

@@ -246,7 +246,8 @@ class Diagnoser {
   static std::string describe_rebuild_wait(const NodeReport& report) {
     switch (report.rebuild_phase) {
       case RebuildPhase::fencing:
-        return "the disk to fence the former members, and for their leases to expire";
+        return (report.awaited_nodes != 0 ? format_nodes(report.awaited_nodes) + ", for " : "") +
+               "the disk to fence the former members, and for their leases to expire";
       case RebuildPhase::recovering:
         return "the recovery of the former members";
       case RebuildPhase::resuming:
