@@ -110,3 +110,6 @@ asleep. Medians of three runs of 1.5 s, interleaved in one binary, on a contende
 No setting reaches the target of 0.35 cores, and lock time is the main figure, so latency decided. `workers` and
 `threads` at peak varied more between runs than between 70 and 400 µs. In the most contended run, `threads` collapsed at
 both.
+
+At 200 µs, the first three pairs of runs at peak gave a p99 of 446 (469) µs against 393 (471) for abe284a. Nine further
+pairs gave 438 (831) against 471 (504), so the two cannot be told apart. `rows` was 2.59 against 2.34 million.

@@ -132,3 +132,10 @@ is in `takeover_test.cpp`. Seeds are those of the commits of that hour, and diff
 
 [retained-lock-api.md](retained-lock-api.md) and [deadlock-election.md](deadlock-election.md) have the planted bugs for persistent
 requests and for the resolver.
+
+## Repeated demotions on separate machines
+
+Eight 4-core machines at peak, commit 7b783a7, one run of 600 s. A loop drained and undrained the nodes in turn, 737
+times; the commands' own round trips kept it from reaching one every 200 ms. No host's history had a violation, and nobody
+was evicted. 108,984 transactions, or 0.36%, got `retryable`, and the median lock time rose from 8 to 21 ms. Conflicts
+between hosts are not checked in such a run.
