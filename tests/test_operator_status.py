@@ -79,16 +79,21 @@ def test_status_names_the_node_that_stalls_a_rebuild():
         assert [departure["node"] for departure in report["departures"]] == [2]
 
 
-def test_status_names_the_demoted_node_that_stalls_a_rebuild():
+@pytest.mark.parametrize("age_index, extra_codes", [(0, ["recovery_pending"]), (2, [])])
+def test_status_names_the_demoted_node_that_stalls_a_rebuild(age_index, extra_codes):
+    """The oldest member finishes departures, so its pause also leaves the recovery pending."""
     with start_fault_cluster(3, NO_EVICTION_TIMING) as cluster:
-        cluster.pause_node(1)
-        wait_until(lambda: "demoted by" in get_text(cluster, "events", "--node", 1),
-                   "node 1 is demoted")
-        run_operator(cluster, "evict", 2, "--keep-out")
+        node_ids = cluster.list_nodes_by_age()
+        paused_id = node_ids[age_index]
+        cluster.pause_node(paused_id)
+        wait_until(lambda: "demoted by" in get_text(cluster, "events", "--node", paused_id),
+                   "the paused node is demoted")
+        run_operator(cluster, "evict", node_ids[1], "--keep-out")
         report = wait_for_problems(
-            cluster, ["member_unreachable", "not_member", "rebuild_incomplete"],
+            cluster, ["member_unreachable", "not_member", "rebuild_incomplete", *extra_codes],
             timeout=PAUSE_TIMEOUT)
-        assert "phase `fencing` waits for node 1" in get_message(report, "rebuild_incomplete")
+        assert (f"phase `fencing` waits for node {paused_id}"
+                in get_message(report, "rebuild_incomplete"))
 
 
 @pytest.mark.parametrize("is_paused", [False, True])
