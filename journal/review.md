@@ -215,3 +215,6 @@ Changes of names and signatures are omitted.
 | Audit: `deadlock_time` | No fault extends the 2 s; only the time in which the victim's client did not run is deducted. | Stricter for disk outages, packet loss and second faults. |
 | `test_status_names_the_node_that_stalls_a_rebuild` | Demotion is off, since it raced with the eviction. | As strict for a serving node, but the failure also exposed a product fault: a demoted node stalled the phase `fencing`, and `status` named only the disk and the leases. |
 | `test_status_explains_each_stage_of_a_cluster_without_running_nodes` | Demotion is off, since it raced with the second pause. | As strict: the same assertions. The `demoted` event was correct. |
+
+The new test of a demoted node that stalls a rebuild failed once, because its expected problems depended on the join
+order. It now forces both orders, and an independent review found the replacement as strict.
