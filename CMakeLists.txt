@@ -10,7 +10,7 @@ option(INTERLOCK_BUILD_PROGRAM "Build the interlock command and its nbdkit plugi
        ${PROJECT_IS_TOP_LEVEL})
 cmake_dependent_option(INTERLOCK_BUILD_TESTS "Build the tests and the simulator"
                        ${PROJECT_IS_TOP_LEVEL} INTERLOCK_BUILD_PROGRAM OFF)
-# Off because it needs Clang and slows every target. See docs/testing.md and journal/fuzzing.md.
+# Off because it needs Clang and slows every target. See docs/internals/testing.md.
 cmake_dependent_option(INTERLOCK_BUILD_FUZZERS "Instrument for libFuzzer, and build the fuzzers"
                        OFF INTERLOCK_BUILD_PROGRAM OFF)
 option(INTERLOCK_INSTALL "Generate the install rules" ${PROJECT_IS_TOP_LEVEL})

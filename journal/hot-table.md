@@ -22,7 +22,7 @@ transactions were on the resolver's node, throughout the wait.
 
 ## Changes
 
-1. **Filtered rounds.** Nodes leave out waits that can be on no cycle; docs/deadlocks.md has the rule.
+1. **Filtered rounds.** Nodes leave out waits that can be on no cycle; docs/internals/deadlocks.md has the rule.
 2. **Sliced grants**, 64 at a time. Arrivals between slices are deferred, as during a recall. If they were decided at once, a try-lock
    would conflict with waiters that nothing blocks, after the release of the DDL had been acknowledged. Each arrival also serves two
    requests, so the backlog shrinks at any arrival rate.

@@ -1,6 +1,6 @@
 # Membership on the shared disk
 
-The rules are in `docs/membership.md`. This entry says why they are as they are. Times are simulated
+The rules are in `docs/internals/membership.md`. This entry says why they are as they are. Times are simulated
 unless marked. "Rejected" means rejected by reasoning, with nothing built.
 
 ## Crash or firewall

@@ -1,4 +1,4 @@
-"""`interlock check` on files that are encoded here from docs/history-checker.md alone."""
+"""`interlock check` on files encoded here from docs/reference/history-checker.md alone."""
 
 import json
 import struct

@@ -116,7 +116,7 @@ def test_manual_and_alert_rules_name_the_real_metrics(cluster):
         names = re.findall(r"\binterlock_\w+", path.read_text())
         return {re.sub(r"_(bucket|sum|count)$", "", name) for name in names}
 
-    assert find_families(REPOSITORY / "docs/metrics.md") == families
+    assert find_families(REPOSITORY / "docs/reference/metrics.md") == families
     assert find_families(DEPLOY_DIRECTORY / "prometheus/alerts.yml") <= families
 
 

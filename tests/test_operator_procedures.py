@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, step by step and under load."""
+"""The procedures of docs/guide/operations.md, step by step and under load."""
 
 import re
 import secrets

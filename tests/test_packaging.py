@@ -14,7 +14,7 @@ pytestmark = pytest.mark.release_only
 
 BUILD_DIRECTORY = BINARY.parents[1]
 EXAMPLES = REPOSITORY / "examples/embedding"
-MANUAL = (REPOSITORY / "docs/embedding.md").read_text()
+MANUAL = (REPOSITORY / "docs/reference/embedding.md").read_text()
 BUILD_TIMEOUT_S = 1800
 
 

@@ -1,4 +1,4 @@
-// What the fuzzers share. docs/testing.md describes them.
+// What the fuzzers share. docs/internals/testing.md describes them.
 #pragma once
 
 #include <algorithm>

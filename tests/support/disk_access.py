@@ -9,7 +9,7 @@ from support.namespaces import Namespace
 
 
 def get_disk_uri(cluster):
-    """Returns the URI that docs/disk-format.md gives."""
+    """Returns the URI that docs/reference/disk-format.md gives."""
     key_file = cluster.directory / "cluster.key"
     identity = key_file.read_text().split(":")[0]
     return f"nbds://{identity}@{cluster.addresses[0]}/?tls-psk-file={key_file}"

@@ -1,6 +1,6 @@
 // Fixes the bytes of every peer message, operator query and report, and of the membership record.
-// With INTERLOCK_UPDATE_TRANSCRIPTS set, rewrites expected_bytes.txt. docs/wire-format.md says
-// which differences keep versions compatible.
+// With INTERLOCK_UPDATE_TRANSCRIPTS set, rewrites expected_bytes.txt. docs/internals/wire-format.md
+// says which differences keep versions compatible.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-// The records of a client history. docs/history-checker.md specifies their encoding.
+// The records of a client history. docs/reference/history-checker.md specifies their encoding.
 #pragma once
 
 #include <cstdint>

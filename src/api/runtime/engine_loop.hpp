@@ -1,4 +1,4 @@
-// The loop of a node's engine thread. See docs/sessions.md.
+// The loop of a node's engine thread. See docs/internals/sessions.md.
 #pragma once
 
 #include "dispatch/dispatcher.hpp"

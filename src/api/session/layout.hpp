@@ -1,4 +1,4 @@
-// The memory that a node shares with its clients. See docs/sessions.md.
+// The memory that a node shares with its clients. See docs/internals/sessions.md.
 //
 // A client is the embedding process or an attached one. All clients read one NodePage, and each has
 // a Segment of its own. Nothing here is a pointer or a mutex, and zeros are the initial state.

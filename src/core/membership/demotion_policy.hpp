@@ -1,4 +1,5 @@
-// Decides which member to demote, and which to promote. docs/membership.md states the rules.
+// Decides which member to demote, and which to promote. docs/internals/membership.md states the
+// rules.
 #pragma once
 
 #include <array>

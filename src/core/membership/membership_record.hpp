@@ -1,5 +1,5 @@
 // The membership record, which is the only durable cluster state, and its encoding.
-// docs/membership.md specifies the format. The order of the fields below is part of it.
+// docs/internals/membership.md specifies the format. The order of the fields below is part of it.
 #pragma once
 
 #include <cstdint>

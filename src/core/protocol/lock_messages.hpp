@@ -1,4 +1,5 @@
-// Messages between requesters, directory nodes and masters. docs/wire-format.md explains them.
+// Messages between requesters, directory nodes and masters. docs/internals/wire-format.md explains
+// them.
 #pragma once
 
 #include <optional>

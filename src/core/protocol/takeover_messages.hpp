@@ -1,5 +1,5 @@
 // Messages that let the other members take over a master's resources without its help.
-// docs/takeover.md explains them.
+// docs/internals/takeover.md explains them.
 #pragma once
 
 #include "protocol/lock_messages.hpp"

@@ -1,6 +1,7 @@
-// The operator protocol: one query and its report per connection. See docs/operator-protocol.md.
-// The order of the fields below is part of the format. A later version may append fields to each
-// query and report, and to each aggregate that has `unknown_fields`; see protocol/codec.hpp.
+// The operator protocol: one query and its report per connection. See
+// docs/internals/operator-protocol.md. The order of the fields below is part of the format. A later
+// version may append fields to each query and report, and to each aggregate that has
+// `unknown_fields`; see protocol/codec.hpp.
 #pragma once
 
 #include <cstdint>

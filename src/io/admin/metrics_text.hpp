@@ -1,4 +1,4 @@
-// A node's metrics in the Prometheus text format. docs/metrics.md lists them.
+// A node's metrics in the Prometheus text format. docs/reference/metrics.md lists them.
 #pragma once
 
 #include <string>

@@ -5,4 +5,4 @@ interlock_add_component(config
 
 interlock_add_test(config SOURCES cluster_config_test.cpp LIBRARIES interlock_config)
 set_source_files_properties(cluster_config_test.cpp PROPERTIES COMPILE_DEFINITIONS
-  INTERLOCK_CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/configuration.md")
+  INTERLOCK_CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/reference/configuration.md")

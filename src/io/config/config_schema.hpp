@@ -1,7 +1,7 @@
 // Every key of the configuration file, once, for both the reader and the writer.
 //
 // Each function calls visit(key, field) or visit(key, field, minimum, maximum) per key. To add a
-// key, add one line here and one row to docs/configuration.md.
+// key, add one line here and one row to docs/reference/configuration.md.
 #pragma once
 
 #include <array>

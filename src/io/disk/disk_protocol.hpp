@@ -1,4 +1,4 @@
-// What the block-file service and its clients add to NBD. See docs/disk-format.md.
+// What the block-file service and its clients add to NBD. See docs/reference/disk-format.md.
 #pragma once
 
 #include <cerrno>

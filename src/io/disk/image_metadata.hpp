@@ -1,4 +1,4 @@
-// The metadata of a disk image, and its encoding. See docs/disk-format.md.
+// The metadata of a disk image, and its encoding. See docs/reference/disk-format.md.
 #pragma once
 
 #include <cstdint>

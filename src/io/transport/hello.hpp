@@ -1,4 +1,4 @@
-// The first segment in each direction of a connection. See docs/transport.md.
+// The first segment in each direction of a connection. See docs/internals/transport.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Framing of the bytes inside a TLS connection. See docs/transport.md.
+// Framing of the bytes inside a TLS connection. See docs/internals/transport.md.
 #pragma once
 
 #include <cstdint>

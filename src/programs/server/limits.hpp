@@ -1,4 +1,4 @@
-// The bounds of one connection to the node socket. docs/socket-protocol.md lists them.
+// The bounds of one connection to the node socket. docs/reference/socket-protocol.md lists them.
 #pragma once
 
 #include <cstddef>

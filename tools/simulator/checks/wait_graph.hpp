@@ -1,5 +1,5 @@
-// The deadlock oracle: the wait-for graph of docs/deadlocks.md, and a brute-force execution of the
-// grant rule that must agree with it.
+// The deadlock oracle: the wait-for graph of docs/internals/deadlocks.md, and a brute-force
+// execution of the grant rule that must agree with it.
 #pragma once
 
 #include <cstdint>
