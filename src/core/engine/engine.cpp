@@ -263,11 +263,52 @@ std::uint32_t Engine::get_waiting_count() const {
   return components_->requester.get_table().get_wait_index().get_wait_count();
 }
 
-std::optional<LockDescription> Engine::find_oldest_wait() const {
+std::optional<Engine::BlockingLockCursor> Engine::scan_blocking_locks(
+    BlockingLockCursor cursor, std::uint32_t lock_count,
+    const std::function<void(const LockDescription&)>& visit) const {
   const LockTable& table = components_->requester.get_table();
-  const PoolIndex request = table.get_wait_index().get_waits().get_front();
-  return request != 0 ? std::optional(table.describe_lock(table.get_requests()[request].lock))
-                      : std::nullopt;
+  const WaitIndex::TransactionEntries& entries = table.get_wait_index().get_blocking_locks();
+  auto entry = entries.lower_bound(cursor);
+  for (; entry != entries.end() && lock_count != 0; ++entry, --lock_count) {
+    if (table.is_owned(entry->second)) {
+      visit(table.describe_lock(entry->second));
+    }
+  }
+  return entry != entries.end() ? std::optional(*entry) : std::nullopt;
+}
+
+std::optional<LockDescription> Engine::find_transaction_lock(TransactionId id) const {
+  const LockTable& table = components_->requester.get_table();
+  const WaitIndex::TransactionEntries& entries = table.get_wait_index().get_blocking_locks();
+  std::optional<LockDescription> result;
+  const auto select_lock = [&](PoolIndex lock) {
+    if (!result && lock != 0 && table.is_owned(lock) &&
+        table.describe_lock(lock).transaction == id) {
+      result = table.describe_lock(lock);
+    }
+  };
+  const auto entry = entries.lower_bound({id, 0});
+  select_lock(entry != entries.end() ? entry->second : 0);
+  select_lock(table.find_lock(static_cast<LockId>(id.sequence)));  // Outside any transaction.
+  const TransactionTable& transactions = table.get_transactions();
+  transactions.get_records().visit_all([&](PoolIndex index) {
+    if (transactions[index].id == id) {
+      select_lock(transactions[index].active_locks.get_front());
+      select_lock(transactions[index].granted_locks.get_front());
+    }
+  });
+  return result;
+}
+
+std::vector<LockDescription> Engine::list_oldest_waits(std::size_t max_count) const {
+  const LockTable& table = components_->requester.get_table();
+  const IndexList<RequestRecord>& list = table.get_wait_index().get_waits();
+  std::vector<LockDescription> waits;
+  for (PoolIndex request = list.get_front(); request != 0 && waits.size() < max_count;
+       request = list.get_next(table.get_requests(), request)) {
+    waits.push_back(table.describe_lock(table.get_requests()[request].lock));
+  }
+  return waits;
 }
 
 const RequestMonitor& Engine::get_request_monitor() const {

@@ -123,9 +123,17 @@ class Engine {
   std::optional<std::uint32_t> scan_pending_locks(
       std::uint32_t cursor, std::uint32_t slot_count,
       const std::function<void(const LockDescription&)>& visit) const;
-  // The number of this node's requests that a master has queued, and the one that was queued first.
+  // The same for the held locks that have had a blocking notice. The first cursor is {}.
+  using BlockingLockCursor = std::pair<TransactionId, std::uint32_t>;
+  std::optional<BlockingLockCursor> scan_blocking_locks(
+      BlockingLockCursor cursor, std::uint32_t lock_count,
+      const std::function<void(const LockDescription&)>& visit) const;
+  // Returns a lock of `id`: one that has blocked, else one that is pending, else any.
+  std::optional<LockDescription> find_transaction_lock(TransactionId id) const;
+  // Returns up to `max_count` queued requests, oldest first.
+  std::vector<LockDescription> list_oldest_waits(std::size_t max_count) const;
+  // The number of this node's requests that a master has queued.
   std::uint32_t get_waiting_count() const;
-  std::optional<LockDescription> find_oldest_wait() const;
   const RequestMonitor& get_request_monitor() const;
 
   const MembershipAgent& get_membership() const;

@@ -52,8 +52,8 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
     read_membership(engine, report);
     statistics = engine.get_statistics();
     report.waiting_count = engine.get_waiting_count();
-    if (const std::optional<LockDescription> wait = engine.find_oldest_wait()) {
-      report.oldest_wait = make_entry(*wait);
+    for (const LockDescription& wait : engine.list_oldest_waits(1)) {
+      report.oldest_wait = make_entry(wait);
     }
     const RequestMonitor& monitor = engine.get_request_monitor();
     report.latency_counts.assign(monitor.get_latency_counts().begin(),
