@@ -185,6 +185,7 @@ typedef struct interlock_event {
   interlock_incarnation incarnation;
   interlock_location location;
   interlock_mode mode;
+  uint64_t fencing_token; /* Of a grant in PW or EX. */
 } interlock_event;
 
 typedef int32_t interlock_node_state;
@@ -341,6 +342,10 @@ interlock_status interlock_node_get_value(interlock_node* node, interlock_lock_i
 /* Needs PW or EX. The value is written when the lock is released or converted down. */
 interlock_status interlock_node_set_value(interlock_node* node, interlock_lock_id lock,
                                           const void* bytes, size_t byte_count);
+/* Needs PW or EX. A later lock or up-conversion on the resource gets a higher token, also after a
+ * rebuild or a cold start. From 1 to 2^63 - 1. */
+interlock_status interlock_node_get_fencing_token(interlock_node* node, interlock_lock_id lock,
+                                                  uint64_t* token);
 interlock_status interlock_node_locate(interlock_node* node, const char* name, size_t name_size,
                                        interlock_location* location);
 

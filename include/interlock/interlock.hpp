@@ -55,6 +55,7 @@ struct Event {
   void* context = nullptr;
   Incarnation incarnation;
   ResourceLocation location;
+  FencingToken fencing_token = 0;  // Of a grant in PW or EX.
 };
 
 struct TransactionOptions {
@@ -305,6 +306,8 @@ class INTERLOCK_API Node {
   Result<ValueBlock> get_value(LockId lock);
   // Needs PW or EX. The value is written when the lock is released or converted down.
   Status set_value(LockId lock, std::string_view bytes);
+  // Needs PW or EX. Each new lock and up-conversion gets a higher token; other conversions keep it.
+  Result<FencingToken> get_fencing_token(LockId lock);
 
   Result<ResourceLocation> locate(std::string_view name);
 

@@ -84,6 +84,10 @@ class [[nodiscard]] Result {
 // Names one lock on the node that issued it. From 1 to 2^53 - 1, so a double holds it exactly.
 enum class LockId : std::uint64_t { none = 0 };
 
+// Orders the PW and EX grants of one resource: a later grant has a higher token, also after a
+// rebuild or a cold start. From 1 to 2^63 - 1, which a double does not hold exactly.
+using FencingToken = std::uint64_t;
+
 // Names one transaction in the whole cluster. Never reused, even after a cold start.
 struct TransactionId {
   std::uint64_t origin = 0;

@@ -70,6 +70,10 @@ class Lock(LockHandle[Connection]):
         """Also cancels the pending request. Does nothing if the lock is already gone."""
         self.__exit__(None, None, None)
 
+    def get_fencing_token(self) -> int:
+        """Needs PW or EX. A later lock or up-conversion on the resource gets a higher token."""
+        return self._connection.run_call(client_calls.run_query(int, "LOCK.TOKEN", self.id))
+
     def get_value(self) -> bytes | None:
         """Returns the value block, or None if it is invalid."""
         return self._connection.run_call(lock_calls.get_value(self._state))

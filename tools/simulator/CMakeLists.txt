@@ -7,7 +7,7 @@ interlock_add_component(simulator
           checks/contention_checker.cpp checks/deadlock_checker.cpp checks/exclusion_checker.cpp
           checks/fault_log.cpp checks/history.cpp checks/notice_checker.cpp
           checks/order_checker.cpp checks/outcome_checker.cpp checks/value_checker.cpp
-          checks/wait_graph.cpp
+          checks/token_checker.cpp checks/wait_graph.cpp
           cluster/message_text.cpp cluster/simulated_cluster.cpp cluster/simulated_disk.cpp
           cluster/simulated_network.cpp
           scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp

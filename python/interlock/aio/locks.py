@@ -55,6 +55,9 @@ class Lock(LockHandle[Connection]):
     async def release(self) -> None:
         await self.__aexit__(None, None, None)
 
+    async def get_fencing_token(self) -> int:
+        return await self._connection.run_call(client_calls.run_query(int, "LOCK.TOKEN", self.id))
+
     async def get_value(self) -> bytes | None:
         return await self._connection.run_call(lock_calls.get_value(self._state))
 

@@ -210,6 +210,15 @@ interlock_status interlock_node_set_value(interlock_node* node, interlock_lock_i
       [&] { return unwrap(node).set_value(LockId{lock}, make_text(bytes, byte_count, "bytes")); });
 }
 
+interlock_status interlock_node_get_fencing_token(interlock_node* node, interlock_lock_id lock,
+                                                  uint64_t* token) {
+  return run_call([&] {
+    uint64_t& target = require_pointer(token, "token");
+    return store_result(unwrap(node).get_fencing_token(LockId{lock}),
+                        [&](FencingToken value) { target = value; });
+  });
+}
+
 interlock_status interlock_node_locate(interlock_node* node, const char* name, size_t name_size,
                                        interlock_location* location) {
   return run_call([&] {

@@ -18,7 +18,8 @@ void write_event(const Event& source, std::span<std::byte> target) {
                               .context = source.context,
                               .incarnation = convert_incarnation(source.incarnation),
                               .location = convert_location(source.location),
-                              .mode = static_cast<interlock_mode>(source.mode)};
+                              .mode = static_cast<interlock_mode>(source.mode),
+                              .fencing_token = source.fencing_token};
   write_struct_bytes(&event, sizeof(event), target.data(), target.size());
 }
 

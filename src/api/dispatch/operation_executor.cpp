@@ -56,6 +56,8 @@ Status OperationExecutor::run_operation() {
       return read_value();
     case OperationType::set_value:
       return engine_.set_value(get_lock(), payload_);
+    case OperationType::get_fencing_token:
+      return write_reply(engine_.get_fencing_token(get_lock()));
     case OperationType::prefetch_lock:
       return engine_.prefetch_lock(payload_, operation_.mode);
     case OperationType::prefetch_release:

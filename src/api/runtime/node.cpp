@@ -231,6 +231,13 @@ Status Node::set_value(LockId lock, std::string_view bytes) {
                         });
 }
 
+Result<FencingToken> Node::get_fencing_token(LockId lock) {
+  return call_with_lock(*client_, OperationType::get_fencing_token, lock,
+                        [](ClientSession& session, const Operation& operation) {
+                          return session.query_engine<FencingToken>(operation);
+                        });
+}
+
 Result<ResourceLocation> Node::locate(std::string_view name) {
   INTERLOCK_RETURN_IF_ERROR(client_->check_running());
   INTERLOCK_RETURN_IF_ERROR(validate_name(name));

@@ -45,6 +45,7 @@ enum class OperationType : std::uint8_t {
   cancel,               // lock -> bool.
   get_value,            // lock -> ValueReply.
   set_value,            // lock, payload.
+  get_fencing_token,    // lock -> FencingToken.
   prefetch_lock,        // mode, payload (name).
   prefetch_release,     // lock.
   locate,               // payload (name).

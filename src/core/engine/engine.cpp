@@ -115,6 +115,10 @@ Status Engine::set_value(LockId lock, std::string_view bytes) {
   return components_->run_request(&Requester::set_value, lock, bytes);
 }
 
+Result<FencingToken> Engine::get_fencing_token(LockId lock) {
+  return components_->run_request(&Requester::get_fencing_token, lock);
+}
+
 Status Engine::prefetch_lock(std::string_view name, Mode mode) {
   return components_->run_request(&Requester::prefetch_lock, name, mode);
 }

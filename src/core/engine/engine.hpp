@@ -71,6 +71,7 @@ class Engine {
   Status detach_lock(TransactionHandle transaction, LockId lock);
   Result<ValueBlock> get_value(LockId lock);
   Status set_value(LockId lock, std::string_view bytes);
+  Result<FencingToken> get_fencing_token(LockId lock);
   Status prefetch_lock(std::string_view name, Mode mode);
   Status prefetch_release(LockId lock);
   Status locate(std::string_view name, EventTarget target);

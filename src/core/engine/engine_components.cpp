@@ -183,6 +183,13 @@ void Engine::Components::trim_memory() {
   }
 }
 
+void Engine::Components::check_fencing_clock() {
+  if (context.fencing_clock.is_exhausted()) {
+    membership.fail(fmt::format("epoch {} has no fencing tokens left", context.view.epoch));
+    context.lease_expiry = membership.get_lease_expiry();
+  }
+}
+
 bool Engine::Components::has_rebuild_work() const {
   return rebuild.has_background_work() || can_route_deferred_messages();
 }
@@ -197,6 +204,7 @@ void Engine::Components::run_rebuild_slice() {
 void Engine::Components::run_timers() {
   if (next_trim_time_ <= context.now) {
     trim_memory();
+    check_fencing_clock();
   }
   if (membership.get_next_deadline() <= context.now) {
     membership.run_timers(context.now);
@@ -242,6 +250,7 @@ void Engine::Components::handle_view_change(const View& previous_view) {
     return;
   }
   context.observer->revoke_all_delegations();
+  context.fencing_clock.begin_epoch(context.view.epoch);
   rebuild.install_view(previous_view);
   if (previous_view.epoch != context.view.epoch) {
     report_member_changes(previous_view);

@@ -72,6 +72,7 @@ class Engine::Components final : private MembershipListener {
   void report_member_changes(const View& previous_view);
   void stop_after_contradiction(const ProtocolError& error);
   bool can_route_deferred_messages() const;
+  void check_fencing_clock();
   void trim_memory();
   bool has_rebuild_work() const;
   // Throws ProtocolError.

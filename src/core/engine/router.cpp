@@ -177,7 +177,8 @@ void Router::assign_master(const HashedName& name, const AcquireMessage& message
   ++context_.statistics.remastered_resource_count;
   directory_.record_master(name, get_node(message.route.origin), true);
   serving_.marks.send_name_marks(message.route.origin, name);
-  context_.send(message.route.origin, AssignMessage{message});
+  context_.send(message.route.origin,
+                AssignMessage{message, context_.fencing_clock.get_last_token()});
 }
 
 // The resource is created even if the request's epoch is over, since the sender has recorded it.
@@ -188,6 +189,7 @@ void Router::handle_message(MemberId /*sender*/, const AssignMessage& message) {
     throw ProtocolError(
         "an assignment is for another node, or for a resource that this node masters");
   }
+  context_.fencing_clock.observe_token(message.last_token);
   const PoolIndex resource = resources.create(name);
   resources.mark_assigned(resource, name);
   if (message.acquire.route.epoch == context_.view.epoch) {
@@ -198,6 +200,7 @@ void Router::handle_message(MemberId /*sender*/, const AssignMessage& message) {
 }
 
 void Router::handle_message(MemberId sender, const RemoveMessage& message) {
+  context_.fencing_clock.observe_token(message.last_token);
   directory_.remove_master(HashedName(message.name), get_node(sender));
 }
 

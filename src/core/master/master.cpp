@@ -297,8 +297,7 @@ void Master::decide_revocable_request(Resource& resource, PoolIndex lock, ModeRe
     resource.usage.record_request(get_node(record.owner), policy_);
     flags = offer_delegation(resource, request.mode);
   }
-  witness_link_.send_decision(lock, GrantedMessage{lock, record.id, request.attempt, flags, 0,
-                                                   values_.get_field(resource.value)});
+  send_grant(lock, request, flags, 0);
 }
 
 GrantFlags Master::offer_delegation(Resource& resource, Mode mode) {
@@ -333,10 +332,18 @@ void Master::handle_grant(PoolIndex lock, ModeRequest request, ModeMask blocked_
   Resource& resource = resources_[record.resource];
   INTERLOCK_CHECK(!resource.is_frozen || request.has_flag(kAdoption),
                   "lock={} is granted on a frozen resource", lock);
-  const GrantFlags flags = extend_grant(resource, lock, request);
-  witness_link_.send_decision(lock,
-                              GrantedMessage{lock, record.id, request.attempt, flags, blocked_modes,
-                                             values_.get_field(resource.value)});
+  send_grant(lock, request, extend_grant(resource, lock, request), blocked_modes);
+}
+
+void Master::send_grant(PoolIndex lock, ModeRequest request, GrantFlags flags,
+                        ModeMask blocked_modes) {
+  const MasterLock& record = queues_.get_lock(lock);
+  GrantedMessage message{lock, record.id, request.attempt, flags, blocked_modes};
+  message.value = values_.get_field(resources_[record.resource].value);
+  if (record.held_mode >= Mode::PW) {
+    message.fencing_token = context_.fencing_clock.issue_token();
+  }
+  witness_link_.send_decision(lock, message);
 }
 
 void Master::handle_queued(const PendingRequest& pending, std::uint64_t first_waiter_sequence) {

@@ -99,6 +99,7 @@ class Master final : private QueueListener {
   void decide_revocable_request(Resource& resource, PoolIndex lock, ModeRequest request);
   GrantFlags offer_delegation(Resource& resource, Mode mode);
   GrantFlags extend_grant(Resource& resource, PoolIndex lock, ModeRequest request);
+  void send_grant(PoolIndex lock, ModeRequest request, GrantFlags flags, ModeMask blocked_modes);
   void start_recall(Resource& resource);
 
   void serve_slice(Resource& resource, std::uint32_t max_count);

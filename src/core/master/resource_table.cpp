@@ -50,7 +50,8 @@ void ResourceTable::erase(PoolIndex index) {
   const HashedName name = get_name(index);
   const NodeId directory_node = shard_map_.get_directory_node(name);
   if (directory_node != context_.get_local_node()) {
-    context_.outbox.send(directory_node, RemoveMessage{name.bytes});
+    context_.outbox.send(directory_node,
+                         RemoveMessage{name.bytes, context_.fencing_clock.get_last_token()});
   } else if (resources_[index].is_assigned) {
     if (const auto witness = shard_map_.find_witness(get_shard(name), directory_node)) {
       context_.outbox.send_held(*witness, WitnessRecordMessage{index, {.is_assignment = true}});

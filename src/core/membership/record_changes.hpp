@@ -60,4 +60,7 @@ bool drain_node(MembershipRecord& record, NodeId node, WallTime time);
 // record changed.
 bool undrain_node(MembershipRecord& record, NodeId node, WallTime time);
 
+// Whether, after one more epoch, each member can still depart in an epoch of its own.
+bool has_spare_epoch(const MembershipRecord& record);
+
 }  // namespace interlock

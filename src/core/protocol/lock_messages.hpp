@@ -103,6 +103,7 @@ struct GrantedMessage {
   GrantFlags flags = 0;
   ModeMask blocked_modes = 0;  // Blocking notices that follow the grant.
   ValueField value;
+  std::optional<FencingToken> fencing_token;  // Present if the master recorded PW or EX.
 };
 
 struct QueuedMessage {
@@ -159,12 +160,14 @@ struct LocatedMessage {
 struct AssignMessage {
   static constexpr MessageType kType = 15;
   AcquireMessage acquire;
+  FencingToken last_token = 0;  // Of the sender's FencingClock.
 };
 
 // The sender no longer masters `name`.
 struct RemoveMessage {
   static constexpr MessageType kType = 16;
   std::string_view name;
+  FencingToken last_token = 0;  // Of the sender's FencingClock.
 };
 
 // The sender masters `name`, whose shard the receiver has taken over.
@@ -187,6 +190,7 @@ struct FlushMarkerMessage {
 struct RegistrationDoneMessage {
   static constexpr MessageType kType = 19;
   std::uint32_t epoch = 0;
+  FencingToken last_token = 0;  // Covers the resources that the sender has given up.
 };
 
 // Every lock of the sender is recorded by a master that is a member.

@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "protocol/engine_event.hpp"
+#include "protocol/fencing_clock.hpp"
 #include "protocol/outbox.hpp"
 #include "protocol/requester_observer.hpp"
 #include "protocol/view.hpp"
@@ -24,6 +25,7 @@ struct NodeContext {
   MemberId self = MemberId::none;
   MonotonicTime now;
   MonotonicTime lease_expiry;
+  FencingClock fencing_clock;
   Statistics statistics;
   RequesterObserver* observer = &default_requester_observer;
 

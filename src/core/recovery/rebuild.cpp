@@ -47,6 +47,7 @@ void Rebuild::handle_message(MemberId sender, const FlushMarkerMessage& message)
 }
 
 void Rebuild::handle_message(MemberId sender, const RegistrationDoneMessage& message) {
+  context_.fencing_clock.observe_token(message.last_token);
   registered_nodes_ |= message.epoch == context_.view.epoch ? get_node_bit(get_node(sender)) : 0;
 }
 
@@ -145,7 +146,8 @@ void Rebuild::report_local_progress() {
   if (next_report_ == Report::registration && !registration_cursor_ &&
       restorer_.have_requests_been_resent()) {
     next_report_ = Report::blocking_locks;
-    context_.outbox.broadcast(view.nodes, RegistrationDoneMessage{view.epoch});
+    context_.outbox.broadcast(
+        view.nodes, RegistrationDoneMessage{view.epoch, context_.fencing_clock.get_last_token()});
   }
   // Until every registration is in, a master may still unbind locks.
   if (next_report_ == Report::blocking_locks && phase_ == RebuildPhase::restoring &&

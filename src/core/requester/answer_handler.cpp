@@ -45,8 +45,10 @@ void AnswerHandler::handle_granted(MemberId sender, const GrantedMessage& messag
   table_.set_value(lock, message.value);
   if (is_request) {
     table_.get_request(lock).blocked_modes = message.blocked_modes;
+    table_.get_request(lock).fencing_token = message.fencing_token.value_or(0);
     accept_grant(lock, is_revocable ? GrantKind::release_right : get_grant_kind(message.flags));
   } else {
+    table_.set_fencing_token(lock, message.fencing_token.value_or(0));
     grants_.open_grant(lock);
     if (grants_[lock].kind == GrantKind::delegation) {
       table_.set_held_mode(lock, mode);

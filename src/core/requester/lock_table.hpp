@@ -27,6 +27,7 @@ class LockTable {
   // `transaction` may be 0.
   void set_attachment(PoolIndex lock, PoolIndex transaction);
   void set_held_mode(PoolIndex lock, Mode mode);
+  void set_fencing_token(PoolIndex lock, FencingToken token) { locks_[lock].fencing_token = token; }
   void set_lowering(PoolIndex lock, bool is_lowering);
   void mark_blocking(PoolIndex lock);
   // Every lock ends here. Needs a lock without a request.
@@ -62,6 +63,10 @@ class LockTable {
 
   const LockRecord& operator[](PoolIndex lock) const { return locks_[lock]; }
   LockId get_lock_id(PoolIndex lock) const { return make_record_id<LockId>(locks_, lock); }
+  // Returns 0 unless the lock holds PW or EX.
+  FencingToken get_fencing_token(PoolIndex lock) const {
+    return locks_[lock].held_mode >= Mode::PW ? locks_[lock].fencing_token : 0;
+  }
   // Returns 0 if the record is gone.
   PoolIndex find_record(LockId id) const { return resolve_record_id(locks_, id); }
   // Returns 0 unless is_owned().

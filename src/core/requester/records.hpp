@@ -52,6 +52,7 @@ class MasterBinding {
 // LockTable and its indexes write it, and give other classes read access. It has no padding.
 struct LockRecord {
   void* notice_context = nullptr;
+  FencingToken fencing_token = 0;  // For PW or EX, whether held or permitted by a revocable grant.
   std::uint32_t notice_queue = 0;
   std::uint32_t generation : 25 = 0;  // The upper bits of its LockId.
   bool is_attached : 1 = false;
@@ -76,7 +77,7 @@ struct LockRecord {
   std::optional<Mode> held_mode;
   LockOwner owner = LockOwner::node;
 };
-static_assert(sizeof(LockRecord) == 88, "docs/architecture.md states this size");
+static_assert(sizeof(LockRecord) == 96, "docs/architecture.md states this size");
 
 using TimeoutHook =
     boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
@@ -101,6 +102,7 @@ class RequestRecord : public TimeoutHook {
   MonotonicTime queued_time;
   std::uint64_t sequence = 0;  // Kept across the death of the master; 0 until first queued.
   std::uint64_t first_waiter_sequence = 0;
+  FencingToken fencing_token = 0;   // Of its grant, until the delivery.
   std::uint64_t window_number = 0;  // See RequestWindow::record_sent().
   ModeMask blocked_modes = 0;       // The blocking notices that follow its grant.
   StatusCode conflict_status = StatusCode::conflict;

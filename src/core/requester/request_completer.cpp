@@ -30,6 +30,11 @@ void RequestCompleter::deliver_grant(PoolIndex lock) {
     table_.get_transactions()[transaction].is_stalled =
         gate_.is_stalled_by_rebuild(request.start_time);
   }
+  // The acknowledgement of a held PW or EX keeps its token.
+  if (request.fencing_token != 0 &&
+      !(awaits_acknowledgement(lock) && can_write_value(request.request.mode))) {
+    table_.set_fencing_token(lock, request.fencing_token);
+  }
   report_grant(lock, request.request.mode, request.target, request.start_time);
   table_.end_request(lock, true);
   if (grants_[lock].kind == GrantKind::provisional_mode) {
@@ -48,7 +53,10 @@ void RequestCompleter::report_grant(PoolIndex lock, Mode mode, EventTarget targe
   ++context_.statistics.grant_count;
   monitor_.record_grant(context_.now - start_time);
   context_.emit_event(target,
-                      {.type = EventType::granted, .mode = mode, .lock = table_.get_lock_id(lock)});
+                      {.type = EventType::granted,
+                       .mode = mode,
+                       .lock = table_.get_lock_id(lock),
+                       .fencing_token = can_write_value(mode) ? table_[lock].fencing_token : 0});
 }
 
 void RequestCompleter::fail_request(PoolIndex lock, StatusCode status) {

@@ -130,8 +130,10 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   const Mode mode = combine_modes(result.prior_mode.value_or(Mode::NL), request.mode);
   if (mode == result.prior_mode && table_[lock].request == 0 && context_.is_lease_valid() &&
       !adds_persistence(table_[lock], request.options)) {
-    context_.emit_event(request.target,
-                        {.type = EventType::granted, .mode = mode, .lock = result.lock});
+    context_.emit_event(request.target, {.type = EventType::granted,
+                                         .mode = mode,
+                                         .lock = result.lock,
+                                         .fencing_token = table_.get_fencing_token(lock)});
     return result;
   }
   Status status = request_conversion(result.lock, mode, request.options, request.target);
@@ -173,6 +175,9 @@ void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& opti
   upgrade_predictor_.record_upgrade(table_[lock].held_mode.value_or(Mode::NL));
   if (grants_.is_usable(lock, GrantKind::upgrade_right) &&
       !adds_persistence(table_[lock], options)) {
+    if (table_[lock].held_mode == Mode::PW) {
+      table_.set_fencing_token(lock, table_[lock].fencing_token + 1);  // The master reserved it.
+    }
     table_.set_held_mode(lock, mode);
     completer_.report_local_conversion(lock, target);
     return;
@@ -268,6 +273,16 @@ Status Requester::set_value(LockId id, std::string_view bytes) {
   }
   table_.stage_value(lock, bytes);
   return {};
+}
+
+Result<FencingToken> Requester::get_fencing_token(LockId id) const {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  const FencingToken token = table_.get_fencing_token(lock);
+  return token != 0 ? Result(token)
+                    : make_lock_error(id, "must hold PW or EX to have a fencing token");
 }
 
 Status Requester::prefetch_lock(std::string_view name_bytes, Mode mode) {

@@ -28,6 +28,7 @@ class Requester {
   Status release_lock(LockId id, const ReleaseOptions& options, EventTarget target);
   Result<ValueBlock> get_value(LockId id) const;
   Status set_value(LockId id, std::string_view bytes);
+  Result<FencingToken> get_fencing_token(LockId id) const;
   Status prefetch_lock(std::string_view name_bytes, Mode mode);
   Status prefetch_release(LockId id);
   bool gives_up_write_mode(LockId id, Mode mode) const;

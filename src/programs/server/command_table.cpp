@@ -46,6 +46,7 @@ constexpr auto kCommands = std::to_array<Command>({
      " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]", 2, kAny,
      run_lock_at_least, Requirement::request},
     {"LOCK.GROUP", " pending_lock_id [TXN] [lock_id]...", 1, kAny, run_lock_group},
+    {"LOCK.TOKEN", " lock_id", 1, 1, run_lock_token},
     {"CANCEL", " lock_id", 1, 1, run_cancel},
     {"VALUE.GET", " lock_id", 1, 1, run_value_get},
     {"VALUE.SET", " lock_id bytes", 2, 2, run_value_set},

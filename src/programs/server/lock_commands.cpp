@@ -226,6 +226,17 @@ Progress run_value_set(ClientSession& session, Arguments arguments) {
       lock.is_ok() ? session.get_service().node.set_value(*lock, arguments[1]) : lock.get_status());
 }
 
+Progress run_lock_token(ClientSession& session, Arguments arguments) {
+  const Result<LockId> lock = parse_held_lock(session, arguments[0]);
+  const Result<FencingToken> token =
+      lock.is_ok() ? session.get_service().node.get_fencing_token(*lock) : lock.get_status();
+  if (!token.is_ok()) {
+    return session.reply_with_status(token.get_status());
+  }
+  session.get_writer().write_integer(static_cast<std::int64_t>(*token));
+  return Progress::done;
+}
+
 Progress run_locate(ClientSession& session, Arguments arguments) {
   return session.await_event(
       session.get_service().queue.locate(arguments[0], session.get_context()),

@@ -20,6 +20,9 @@ class Checker {
   virtual void handle_request(const Lock& /*lock*/, const Request& /*request*/) {}
   // The request is already marked queued.
   virtual void handle_queued(const Lock& /*lock*/, const Request& /*request*/) {}
+  // Precedes handle_grant().
+  virtual void handle_token(const Lock& /*lock*/, const Request& /*request*/,
+                            FencingToken /*token*/) {}
   virtual void handle_grant(const Lock& /*lock*/, const Request& /*request*/) {}
   // Follows handle_grant().
   virtual void handle_read(const Lock& /*lock*/, const Request& /*request*/,
@@ -56,6 +59,8 @@ std::unique_ptr<Checker> make_contention_checker(const Model& model);
 std::unique_ptr<Checker> make_notice_checker(const Model& model);
 // A valid value block is the latest, and an invalid one has a cause.
 std::unique_ptr<Checker> make_value_checker(const Model& model);
+// The fencing tokens of a resource rise with each new lock and up-conversion in PW or EX.
+std::unique_ptr<Checker> make_token_checker(const Model& model);
 // Each victim breaks a real cycle of its own, and no cycle lasts 2 s.
 std::unique_ptr<Checker> make_deadlock_checker(const Model& model);
 

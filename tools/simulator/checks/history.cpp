@@ -29,7 +29,7 @@ History::History(const Scheduler& scheduler, const ModelOptions& options)
     : scheduler_(scheduler), model_{.options = options} {
   for (const auto make_checker :
        {make_exclusion_checker, make_order_checker, make_outcome_checker, make_contention_checker,
-        make_notice_checker, make_value_checker, make_deadlock_checker}) {
+        make_notice_checker, make_value_checker, make_token_checker, make_deadlock_checker}) {
     checkers_.push_back(make_checker(model_));
   }
 }
@@ -125,6 +125,10 @@ void History::record_sent_grant(Lock& lock, MemberId master) {
   if (lock.request && lock.request->queued && get_member(master).is_serving()) {
     lock.request->grantor = &get_member(master);
   }
+}
+
+void History::record_token(Lock& lock, FencingToken token) {
+  notify_checkers(&Checker::handle_token, lock, get_pending_request(lock, "granted"), token);
 }
 
 void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock>& value) {

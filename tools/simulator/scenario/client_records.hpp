@@ -24,6 +24,7 @@ struct ClientLock {
   // Set for a lock outside any transaction.
   std::optional<TransactionNumber> own_number;
   std::optional<StatusCode> outcome;  // Of the latest request. A grant is `ok`.
+  FencingToken fencing_token = 0;     // Of the latest grant.
   std::vector<Mode> blocked_modes;
   // The latest request was an at-least that changed nothing, so its grant reads no value.
   bool is_reused = false;

@@ -80,6 +80,8 @@ void EventRecorder::handle_lock_event(NodeId node, const Event& event) {
     lock.blocked_modes.push_back(event.mode);
     history_.record_notice(*lock.model, event.mode);
   } else if (event.type == EventType::granted) {
+    lock.fencing_token = event.fencing_token;
+    history_.record_token(*lock.model, event.fencing_token);
     handle_grant(lock, event.mode);
   } else {
     cluster_.increment_counter("outcome", get_status_code_name(event.status));
