@@ -1,6 +1,8 @@
 #include "simulator/cluster/simulated_network.hpp"
 
 #include <boost/container_hash/hash.hpp>
+#include <cstring>
+#include <utility>
 
 #include "simulator/cluster/message_text.hpp"
 
@@ -29,7 +31,10 @@ void SimulatedNetwork::send_messages(MemberId sender, MemberId receiver, std::st
   TrueTime arrival_time = draw_arrival_time();
   while (!bytes.empty()) {
     const std::size_t size = get_message_size(bytes);
-    link.messages.push_back({arrival_time, sender, receiver, std::string(bytes.substr(0, size))});
+    const MessageHeader header{arrival_time, sender, receiver};
+    link.messages.append({reinterpret_cast<const char*>(&header), sizeof(header)});
+    link.messages.append(bytes.substr(0, size));
+    ++link.message_count;
     bytes.remove_prefix(size);
     if (!bytes.empty() && random_.draw_chance(options_.split_percent)) {
       arrival_time = std::max(arrival_time + 1us, draw_arrival_time());
@@ -54,7 +59,7 @@ bool SimulatedNetwork::is_link_held(NodeId source, NodeId destination) const {
 
 bool SimulatedNetwork::deliver_next_message(NodeId source, NodeId destination) {
   Link& link = links_[get_link_index(source, destination)];
-  if (link.messages.empty() || !endpoints_.can_receive(destination)) {
+  if (link.messages.is_empty() || !endpoints_.can_receive(destination)) {
     return false;
   }
   deliver_messages(link, 1, kEndOfTime);
@@ -62,12 +67,18 @@ bool SimulatedNetwork::deliver_next_message(NodeId source, NodeId destination) {
 }
 
 void SimulatedNetwork::truncate_link(NodeId source, NodeId destination, std::size_t kept_count) {
-  auto& messages = links_[get_link_index(source, destination)].messages;
-  messages.resize(std::min(kept_count, messages.size()));
+  Link& link = links_[get_link_index(source, destination)];
+  link.message_count = std::min(kept_count, link.message_count);
+  std::size_t kept_size = 0;
+  for (std::size_t index = 0; index < link.message_count; ++index) {
+    kept_size += read_message(link, kept_size).get_stored_size();
+  }
+  const ByteQueue messages = std::exchange(link.messages, {});
+  link.messages.append(messages.get_bytes().substr(0, kept_size));
 }
 
 std::size_t SimulatedNetwork::get_message_count(NodeId source, NodeId destination) const {
-  return links_[get_link_index(source, destination)].messages.size();
+  return links_[get_link_index(source, destination)].message_count;
 }
 
 void SimulatedNetwork::add_link_delay(NodeId source, NodeId destination, Duration delay) {
@@ -80,15 +91,23 @@ void SimulatedNetwork::resume_delivery(NodeId destination) {
   }
 }
 
+SimulatedNetwork::Message SimulatedNetwork::read_message(const Link& link, std::size_t offset) {
+  MessageHeader header{};
+  std::memcpy(&header, link.messages.get_bytes().data() + offset, sizeof(header));
+  const std::string_view bytes = link.messages.get_bytes().substr(offset + sizeof(header));
+  return {header, bytes.substr(0, get_message_size(bytes))};
+}
+
 bool SimulatedNetwork::is_deliverable(const Link& link) const {
-  return !link.messages.empty() && link.hold_count == 0 && endpoints_.can_receive(link.destination);
+  return !link.messages.is_empty() && link.hold_count == 0 &&
+         endpoints_.can_receive(link.destination);
 }
 
 void SimulatedNetwork::schedule_delivery(Link& link) {
   if (link.is_scheduled || !is_deliverable(link)) {
     return;
   }
-  Duration delay = link.messages.front().arrival_time - scheduler_.get_time();
+  Duration delay = read_message(link).arrival_time - scheduler_.get_time();
   if (delay < Duration::zero()) {
     // The backlogs of several links drain in a random order.
     delay = random_.draw_duration({}, options_.min_delay);
@@ -98,7 +117,7 @@ void SimulatedNetwork::schedule_delivery(Link& link) {
     link.is_scheduled = false;
     if (is_deliverable(link)) {
       const bool is_split = random_.draw_chance(options_.split_percent);
-      deliver_messages(link, is_split ? 1 + random_.draw_index(link.messages.size()) : SIZE_MAX,
+      deliver_messages(link, is_split ? 1 + random_.draw_index(link.message_count) : SIZE_MAX,
                        scheduler_.get_time());
       schedule_delivery(link);
     }
@@ -108,11 +127,11 @@ void SimulatedNetwork::schedule_delivery(Link& link) {
 // Delivers one batch, whose messages share their sender and receiver.
 void SimulatedNetwork::deliver_messages(Link& link, std::size_t max_count,
                                         TrueTime latest_arrival_time) {
-  const MemberId sender = link.messages.front().sender;
-  const MemberId receiver = link.messages.front().receiver;
-  std::string bytes;
-  for (; max_count != 0 && !link.messages.empty(); --max_count) {
-    const Message& message = link.messages.front();
+  const MemberId sender = read_message(link).sender;
+  const MemberId receiver = read_message(link).receiver;
+  ByteQueue batch;
+  for (; max_count != 0 && !link.messages.is_empty(); --max_count) {
+    const Message message = read_message(link);
     if (message.arrival_time > latest_arrival_time || message.sender != sender ||
         message.receiver != receiver) {
       break;
@@ -120,10 +139,11 @@ void SimulatedNetwork::deliver_messages(Link& link, std::size_t max_count,
     INTERLOCK_TRACE(scheduler_, "    {} > {} {}", format_member(sender), format_member(receiver),
                     format_message(message.bytes));
     ++delivered_counts_[static_cast<MessageType>(message.bytes.front())];
-    bytes += message.bytes;
-    link.messages.pop_front();
+    batch.append(message.bytes);
+    link.messages.consume(message.get_stored_size());
+    --link.message_count;
   }
-  if (!bytes.empty()) {
+  if (const std::string_view bytes = batch.get_bytes(); !bytes.empty()) {
     delivered_byte_count_ += bytes.size();
     boost::hash_combine(digest_, std::hash<std::string>{}(bytes) + scheduler_.get_time().count());
     endpoints_.receive_messages(sender, receiver, bytes);

@@ -3,11 +3,10 @@
 #pragma once
 
 #include <array>
-#include <deque>
-#include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/byte_queue.hpp"
 #include "protocol/frame.hpp"
 #include "simulator/cluster/random.hpp"
 #include "simulator/cluster/scheduler.hpp"
@@ -60,16 +59,24 @@ class SimulatedNetwork {
   std::size_t get_digest() const { return digest_; }
 
  private:
-  struct Message {
+  struct MessageHeader {
     TrueTime arrival_time;
     MemberId sender;
     MemberId receiver;
-    std::string bytes;
+  };
+
+  struct Message : MessageHeader {
+    std::string_view bytes;
+
+    std::size_t get_stored_size() const { return sizeof(MessageHeader) + bytes.size(); }
   };
 
   struct Link {
     NodeId destination = 0;
-    std::deque<Message> messages;
+    // Each follows its MessageHeader. On the heap, a burst would stay in the resident size, which
+    // engine_memory_test attributes to the engines.
+    ByteQueue messages;
+    std::size_t message_count = 0;
     std::uint32_t hold_count = 0;
     Duration extra_delay{};
     bool is_scheduled = false;
@@ -78,6 +85,7 @@ class SimulatedNetwork {
   std::size_t get_link_index(NodeId source, NodeId destination) const {
     return source * node_count_ + destination;
   }
+  static Message read_message(const Link& link, std::size_t offset = 0);
   bool is_deliverable(const Link& link) const;
   void schedule_delivery(Link& link);
   void deliver_messages(Link& link, std::size_t max_count, TrueTime latest_arrival_time);
