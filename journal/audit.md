@@ -224,3 +224,78 @@ were refused, some between faults; the run on ecb3a76 had 39 refusals in 844,065
 The second attempt, on 994d8f3 with the same seed, is in docs/audit.md. It does not show that memory levels off. In the 15
 processes that ran for over 3 minutes, the median of the last third was from 25% below to 61% above that of the middle third,
 with partitions and rejoins throughout. No run with the new faults was made on separate machines.
+
+## The run on commit 994d8f3
+
+One run of `--duration 600 --seed 1` on commit 994d8f3, built with `-O1`. **It found no wrong grant, lost lock, lost write
+or wrong victim. It failed two checks: `submission_order` and `admission`.** The host has 32 cores and also ran the test
+suite; its load average was 43 at the start and 24 at the end.
+
+| | Result |
+|---|---|
+| Load | 612 s and 205 million requests; 343,291/s and 2.2 million resources between faults |
+| Faults | 42, of all 33 kinds |
+| Exclusion | no violation in 4,675,347 holds and 127,936 value increments |
+| Bookings repeated or lost | 0 of 141,126 |
+| Locks lost early, or writes after a fence | 0 in 301,722 try-locks and 51 recoveries |
+| Queued requests overtaken | 0 of 381,821 |
+| Requests overtaken by one submitted over 2 s later | **88 of 4,449,989**, by up to 4.1 s; by up to 0.57 s with no fault |
+| False or second victims | 0 in 17,012 episodes and 4,211,749 other cases |
+| Worst deadlock resolution | 0.67 s of 13,802, under CPU starvation; 0.18 s with no fault |
+| Worst delay that the 10 s bound covers | 7.9 s in a disk outage; 7.6 s under a slow recovery handler |
+| Longest stall, below half of the usual commits | 13.1 s in a disk outage; 6.5 s under a slow recovery handler; 4.2 s under CPU starvation |
+| Survivors' commits back at 90% after a fault | within 0.8 s |
+| The same for all nodes | within 1.1 s; 5.3 s after `total_crash` |
+| Sampled transactions that got `retryable` | 10,079 of 647,395 |
+| Refusals outside a fault or a deliberate overload | **531 of 37,252** |
+| Evictions or exits without a fault | 0 of 70 incarnations |
+| Largest process | 240 MiB |
+| Memory growth | not checked, since no process ran for 10 minutes |
+| Every other check | no violation |
+
+- **`submission_order`.** [Load control](../docs/internals/flow-control.md#lock-thrashing) holds requests on their own node, where they have no
+  queue position. Of the 88, 80 were submitted while another node was starved of CPU, 6 in a disk outage, and 2 beside a slow
+  disk path.
+- **`admission`.** Four nodes still refused new transactions 3 to 5 s after the restart from `total_crash`. The check allows 3 s.
+
+### Its workload
+
+| Part | What each node does |
+|---|---|
+| Transactions | 5,000 sessions lock one of 4 tables in CW or CR, and 3 of 2 million Zipf-distributed rows in any mode, with PW to EX conversions, try-locks, timeouts and cancels. The order of locks admits no cycle. |
+| DDL | About every 5 s some node requests EX on a hot table, which has up to 5,000 holders. Four holders then convert to EX at once. |
+| Episodes | Rings of 2 to 4 transactions on random nodes, conversion deadlocks, cycles through a joined transaction, long chains, rings that open just before they would close, queue order scenarios, and handovers to another node's try-lock. |
+| Bookings | Increment one of 40 counters in two durable writes, and copy 32 of them to the value block. A recovery handler repairs or adopts half-written ones, and sometimes releases retained locks early. |
+| Seats | 8 threads use the blocking calls. Each locks a table and then 3 of 256 seats in random order, so it can deadlock. |
+| Pages | Holds 250,000 locks throughout in EX, PR or persistent PR, and try-locks those of other nodes. |
+| Cached locks | Keeps 16 shared names until a blocking notice. |
+| Scans | Locks 8 to 32 consecutive blocks of 512 in CR, CW or PR, while writers update pairs of them. Both use try-locks, timeouts and cancels. |
+| Overloads | About every 5 s, polls a second completion queue slowly for 400 ms, and starts transactions on it. |
+| Probes, beacon | Uncontended requests, and a durable write every 50 ms. |
+
+Node 0 is `interlock node` with two attached clients. The second repeats the transactions, seats, scans, cached
+locks and probes, which adds an eighth to the rate. Every other client embeds its node.
+
+One row, page and table lock in 128 is recorded, and so is every unexpected outcome and all of the
+other parts, except the episodes' mailbox locks and the backlog of an overload. The waiters behind DDL
+are granted in slices, and the send thread runs whenever a node decides so; neither needs a workload.
+
+### Its faults
+
+| Kind | Fault |
+|---|---|
+| `crash`, `leave`, `replacement` | A node is killed, leaves gracefully, or vanishes with its host. It then starts again. |
+| `pause`, `short_pause` | A node stops for 0.9 to 4 s, or for at most 0.6 s. |
+| `flapping_pause`, `rolling_pauses` | 12 stops of 20 to 400 ms, of one node or of random ones. |
+| `attached_crash` | An attached process is killed 6 times, and its node keeps running. |
+| `crash_loop` | A node is killed 8 times, 50 ms to 1.2 s after each start. |
+| `slow_handler`, `dying_handler` | After a crash, the recovery handler takes 2 to 14 s, or its process dies before or after the repair. |
+| `drain_loop`, `fault_while_drained` | Nodes are drained and undrained repeatedly. Or one is drained, and it or another crashes, leaves or stops. |
+| `fault_in_demotion` | A node stops, and 10 to 250 ms later another crashes, leaves or stops. |
+| `cpu_starvation`, `descriptor_limit`, `application_stall` | A node shares one core with 12 busy loops, can open no descriptor while another restarts, or does not poll its queue for up to 4 s. |
+| `second_fault` | A second node crashes or stops within 0.4 s of a crash. |
+| `even_partition`, `uneven_partition`, `one_way_partition`, `single_link`, `disk_link` | 4-4, 5-3, one direction, one pair of nodes, or one node from the disk. |
+| `packet_loss`, `flapping_link`, `connection_reset` | Up to 10% loss, 10 outages of one node's link of up to 300 ms, or TCP resets. |
+| `packet_delay`, `slow_disk_path` | One node's round trip to its peers or to the disk is one of nine values from 20 ms to 1.2 s. |
+| `slow_disk`, `disk_pause`, `long_disk_pause`, `disk_restart` | The disk runs a tenth of the time, stops for up to 10 s or for 11 to 14 s, or is killed. |
+| `total_crash` | Every process is killed. |

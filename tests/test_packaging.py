@@ -14,7 +14,8 @@ pytestmark = pytest.mark.release_only
 
 BUILD_DIRECTORY = BINARY.parents[1]
 EXAMPLES = REPOSITORY / "examples/embedding"
-MANUAL = (REPOSITORY / "docs/reference/embedding.md").read_text()
+MANUAL = "".join((REPOSITORY / "docs" / page).read_text() for page in (
+    "guide/getting-started.md", "guide/locking.md", "reference/embedding.md"))
 BUILD_TIMEOUT_S = 1800
 
 

@@ -1,4 +1,4 @@
-# The code of docs/reference/embedding.md. tests/test_packaging.py builds and runs it.
+# The code of the manual. tests/test_packaging.py builds and runs it.
 if(INTERLOCK_BUILD_TESTS)
   foreach(source IN ITEMS first_lock.c first_lock.cpp recipes.cpp)
     string(MAKE_C_IDENTIFIER example_${source} target)

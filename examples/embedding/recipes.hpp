@@ -1,4 +1,4 @@
-// The functions that docs/reference/embedding.md explains. recipes.cpp runs each of them.
+// The functions that docs/guide/locking.md explains. recipes.cpp runs each of them.
 #pragma once
 
 #include <functional>

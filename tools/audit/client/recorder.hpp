@@ -1,4 +1,23 @@
-// Writes the history, one record per line, to standard output. docs/audit.md lists the records.
+// Writes the history, one record per line, to standard output.
+//
+// A record has its type, the microseconds on the client's monotonic clock, and these fields:
+// - `origin`, `started`: None; the node. The time of `origin` is the Unix time of `started`.
+// - `joined`, `left`, `fenced`: Node and incarnation; none; the reason.
+// - `lease`, `stall`: None; the time since which the client did not run.
+// - `request`: Lock, name, kind, mode, role, submission time, `queued` time, timeout (-1 for a
+// try-lock), cancel time, outcome.
+// - `release`: Lock, remaining mode.
+// - `episode`, `successor`: Episode, kind, size, position, submission time, `queued` time, outcome;
+// episode, value read.
+// - `counter`, `booking`, `repair`: Index, primary, mirror, value block (-1 if invalid); index,
+// confirmed count; index.
+// - `value_increment`: Name, generation, count read.
+// - `value_pair`: Pair, and for each block its generation plus count (0 if empty or invalid).
+// - `beacon`, `final_beacon`: Confirmed word, submission time; incarnation, word read, cause.
+// - `recovery_mark`: Incarnation, word read, page.
+// - `late_answer`, `commits`: Submission time, name; transactions since the last such record.
+// - `statistics`: Requests and longest wait in the last second, resident bytes, live resources.
+// - `error`: What the client saw. Always a violation.
 //
 // A second thread does the writing, so a slow reader never delays the workload. A crash loses a
 // suffix of the history, and never an earlier record. Thread-safe.

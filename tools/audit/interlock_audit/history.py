@@ -79,7 +79,7 @@ class Hold(NamedTuple):
 
 
 class Record(NamedTuple):
-    """A record of any other type. docs/audit.md lists the fields."""
+    """A record of any other type. client/recorder.hpp lists the fields."""
 
     time: int
     owner: Incarnation
