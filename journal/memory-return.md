@@ -90,4 +90,4 @@ Through the node socket, a million locks with names of up to 39 bytes took a nod
 With demotion, a promotion sends 200,000 restores in one burst, and `ReturnsAfterMastershipMovesAway` began to fail at
 1.10 to 1.11 against its limit of 1.1. `malloc_trim()` brought the ratio to 1.00, so the excess was freed heap. `heaptrack`
 put 7.1 of its 8 MB in the simulator's links, which kept a `std::string` per message. They now use `ByteQueue`, as the real
-transport does. That alone gave 1.08; with the delivered batch in one too, the ratio is 1.08. The test is unchanged.
+transport does. That alone gave 1.08; with the delivered batch in one too, the ratio is 1.02. The test is unchanged.

@@ -145,7 +145,8 @@ void SimulatedNetwork::deliver_messages(Link& link, std::size_t max_count,
   }
   if (const std::string_view bytes = batch.get_bytes(); !bytes.empty()) {
     delivered_byte_count_ += bytes.size();
-    boost::hash_combine(digest_, std::hash<std::string>{}(bytes) + scheduler_.get_time().count());
+    boost::hash_combine(digest_,
+                        std::hash<std::string_view>{}(bytes) + scheduler_.get_time().count());
     endpoints_.receive_messages(sender, receiver, bytes);
   }
 }
