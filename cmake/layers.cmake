@@ -27,6 +27,7 @@ declare_component(engine deadlock directory lock master membership protocol reco
 # src/io: files, sockets and the shared disk.
 declare_component(posix)
 declare_component(config membership posix protocol)
+declare_component(fencing config membership posix)
 declare_component(transport config posix protocol)
 declare_component(disk config posix protocol transport)
 declare_component(admin config deadlock disk engine lock membership posix protocol recovery
@@ -37,7 +38,7 @@ declare_component(session posix)
 declare_component(client lock posix protocol session)
 declare_component(dispatch engine lock posix protocol session transport)
 declare_component(runtime client dispatch session
-                  admin config deadlock disk engine lock membership posix protocol
+                  admin config deadlock disk engine fencing lock membership posix protocol
                   transport)
 declare_component(c_api posix)
 

@@ -11,10 +11,7 @@ ClientState::ClientState(std::uint32_t client_id, std::shared_ptr<ClientChannel>
       channel(std::move(client_channel)),
       socket(std::move(connection)),
       reader(*this, *channel, ports) {
-  ucred credentials{};
-  socklen_t size = sizeof(credentials);
-  ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  process_id = credentials.pid;
+  process_id = posix::get_peer_process_id(socket.get());
   issue_indexes();
 }
 

@@ -38,7 +38,9 @@ IoDriver::IoDriver(NodeResources& resources, Engine& engine, transport::Poller& 
       engine_(engine),
       tasks_(tasks),
       adopt_operator_connection_(resources.adopt_operator_connection),
-      disk_positions_(make_position_tracker(resources)) {
+      disk_positions_(make_position_tracker(resources)),
+      agents_(config_, resources.engine_config.membership.node, log_.get_logger(),
+              std::bind_front(&IoDriver::post_agent_result, this)) {
   transport::TransportListener& listener = *this;
   transport_ = std::make_unique<transport::Transport>(
       transport::TransportConfig{
@@ -76,6 +78,13 @@ void IoDriver::send_output(MonotonicTime now) {
     control_client_->submit(std::move(request));
   }
   engine_.get_control_requests().clear();
+  for (const AgentRequest& request : engine_.take_agent_requests()) {
+    agents_.start_agent(request);
+  }
+}
+
+void IoDriver::post_agent_result(AgentResult result) {
+  tasks_.post_task([this, result = std::move(result)] { engine_.record_agent_result(result); });
 }
 
 void IoDriver::open_data_device() {
@@ -108,6 +117,7 @@ Status IoDriver::submit_operation(const Operation& operation, std::span<std::byt
 }
 
 void IoDriver::close_connections() {
+  agents_.stop_agents();
   transport_.reset();
   control_client_.reset();
 }

@@ -5,6 +5,7 @@
 
 #include "disk/disk_client.hpp"
 #include "dispatch/disk_operations.hpp"
+#include "fencing/agent_runner.hpp"
 #include "runtime/node_log.hpp"
 #include "runtime/task_queue.hpp"
 #include "transport/transport.hpp"
@@ -21,8 +22,8 @@ struct NodeResources {
   std::function<void(posix::FileDescriptor)> adopt_operator_connection;
 };
 
-// The disk clients have threads of their own, and pass their results through `tasks`. Everything
-// else runs on the engine's thread, and never blocks.
+// The disk clients and the fence agents have threads of their own, and pass their results through
+// `tasks`. Everything else runs on the engine's thread, and never blocks.
 class IoDriver final : public DataDevice, private transport::TransportListener {
  public:
   // Throws std::system_error.
@@ -44,6 +45,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   // Thread-safe.
   std::uint64_t get_disk_run_id() const { return disk_positions_->get_connected_run_id(); }
   std::uint64_t get_disk_size() const { return disk_positions_->get_data_size(); }
+  fencing::ProcessList* get_processes() { return agents_.get_processes(); }
   // Whether the disk has refused an operation as fenced.
   bool is_fenced_from_disk() const { return is_fenced_from_disk_; }
   // These two follow TaskQueue::close(). After the first, no operation's buffer is in use.
@@ -52,6 +54,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
 
  private:
   Status receive_messages(MemberId sender, std::string_view bytes) override;
+  void post_agent_result(AgentResult result);
   void handle_connection_refused(MemberId peer) override;
   void handle_probe_result(MemberId member, bool is_reachable) override;
   void adopt_operator_connection(posix::FileDescriptor socket) override {
@@ -69,6 +72,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   std::unique_ptr<transport::Transport> transport_;
   std::unique_ptr<DiskControlClient> control_client_;
   std::unique_ptr<DiskDataClient> data_client_;
+  fencing::AgentRunner agents_;
 };
 
 // Returns NodeState::member until the engine has stopped.

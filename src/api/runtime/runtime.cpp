@@ -6,6 +6,7 @@
 #include "admin/split_check.hpp"
 #include "base/text.hpp"
 #include "config/key_file.hpp"
+#include "posix/descriptor_passing.hpp"
 #include "posix/job_thread.hpp"
 #include "posix/signals.hpp"
 #include "transport/socket.hpp"
@@ -27,6 +28,12 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                                 const NodeOptions& options) {
   std::random_device random;
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  std::map<NodeId, Duration> fence_agent_timeouts;
+  for (const NodeConfig& other : config.nodes) {
+    if (!other.fence_agent.empty()) {
+      fence_agent_timeouts[other.id] = other.fence_timeout;
+    }
+  }
   // GCC 12 destroys `membership` twice if a later initializer throws.
   JobExecutor job_executor = posix::make_thread_executor();
   return {
@@ -38,7 +45,8 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                      .demotes_automatically = config.policy.is_demotion_enabled,
                      .wall_clock_offset = wall_time - posix::read_boot_clock().time_since_epoch(),
                      .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
-                     .minimum_revision = raise_seen_revision(config.cluster_id, 0)},
+                     .minimum_revision = raise_seen_revision(config.cluster_id, 0),
+                     .fence_agent_timeouts = std::move(fence_agent_timeouts)},
       .limits = config.limits,
       .policy = config.policy,
       .first_transaction_sequence = static_cast<std::uint64_t>(wall_time.count()),
@@ -100,7 +108,11 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
     static_cast<void>(runtime->leave());
     return status;
   }
-  if (!runtime->connections_) {
+  if (runtime->connections_) {
+    runtime->connections_->set_process_observer(
+        std::bind_front(&Runtime::record_process, runtime.get()));
+  } else {
+    runtime->record_process(::getpid());
     runtime->start_attach_listener(node->socket_file);
   }
   return runtime;
@@ -134,6 +146,9 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
       engine_thread_(posix::start_thread_without_signals([this] { run_engine_thread(); })) {}
 
 Runtime::~Runtime() {
+  if (connections_) {
+    connections_->set_process_observer({});
+  }
   loop_.request_abort();
   if (engine_thread_.joinable()) {
     engine_thread_.join();
@@ -235,7 +250,20 @@ bool Runtime::run_on_engine_thread(const std::function<void(EngineLoop&)>& funct
   return loop_.get_tasks().run_task([&] { function(loop_); });
 }
 
+// A process that is not on record could outlive an unfencing, so a failure stops the node.
+void Runtime::record_process(pid_t process_id) {
+  fencing::ProcessList* const processes = loop_.get_driver().get_processes();
+  if (processes == nullptr || client_->get_status().state != NodeState::member) {
+    return;
+  }
+  if (const Status status = processes->add_process(process_id); !status.is_ok()) {
+    loop_.get_tasks().post_task([status] { throw std::runtime_error(status.get_message()); });
+    run_on_engine_thread([](EngineLoop& /*loop*/) {});  // Returns once the node has stopped.
+  }
+}
+
 void Runtime::attach_process(posix::FileDescriptor socket) {
+  record_process(posix::get_peer_process_id(socket.get()));
   loop_.get_tasks().post_task(
       [this, owner = std::make_shared<posix::FileDescriptor>(std::move(socket))] {
         loop_.get_dispatcher().attach_process(std::move(*owner), page_file_.get());
@@ -250,6 +278,13 @@ void Runtime::run_engine_thread() {
     const MembershipAgent& membership = loop_.get_engine().get_membership();
     is_departure_recorded_ = !membership.get_record().make_view().contains(membership.get_self());
     raise_seen_revision(config_.cluster_id, membership.get_record_revision());
+    // After a leave with no write lock, no process has a reason to write.
+    if (fencing::ProcessList* const processes = loop_.get_driver().get_processes();
+        processes != nullptr && status.state == NodeState::left &&
+        membership.get_self() != MemberId::none &&
+        find_host_fence(membership.get_record(), get_node(membership.get_self())) == nullptr) {
+      static_cast<void>(processes->clear());
+    }
   } catch (...) {
     threads_->record_exception();
   }

@@ -46,6 +46,7 @@ class Runtime {
   SessionDescription describe_owner(LockId lock);
   void terminate_owner(LockId lock);
   void start_attach_listener(const std::filesystem::path& socket_file);
+  void record_process(pid_t process_id);
   void run_engine_thread();
   void report_join_or_stop();
 

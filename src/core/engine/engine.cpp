@@ -50,6 +50,14 @@ void Engine::record_probe_result(MemberId member, bool is_reachable) {
   components_->membership.record_probe_result(member, is_reachable);
 }
 
+std::vector<AgentRequest> Engine::take_agent_requests() {
+  return components_->membership.take_agent_requests();
+}
+
+void Engine::record_agent_result(const AgentResult& result) {
+  components_->membership.record_agent_result(components_->context.now, result);
+}
+
 Outbox& Engine::get_outbox() { return components_->outbox; }
 std::vector<EngineEvent>& Engine::get_events() { return components_->events; }
 std::vector<ControlRequest>& Engine::get_control_requests() {

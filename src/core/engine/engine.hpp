@@ -44,6 +44,9 @@ class Engine {
   // See MembershipAgent::take_probe_requests().
   std::vector<ProbeRequest> take_probe_requests();
   void record_probe_result(MemberId member, bool is_reachable);
+  // See MembershipAgent::take_agent_requests().
+  std::vector<AgentRequest> take_agent_requests();
+  void record_agent_result(const AgentResult& result);
 
   // The bytes for a node are meant for its incarnation in get_membership().get_view().
   Outbox& get_outbox();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/host_fence.hpp"
+
 namespace interlock {
 namespace {
 
@@ -12,11 +14,11 @@ Duration get_lease_wait(const Departure& departure) {
 
 }  // namespace
 
-void DepartureFencer::set_departures(MonotonicTime now, std::span<const Departure> departures) {
+void DepartureFencer::set_departures(MonotonicTime now, const MembershipRecord& record) {
   for (Entry& entry : entries_) {
     entry.is_listed = false;
   }
-  for (const Departure& departure : departures) {
+  for (const Departure& departure : record.departures) {
     const auto entry = std::find_if(entries_.begin(), entries_.end(), [&](const Entry& candidate) {
       return candidate.departure.member == departure.member;
     });
@@ -24,6 +26,12 @@ void DepartureFencer::set_departures(MonotonicTime now, std::span<const Departur
       entry->is_listed = true;
     } else {
       entries_.push_back({.departure = departure, .install_time = now, .next_send_time = now});
+    }
+  }
+  for (Entry& entry : entries_) {
+    const bool awaits_agent = awaits_host_fence(record, entry.departure.member);
+    if (std::exchange(entry.awaits_agent, awaits_agent) && !awaits_agent) {
+      entry.next_send_time = now;
     }
   }
   update_entries();
@@ -47,7 +55,8 @@ std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId 
   std::vector<MemberId> evicted_members;
   for (Entry& entry : entries_) {
     const MemberId member = entry.departure.member;
-    if (get_node(member) != get_node(target) || member > target || entry.fence_time != kNever) {
+    if (get_node(member) != get_node(target) || member > target || entry.fence_time != kNever ||
+        entry.awaits_agent) {
       continue;
     }
     entry.fence_time = now;

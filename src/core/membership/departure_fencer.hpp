@@ -1,7 +1,6 @@
 // Fences each departure, and waits out its lease.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "membership/control_channel.hpp"
@@ -16,13 +15,15 @@ namespace interlock {
 // read that is sent after the fence's reply finds a renewal that an earlier read had returned, that
 // renewal is the last, and the lease wait counts from the reply to the earlier read. Otherwise it
 // counts from the fence's reply.
+//
+// While a departure awaits its fence agent, the disk fences it, but that does not count yet.
 class DepartureFencer {
  public:
   DepartureFencer(const MembershipTiming& timing, const HeartbeatMonitor& heartbeats,
                   ControlChannel& channel)
       : timing_(timing), heartbeats_(heartbeats), channel_(channel) {}
 
-  void set_departures(MonotonicTime now, std::span<const Departure> departures);
+  void set_departures(MonotonicTime now, const MembershipRecord& record);
   // Sends the fences that are new, failed or overdue.
   void send_fences(MonotonicTime now);
   // Returns the departures that are fenced only now, and are not graceful.
@@ -46,6 +47,7 @@ class DepartureFencer {
   struct Entry {
     Departure departure;
     bool is_listed = true;  // An entry that left the record stays until its fence is reported.
+    bool awaits_agent = false;
     bool is_expiry_acknowledged = false;
     MonotonicTime install_time;
     MonotonicTime next_send_time;

@@ -48,6 +48,13 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
   if (count_unestablished_members(record) >= kMaxUnestablishedCount) {
     return {JoinAction::wait, "waiting for the nodes that joined last to reach the other members"};
   }
+  bool has_running_member = false;
+  visit_nodes(record.get_member_nodes() & ~get_node_bit(config_.node), [&](NodeId node) {
+    has_running_member |= !has_stopped(now, node, timing_.suspicion_timeout);
+  });
+  if (auto reason = unfence_policy_.find_wait_reason(now, record, has_running_member)) {
+    return {JoinAction::wait, std::move(*reason)};
+  }
   return {};
 }
 

@@ -9,7 +9,7 @@
 
 #include "membership/heartbeat_monitor.hpp"
 #include "membership/lease.hpp"
-#include "membership/membership_record.hpp"
+#include "membership/unfence_policy.hpp"
 
 namespace interlock {
 
@@ -30,10 +30,11 @@ class JoinPolicy {
  public:
   // The arguments must outlive the policy.
   JoinPolicy(const MembershipConfig& config, const MembershipTiming& timing,
-             const HeartbeatMonitor& heartbeats)
+             const HeartbeatMonitor& heartbeats, UnfencePolicy& unfence_policy)
       : config_(config),
         timing_(timing),
         heartbeats_(heartbeats),
+        unfence_policy_(unfence_policy),
         trial_lease_(config.timing.lease_period) {}
 
   // `heartbeats` must track the members of `record`.
@@ -59,6 +60,7 @@ class JoinPolicy {
   const MembershipConfig& config_;
   const MembershipTiming& timing_;
   const HeartbeatMonitor& heartbeats_;
+  UnfencePolicy& unfence_policy_;
   Lease trial_lease_;  // The lease that this node would have if its reads were renewals.
   std::optional<MonotonicTime> start_time_;
   std::vector<ProbeRequest> probe_requests_;

@@ -37,7 +37,7 @@ MembershipAgent::MembershipAgent(const MembershipConfig& config, Outbox& outbox,
       lease_(config.timing.lease_period),
       heartbeats_(timing_),
       responses_(config_, view_, peers_, outbox),
-      join_policy_(config_, timing_, heartbeats_),
+      join_policy_(config_, timing_, heartbeats_, unfence_policy_),
       demotion_policy_(config_, view_, heartbeats_, responses_, outbox),
       fencer_(config.timing, heartbeats_, channel_) {
   INTERLOCK_CHECK(config.node < kMaxNodeCount && config.timing.renewal_interval.count() > 0,
@@ -152,6 +152,15 @@ void MembershipAgent::record_connection_refused(MonotonicTime now, MemberId peer
     next_poll_time_ = now;
     next_deadline_ = now;
   }
+}
+
+void MembershipAgent::record_agent_result(MonotonicTime now, const AgentResult& result) {
+  if (result.node == config_.node) {
+    unfence_policy_.record_result(now, result);
+  } else {
+    host_fencer_.record_result(result);
+  }
+  next_deadline_ = std::min(next_deadline_, now);
 }
 
 void MembershipAgent::leave(MonotonicTime now, bool needs_recovery) {
@@ -382,7 +391,8 @@ void MembershipAgent::install_view(MonotonicTime now) {
     heartbeats_.restart_observation();  // Ages from before the join rest on no renewals.
     exchange_disk_heartbeats(now);
   }
-  fencer_.set_departures(now, view_.departures);
+  fencer_.set_departures(now, get_record());
+  host_fencer_.install_record(now, get_record(), self_);
   std::erase_if(finished_departures_, [&](MemberId member) { return !is_departure(member); });
   if (view_.epoch != previous_view.epoch) {
     eviction_time_ = kNever;
@@ -420,7 +430,14 @@ void MembershipAgent::propose_change(MonotonicTime now) {
   if (!replica_.synchronize_record(now)) {
     return;
   }
-  if (const auto proposal = has_joined() ? propose_member_change(now) : propose_join(now)) {
+  auto fences = state_ == MemberState::member
+                    ? host_fencer_.propose_change(now, get_record(), self_, lease_.is_valid(now))
+                    : std::nullopt;
+  if (fences) {
+    MembershipRecord proposal = get_record();
+    proposal.host_fences = std::move(*fences);
+    replica_.swap_record(now, proposal);
+  } else if (const auto proposal = has_joined() ? propose_member_change(now) : propose_join(now)) {
     replica_.swap_record(now, *proposal);
   }
 }

@@ -12,6 +12,7 @@
 #include "membership/departure_fencer.hpp"
 #include "membership/eviction_policy.hpp"
 #include "membership/heartbeat_monitor.hpp"
+#include "membership/host_fencer.hpp"
 #include "membership/join_policy.hpp"
 #include "membership/lease.hpp"
 #include "membership/membership_config.hpp"
@@ -96,6 +97,9 @@ class MembershipAgent {
   void record_probe_result(MemberId member, bool is_reachable) {
     join_policy_.record_probe_result(member, is_reachable);
   }
+  // The driver runs these fence agents, and reports each result.
+  std::vector<AgentRequest> take_agent_requests() { return std::exchange(agent_requests_, {}); }
+  void record_agent_result(MonotonicTime now, const AgentResult& result);
 
   // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
   // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.
@@ -173,6 +177,9 @@ class MembershipAgent {
   PeerMonitor peers_;
   HeartbeatMonitor heartbeats_;
   ResponseMonitor responses_;
+  std::vector<AgentRequest> agent_requests_;
+  HostFencer host_fencer_{config_, agent_requests_};
+  UnfencePolicy unfence_policy_{config_, agent_requests_};
   JoinPolicy join_policy_;
   DemotionPolicy demotion_policy_;
   DepartureFencer fencer_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "base/member_id.hpp"
@@ -61,6 +62,8 @@ struct MembershipConfig {
   std::uint64_t random_seed = 0;
   // The newest record revision that this process has seen. An older disk is refused.
   std::uint64_t minimum_revision = 0;
+  // Has an entry for each node that has a fence agent.
+  std::map<NodeId, Duration> fence_agent_timeouts;
 };
 
 }  // namespace interlock

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "membership/host_fence.hpp"
 #include "membership/record_migration.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/disk_control.hpp"
@@ -129,6 +130,12 @@ void validate_record(const MembershipRecord& record) {
   require(record.events.size() <= kMaxEventCount, "too many events");
   validate_timing(record.timing);
   validate_incarnations(record);
+  for (const HostFence& fence : record.host_fences) {
+    require(find_host_fence(record, get_node(fence.member)) == &fence,
+            "a node has two host fences");
+    validate_duration(std::max(fence.longest_timeout, Duration(1)));
+    require(fence.longest_timeout >= Duration::zero(), "a fence timeout is negative");
+  }
   for (const NodeHistory& history : record.node_histories) {
     require(history.node < kMaxNodeCount, "the node of a history is out of range");
   }

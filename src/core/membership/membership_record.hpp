@@ -60,6 +60,21 @@ struct NodeHistory {
   UnknownFields unknown_fields;
 };
 
+enum class HostFenceState : std::uint8_t { member, pending, fenced };
+
+// The newest incarnation of a node that has a fence agent. See host_fence.hpp.
+struct HostFence {
+  MemberId member = MemberId::none;
+  std::uint64_t address_hash = 0;
+  HostFenceState state = HostFenceState::member;
+  MemberId runner = MemberId::none;  // The member that runs the agent now.
+  std::uint32_t attempt_count = 0;
+  std::uint32_t last_outcome = 0;
+  Duration longest_timeout{};     // Of all attempts.
+  NodeMask departed_runners = 0;  // Each departed during an attempt, whose agent may still run.
+  UnknownFields unknown_fields;
+};
+
 enum class MembershipEventType : std::uint8_t {
   joined,
   left,
@@ -138,6 +153,7 @@ struct MembershipRecord {
   NodeMask excluded_nodes = 0;
   NodeMask drained_nodes = 0;  // Demoted whenever another member can serve.
   std::vector<NodeHistory> node_histories;
+  std::vector<HostFence> host_fences;
   std::vector<MembershipEvent> events;  // Oldest first.
   UnknownFields unknown_fields;
 

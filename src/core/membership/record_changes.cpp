@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "base/text.hpp"
+#include "membership/host_fence.hpp"
 #include "membership/node_history.hpp"
 
 namespace interlock {
@@ -112,6 +113,7 @@ void move_to_departures(MembershipRecord& record, MemberId id, bool is_graceful,
                                .needs_recovery = needs_recovery && !member->is_provisional,
                                .had_recovery_handler = member->has_recovery_handler,
                                .lease_period = member->timing.lease_period});
+  update_host_fences(record, id, /*may_still_write=*/needs_recovery);
   std::erase_if(record.members, [id](const MemberEntry& entry) { return entry.id == id; });
 }
 
@@ -197,6 +199,7 @@ void add_member(MembershipRecord& record, const MembershipConfig& config,
                                    .is_provisional = is_recovery_backlog_full(record),
                                    .timing = config.timing,
                                    .role_epoch = get_incarnation_number(id)});
+  reset_host_fence(record, id, config);
   record.cluster_id = config.cluster_id;
   update_shared_settings(record);
   log_event(record,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -21,12 +22,22 @@ class ConnectionRegistry {
     std::string label;
   };
 
+  // Passes the process ID of each present and later entry to `observer`, which may be empty.
+  void set_process_observer(std::function<void(pid_t)> observer) {
+    const std::lock_guard lock(writer_mutex_);
+    process_observer_ = std::move(observer);
+    for (const auto& [id, entry] : entries_) {
+      report_process(entry);
+    }
+  }
   void set_entry(std::uint64_t id, Entry entry) {
+    const std::lock_guard writer_lock(writer_mutex_);
+    report_process(entry);
     const std::lock_guard lock(mutex_);
     entries_[id] = std::move(entry);
   }
   void erase_entry(std::uint64_t id) {
-    const std::lock_guard lock(mutex_);
+    const std::scoped_lock lock(writer_mutex_, mutex_);
     entries_.erase(id);
   }
   // Returns an empty entry for a connection that has closed.
@@ -51,6 +62,15 @@ class ConnectionRegistry {
   }
 
  private:
+  void report_process(const Entry& entry) const {
+    if (process_observer_) {
+      process_observer_(static_cast<pid_t>(entry.process_id));
+    }
+  }
+
+  // The observer may wait for a thread that reads entries_, so it runs without mutex_.
+  std::mutex writer_mutex_;
+  std::function<void(pid_t)> process_observer_;
   posix::EventDescriptor descriptor_;
   mutable std::mutex mutex_;
   std::map<std::uint64_t, Entry> entries_;

@@ -45,12 +45,18 @@ struct DiskConfig {
   std::filesystem::path pid_file;
 };
 
+enum class FenceAction : std::uint8_t { off, reboot };
+
 struct NodeConfig {
   NodeId id = 0;
   Address address;          // Peer connections.
   Address metrics_address;  // Prometheus endpoint; port 0 disables it.
   std::filesystem::path socket_file;
   std::filesystem::path pid_file;
+  std::filesystem::path fence_agent;  // Empty for none.
+  std::filesystem::path fence_options_file;
+  FenceAction fence_action = FenceAction::off;
+  Duration fence_timeout = std::chrono::seconds(60);
 };
 
 // Paths are absolute once loaded; in the file they may be relative to its directory.

@@ -53,7 +53,8 @@ class TableReader {
   }
 
   void operator()(std::string_view key, std::filesystem::path& field) {
-    if (const auto text = find_value<std::string>(key, "a path")) {
+    if (const auto text = find_value<std::string>(key, "a path");
+        text && !(text->empty() && field.empty())) {
       if (text->empty() || text->find('\0') != std::string::npos) {
         reject_value(key, "a path");
       }
@@ -72,15 +73,17 @@ class TableReader {
     }
   }
 
-  void operator()(std::string_view key, Placement& field) {
-    const std::string expected = fmt::format("one of {}", fmt::join(kPlacementNames, ", "));
+  template <NamedEnumeration Enumeration>
+  void operator()(std::string_view key, Enumeration& field) {
+    const auto& names = get_value_names(field);
+    const std::string expected = fmt::format("one of {}", fmt::join(names, ", "));
     if (const auto text = find_value<std::string>(key, expected)) {
-      const auto* name = std::find_if(kPlacementNames.begin(), kPlacementNames.end(),
+      const auto* name = std::find_if(names.begin(), names.end(),
                                       [&](auto other) { return boost::iequals(other, *text); });
-      if (name == kPlacementNames.end()) {
+      if (name == names.end()) {
         reject_value(key, expected);
       }
-      field = static_cast<Placement>(name - kPlacementNames.begin());
+      field = static_cast<Enumeration>(name - names.begin());
     }
   }
 
@@ -178,6 +181,14 @@ NodeConfig read_node(const toml::table& table, std::size_t index,
   reader.verify_keys({"id", "address"});
   if (node.address.port == 0) {
     reader.reject_value("address", "\"HOST:PORT\"");
+  }
+  // ClusterLabs agents are installed there.
+  if (const std::string agent = table["fence_agent"].value_or("");
+      !agent.empty() && agent.find('/') == std::string::npos) {
+    node.fence_agent = "/usr/sbin/" + agent;
+  }
+  if (node.fence_agent.empty() && !node.fence_options_file.empty()) {
+    reader.reject_value("fence_options_file", "a fence_agent too");
   }
   return node;
 }

@@ -15,6 +15,15 @@ namespace interlock {
 // Indexed by Placement.
 inline constexpr std::array<std::string_view, 3> kPlacementNames{"first_requester",
                                                                  "directory_node", "adaptive"};
+// Indexed by FenceAction.
+inline constexpr std::array<std::string_view, 2> kFenceActionNames{"off", "reboot"};
+
+constexpr const auto& get_value_names(Placement /*value*/) { return kPlacementNames; }
+constexpr const auto& get_value_names(FenceAction /*value*/) { return kFenceActionNames; }
+template <typename Type>
+concept NamedEnumeration = requires(Type value) {
+  get_value_names(value);
+};
 
 // Marks a field whose value may have a unit, as in "10GiB".
 struct ByteCount {
@@ -44,6 +53,10 @@ void visit_keys(NodeConfig& node, auto& visit) {
   visit("metrics_address", node.metrics_address);
   visit("socket_file", node.socket_file);
   visit("pid_file", node.pid_file);
+  visit("fence_agent", node.fence_agent);
+  visit("fence_options_file", node.fence_options_file);
+  visit("fence_action", node.fence_action);
+  visit("fence_timeout_ms", node.fence_timeout, 1000, 3'600'000);
 }
 
 // The limits of a Duration are in milliseconds, as is its value in the file.

@@ -32,8 +32,8 @@ struct TableFormatter {
   static std::string format_value(const Address& address) {
     return format_value(address.port == 0 ? std::string() : format_address(address));
   }
-  static std::string format_value(Placement placement) {
-    return format_value(std::string(kPlacementNames.at(static_cast<std::size_t>(placement))));
+  static std::string format_value(NamedEnumeration auto value) {
+    return format_value(std::string(get_value_names(value).at(static_cast<std::size_t>(value))));
   }
   // A path inside `directory` is relative, so that the directory can be copied to other hosts.
   std::string format_value(const std::filesystem::path& path) const {
@@ -94,6 +94,8 @@ std::vector<Setting> list_shared_settings(ClusterConfig config) {
   visit_sections(config, add_section);
   for (NodeConfig& node : config.nodes) {
     add_section(fmt::format("node.{}", node.id), node);
+    settings.push_back({fmt::format("node.{}.fence_agent", node.id),
+                        TableFormatter::format_value(node.fence_agent.filename().native())});
   }
   std::erase_if(settings, [](const Setting& setting) { return setting.value == R"("")"; });
   return settings;

@@ -55,4 +55,12 @@ ssize_t receive_descriptors(int socket, std::span<char> buffer,
   return size;
 }
 
+// Returns 0 if this PID namespace cannot see the peer of the Unix socket.
+inline pid_t get_peer_process_id(int socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials.pid;
+}
+
 }  // namespace interlock::posix

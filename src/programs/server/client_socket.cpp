@@ -6,6 +6,8 @@
 #include <array>
 #include <cerrno>
 
+#include "posix/descriptor_passing.hpp"
+
 namespace interlock::server {
 namespace {
 
@@ -20,10 +22,7 @@ ClientSocket::ClientSocket(posix::FileDescriptor socket, int epoll, std::uint64_
 }
 
 std::uint32_t ClientSocket::get_peer_process_id() const {
-  ucred credentials{};
-  socklen_t size = sizeof(credentials);
-  ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return credentials.pid;
+  return posix::get_peer_process_id(socket_.get());
 }
 
 // EPOLLOUT is requested only while the socket is full, since it fires on each read by the client.

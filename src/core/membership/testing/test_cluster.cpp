@@ -22,7 +22,8 @@ MembershipConfig TestCluster::make_config(NodeId node) {
           .address = fmt::format("host-{}:7000", node),
           .demotes_automatically = options.demotes_automatically,
           .wall_clock_offset = draw_duration(1s),
-          .random_seed = random_()};
+          .random_seed = random_(),
+          .fence_agent_timeouts = options.fence_agent_timeouts};
 }
 
 TestProcess& TestCluster::start_process(MembershipConfig config) {
@@ -194,6 +195,9 @@ void TestCluster::finish_step(TestProcess& process, MonotonicTime now) {
       extend_control_request(request);
     }
     send_to_disk(process, request);
+  }
+  for (const AgentRequest& request : agent.take_agent_requests()) {
+    start_agent(process, request);
   }
   visit_nodes(process.outbox.get_pending_nodes(), [&](NodeId peer) {
     Link& link = links_[{node, peer}];

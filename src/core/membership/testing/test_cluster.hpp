@@ -54,6 +54,7 @@ class TestCluster {
     bool rejoins_after_fence = false;
     bool finishes_departures = true;
     bool demotes_automatically = false;
+    std::map<NodeId, Duration> fence_agent_timeouts;
   };
 
   explicit TestCluster(std::uint64_t seed) : random_(seed) {}
@@ -89,6 +90,11 @@ class TestCluster {
   std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
   Duration draw_duration(Duration limit) { return Duration(draw_below(limit.count() + 1)); }
 
+  using Input = std::function<void(MonotonicTime)>;
+  void schedule(Duration delay, std::function<void()> action);
+  MonotonicTime get_local_time(const TestProcess& process) const;
+  void deliver_input(TestProcess& process, const Input& input);
+
   Options options;
   MemoryControlDisk disk;
   NodeMask nodes_without_disk = 0;
@@ -96,6 +102,7 @@ class TestCluster {
   std::array<Duration, kMaxNodeCount> network_delays{};  // Added to what each node sends.
   // If set, is asked for each executed request whether its reply is lost.
   std::function<bool(const ControlRequest&)> is_reply_lost;
+  std::function<void(TestProcess&, const AgentRequest&)> start_agent;
   int member_swap_count = 0;
   std::vector<std::string> violations;
 
@@ -109,11 +116,7 @@ class TestCluster {
     LinkState state = LinkState::open;
     std::deque<Packet> packets;
   };
-  using Input = std::function<void(MonotonicTime)>;
 
-  void schedule(Duration delay, std::function<void()> action);
-  MonotonicTime get_local_time(const TestProcess& process) const;
-  void deliver_input(TestProcess& process, const Input& input);
   void finish_step(TestProcess& process, MonotonicTime now);
   void schedule_timer(TestProcess& process, MonotonicTime now);
   void send_to_disk(TestProcess& process, const ControlRequest& request);

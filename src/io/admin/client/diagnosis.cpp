@@ -6,6 +6,7 @@
 #include "admin/client/settings_comparison.hpp"
 #include "base/text.hpp"
 #include "membership/event_text.hpp"
+#include "membership/host_fence.hpp"
 #include "membership/node_history.hpp"
 
 namespace interlock::admin {
@@ -31,6 +32,7 @@ class Diagnoser {
     check_leases();
     check_demotions();
     check_rebuild();
+    check_host_fences();
     check_departures();
     check_limits();
     check_key_files();
@@ -254,6 +256,34 @@ class Diagnoser {
         return "the purge of the former members' locks";
       default:
         return report.awaited_nodes != 0 ? format_nodes(report.awaited_nodes) : "local work";
+    }
+  }
+
+  void check_host_fences() {
+    for (const HostFence& fence : record_.host_fences) {
+      if (fence.state != HostFenceState::pending) {
+        continue;
+      }
+      const NodeId node = get_node(fence.member);
+      const auto agent = std::find_if(survey_.local_settings.begin(), survey_.local_settings.end(),
+                                      [key = fmt::format("node.{}.fence_agent", node)](
+                                          const Setting& setting) { return setting.key == key; });
+      std::string progress = fence.attempt_count == 0 ? "; no member has started it" : "";
+      if (fence.last_outcome != 0) {
+        progress += fmt::format("; attempt {} {}",
+                                fence.attempt_count - (fence.runner != MemberId::none ? 1 : 0),
+                                describe_agent_outcome(fence.last_outcome));
+      }
+      if (fence.runner != MemberId::none) {
+        progress +=
+            fmt::format("; node {} runs attempt {}", get_node(fence.runner), fence.attempt_count);
+      }
+      add_problem(
+          "fence_agent_pending", get_node_bit(node),
+          fmt::format("no lock of node {0} ends until its fence agent{1} succeeds{2}. If you have "
+                      "made sure that its host cannot write, run `interlock confirm-fence {0}`",
+                      node, agent != survey_.local_settings.end() ? " " + agent->value : "",
+                      progress));
     }
   }
 

@@ -1,0 +1,65 @@
+#include "membership/host_fence.hpp"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+namespace interlock {
+
+std::string describe_agent_outcome(std::uint32_t outcome) {
+  switch (outcome) {
+    case kAgentTimeout:
+      return "did not finish within fence_timeout_ms";
+    case kAgentNotStarted:
+      return "could not be started";
+    case kAgentAbandoned:
+      return "lost the node that ran it";
+    default:
+      return fmt::format("exited with status {}", outcome);
+  }
+}
+
+std::uint64_t hash_address(std::string_view address) {
+  return XXH3_64bits(address.data(), address.size());
+}
+
+bool is_host_fence_pending(const MembershipRecord& record, NodeId node) {
+  const HostFence* fence = find_host_fence(record, node);
+  return fence != nullptr && fence->state == HostFenceState::pending;
+}
+
+bool awaits_host_fence(const MembershipRecord& record, MemberId member) {
+  return is_host_fence_pending(record, get_node(member)) &&
+         find_host_fence(record, get_node(member))->member == member;
+}
+
+void reset_host_fence(MembershipRecord& record, MemberId member, const MembershipConfig& config) {
+  std::erase_if(record.host_fences,
+                [&](const HostFence& fence) { return get_node(fence.member) == config.node; });
+  if (config.fence_agent_timeouts.contains(config.node)) {
+    record.host_fences.push_back({.member = member, .address_hash = hash_address(config.address)});
+  }
+}
+
+void update_host_fences(MembershipRecord& record, MemberId member, bool may_still_write) {
+  std::erase_if(record.host_fences,
+                [&](const HostFence& fence) { return fence.member == member && !may_still_write; });
+  for (HostFence& fence : record.host_fences) {
+    if (fence.member == member) {
+      fence.state = HostFenceState::pending;
+    } else if (fence.runner == member) {
+      fence.runner = MemberId::none;
+      fence.last_outcome = kAgentAbandoned;
+      fence.departed_runners |= get_node_bit(get_node(member));
+    }
+  }
+}
+
+bool confirm_host_fence(MembershipRecord& record, NodeId node) {
+  const bool is_pending = is_host_fence_pending(record, node);
+  if (is_pending) {
+    find_host_fence(record, node)->state = HostFenceState::fenced;
+  }
+  return is_pending;
+}
+
+}  // namespace interlock

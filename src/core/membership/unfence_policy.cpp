@@ -1,0 +1,70 @@
+#include "membership/unfence_policy.hpp"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "membership/event_text.hpp"
+
+namespace interlock {
+
+std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
+                                                           const MembershipRecord& record,
+                                                           bool has_running_member) {
+  const HostFence* const entry = find_host_fence(record, config_.node);
+  const HostFence fence = entry != nullptr ? *entry : HostFence{.state = HostFenceState::fenced};
+  const FenceVersion version{fence.member, fence.attempt_count, fence.runner};
+  if (std::exchange(version_, version) != version) {
+    version_time_ = now;
+  }
+  if (auto reason = find_fence_wait(now, record, fence, has_running_member)) {
+    return reason;
+  }
+  if (!has_agent() || unfenced_version_ == version_) {
+    return std::nullopt;
+  }
+  if (now >= next_request_time_) {
+    next_request_time_ = kNever;
+    requested_version_ = version_;
+    requests_.push_back({config_.node, now + config_.fence_agent_timeouts.at(config_.node)});
+  }
+  return last_error_.empty() ? "waiting for the fence agent to unfence this host" : last_error_;
+}
+
+void UnfencePolicy::record_result(MonotonicTime now, const AgentResult& result) {
+  next_request_time_ = now + kAgentRetryInterval;
+  last_error_ = result.error;
+  unfenced_version_ = result.outcome == 0 ? std::optional(requested_version_) : std::nullopt;
+}
+
+std::optional<std::string> UnfencePolicy::find_fence_wait(MonotonicTime now,
+                                                          const MembershipRecord& record,
+                                                          const HostFence& fence,
+                                                          bool has_running_member) const {
+  // Unfencing proves that the old processes on this host have ended. That replaces a fence which
+  // no member has begun, or which no member is left to finish.
+  const bool can_replace_fence = has_agent() &&
+                                 fence.address_hash == hash_address(config_.address) &&
+                                 (fence.attempt_count == 0 || !has_running_member);
+  if (fence.runner != MemberId::none ||
+      (fence.state != HostFenceState::fenced && !can_replace_fence)) {
+    return fmt::format(
+        "waiting for the fence agent to fence incarnation {} of node {}; see `interlock status`",
+        get_incarnation_number(fence.member), config_.node);
+  }
+  NodeMask unfenced_runners = 0;
+  visit_nodes(fence.departed_runners, [&](NodeId node) {
+    unfenced_runners |= is_host_fence_pending(record, node) ? get_node_bit(node) : 0;
+  });
+  const Duration lifetime = (fence.longest_timeout + kMaxAgentOverrun) * 33 / 32;
+  if (unfenced_runners != 0 || (fence.departed_runners != 0 && now < version_time_ + lifetime)) {
+    return fmt::format(
+        "nodes {} departed while they ran the fence agent of node {}; waiting until they are "
+        "fenced, and {} ms for that agent to end",
+        format_node_list(fence.departed_runners), config_.node,
+        lifetime / std::chrono::milliseconds(1));
+  }
+  return std::nullopt;
+}
+
+}  // namespace interlock

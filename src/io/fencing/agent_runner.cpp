@@ -1,0 +1,161 @@
+#include "fencing/agent_runner.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/logger.h>
+
+#include "base/text.hpp"
+#include "config/config_schema.hpp"
+#include "fencing/agent_process.hpp"
+#include "posix/clock.hpp"
+#include "posix/files.hpp"
+
+namespace interlock::fencing {
+namespace {
+
+constexpr std::size_t kMaxOptionsSize = 16 << 10;
+constexpr std::size_t kMaxNamedProcessCount = 8;
+
+// Returns the options of the agent of `node`. Throws if that agent cannot run on this host.
+std::string load_agent_options(const NodeConfig& node) {
+  if (::access(node.fence_agent.c_str(), X_OK) != 0) {
+    throw std::invalid_argument(
+        posix::make_file_error(fmt::format("execute the fence_agent of node {},", node.id),
+                               node.fence_agent)
+            .get_message());
+  }
+  if (node.fence_options_file.empty()) {
+    return {};
+  }
+  const Result<std::string> options =
+      posix::read_configuration_file(node.fence_options_file, kMaxOptionsSize);
+  if (options.get_status().get_code() == StatusCode::invalid_argument) {
+    throw std::invalid_argument(options.get_status().get_message());
+  }
+  if (!options.is_ok()) {
+    throw std::runtime_error(options.get_status().get_message());
+  }
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  return options->substr(options->starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+}  // namespace
+
+AgentRunner::AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog::logger& logger,
+                         ResultHandler handle_result)
+    : config_(config),
+      local_node_(local_node),
+      logger_(logger),
+      handle_result_(std::move(handle_result)) {
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.fence_agent.empty()) {
+      load_agent_options(node);
+    }
+  }
+  if (const NodeConfig& node = *config.find_node(local_node); !node.fence_agent.empty()) {
+    processes_.emplace(std::filesystem::path(node.pid_file).replace_extension("processes"));
+  }
+}
+
+void AgentRunner::start_agent(const AgentRequest& request) {
+  std::thread& thread = threads_[request.node];
+  if (thread.joinable()) {
+    thread.join();
+  }
+  thread = posix::start_thread_without_signals([this, request] {
+    AgentResult result = run_request(request);
+    if (stop_source_.stop_requested()) {
+      return;
+    }
+    if (std::exchange(logged_errors_[request.node], result.error) != result.error &&
+        result.outcome != 0) {
+      logger_.warn("{}", result.error);
+    }
+    handle_result_(std::move(result));
+  });
+}
+
+void AgentRunner::stop_agents() {
+  stop_source_.request_stop();
+  for (auto& [node, thread] : threads_) {
+    if (thread.joinable()) {
+      thread.join();
+    }
+  }
+}
+
+AgentResult AgentRunner::run_request(const AgentRequest& request) {
+  const NodeConfig& node = *config_.find_node(request.node);
+  const bool is_unfencing = node.id == local_node_;
+  if (is_unfencing) {
+    if (std::string error = describe_old_processes(); !error.empty()) {
+      return {node.id, kAgentNotStarted, std::move(error)};
+    }
+    if (node.fence_action == FenceAction::reboot) {
+      return {node.id};
+    }
+  }
+  const std::string_view action =
+      is_unfencing ? "on" : kFenceActionNames.at(static_cast<std::size_t>(node.fence_action));
+  const std::string attempt = fmt::format("{} with action={} for node {}",
+                                          escape_bytes(node.fence_agent.native()), action, node.id);
+  std::uint32_t outcome = kAgentNotStarted;
+  std::string cause;
+  try {
+    outcome = run_agent(node, action, request.deadline);
+  } catch (const std::exception& error) {
+    cause = fmt::format(": {}", error.what());
+  }
+  if (outcome == 0) {
+    logger_.info("{} succeeded", attempt);
+    return {node.id};
+  }
+  return {node.id, outcome,
+          fmt::format("{} {}, and is retried{}", attempt, describe_agent_outcome(outcome), cause)};
+}
+
+std::uint32_t AgentRunner::run_agent(const NodeConfig& node, std::string_view action,
+                                     MonotonicTime deadline) {
+  // Of several `action` lines, an agent takes the last.
+  const std::string input = fmt::format("{}\naction={}\n", load_agent_options(node), action);
+  const MonotonicTime start_time = posix::read_boot_clock();
+  AgentProcess process(node.fence_agent, deadline - start_time, stop_source_.get_token());
+  // After a pause of this thread, the agent's timeout would end too long after `deadline`.
+  if (posix::read_boot_clock() >= std::min(deadline, start_time + kMaxAgentOverrun / 2)) {
+    return kAgentTimeout;
+  }
+  if (ProcessList* const processes = get_processes()) {
+    if (const Status status = processes->add_process(process.get_process_id()); !status.is_ok()) {
+      throw std::runtime_error(status.get_message());
+    }
+  }
+  return process.run_agent(input);
+}
+
+std::string AgentRunner::describe_old_processes() {
+  const ProcessList& processes = *get_processes();
+  std::vector<pid_t> process_ids = processes.find_running_processes();
+  if (process_ids.empty()) {
+    return {};
+  }
+  if (std::count(process_ids.begin(), process_ids.end(), ::getpid()) != 0) {
+    return fmt::format(
+        "this process ran the previous incarnation of node {}, and must exit before "
+        "its host is unfenced",
+        local_node_);
+  }
+  if (std::count(process_ids.begin(), process_ids.end(), 0) != 0) {
+    return fmt::format(
+        "processes of another PID namespace used the previous incarnation of node {}; "
+        "once they have ended, stop the node and delete {}",
+        local_node_, escape_bytes(processes.get_file().native()));
+  }
+  const std::size_t count = process_ids.size();
+  process_ids.resize(std::min(count, kMaxNamedProcessCount));
+  return fmt::format(
+      "this host is unfenced once the processes that used the previous incarnation "
+      "of node {} have ended: pid {}{}",
+      local_node_, fmt::join(process_ids, ", "),
+      count > process_ids.size() ? fmt::format(" of {} in all", count) : "");
+}
+
+}  // namespace interlock::fencing

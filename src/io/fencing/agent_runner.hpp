@@ -1,0 +1,56 @@
+// Runs the fence agents that a node's membership requests.
+#pragma once
+
+#include <spdlog/fwd.h>
+
+#include <functional>
+#include <map>
+
+#include "config/cluster_config.hpp"
+#include "fencing/process_list.hpp"
+#include "membership/host_fence.hpp"
+#include "posix/signals.hpp"
+
+namespace interlock::fencing {
+
+// Each request has a thread of its own. The methods are for one thread, except where stated.
+class AgentRunner {
+ public:
+  using ResultHandler = std::function<void(AgentResult)>;
+
+  // `config` and `logger` must outlive the runner. `handle_result` runs on the request's thread.
+  // Throws std::invalid_argument if this host lacks an agent or an options file of `config`, and
+  // std::runtime_error.
+  AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog::logger& logger,
+              ResultHandler handle_result);
+  AgentRunner(const AgentRunner&) = delete;
+  AgentRunner& operator=(const AgentRunner&) = delete;
+  ~AgentRunner() { stop_agents(); }
+
+  // Requires that the result of the previous request for that node was reported.
+  void start_agent(const AgentRequest& request);
+  // Kills the running agents. No result is reported afterwards.
+  void stop_agents();
+
+  // The processes that must end before this host is unfenced. Null if the local node has no fence
+  // agent. Thread-safe.
+  ProcessList* get_processes() { return processes_ ? &*processes_ : nullptr; }
+
+ private:
+  AgentResult run_request(const AgentRequest& request);
+  // Returns the outcome. Throws if the agent cannot start.
+  std::uint32_t run_agent(const NodeConfig& node, std::string_view action, MonotonicTime deadline);
+  // Returns an empty string if there are none.
+  std::string describe_old_processes();
+
+  const ClusterConfig& config_;
+  const NodeId local_node_;
+  spdlog::logger& logger_;
+  const ResultHandler handle_result_;
+  std::optional<ProcessList> processes_;
+  std::array<std::string, kMaxNodeCount> logged_errors_;
+  std::stop_source stop_source_;
+  std::map<NodeId, std::thread> threads_;
+};
+
+}  // namespace interlock::fencing

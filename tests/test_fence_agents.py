@@ -1,0 +1,228 @@
+"""Fence agents on a running cluster: Debian's fence_dummy, alone and behind a script."""
+
+import os
+import pathlib
+import re
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from support.cluster import run_interlock
+from support.operator_commands import get_report, get_text, run_operator
+from support.waiting import TIMEOUT, wait_until
+
+PASSWORD = "correct-horse-battery"
+# A crash is noticed by its refused connections, so only a busy machine could reach this timeout.
+TIMING = "[timing]\nsuspicion_timeout_ms = 30000\n"
+
+# Fences as the file `mode` says, and unfences at once. It prints its options, as agents do.
+SCRIPT = """#!/bin/sh
+cd "$(dirname "$0")"
+options=$(cat)
+echo "$options"; echo "$options" >&2
+case "$options" in *action=on) ;; *)
+  echo $$ >> attempts
+  case $(cat mode) in fail) exit 3 ;; hang) exec sleep 1000 ;; esac ;;
+esac
+echo "$options" | /usr/sbin/fence_dummy
+"""
+
+# Takes EX on `seat`, and then lives until its standard input closes.
+HOLDER = """
+import socket, sys
+connection = socket.socket(socket.AF_UNIX)
+connection.connect(sys.argv[1])
+connection.sendall(b"LOCK seat EX\\r\\n")
+print(connection.recv(1), flush=True)
+sys.stdin.read()
+"""
+
+
+def configure_agents(cluster, agent, settings=""):
+    (cluster.directory / "agent").write_text(SCRIPT)
+    (cluster.directory / "agent").chmod(0o755)
+    (cluster.directory / "attempts").touch()
+    for node_id in range(cluster.node_count):
+        (cluster.directory / f"{node_id}.fence").write_text(
+            f"\ufeffstatus_file={cluster.directory}/{node_id}.power\r\npassword={PASSWORD}")
+    cluster.config_file.write_text(re.sub(
+        r"^id = (\d+)$",
+        rf'\g<0>\nfence_agent = "{agent}"\nfence_options_file = "\1.fence"\n{settings}',
+        cluster.config_file.read_text(), flags=re.M))
+
+
+def read_power(cluster, node_id):
+    return (cluster.directory / f"{node_id}.power").read_text()
+
+
+def set_mode(cluster, mode):
+    (cluster.directory / "mode.new").write_text(mode)
+    (cluster.directory / "mode.new").rename(cluster.directory / "mode")
+
+
+def read_attempts(cluster):
+    return (cluster.directory / "attempts").read_text().split()
+
+
+def is_running(process_id):
+    try:
+        return ") Z " not in pathlib.Path(f"/proc/{process_id}/stat").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def wait_for_join(cluster):
+    """Does not connect to node 2, whose unfencing would then wait for the test's process."""
+    def has_joined():
+        info = cluster.get_info(0)
+        return "2" in str(info.get("member_ids")) and not info["rebuilding"]
+
+    wait_until(has_joined, "node 2 is a member")
+    wait_until(cluster.get_socket_file(2).exists, "node 2 serves its socket")
+
+
+def wait_for_log(cluster, node_id, text):
+    wait_until(lambda: text in cluster.read_log(f"node-{node_id}"), f"node {node_id} logs {text}")
+
+
+def wait_for_fence_problem(cluster, text):
+    def find_message():
+        problems = get_report(cluster, "status", status=None)["problems"]
+        return "".join(problem["message"] for problem in problems
+                       if problem["code"] == "fence_agent_pending" and text in problem["message"])
+
+    return wait_until(find_message, f"status reports a fence agent that {text}")
+
+
+@pytest.fixture
+def start_with_holder(create_cluster):
+    """Returns a function that starts 3 nodes, a holder on node 2 and a waiter on node 0."""
+    holders = []
+
+    def start_cluster(agent="./agent", settings="", timing=TIMING):
+        cluster = create_cluster(3, timing)
+        configure_agents(cluster, agent, settings)
+        cluster.start_disk()
+        for node_id in range(2):
+            cluster.spawn_node(node_id)
+        cluster.wait_for_members([0, 1])
+        cluster.spawn_node(2)
+        wait_for_join(cluster)
+        holders.append(subprocess.Popen([sys.executable, "-c", HOLDER, cluster.get_socket_file(2)],
+                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        assert holders[0].stdout.readline() == "b':'\n"
+        waiter = cluster.connect(0)
+        waiter.send_command("LOCK", "seat", "EX")
+        cluster.wait_for_pending_requests(0, 1)
+        return cluster, holders[0], waiter
+
+    yield start_cluster
+    for holder in holders:
+        holder.kill()
+        holder.communicate()
+
+
+@pytest.mark.parametrize("ending", ["crash", "eviction", "leave"])
+def test_lock_moves_after_fence_and_host_is_unfenced_after_its_processes(start_with_holder, ending):
+    cluster, holder, waiter = start_with_holder("fence_dummy")
+    assert read_power(cluster, 2) == "on"
+    if ending == "eviction":
+        run_operator(cluster, "evict", 2)
+    else:
+        cluster.stop_node(2, signal.SIGKILL if ending == "crash" else signal.SIGTERM)
+    assert waiter.read_reply() > 0
+    assert read_power(cluster, 2) == "off"
+
+    if ending != "eviction":
+        cluster.spawn_node(2)
+    wait_for_log(cluster, 2, f"have ended: pid {holder.pid}")
+    assert read_power(cluster, 2) == "off"
+    holder.kill()
+    wait_for_join(cluster)
+    assert read_power(cluster, 2) == "on"
+
+
+def test_restart_without_write_lock_needs_no_fence(create_cluster):
+    cluster = create_cluster(2, TIMING)
+    configure_agents(cluster, "./agent")
+    cluster.start()
+    assert cluster.connect(1).run_command("LOCK", "seat", "PR") > 0
+    assert cluster.stop_node(1) == 0
+    cluster.start_node(1)
+    cluster.wait_for_members([0, 1])
+    assert read_attempts(cluster) == []
+
+
+def test_failing_agent_is_retried_and_named_without_its_password(start_with_holder):
+    cluster, _, waiter = start_with_holder()
+    set_mode(cluster, "fail")
+    cluster.stop_node(2, signal.SIGKILL)
+    wait_until(lambda: len(read_attempts(cluster)) >= 3, "the agent has run 3 times")
+    assert '"agent"' in wait_for_fence_problem(cluster, "exited with status 3")
+    assert cluster.get_info(0)["pending_request_count"] == 1
+    text = get_text(cluster, "status", status=1)
+    set_mode(cluster, "succeed")
+    assert waiter.read_reply() > 0
+    assert read_power(cluster, 2) == "off"
+    logs = cluster.read_log("node-0") + cluster.read_log("node-1")
+    assert "exited with status 3" in logs
+    assert PASSWORD not in logs + text
+
+
+def test_hanging_agent_is_killed_and_operator_can_confirm(start_with_holder):
+    cluster, _, waiter = start_with_holder(
+        settings='fence_timeout_ms = 1000\nfence_action = "reboot"')
+    assert "does not await" in run_operator(cluster, "confirm-fence", 2, status=1).stderr
+    set_mode(cluster, "hang")
+    cluster.stop_node(2, signal.SIGKILL)
+    wait_until(lambda: len(read_attempts(cluster)) >= 2, "the agent has run twice")
+    wait_until(lambda: not is_running(read_attempts(cluster)[0]), "the first agent has ended")
+    wait_for_fence_problem(cluster, "did not finish")
+    assert cluster.get_info(0)["pending_request_count"] == 1
+    run_operator(cluster, "confirm-fence", 2)
+    assert waiter.read_reply() > 0
+
+
+def test_agent_of_dead_runner_ends_before_its_target_rejoins(start_with_holder):
+    cluster, holder, _ = start_with_holder(
+        settings='fence_timeout_ms = 4000\nfence_action = "reboot"')
+    (cluster.directory / "agent").write_text(SCRIPT.replace("/usr/sbin/fence_dummy", "true"))
+    set_mode(cluster, "hang")
+    cluster.stop_node(2, signal.SIGKILL)
+    holder.kill()
+    agent = wait_until(lambda: read_attempts(cluster), "the agent runs")[0]
+    for node_id in range(2):
+        cluster.nodes[node_id].kill()
+    set_mode(cluster, "succeed")
+    for node_id in range(3):
+        cluster.nodes[node_id].wait(TIMEOUT)
+        # It lists the test's own process.
+        (cluster.directory / f"node-{node_id}.processes").unlink()
+        cluster.spawn_node(node_id)
+    wait_for_join(cluster)
+    assert not is_running(agent)
+
+
+def test_password_is_on_no_command_line(start_with_holder):
+    cluster, _, _ = start_with_holder()
+    set_mode(cluster, "hang")
+    cluster.stop_node(2, signal.SIGKILL)
+    agent = wait_until(lambda: read_attempts(cluster), "the agent runs")[0]
+    supervisor = pathlib.Path(f"/proc/{os.getsid(int(agent))}")
+    arguments = (supervisor / "cmdline").read_text() + (supervisor / "environ").read_text()
+    assert str(cluster.directory / "agent") in arguments and PASSWORD not in arguments
+    for node_id in range(2):
+        assert cluster.stop_node(node_id) == 0
+    wait_until(lambda: not any(map(is_running, read_attempts(cluster))), "every agent has ended")
+
+
+@pytest.mark.parametrize("missing_file", ["agent", "1.fence"])
+def test_node_refuses_to_start_without_another_nodes_agent_files(create_cluster, missing_file):
+    cluster = create_cluster(2)
+    configure_agents(cluster, "./agent")
+    (cluster.directory / missing_file).unlink()
+    result = run_interlock("node", "--id", 0, "--config", cluster.config_file)
+    assert result.returncode != 0
+    assert f"{missing_file}: No such file or directory" in result.stderr
