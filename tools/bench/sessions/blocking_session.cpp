@@ -1,5 +1,7 @@
 #include "bench/sessions/blocking_session.hpp"
 
+#include <sys/mman.h>
+
 #include "bench/clock.hpp"
 
 namespace interlock::bench {
@@ -10,6 +12,12 @@ BlockingSession::BlockingSession(SessionMemory& memory, std::uint32_t index,
       log_(memory.log),
       index_(index),
       client_(std::move(client)) {
+  // A session runs only a few transactions a second, so the warm-up would not end its page faults.
+  ::madvise(&memory, offsetof(SessionMemory, mailboxes), MADV_POPULATE_WRITE);
+  if (LockId lock = LockId::none; client_->begin_transaction() == StatusCode::ok) {
+    client_->acquire_lock("bench/warm-up", Mode::CR, false, lock);
+    client_->release_all();
+  }
   ++memory.connected_count;
 }
 
