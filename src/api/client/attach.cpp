@@ -70,10 +70,15 @@ Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socke
                   fmt::format("the node has layout_version={}, and this library has {}", version,
                               kLayoutVersion));
   }
-  return Client::create(
-      std::move(page),
-      std::make_shared<ClientChannel>(std::move(doorbell), std::move(segment_file)),
-      std::move(socket));
+  // The page faults and the session's first round trip would otherwise delay the first requests,
+  // and with thousands of processes also the engine.
+  ::madvise(page->get_bytes().data(), sizeof(NodePage), MADV_POPULATE_READ);
+  std::shared_ptr<Client> client =
+      Client::create(std::move(page),
+                     std::make_shared<ClientChannel>(std::move(doorbell), std::move(segment_file)),
+                     std::move(socket));
+  client->get_session();
+  return client;
 }
 
 }  // namespace interlock::detail
