@@ -30,11 +30,6 @@ std::string describe_failure(StatusCode code) {
   }
 }
 
-// For a counter that only one thread writes.
-void add_to_counter(std::atomic<std::uint64_t>& counter, std::int64_t count) {
-  counter.store(counter.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
-}
-
 }  // namespace
 
 ClientSession::ClientSession(Client& client, std::uint32_t block_index)
@@ -215,7 +210,8 @@ std::uint64_t ClientSession::take_transaction_sequence() {
 }
 
 bool ClientSession::count_fast_grant() {
-  add_to_counter(block_.fast_grant_count, 1);
+  // The lock keeps the session active, and its release publishes this store.
+  block_.fast_grant_count.store(block_.fast_grant_count + 1, std::memory_order_relaxed);
   if (sample_countdown_-- != 0) [[likely]] {
     return false;
   }
@@ -223,8 +219,12 @@ bool ClientSession::count_fast_grant() {
   return true;
 }
 
-void ClientSession::add_local_transactions(int count) {
-  add_to_counter(block_.local_transaction_count, count);
+void ClientSession::add_to_counter(std::atomic<std::uint64_t>& counter, int count) {
+  counter += count;
+  if (block_.is_active == 0 && writer_.is_empty()) [[unlikely]] {
+    // Any operation makes the engine read the counters again.
+    submit_operation({.type = OperationType::refill_ring, .argument = kSessionPort});
+  }
 }
 
 }  // namespace interlock::detail

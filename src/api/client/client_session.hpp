@@ -66,7 +66,8 @@ class ClientSession {
   std::uint64_t take_transaction_sequence();
   // Counts one fast grant, and returns whether to report it as a sample.
   bool count_fast_grant();
-  void add_local_transactions(int count);
+  void count_refusal() { add_to_counter(block_.refusal_count, 1); }
+  void add_local_transactions(int count) { add_to_counter(block_.local_transaction_count, count); }
 
  private:
   static constexpr std::size_t kIndexBatchSize = 16;
@@ -78,6 +79,7 @@ class ClientSession {
   template <typename Condition>
   bool poll_until(Condition&& is_ready);
   void take_indexes();
+  void add_to_counter(std::atomic<std::uint64_t>& counter, int count);
   Status get_outcome() const;
 
   Client& client_;

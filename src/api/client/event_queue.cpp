@@ -50,7 +50,7 @@ Status EventQueue::Submission::check_overload() {
   if (!is_congested() || posix::read_boot_clock() >= queue_.ring_.header.overload_end_time.load()) {
     return {};
   }
-  ++session_.get_block().refusal_count;
+  session_.count_refusal();
   return {StatusCode::retryable, "this node is overloaded: its completion queue does not drain"};
 }
 

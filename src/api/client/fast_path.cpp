@@ -60,7 +60,8 @@ std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, const Has
   }
   lock.lock = grant->lock;
   FastSlot& slot = session.get_block().fast_slots[grant->slot_index];
-  if (!slot.try_acquire(lock, delegations.get_token_word(lock.token))) [[unlikely]] {
+  if (!slot.try_acquire(lock, session.get_block().is_active,
+                        delegations.get_token_word(lock.token))) [[unlikely]] {
     return std::nullopt;
   }
   if (session.count_fast_grant()) [[unlikely]] {

@@ -5,26 +5,6 @@
 #include "lock/mode.hpp"
 
 namespace interlock::detail {
-namespace {
-
-std::span<FastSlot> get_used_slots(SessionBlock& block) {
-  return std::span(block.fast_slots)
-      .first(std::min(block.fast_slot_end.load(), SessionBlock::kFastSlotCount));
-}
-
-template <typename Visitor>
-void visit_blocks(const ClientState* client, Visitor&& visit) {
-  if (client == nullptr || client->is_closed) {
-    return;
-  }
-  for (const std::unique_ptr<SessionState>& session : client->reader.get_sessions()) {
-    if (session) {
-      visit(session->block);
-    }
-  }
-}
-
-}  // namespace
 
 void DelegationPublisher::record_grant(MonotonicTime now, LockId delegation, const HashedName& name,
                                        Mode mode) {
@@ -50,8 +30,8 @@ void DelegationPublisher::revoke_delegation(LockId delegation) {
   const DelegationToken token = position->second;
   published_tokens_.erase(position);
   table_.revoke_delegation(token);
-  for (const std::unique_ptr<ClientState>& client : clients_) {
-    transfer_locks(client.get(), token);
+  for (SessionState* const session : active_sessions_.list_sessions()) {
+    transfer_locks(*session, token);
   }
   entries_[DelegationTable::get_index(token)] = {};
 }
@@ -63,8 +43,8 @@ void DelegationPublisher::revoke_all_delegations() {
   for (const auto& [delegation, token] : published_tokens_) {
     table_.revoke_delegation(token);
   }
-  for (const std::unique_ptr<ClientState>& client : clients_) {
-    transfer_locks(client.get(), 0);
+  for (SessionState* const session : active_sessions_.list_sessions()) {
+    transfer_locks(*session, 0);
   }
   for (const auto& [delegation, token] : published_tokens_) {
     entries_[DelegationTable::get_index(token)] = {};
@@ -77,12 +57,10 @@ void DelegationPublisher::transfer_lock(ClientState& client, SessionState& sessi
   transfer_slot(client, session.block, session.block.fast_slots[slot_index], 0);
 }
 
-void DelegationPublisher::transfer_locks(ClientState* client, DelegationToken token) {
-  visit_blocks(client, [&](SessionBlock& block) {
-    for (FastSlot& slot : get_used_slots(block)) {
-      transfer_slot(*client, block, slot, token);
-    }
-  });
+void DelegationPublisher::transfer_locks(SessionState& session, DelegationToken token) {
+  for (FastSlot& slot : session.block.get_used_slots()) {
+    transfer_slot(session.port.owner, session.block, slot, token);
+  }
 }
 
 void DelegationPublisher::transfer_slot(ClientState& client, SessionBlock& block, FastSlot& slot,
@@ -131,34 +109,12 @@ void DelegationPublisher::add_lock(ClientState& client, const FastLock& lock) {
                                 client.queue_ports.contains(notice_port) ? notice_port : 0)));
 }
 
-void DelegationPublisher::add_session_counts(Statistics& statistics) const {
-  std::uint64_t grant_count = closed_grant_count_;
-  std::uint64_t transaction_count = 0;
-  for (const std::unique_ptr<ClientState>& client : clients_) {
-    visit_blocks(client.get(), [&](SessionBlock& block) {
-      grant_count += block.fast_grant_count.load(std::memory_order_relaxed);
-      statistics.retryable_count += block.refusal_count.load(std::memory_order_relaxed);
-      transaction_count += block.local_transaction_count.load(std::memory_order_relaxed);
-      statistics.lock_count += std::ranges::count_if(
-          get_used_slots(block),
-          [](const FastSlot& slot) { return slot.load_state().state == FastState::held; });
-    });
+void DelegationPublisher::transfer_client_locks(const ClientState& client) {
+  for (const std::unique_ptr<SessionState>& session : client.reader.get_sessions()) {
+    if (session) {
+      transfer_locks(*session, 0);
+    }
   }
-  statistics.retryable_count += closed_refusal_count_;
-  statistics.request_count += grant_count;
-  statistics.grant_count += grant_count;
-  statistics.local_grant_count += grant_count;
-  // The sum is not a snapshot, and may be negative.
-  statistics.transaction_count +=
-      std::max<std::int64_t>(static_cast<std::int64_t>(transaction_count), 0);
-}
-
-void DelegationPublisher::remove_client(ClientState& client) {
-  transfer_locks(&client, 0);
-  visit_blocks(&client, [this](SessionBlock& block) {
-    closed_grant_count_ += block.fast_grant_count;
-    closed_refusal_count_ += block.refusal_count;
-  });
 }
 
 }  // namespace interlock::detail

@@ -1,21 +1,18 @@
 // The engine's side of the fast path. See journal/fast-path.md.
 #pragma once
 
-#include "dispatch/client_state.hpp"
+#include "dispatch/active_sessions.hpp"
 #include "engine/engine.hpp"
 
 namespace interlock::detail {
-
-// By ID; null for an unused one.
-using ClientTable = std::vector<std::unique_ptr<ClientState>>;
 
 // Publishes the delegations that are in frequent use. Before the engine gives one up, it revokes
 // the publication and moves the sessions' locks into the engine. So notices, deadlock detection
 // and rebuilds only ever meet ordinary locks. Not thread-safe.
 class DelegationPublisher {
  public:
-  DelegationPublisher(Engine& engine, DelegationTable& table, const ClientTable& clients)
-      : engine_(engine), table_(table), clients_(clients) {}
+  DelegationPublisher(Engine& engine, DelegationTable& table, ActiveSessions& active_sessions)
+      : engine_(engine), table_(table), active_sessions_(active_sessions) {}
 
   // The engine has granted a lock under `delegation`.
   void record_grant(MonotonicTime now, LockId delegation, const HashedName& name, Mode mode);
@@ -23,15 +20,12 @@ class DelegationPublisher {
   void revoke_all_delegations();
   // Transfers the lock in one slot, if it has one.
   void transfer_lock(ClientState& client, SessionState& session, std::uint32_t slot_index);
-
-  // Adds the grants, locks and transactions that only the sessions know.
-  void add_session_counts(Statistics& statistics) const;
-  // Transfers the locks of a client that is closing, and keeps its counts.
-  void remove_client(ClientState& client);
+  // Transfers the locks of a client that is closing.
+  void transfer_client_locks(const ClientState& client);
 
  private:
-  // A revocation reads the slots of every session, so only a delegation with this many grants in
-  // one window is published.
+  // A revocation reads the slots of every active session, so only a delegation with this many
+  // grants in one window is published.
   static constexpr std::uint32_t kMinGrantCount = 32;
   static constexpr Duration kWindow = std::chrono::milliseconds(100);
 
@@ -44,7 +38,7 @@ class DelegationPublisher {
   };
 
   // `token` selects the locks; 0 selects those of every published delegation.
-  void transfer_locks(ClientState* client, DelegationToken token);
+  void transfer_locks(SessionState& session, DelegationToken token);
   void transfer_slot(ClientState& client, SessionBlock& block, FastSlot& slot,
                      DelegationToken token);
   // Throws SessionError.
@@ -52,7 +46,7 @@ class DelegationPublisher {
 
   Engine& engine_;
   DelegationTable& table_;
-  const ClientTable& clients_;
+  ActiveSessions& active_sessions_;
   std::vector<Entry> entries_{DelegationTable::kEntryCount};
   boost::unordered_flat_map<LockId, DelegationToken> published_tokens_;
   std::uint64_t publication_count_ = 0;

@@ -21,9 +21,10 @@ struct DispatchContext {
   DiskOperations disk;
   MonotonicTime now;
   PortTable ports;
-  ClientTable clients;
+  std::vector<std::unique_ptr<ClientState>> clients;  // By ID; null for an unused one.
+  ActiveSessions active_sessions;
   MembershipFeed membership_feed{ports};
-  DelegationPublisher publisher{engine, page.delegations, clients};
+  DelegationPublisher publisher{engine, page.delegations, active_sessions};
   Duration default_lock_timeout{};           // Zero means none.
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
   std::uint64_t refusal_count = 0;           // By OperationType::check_capacity.

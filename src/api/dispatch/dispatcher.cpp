@@ -214,6 +214,7 @@ std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count
       client.reader.begin_round();
       for (OperationReader::Submission submission;
            count < max_count && client.reader.take_submission(submission); ++count) {
+        context_.active_sessions.activate_session(*submission.session);
         OperationExecutor(context_, client, submission.operation)
             .run_submitted(*submission.session, submission.payload);
         route_events();
@@ -236,7 +237,8 @@ std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count
 void Dispatcher::close_client(Connection& connection, std::string_view reason) {
   ClientState& client = connection.client;
   client.publish_stop(NodeState::fenced, reason);
-  context_.publisher.remove_client(client);
+  context_.publisher.transfer_client_locks(client);
+  context_.active_sessions.remove_client(client);
   client.is_closed = true;
   client.wake_all_threads();
   for (const PortId id : std::exchange(client.queue_ports, {})) {
@@ -340,9 +342,9 @@ void Dispatcher::revoke_delegation(LockId delegation) {
 
 void Dispatcher::revoke_all_delegations() { context_.publisher.revoke_all_delegations(); }
 
-void Dispatcher::add_statistics(Statistics& statistics) const {
+void Dispatcher::add_statistics(Statistics& statistics) {
   statistics.retryable_count += context_.refusal_count;
-  context_.publisher.add_session_counts(statistics);
+  context_.active_sessions.add_statistics(statistics);
 }
 
 void Dispatcher::wake_all_clients() noexcept {

@@ -51,7 +51,7 @@ class Dispatcher final : private RequesterObserver {
   void handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) override;
   void revoke_delegation(LockId delegation) override;
   void revoke_all_delegations() override;
-  void add_statistics(Statistics& statistics) const override;
+  void add_statistics(Statistics& statistics) override;
 
   ClientState& add_client(std::shared_ptr<ClientChannel> channel, posix::FileDescriptor socket);
   void start_polling(Connection& connection);

@@ -10,6 +10,15 @@
 
 namespace interlock::detail {
 
+// The values of a SessionBlock's counters.
+struct SessionCounts {
+  std::uint64_t grant_count = 0;
+  std::uint64_t refusal_count = 0;
+  std::uint64_t transaction_count = 0;
+
+  bool operator==(const SessionCounts&) const = default;
+};
+
 // The engine's side of one SessionBlock.
 struct SessionState {
   SessionBlock& block;
@@ -17,6 +26,8 @@ struct SessionState {
   SubmissionReader submissions{block.submissions};
   Operation next_operation;  // Valid while is_ready.
   bool is_ready = false;
+  bool is_active = false;  // See ActiveSessions.
+  SessionCounts collected_counts;
   std::shared_ptr<std::deque<RetainedLock>> retained_locks;  // The rest of its latest list.
 };
 

@@ -1,6 +1,8 @@
 // Locks that sessions grant to themselves, in the embedding process and in an attached one.
 #include <atomic>
+#include <latch>
 
+#include "dispatch/active_sessions.hpp"
 #include "runtime/testing/attachment.hpp"
 
 namespace interlock {
@@ -44,6 +46,22 @@ class FastPathTest : public JoinedClusterFixture, public testing::WithParamInter
     });
   }
 
+  // Uses enough other sessions that the engine examines this thread's, and returns whether that is
+  // still active.
+  bool is_active_after_other_sessions() {
+    constexpr std::size_t kThreadCount = 3 * detail::ActiveSessions::kMaxIdleCount;
+    std::latch latch(kThreadCount);
+    std::vector<std::jthread> threads;
+    while (threads.size() < kThreadCount) {
+      threads.emplace_back([&] {
+        get_node().get_membership();
+        latch.arrive_and_wait();
+      });
+    }
+    latch.wait();
+    return detail::HandleAccess::get_client(get_node()).get_session()->get_block().is_active != 0;
+  }
+
   void expect_no_locks() {
     EXPECT_TRUE(wait_until([this] {
       const Statistics statistics = nodes_[0].get_statistics();
@@ -69,6 +87,28 @@ TEST_P(FastPathTest, LockExcludesGetsNoticeAndIsNotOvertaken) {
   EXPECT_OK(transaction.end());
   EXPECT_EQ(take_event(queue).type, EventType::granted);
   expect_no_locks();
+}
+
+TEST_P(FastPathTest, LockOfIdleSessionStillExcludes) {
+  const auto [transaction, lock] = begin_with_fast_lock(Mode::CW);
+  is_active_after_other_sessions();
+  EXPECT_FALSE(is_free(2, kTable));
+}
+
+TEST_P(FastPathTest, StatisticsIncludeInactiveSession) {
+  const auto get_transaction_count = [this] {
+    return std::async(std::launch::async, [this] { return get_node().get_statistics(); })
+        .get()
+        .transaction_count;
+  };
+  EXPECT_OK(get_node().begin_transaction());
+  ASSERT_FALSE(is_active_after_other_sessions());
+  Transaction transaction = get_value(get_node().begin_transaction());
+  EXPECT_EQ(get_transaction_count(), 1);
+  ASSERT_TRUE(wait_until([this] { return !is_active_after_other_sessions(); }));
+  EXPECT_EQ(get_transaction_count(), 1);
+  EXPECT_OK(transaction.end());
+  EXPECT_EQ(get_transaction_count(), 0);
 }
 
 TEST_P(FastPathTest, LockConvertsAndIsReleasedOnceOnAnyThread) {

@@ -1,6 +1,7 @@
 // A lock that a session grants to itself under a delegation. See journal/fast-path.md.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <optional>
 
@@ -30,7 +31,8 @@ struct FastLock {
 
 // The session stores `held` and then reads the delegation's token. The engine clears the token and
 // then reads the state. All four accesses are sequentially consistent, so either the session sees
-// the revocation or the engine sees the lock. If both do, a compare-and-swap decides.
+// the revocation or the engine sees the lock. If both do, a compare-and-swap decides. The same
+// protocol on the word `is_active` lets the engine stop reading the slots of an idle session.
 //
 // `Word` is std::atomic<std::uint64_t>, or the model checker's replacement. Zeros are a free slot.
 template <typename Word>
@@ -49,14 +51,17 @@ class alignas(kCacheLineSize) BasicFastSlot {
   Handle get_transaction() const { return transaction_.load(std::memory_order_relaxed); }
 
   // For the session's thread, on a free or transferred slot. Returns whether the lock is granted.
-  bool try_acquire(const FastLock& lock, const Word& published_token) {
+  bool try_acquire(const FastLock& lock, const Word& is_active, const Word& published_token) {
     token_.store(lock.token, std::memory_order_relaxed);
     transaction_.store(lock.transaction, std::memory_order_relaxed);
     transaction_sequence_.store(lock.transaction_sequence, std::memory_order_relaxed);
     notice_context_.store(lock.notice_context, std::memory_order_relaxed);
     notice_port_.store(lock.notice_port, std::memory_order_relaxed);
     state_.store(make_word(lock.lock, FastState::held), std::memory_order_seq_cst);
-    return published_token.load(std::memory_order_seq_cst) == lock.token || !try_release(lock.lock);
+    // In the other order, a revocation and an activation could come between the two loads.
+    return (is_active.load(std::memory_order_seq_cst) != 0 &&
+            published_token.load(std::memory_order_seq_cst) == lock.token) ||
+           !try_release(lock.lock);
   }
 
   // For any thread of the client. These return false unless `lock` was in the state `held`.
@@ -67,7 +72,7 @@ class alignas(kCacheLineSize) BasicFastSlot {
   template <typename Predicate>
   std::optional<FastLock> try_transfer(Predicate&& is_selected) {
     const auto [handle, state] = load_state();
-    if (state != FastState::held && state != FastState::promoted) {
+    if (!needs_transfer(state)) {
       return std::nullopt;
     }
     // The swap fails if the slot was reused meanwhile, since each use has another handle.
@@ -83,7 +88,23 @@ class alignas(kCacheLineSize) BasicFastSlot {
     return is_transferred ? std::optional(lock) : std::nullopt;
   }
 
+  // For the engine. Clears `is_active` and returns true, unless a slot has a lock. It calls
+  // get_slots() after the store, since the session may add a slot until then.
+  template <typename SlotGetter>
+  static bool try_deactivate(Word& is_active, SlotGetter&& get_slots) {
+    is_active.store(0, std::memory_order_seq_cst);
+    if (std::ranges::none_of(get_slots(), needs_transfer,
+                             [](const BasicFastSlot& slot) { return slot.load_state().state; })) {
+      return true;
+    }
+    is_active.store(1, std::memory_order_release);
+    return false;
+  }
+
  private:
+  static bool needs_transfer(FastState state) {
+    return state == FastState::held || state == FastState::promoted;
+  }
   static std::uint64_t make_word(Handle lock, FastState state) {
     return lock << 2 | static_cast<std::uint64_t>(state);
   }

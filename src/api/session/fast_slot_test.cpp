@@ -25,9 +25,10 @@ template <bool WeakensStores>
 std::set<std::pair<std::uint64_t, std::uint64_t>> list_lock_masks(bool promotes) {
   using Word = ModelChecker::Word<WeakensStores>;
   BasicFastSlot<Word> slot;
+  Word is_active;
   Word published_token;
   const auto acquire_lock = [&](Handle lock) {
-    return slot.try_acquire({.lock = lock, .token = kToken, .transaction = 10 * lock},
+    return slot.try_acquire({.lock = lock, .token = kToken, .transaction = 10 * lock}, is_active,
                             published_token);
   };
   const auto run_session = [&]() -> std::uint64_t {
@@ -55,11 +56,43 @@ std::set<std::pair<std::uint64_t, std::uint64_t>> list_lock_masks(bool promotes)
   std::set<std::pair<std::uint64_t, std::uint64_t>> masks;
   const ModelChecker::Thread client =
       promotes ? ModelChecker::Thread(run_promoting_session) : run_session;
-  for (const auto& results :
-       ModelChecker::list_outcomes({client, run_engine}, {{&published_token, kToken}})) {
+  for (const auto& results : ModelChecker::list_outcomes(
+           {client, run_engine}, {{&is_active, 1}, {&published_token, kToken}})) {
     masks.emplace(results[0], results[1]);
   }
   return masks;
+}
+
+// The session takes a lock. The engine deactivates it if it can, revokes the delegation, and then
+// activates it again. Returns whether the client believes the lock held, and whether the engine
+// does.
+template <bool WeakensStores>
+std::set<ModelChecker::Results> list_deactivation_outcomes() {
+  using Word = ModelChecker::Word<WeakensStores>;
+  BasicFastSlot<Word> slot;
+  Word slot_count;
+  Word is_active;
+  Word published_token;
+  const auto run_session = [&] {
+    slot_count.store(1, std::memory_order_seq_cst);
+    return slot.try_acquire({.lock = kFirstLock, .token = kToken}, is_active, published_token);
+  };
+  const auto run_engine = [&] {
+    const bool is_listed = !BasicFastSlot<Word>::try_deactivate(
+        is_active, [&] { return std::span(&slot, slot_count.load(std::memory_order_seq_cst)); });
+    published_token.store(0, std::memory_order_seq_cst);
+    const bool has_lock = is_listed && slot.try_transfer([](DelegationToken) { return true; });
+    is_active.store(1, std::memory_order_release);
+    return has_lock;
+  };
+  return ModelChecker::list_outcomes({run_session, run_engine},
+                                     {{&is_active, 1}, {&published_token, kToken}});
+}
+
+TEST(FastSlotTest, DeactivatedSessionHoldsNoLock) {
+  EXPECT_THAT(list_deactivation_outcomes<false>(),
+              ElementsAre(ElementsAre(0, 0), ElementsAre(1, 1)));
+  EXPECT_THAT(list_deactivation_outcomes<true>(), testing::Contains(ElementsAre(1, 0)));
 }
 
 TEST(FastSlotTest, EngineEndsWithExactlyTheLocksThatClientHolds) {

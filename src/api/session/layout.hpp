@@ -72,13 +72,18 @@ struct ClientHeader {
   std::array<std::atomic<std::uint64_t>, kMaxBlockCount / 64 + 1> ready_blocks;
 };
 
-// The block of one thread.
+// The block of one thread. Its first call touches every page that blocking calls use.
 struct SessionBlock {
   static constexpr std::uint32_t kFastSlotCount = 64;
 
+  std::span<FastSlot> get_used_slots() {
+    return std::span(fast_slots).first(std::min(fast_slot_end.load(), kFastSlotCount));
+  }
+
   CompletionRing<16> completions;
-  alignas(kCacheLineSize) std::array<char, sizeof(MembershipReply)> reply;
   alignas(kCacheLineSize) std::atomic<std::uint32_t> fast_slot_end;  // Above each slot ever used.
+  // Not 0 while the engine reads the slots and the counters. Each operation makes it set this word.
+  std::atomic<std::uint64_t> is_active;
   std::atomic<std::uint64_t> fast_grant_count;
   std::atomic<std::uint64_t> refusal_count;  // Of new transactions on an overloaded queue.
   // This thread's additions to the number of transactions that the engine has not been told about.
@@ -87,6 +92,7 @@ struct SessionBlock {
   std::atomic<std::uint64_t> transfer_count;
   std::array<FastSlot, kFastSlotCount> fast_slots;
   SubmissionRing submissions;
+  std::array<char, sizeof(MembershipReply)> reply;
 };
 
 // The block of one CompletionQueue. Like a SessionBlock, it starts with a CompletionRingHeader.

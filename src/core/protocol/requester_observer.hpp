@@ -23,7 +23,7 @@ class RequesterObserver {
   virtual void revoke_delegation(LockId /*delegation*/) {}
   virtual void revoke_all_delegations() {}
   // Adds what only the driver has counted.
-  virtual void add_statistics(Statistics& /*statistics*/) const {}
+  virtual void add_statistics(Statistics& /*statistics*/) {}
 };
 
 inline RequesterObserver default_requester_observer;
