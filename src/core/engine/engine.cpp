@@ -271,6 +271,10 @@ std::optional<std::uint32_t> Engine::scan_pending_locks(
   });
 }
 
+std::uint32_t Engine::get_pending_request_count() const {
+  return components_->requester.get_table().get_requests().get_size();
+}
+
 std::uint32_t Engine::get_waiting_count() const {
   return components_->requester.get_table().get_wait_index().get_wait_count();
 }
@@ -333,13 +337,12 @@ RebuildProgress Engine::get_rebuild_progress() const { return components_->rebui
 
 Statistics Engine::get_statistics() const {
   const Components& components = *components_;
-  const LockTable& table = components.requester.get_table();
   const ResourceTable& resources = components.master.get_resources();
   Statistics statistics = components.context.statistics;
   statistics.sent_message_count = components.outbox.get_sent_message_count();
   statistics.delegation_count = components.requester.get_delegation_count();
   statistics.lock_count = get_lock_count();
-  statistics.pending_request_count = table.get_requests().get_size();
+  statistics.pending_request_count = get_pending_request_count();
   statistics.transaction_count = get_transaction_count();
   statistics.idle_resource_count = resources.get_idle_count();
   statistics.live_resource_count = resources.get_records().get_size() - resources.get_idle_count();

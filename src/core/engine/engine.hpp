@@ -138,6 +138,7 @@ class Engine {
   std::vector<LockDescription> list_oldest_waits(std::size_t max_count) const;
   // The number of this node's requests that a master has queued.
   std::uint32_t get_waiting_count() const;
+  std::uint32_t get_pending_request_count() const;
   const RequestMonitor& get_request_monitor() const;
 
   const MembershipAgent& get_membership() const;
