@@ -9,3 +9,9 @@ interlock_add_component(demo SOURCES demo/sale.cpp demo/scenario.cpp demo/server
 interlock_add_subcommand_program(demo SOURCES demo/demo_command.cpp LIBRARIES interlock_demo)
 
 interlock_add_test(ticketing SOURCES audit_test.cpp LIBRARIES interlock_ticketing)
+interlock_add_test(ticketing_recovery SOURCES recovery_test.cpp
+                   LIBRARIES interlock_ticketing interlock_cluster)
+if(INTERLOCK_BUILD_TESTS)
+  target_include_directories(ticketing_recovery_test PRIVATE ${PROJECT_SOURCE_DIR}/src/api)
+  add_dependencies(ticketing_recovery_test interlock_cli)
+endif()

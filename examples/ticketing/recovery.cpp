@@ -130,6 +130,7 @@ RecoveryResult recover_server(Node& node, interlock::Incarnation fenced_server,
     };
     const std::map<std::string, Mode> locks = list_locks(records, test_options);
     retry_transaction([&] { release_unneeded_locks(node, fenced_server, locks); });
+    reach_fault_point(FaultPoint::before_adoption);
     adopt_locks(node, transaction, locks);
     take_over_records(node, records);
     reach_fault_point(FaultPoint::before_recovery_completion);

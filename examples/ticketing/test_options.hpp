@@ -11,6 +11,7 @@ namespace ticketing {
 enum class FaultPoint : std::uint8_t {
   after_seat,
   before_ticket,
+  before_adoption,
   before_recovery_completion,
   after_recovery_completion,
 };
