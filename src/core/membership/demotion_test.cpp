@@ -200,6 +200,19 @@ TEST_P(DemotionTest, DemotesPausedNodeWhileAnotherAwaitsPromotion) {
   expect_demoted_within(0x06, 40ms);
 }
 
+// On a saturated host, the scheduler stalls one node after another.
+TEST_P(DemotionTest, WrongDemotionRaisesThresholdOfOtherNodes) {
+  form_loaded_cluster();
+  for (NodeId node = 1; node < 8; ++node) {
+    pause_nodes(get_node_bit(node), 45ms);
+    cluster_.run_for(100ms);
+  }
+  EXPECT_EQ(get_demoted_nodes(), 0x02);
+  cluster_.run_for(60s);
+  cluster_.set_paused(0x04, true);
+  expect_demoted_within(0x04, 40ms);
+}
+
 TEST_P(DemotionTest, NodeInCrashLoopNeverServes) {
   form_cluster(0x0f);
   for (int round = 0; round < 20; ++round) {

@@ -30,6 +30,9 @@ constexpr int kLatePercent = 60;
 constexpr Duration kRebuildDuration = 500ms;
 constexpr Duration kMinRebuildThreshold = 3 * kMinThreshold;
 
+// A demotion was wrong if the stall would have cost less than its two rebuilds.
+constexpr Duration kMaxWrongDemotionStall = 90ms;
+
 constexpr double kSlowOverdueScore = 3;
 constexpr double kMaxOverdueScore = 8;
 constexpr Duration kOverdueHalfLife = 5s;
@@ -71,6 +74,7 @@ void ResponseMonitor::install_view(MonotonicTime now, const View& previous_view)
       addressed_nodes_ &= ~bit;
     } else if (view_.role_epochs[node] != previous_view.role_epochs[node]) {
       link.ping.is_sampled = false;
+      link.ping.has_caused_demotion = view_.is_demoted(node) && (late_nodes_ & bit) != 0;
       link.peak = {};
       link.overdue_score = 0;
     }
@@ -106,8 +110,12 @@ void ResponseMonitor::receive_pong(MonotonicTime now, NodeId node) {
   }
   age_pings(now);
   pinged_nodes_ &= ~get_node_bit(node);
-  if (links_[node].ping.is_sampled) {
+  Link& link = links_[node];
+  if (link.ping.is_sampled) {
     record_sample(node);
+  } else if (link.ping.has_caused_demotion) {
+    // A stall that ends this soon is normal on this host, so the other peers may have one too.
+    link.demotion_peak = link.ping.age < kMaxWrongDemotionStall ? link.ping.age : Duration();
   }
   classify_peers(now);
 }
@@ -161,10 +169,12 @@ NodeMask ResponseMonitor::get_currently_slow_nodes() const {
 Duration ResponseMonitor::get_threshold(NodeId node) const {
   const Duration peak = peaks_.get_highest_except(node).value_or(links_[node].peak);
   const Duration mean = means_.get_highest_except(node).value_or(Duration());
+  const Duration demotion_peak = demotion_peaks_.get_highest_except(node).value_or(Duration());
   const Duration minimum =
       last_check_time_ < links_[node].rebuild_end_time
           ? kMinRebuildThreshold
-          : std::clamp(kMeanFactor * mean, kMinThreshold, kMinRebuildThreshold);
+          : std::clamp(std::max(kMeanFactor * mean, kThresholdFactor * demotion_peak),
+                       kMinThreshold, kMinRebuildThreshold);
   return std::min(std::max(kThresholdFactor * peak, minimum), config_.timing.suspicion_timeout);
 }
 
@@ -188,11 +198,13 @@ void ResponseMonitor::update_statistics(MonotonicTime now) {
   const Duration elapsed = now - std::exchange(last_check_time_, now);
   const double peak_factor = compute_decay_factor(elapsed, kPeakHalfLife);
   const double overdue_factor = compute_decay_factor(elapsed, kOverdueHalfLife);
-  peaks_ = {};
+  peaks_ = demotion_peaks_ = {};
   means_ = {};
   visit_nodes(get_peer_nodes(), [&](NodeId node) {
     Link& link = links_[node];
     link.peak = std::chrono::duration_cast<Duration>(link.peak * peak_factor);
+    link.demotion_peak = std::chrono::duration_cast<Duration>(link.demotion_peak * peak_factor);
+    demotion_peaks_.add_value(node, link.demotion_peak);
     link.overdue_score *= overdue_factor;
     if (!view_.is_demoted(node)) {
       peaks_.add_value(node, link.peak);

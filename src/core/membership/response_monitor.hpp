@@ -53,10 +53,11 @@ class ResponseMonitor {
 
   struct Ping {
     MonotonicTime send_time;
-    Duration threshold{};     // At send_time.
-    Duration age{};           // Counts only the time in which this node ran.
-    Duration own_delay{};     // The part of `age` in which most peers were not delayed.
-    bool is_sampled = false;  // The peer has kept its role since send_time.
+    Duration threshold{};              // At send_time.
+    Duration age{};                    // Counts only the time in which this node ran.
+    Duration own_delay{};              // The part of `age` in which most peers were not delayed.
+    bool is_sampled = false;           // The peer has kept its role since send_time.
+    bool has_caused_demotion = false;  // It was late when the peer was demoted.
   };
 
   struct RunningMean {
@@ -72,6 +73,8 @@ class ResponseMonitor {
     bool was_overdue = false;  // The last sample.
     bool was_slow = false;     // The last sample.
     Duration peak{};           // Decays.
+    Duration
+        demotion_peak{};  // The stall that caused its last demotion, if that was wrong. Decays.
     double overdue_score = 0;  // Sum of the overdue delays, in thresholds. Decays.
     RunningMean mean;
     MonotonicTime rebuild_end_time;  // Estimated, after the peer began to serve.
@@ -104,6 +107,7 @@ class ResponseMonitor {
   Outbox& outbox_;
   std::array<Link, kMaxNodeCount> links_;
   HighestValues peaks_;
+  HighestValues demotion_peaks_;  // Includes the demoted peers.
   HighestValues means_;
   NodeMask addressed_nodes_ = 0;  // A lock message was sent after the last ping.
   NodeMask pinged_nodes_ = 0;     // The last ping is unanswered.
