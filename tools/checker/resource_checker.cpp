@@ -53,6 +53,15 @@ std::optional<Mode> ResourceChecker::find_conflicting_mode(const Holders& holder
   return std::nullopt;
 }
 
+// If so, no master has ever granted the request, so no grant can have been lost.
+bool ResourceChecker::was_always_blocked(const Holders& holders, const Waiter& waiter) {
+  return std::ranges::any_of(kAllModes, [&](Mode mode) {
+    const ModeHolders& others = holders[get_index(mode)];
+    return others.count != 0 && others.start_time < waiter.request_time &&
+           mode != waiter.held_mode && are_conflicting(mode, waiter.requested_mode);
+  });
+}
+
 // A request for `mode` whose grant is recorded now was not granted before the result.
 MonotonicTime ResourceChecker::get_unblocked_time(const Queue& queue, Mode mode) {
   MonotonicTime time;
@@ -85,7 +94,9 @@ void ResourceChecker::update_holders(const LockEvent& event, Holders& holders) {
                                                           : fmt::format("{} locks", others.count)));
   }
   ModeHolders& current = holders[get_index(event.mode_after)];
-  ++current.count;
+  if (current.count++ == 0) {
+    current.start_time = event.time;
+  }
   toggle_key(current.key_sum, event.key);
 }
 
@@ -98,8 +109,8 @@ void ResourceChecker::add_waiter(const LockEvent& event) {
   }
   ++queue->waiter_count;
   WaiterList& waiters = queue->get_list(event.is_conversion, event.requested_mode);
-  waiters_[event.key] = waiters.insert(
-      waiters.end(), {event.key, event.time, event.requested_mode, event.mode_after});
+  waiters_[event.key] = waiters.insert(waiters.end(), {event.key, event.request_time, event.time,
+                                                       event.requested_mode, event.mode_after});
 }
 
 void ResourceChecker::update_queue(const LockEvent& event, const Holders& holders, Queue& queue) {
@@ -157,14 +168,15 @@ void ResourceChecker::remove_waiter(const LockEvent& event, Queue& queue) {
 
 // Marks the `waiters` that were queued before `arrival_time` and conflict with a holder, so that
 // their own grant cannot be in flight. A grant that died with its master breaks that argument for
-// every holder but `grant` itself.
+// each holder that is younger than the waiter, other than `grant` itself.
 void ResourceChecker::mark_overtaken(const LockEvent& grant, const Holders& holders, Queue& queue,
                                      WaiterList& waiters, MonotonicTime arrival_time) const {
   while (!waiters.empty() && waiters.front().queued_time < arrival_time) {
     Waiter& waiter = waiters.front();
     if (!are_conflicting(waiter.requested_mode, grant.mode_after) &&
         (!find_conflicting_mode(holders, waiter.requested_mode, waiter.held_mode) ||
-         timeline_.may_have_lost_grant(waiter.queued_time, grant.time))) {
+         (!was_always_blocked(holders, waiter) &&
+          timeline_.may_have_lost_grant(waiter.queued_time, grant.time)))) {
       return;
     }
     waiter.overtake = {grant.time, grant.key, grant.mode_after};

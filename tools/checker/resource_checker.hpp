@@ -31,6 +31,7 @@ class ResourceChecker {
   struct ModeHolders {
     std::uint32_t count = 0;
     LockKey key_sum;  // The XOR of the holders' keys, which names the holder if count is 1.
+    MonotonicTime start_time;  // Since when count has been above 0.
   };
   using Holders = std::array<ModeHolders, kAllModes.size()>;
 
@@ -43,6 +44,7 @@ class ResourceChecker {
 
   struct Waiter {
     LockKey key;
+    MonotonicTime request_time;
     MonotonicTime queued_time;
     Mode requested_mode = Mode::NL;
     Mode held_mode = Mode::NL;
@@ -69,6 +71,7 @@ class ResourceChecker {
 
   static std::optional<Mode> find_conflicting_mode(const Holders& holders, Mode mode,
                                                    Mode own_mode);
+  static bool was_always_blocked(const Holders& holders, const Waiter& waiter);
   static MonotonicTime get_unblocked_time(const Queue& queue, Mode mode);
 
   void update_holders(const LockEvent& event, Holders& holders);

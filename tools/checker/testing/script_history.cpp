@@ -94,6 +94,8 @@ class ScriptWriter {
       get_writer(node, true);
     } else if (verb == "recovery") {
       get_writer(node).record_recovery(time, {read_field<NodeId>(line), 1});
+    } else if (verb == "rebuild") {
+      get_writer(node).record_event(time, {.type = EventType::rebuild_completed});
     } else if (verb == "crash") {
       writers_.erase(node);
     } else if (verb == "close" || verb == "finish") {

@@ -7,6 +7,7 @@
 //   convert LOCK MODE, queued LOCK, granted LOCK MODE, failed LOCK STATUS, release LOCK
 //   drained, fence NODE, close, finish     finish is Ending::outcomes_received
 //   recovery NODE                          the handler completes
+//   rebuild                                NODE completes one
 //   crash                                  the file is not closed
 //   blocking                               first for NODE: its file has blocking calls
 //   kill, pause, isolate, stop_disk...     a fault of NODE
