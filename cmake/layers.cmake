@@ -42,6 +42,10 @@ declare_component(runtime client dispatch session
                   transport)
 declare_component(c_api posix)
 
+# src/database: the SQLite extension, which uses only the public API.
+declare_component(storage)
+declare_component(sqlite storage)
+
 # src/programs: the `interlock` command.
 declare_component(cluster config posix)
 declare_component(server admin config lock posix runtime)
