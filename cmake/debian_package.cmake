@@ -3,15 +3,15 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Interlock developers <interlock@example.org>"
     CACHE STRING "Maintainer of the Debian package")
 set(CPACK_PACKAGE_DESCRIPTION
-    "Contains the interlock command, the disk service, and libinterlock with its
-C and C++ headers.")
+    "Contains the interlock command, the disk service, libinterlock with its
+C and C++ headers, and the SQLite extension.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 # dpkg-shlibdeps adds the shared libraries. `interlock disk` executes nbdkit.
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS nbdkit)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "pkgconf, redis-tools")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "pkgconf, redis-tools, sqlite3")
 
 # CPack's own shlibs generator warns about the nbdkit plugin, which has no soname.
 get_target_property(soversion interlock_library SOVERSION)

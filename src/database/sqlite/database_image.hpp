@@ -1,0 +1,24 @@
+// Maps SQLite's file format to a SharedFile.
+#pragma once
+
+#include "storage/shared_file.hpp"
+
+namespace interlock::sqlite {
+
+inline constexpr std::size_t kHeaderSize = 100;
+
+// Every transaction reads page 1, and every commit changes its header. So the changing fields are
+// not stored there. The page count and the free list's head are the file's allocation state, and
+// the change counter is private to the connection.
+
+// The range must end at or before file.get_size().
+void read_image(storage::SharedFile& file, std::uint32_t change_counter, std::uint64_t offset,
+                std::span<std::byte> buffer);
+// `bytes` is a whole page.
+void write_image(storage::SharedFile& file, std::uint64_t offset, std::span<const std::byte> bytes);
+// Commits with the size that the header states. SQLite itself truncates only after the commit.
+void commit_image(storage::SharedFile& file);
+
+std::uint32_t get_change_counter(std::span<const std::byte> header);
+
+}  // namespace interlock::sqlite

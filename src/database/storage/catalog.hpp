@@ -1,0 +1,46 @@
+// The names of a volume's files, and the allocation of its extents.
+#pragma once
+
+#include "storage/catalog_record.hpp"
+#include "storage/layout.hpp"
+
+namespace interlock::storage {
+
+inline constexpr std::size_t kMaxFileNameSize = 200;
+
+// An update holds the volume lock, and writes two copies in turn. So a reader needs no lock: any
+// intact copy has every finished update. Not thread-safe.
+class Catalog {
+ public:
+  Catalog(Disk& disk, LockClient& locks, const Layout& layout)
+      : disk_(disk), locks_(locks), layout_(layout) {}
+
+  // Returns the root page of the file `name`.
+  PageId open_file(const std::string& name, bool may_create);
+
+  // The caller of the last two excludes other changes to the extents of `owner`.
+  ExtentMap read_extents(OwnerId owner);
+  // Durably gives `owner` at least `frame_count` frames, or throws.
+  ExtentMap grow_extents(OwnerId owner, std::uint64_t frame_count);
+  // Frees the extents beyond `frame_count` frames. The redo log must have no page of theirs.
+  void shrink_extents(OwnerId owner, std::uint64_t frame_count);
+
+ private:
+  struct StoredRecord {
+    CatalogRecord record;
+    std::size_t copy_index = 0;
+  };
+
+  std::optional<StoredRecord> read_newest_copy();
+  CatalogRecord read_record();
+  // Stores the record if `change` returns true. The result is durable in either case.
+  CatalogRecord update_record(const std::function<bool(CatalogRecord&)>& change);
+  std::vector<Extent> list_free_extents(const CatalogRecord& record) const;
+  void allocate_frames(CatalogRecord& record, OwnerId owner, std::uint64_t frame_count);
+
+  Disk& disk_;
+  LockClient& locks_;
+  const Layout layout_;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,130 @@
+#include "storage/lock_client.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace interlock::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kMaxBatchSize = 512;
+// How long a request stays queued before the busy handler is asked. It covers another commit.
+constexpr auto kMinQueueTime = 250ms;
+
+bool is_queued(const LockRequest& request) { return request.is_pending && request.was_queued; }
+
+}  // namespace
+
+LockClient::LockClient(Node& node, std::string name_prefix)
+    : node_(node),
+      name_prefix_(std::move(name_prefix)),
+      queue_(get_or_throw(node.create_queue())) {}
+
+Transaction LockClient::begin_transaction(const TransactionOptions& options) {
+  return get_or_throw(node_.begin_transaction(options));
+}
+
+void LockClient::request_all(Transaction* transaction, std::span<LockRequest> requests,
+                             const RequestOptions& options, const BusyHandler& busy_handler) {
+  wait_for_requests({}, {});  // A lock can have only one pending conversion.
+  while (!requests.empty()) {
+    const std::span batch = requests.first(std::min(requests.size(), kMaxBatchSize));
+    requests = requests.subspan(batch.size());
+    for (LockRequest& request : batch) {
+      submit_request(transaction, request, options);
+    }
+    wait_for_requests(batch, busy_handler);
+    for (const LockRequest& request : batch) {
+      if (request.status == StatusCode::fenced || request.status == StatusCode::invalid_argument) {
+        throw_if_error(request.status, "a lock request");
+      }
+    }
+  }
+}
+
+LockRequest LockClient::request_one(Transaction* transaction, LockRequest request,
+                                    const RequestOptions& options,
+                                    const BusyHandler& busy_handler) {
+  request_all(transaction, {&request, 1}, options, busy_handler);
+  return request;
+}
+
+void LockClient::convert_down(LockId lock, Mode mode) {
+  throw_if_error(queue_.request_conversion(lock, mode, {}, nullptr));
+  ++pending_count_;
+}
+
+void LockClient::release_lock(LockId lock) noexcept {
+  if (lock != LockId::none) {
+    std::ignore = queue_.release(lock, {}, nullptr);  // It fails only if the lock has ended.
+  }
+}
+
+void LockClient::submit_request(Transaction* transaction, LockRequest& request,
+                                const RequestOptions& options) {
+  if (request.lock != LockId::none) {
+    request.name.clear();
+    request.status =
+        queue_.request_conversion(request.lock, request.mode, options, &request).get_code();
+  } else {
+    const Result<LockId> lock = queue_.request_lock(transaction, name_prefix_ + request.name,
+                                                    request.mode, options, &request);
+    request.status = lock.get_status().get_code();
+    request.lock = lock.is_ok() ? *lock : LockId::none;
+  }
+  request.was_queued = false;
+  request.is_pending = request.status == StatusCode::ok;
+  pending_count_ += request.is_pending ? 1 : 0;
+}
+
+void LockClient::wait_for_requests(std::span<LockRequest> requests,
+                                   const BusyHandler& busy_handler) {
+  std::optional<Clock::time_point> deadline;
+  std::vector<LockRequest*> expired_requests;
+  while (pending_count_ != 0) {
+    if (!busy_handler || !expired_requests.empty() || std::ranges::none_of(requests, is_queued)) {
+      receive_events(1h);
+      continue;
+    }
+    const Clock::time_point now = Clock::now();
+    deadline = deadline.value_or(now + kMinQueueTime);
+    if (now < *deadline || busy_handler()) {
+      receive_events(std::max<Clock::duration>(*deadline - now, 1ms));
+      continue;
+    }
+    for (LockRequest& request : requests) {
+      if (request.is_pending) {
+        std::ignore = node_.cancel(request.lock);  // The request gets its event in any case.
+        expired_requests.push_back(&request);
+      }
+    }
+  }
+  for (LockRequest* request : expired_requests) {
+    if (request->status == StatusCode::cancelled) {
+      request->status = StatusCode::timeout;
+    }
+  }
+}
+
+void LockClient::receive_events(std::chrono::nanoseconds timeout) {
+  std::array<Event, 32> events;
+  for (const Event& event : std::span(events).first(queue_.poll(events, timeout))) {
+    auto* const request = static_cast<LockRequest*>(event.context);
+    if (event.type == EventType::queued) {
+      request->was_queued = true;
+    } else if (event.type == EventType::granted || event.type == EventType::failed) {
+      --pending_count_;
+      if (request != nullptr) {
+        request->is_pending = false;
+        request->status = event.status;
+        if (event.type == EventType::failed && !request->name.empty()) {
+          request->lock = LockId::none;
+        }
+      }
+    }
+  }
+}
+
+}  // namespace interlock::storage

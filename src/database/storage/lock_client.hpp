@@ -1,0 +1,71 @@
+// Lock requests in batches, each of which takes one round trip.
+#pragma once
+
+#include <functional>
+#include <interlock/interlock.hpp>
+
+#include "storage/bytes.hpp"
+#include "storage/error.hpp"
+
+namespace interlock::storage {
+
+// Called repeatedly while a request is queued behind another transaction. It may sleep. The request
+// ends with `timeout` once it returns false.
+using BusyHandler = std::function<bool()>;
+
+struct LockRequest {
+  std::string name;            // Without the client's prefix. Not used in a conversion.
+  LockId lock = LockId::none;  // The lock to convert. A granted new lock is stored here.
+  Mode mode = Mode::NL;
+  StatusCode status = StatusCode::ok;
+  bool was_queued = false;
+  bool is_pending = false;
+
+  bool is_granted() const { return status == StatusCode::ok; }
+};
+
+// Not thread-safe. `node` must outlive it.
+class LockClient {
+ public:
+  LockClient(Node& node, std::string name_prefix);
+
+  Transaction begin_transaction(const TransactionOptions& options = {});
+
+  // Blocks until each request has its status. Throws only if the node is unusable. `transaction`
+  // owns the new locks, and may be null.
+  void request_all(Transaction* transaction, std::span<LockRequest> requests,
+                   const RequestOptions& options, const BusyHandler& busy_handler = {});
+  LockRequest request_one(Transaction* transaction, LockRequest request,
+                          const RequestOptions& options, const BusyHandler& busy_handler = {});
+  // These two do not wait.
+  void convert_down(LockId lock, Mode mode);
+  void release_lock(LockId lock) noexcept;
+
+  ValueBlock get_value(LockId lock) { return get_or_throw(node_.get_value(lock)); }
+  template <Storable Value>
+  void set_value(LockId lock, const Value& value) {
+    throw_if_error(node_.set_value(lock, {reinterpret_cast<const char*>(&value), sizeof(value)}));
+  }
+
+ private:
+  void submit_request(Transaction* transaction, LockRequest& request,
+                      const RequestOptions& options);
+  void wait_for_requests(std::span<LockRequest> requests, const BusyHandler& busy_handler);
+  void receive_events(std::chrono::nanoseconds timeout);
+
+  Node& node_;
+  const std::string name_prefix_;
+  CompletionQueue queue_;
+  std::size_t pending_count_ = 0;  // Includes the conversions of convert_down().
+};
+
+// Returns nothing if `block` is invalid or empty.
+template <Storable Value>
+std::optional<Value> decode_value(const ValueBlock& block) {
+  if (!block.is_valid || block.size != sizeof(Value)) {
+    return std::nullopt;
+  }
+  return load_value<Value>(std::as_bytes(std::span(block.bytes)));
+}
+
+}  // namespace interlock::storage

@@ -1,0 +1,69 @@
+// A page cache that the value blocks of the page locks keep coherent.
+#pragma once
+
+#include <list>
+
+#include "storage/page_reader.hpp"
+
+namespace interlock::storage {
+
+// The value block of a page's lock.
+struct PageVersion {
+  std::uint64_t commit_id = 0;
+  LoggedPage logged;
+};
+
+// A page whose lock is held in CR or above, which excludes its commit by others.
+struct LockedPage {
+  PageId page = 0;
+  LockId lock = LockId::none;
+  Mode mode = Mode::NL;
+  bool is_value_valid = false;
+  std::optional<PageVersion> version;  // From the value block, or else from the first read.
+
+  void set_version(const LocatedFrame& image) {
+    version = {image.frame.commit_id, {page, image.location, image.frame.version}};
+  }
+};
+
+// The number is not last, since the node would prefetch the locks of the following numbers.
+inline std::string get_page_lock_name(PageId page) { return std::to_string(page) + "/page"; }
+
+// Each cached page has an NL lock, which blocks nobody and keeps the value block. A copy is current
+// if the value block names its commit, or is still empty. The value block is only a hint: without
+// it, PageReader finds the page. Not thread-safe.
+class PageCache {
+ public:
+  PageCache(Disk& disk, LockClient& locks, PageReader& reader, std::size_t capacity)
+      : disk_(disk), locks_(locks), reader_(reader), capacity_(capacity) {}
+  PageCache(const PageCache&) = delete;
+  PageCache& operator=(const PageCache&) = delete;
+  ~PageCache();
+
+  // Returns the current version and sets page.version, or returns null. The result is valid until
+  // the next call.
+  const Frame* find_page(LockedPage& page);
+  // Reads at most `capacity` pages into the cache, and sets their versions.
+  void load_pages(std::span<LockedPage* const> pages);
+  // Stores frames[index] as the current version of pages[index], and sets that page's version.
+  void store_pages(std::span<LockedPage* const> pages, std::span<const LocatedFrame> frames);
+
+ private:
+  struct Entry {
+    PageId page = 0;
+    LockId null_lock = LockId::none;
+    bool has_empty_value = false;
+    LocatedFrame image;
+  };
+
+  std::vector<LocatedFrame> read_named_frames(std::span<LockedPage* const> pages);
+
+  Disk& disk_;
+  LockClient& locks_;
+  PageReader& reader_;
+  const std::size_t capacity_;
+  std::list<Entry> entries_;  // The most recently used is first.
+  std::unordered_map<PageId, std::list<Entry>::iterator> positions_;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,209 @@
+#include "storage/page_locks.hpp"
+
+#include <tuple>
+
+namespace interlock::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kReaderVictimCost = 1'000'000;
+constexpr std::uint32_t kUncontendedGrantCount = 8;
+constexpr std::size_t kMaxContendedPageCount = 4096;
+constexpr auto kContendedPageTimeout = 200ms;
+constexpr auto kMinExclusiveTimeout = 2ms;
+constexpr auto kMaxExclusiveTimeout = 256ms;
+
+}  // namespace
+
+void PageLocks::begin_transaction(bool may_write) {
+  may_write_ = may_write;
+  has_conflict_ = false;
+  transaction_ = client_.begin_transaction(
+      {.label = label_, .victim_cost = may_write ? conflict_count_ + 1 : kReaderVictimCost});
+}
+
+void PageLocks::end_transaction() noexcept {
+  ReleaseOptions options;
+  for (const auto& [page, held] : held_pages_) {
+    options.invalidate_value |= held.mode == Mode::EX;
+    if (held.mode == Mode::PW && !has_conflict_) {
+      contended_pages_.erase(page);  // The transaction only read it.
+      options.acknowledge = true;    // A release in flight would fail the next writer's try-lock.
+    }
+  }
+  std::ignore = transaction_.end(options);  // It fails only if the locks have ended.
+  held_pages_ = decltype(held_pages_)();    // clear() would keep a large transaction's buckets.
+  write_pages_.clear();
+}
+
+void PageLocks::record_conflict(std::span<const PageId> pages) {
+  conflict_count_ += std::exchange(has_conflict_, true) ? 0 : 1;
+  for (const PageId page : pages) {
+    contended_pages_[page] = kUncontendedGrantCount;
+  }
+}
+
+LockedPage* PageLocks::find_page(PageId page) {
+  const auto held = held_pages_.find(page);
+  return held == held_pages_.end() ? nullptr : &held->second;
+}
+
+void PageLocks::lock_for_read(std::span<const PageId> pages) {
+  for (const PageId page : pages) {
+    if (may_write_ && is_contended(page) && find_page(page) == nullptr) {
+      lock_contended_page(page);
+    }
+  }
+  if (const auto refusal = raise_locks(pages, Mode::CR, {}, busy_handler_)) {
+    throw_if_error(refusal->status, "the request to read a page");
+  }
+}
+
+std::vector<LockedPage*> PageLocks::try_lock_for_read(std::span<const PageId> pages) {
+  std::vector<PageId> new_pages(pages.begin(), pages.end());
+  std::erase_if(new_pages, [this](PageId page) { return find_page(page) != nullptr; });
+  raise_locks(new_pages, Mode::CR, {.timeout = 0ms});
+  std::vector<LockedPage*> locked_pages;
+  for (const PageId page : new_pages) {
+    if (LockedPage* const held = find_page(page)) {
+      locked_pages.push_back(held);
+    }
+  }
+  return locked_pages;
+}
+
+void PageLocks::unlock_page(PageId page) {
+  client_.release_lock(held_pages_.at(page).lock);
+  held_pages_.erase(page);
+}
+
+void PageLocks::repair_values(std::span<LockedPage* const> pages) {
+  std::vector<PageId> invalid_pages;
+  for (const LockedPage* page : pages) {
+    if (!page->is_value_valid && page->mode == Mode::CR) {
+      invalid_pages.push_back(page->page);
+    }
+  }
+  raise_locks(invalid_pages, Mode::PW, {.timeout = 0ms});
+  std::vector<LockRequest> conversions;
+  for (const PageId page : invalid_pages) {
+    if (LockedPage& held = held_pages_.at(page); held.mode == Mode::PW) {
+      client_.set_value(held.lock, held.version.value());
+      held.mode = Mode::CR;
+      conversions.push_back({.lock = held.lock, .mode = Mode::CR});
+    }
+  }
+  client_.request_all(nullptr, conversions, {.acknowledge = true});
+}
+
+std::vector<LockedPage*> PageLocks::lock_for_write(std::span<const PageId> pages) {
+  write_pages_.insert(write_pages_.end(), pages.begin(), pages.end());
+  if (raise_locks(pages, Mode::EX, {.no_wait = true})) {
+    if (raise_locks(pages, Mode::PW, {.no_wait = true})) {
+      throw Error(ErrorKind::conflict, "another transaction is writing one of the same pages");
+    }
+    wait_for_readers(pages);
+  }
+  std::vector<LockedPage*> locked_pages(pages.size());
+  std::ranges::transform(pages, locked_pages.begin(),
+                         [this](PageId page) { return find_page(page); });
+  return locked_pages;
+}
+
+// A reader of one page may need another of `pages` before it can finish. So a long wait is for one
+// page only, while the others admit readers.
+void PageLocks::wait_for_readers(std::span<const PageId> pages) {
+  throw_if_error(transaction_.set_victim_cost(conflict_count_));
+  auto timeout = kMinExclusiveTimeout;
+  while (const auto refusal = raise_locks(pages, Mode::EX, {.timeout = timeout})) {
+    for (const PageId page : pages) {
+      lower_lock(held_pages_.at(page), Mode::PW);
+    }
+    if (timeout == kMaxExclusiveTimeout && !busy_handler_()) {
+      throw Error(ErrorKind::busy, "other transactions keep reading the pages to commit");
+    }
+    if (const auto failure = raise_locks({&refusal->page, 1}, Mode::EX, {}, busy_handler_)) {
+      throw_if_error(failure->status, "the wait for the readers of a page");
+    }
+    timeout = std::min(2 * timeout, kMaxExclusiveTimeout);
+  }
+}
+
+void PageLocks::finish_writes(bool is_committed) {
+  for (const PageId page : std::exchange(write_pages_, {})) {
+    if (LockedPage* const held = find_page(page)) {
+      if (is_committed && held->mode == Mode::EX) {
+        client_.set_value(held->lock, held->version.value());
+      }
+      lower_lock(*held, Mode::CR);
+    }
+  }
+  if (is_committed) {
+    conflict_count_ = 0;
+    if (contended_pages_.size() > kMaxContendedPageCount) {
+      contended_pages_.clear();
+    }
+  }
+}
+
+std::optional<PageLocks::Refusal> PageLocks::raise_locks(std::span<const PageId> pages, Mode mode,
+                                                         const RequestOptions& options,
+                                                         const BusyHandler& busy_handler) {
+  std::vector<PageId> requested_pages;
+  std::vector<LockRequest> requests;
+  for (const PageId page : pages) {
+    const LockedPage* const held = find_page(page);
+    if (held == nullptr || held->mode < mode) {
+      requested_pages.push_back(page);
+      requests.push_back(held != nullptr
+                             ? LockRequest{.lock = held->lock, .mode = mode}
+                             : LockRequest{.name = get_page_lock_name(page), .mode = mode});
+    }
+  }
+  client_.request_all(&transaction_, requests, options, busy_handler);
+  std::optional<Refusal> refusal;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (requests[index].is_granted()) {
+      record_grant(requested_pages[index], requests[index]);
+    } else if (!refusal) {
+      refusal = {requested_pages[index], requests[index].status};
+    }
+  }
+  return refusal;
+}
+
+void PageLocks::lower_lock(LockedPage& page, Mode mode) {
+  if (page.mode > mode) {
+    client_.convert_down(page.lock, mode);
+    page.mode = mode;
+  }
+}
+
+// If PW is not granted, the caller reads the page in CR like any other.
+void PageLocks::lock_contended_page(PageId page) {
+  const LockRequest request =
+      client_.request_one(&transaction_, {.name = get_page_lock_name(page), .mode = Mode::PW},
+                          {.timeout = kContendedPageTimeout});
+  if (!request.is_granted()) {
+    return;
+  }
+  record_grant(page, request);
+  std::uint32_t& remaining_count = contended_pages_.at(page);
+  remaining_count = request.was_queued ? kUncontendedGrantCount : remaining_count - 1;
+  if (remaining_count == 0) {
+    contended_pages_.erase(page);
+  }
+}
+
+void PageLocks::record_grant(PageId page, const LockRequest& request) {
+  if (LockedPage* const held = find_page(page)) {
+    held->mode = request.mode;
+    return;
+  }
+  const ValueBlock value = client_.get_value(request.lock);
+  held_pages_[page] = {page, request.lock, request.mode, value.is_valid,
+                       decode_value<PageVersion>(value)};
+}
+
+}  // namespace interlock::storage

@@ -1,0 +1,42 @@
+// Finds the committed version of a page from the disk alone. This is the whole of recovery.
+#pragma once
+
+#include <unordered_map>
+
+#include "storage/catalog.hpp"
+#include "storage/log_record.hpp"
+
+namespace interlock::storage {
+
+struct LocatedFrame {
+  FrameNumber location = 0;
+  // Its version is 0 if the disk has no image of the page. Its page is then 0 too, unless the home
+  // frame is blank.
+  Frame frame;
+};
+
+// The current version of a page is the highest one in its home frame and in the complete records of
+// the log. Not thread-safe.
+class PageReader {
+ public:
+  PageReader(Disk& disk, Catalog& catalog, const Layout& layout)
+      : disk_(disk), catalog_(catalog), layout_(layout) {}
+
+  // Returns a durable version of each of the distinct `pages`. It is the current one if the caller
+  // excludes commits of the page. Checkpoints may run at the same time.
+  std::vector<LocatedFrame> read_pages(std::span<const PageId> pages);
+
+ private:
+  using Results = std::unordered_map<PageId, LocatedFrame*>;
+
+  void replay_log(const Results& results);
+  void replay_record(std::span<const IndexEntry> index, FrameNumber position,
+                     const Results& results);
+  void replay_overflow_record(OwnerId segment, const Frame& head, const Results& results);
+
+  Disk& disk_;
+  Catalog& catalog_;
+  const Layout layout_;
+};
+
+}  // namespace interlock::storage

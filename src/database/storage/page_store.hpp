@@ -1,0 +1,51 @@
+// Serializable transactions on the pages of a volume.
+#pragma once
+
+#include "storage/page_locks.hpp"
+#include "storage/redo_log.hpp"
+
+namespace interlock::storage {
+
+inline constexpr std::size_t kMinCacheSize = 2 * kSegmentSize;
+
+struct StoreOptions {
+  std::string lock_prefix;  // The same for every user of the volume.
+  std::string label;        // Of the transactions, for operators.
+  bool may_format = true;
+  std::size_t cache_size = 8192;  // In pages. At least kMinCacheSize.
+  BusyHandler busy_handler = [] { return false; };
+};
+
+// One session's access to a volume: it joins the page locks, the cache and the redo log. Between
+// transactions it holds only NL locks, and it has no thread. Not thread-safe.
+class PageStore {
+ public:
+  // `node` and `disk` must outlive it.
+  PageStore(Node& node, Disk& disk, const StoreOptions& options);
+
+  Catalog& get_catalog() { return catalog_; }
+  RedoLog& get_log() { return log_; }
+  PageLocks& get_locks() { return locks_; }
+
+  // Locks `page` and returns its current version, which is valid until the next call. A cache miss
+  // also loads the result of `list_read_ahead`, which has fewer than kMinCacheSize pages.
+  const Frame& read_page(PageId page,
+                         const std::function<std::vector<PageId>()>& list_read_ahead = {});
+  // Commits the distinct `pages`, which stay locked in CR. read_content(index, bytes) supplies
+  // pages[index].
+  void commit_pages(std::span<const PageId> pages, std::uint64_t stamp,
+                    std::function<void(std::size_t, PageBytes&)> read_content);
+
+ private:
+  void read_missing_versions(std::vector<LockedPage*> pages);
+
+  LockClient client_;
+  const Layout layout_;
+  Catalog catalog_;
+  PageReader reader_;
+  RedoLog log_;
+  PageCache cache_;
+  PageLocks locks_;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,140 @@
+#include "storage/redo_log.hpp"
+
+#include "storage/overflow_record.hpp"
+
+namespace interlock::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSegmentSearchTimeout = 30s;
+constexpr std::uint32_t kTryLockCount = 4;
+
+std::mt19937_64 make_random_generator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+std::uint32_t read_used_size(Disk& disk, FrameNumber first) {
+  disk.flush_writes();  // The previous holder may have died before its flush.
+  std::vector<IndexEntry> index = read_index(disk, first, kSegmentSize);
+  while (!index.empty() && index.back() == IndexEntry{}) {
+    index.pop_back();
+  }
+  return index.size();
+}
+
+}  // namespace
+
+RedoLog::RedoLog(Disk& disk, LockClient& locks, Catalog& catalog, PageReader& reader,
+                 const Layout& layout)
+    : disk_(disk),
+      locks_(locks),
+      catalog_(catalog),
+      checkpointer_(disk, locks, catalog, reader),
+      random_(make_random_generator()),
+      null_locks_(layout.segment_count),
+      current_index_(random_() % layout.segment_count) {}
+
+RedoLog::~RedoLog() {
+  for (const LockId lock : null_locks_) {
+    locks_.release_lock(lock);
+  }
+}
+
+void RedoLog::append_commit(Commit& commit) {
+  const bool is_overflow = commit.pages.size() > kSegmentSize;
+  const std::uint32_t record_size = is_overflow ? 1 : commit.pages.size();
+  LockedSegment segment = lock_segment_with_space(record_size);
+  // An overflow record takes the last frame, so that a segment has at most one.
+  const std::uint32_t position = is_overflow ? kSegmentSize - 1 : segment.used_size;
+  // The position in the ID makes the tags of adjacent records differ.
+  commit.id = random_() / kSegmentSize * kSegmentSize + position;
+  std::vector<Frame> frames;
+  frames.reserve(record_size);
+  if (is_overflow) {
+    frames.push_back(write_overflow_body(disk_, catalog_, segment.first, commit));
+  } else {
+    for (std::uint32_t index = 0; index < record_size; ++index) {
+      commit.pages[index].location = segment.first + position + index;
+      frames.push_back(commit.make_frame(index, record_size));
+    }
+  }
+  write_record(disk_, segment.first + position, frames);
+  segment.used_size = position + record_size;
+  is_checkpoint_due_ = segment.used_size + std::max(record_size, 4U) > kSegmentSize;
+  unlock_segment(segment);
+}
+
+void RedoLog::checkpoint_if_due() {
+  if (!std::exchange(is_checkpoint_due_, false)) {
+    return;
+  }
+  if (std::optional<LockedSegment> segment = lock_segment(current_index_, {.no_wait = true})) {
+    checkpoint_segment(*segment);
+    unlock_segment(*segment);
+  }
+}
+
+bool RedoLog::checkpoint_all() {
+  bool is_complete = true;
+  for (std::uint32_t index = 0; index < null_locks_.size(); ++index) {
+    std::optional<LockedSegment> segment = lock_segment(index, {.timeout = 1s});
+    if (segment && checkpoint_segment(*segment)) {
+      catalog_.shrink_extents(segment->first, 0);
+    } else {
+      is_complete = false;
+    }
+    if (segment) {
+      unlock_segment(*segment);
+    }
+  }
+  return is_complete;
+}
+
+std::optional<RedoLog::LockedSegment> RedoLog::lock_segment(std::uint32_t index,
+                                                            const RequestOptions& options) {
+  const std::string name = std::to_string(index) + "/log";
+  LockedSegment segment{.transaction = locks_.begin_transaction(), .first = index * kSegmentSize};
+  segment.lock =
+      locks_.request_one(&segment.transaction, {.name = name, .mode = Mode::EX}, options).lock;
+  if (segment.lock == LockId::none) {
+    return std::nullopt;
+  }
+  if (null_locks_[index] == LockId::none) {
+    null_locks_[index] = locks_.request_one(nullptr, {.name = name}, {}).lock;
+  }
+  const auto used_size = decode_value<std::uint32_t>(locks_.get_value(segment.lock));
+  segment.used_size = used_size ? *used_size : read_used_size(disk_, segment.first);
+  return segment;
+}
+
+RedoLog::LockedSegment RedoLog::lock_segment_with_space(std::uint32_t frame_count) {
+  const auto deadline = std::chrono::steady_clock::now() + kSegmentSearchTimeout;
+  for (std::uint32_t attempt = 0; std::chrono::steady_clock::now() < deadline; ++attempt) {
+    if (auto segment =
+            lock_segment(current_index_, {.timeout = attempt < kTryLockCount ? 0ms : 50ms})) {
+      if (segment->used_size + frame_count <= kSegmentSize || checkpoint_segment(*segment)) {
+        return *std::move(segment);
+      }
+      unlock_segment(*segment);
+    }
+    current_index_ = random_() % null_locks_.size();
+  }
+  throw Error(ErrorKind::busy, "no segment of the redo log became free within 30 s");
+}
+
+void RedoLog::unlock_segment(LockedSegment& segment) {
+  locks_.set_value(segment.lock, segment.used_size);
+  throw_if_error(segment.transaction.end());
+}
+
+bool RedoLog::checkpoint_segment(LockedSegment& segment) {
+  if (segment.used_size != 0 && checkpointer_.checkpoint_segment(segment.first)) {
+    segment.used_size = 0;
+  }
+  return segment.used_size == 0;
+}
+
+}  // namespace interlock::storage

@@ -1,0 +1,52 @@
+// The writing side of the redo log.
+#pragma once
+
+#include <random>
+
+#include "storage/checkpointer.hpp"
+
+namespace interlock::storage {
+
+// The log has several segments, so that as many commits are written at the same time. A segment is
+// locked only during one append or checkpoint, and the lock's value block caches its used size.
+// No segment has an owner, so a process's death leaves nothing to clean up. Not thread-safe.
+class RedoLog {
+ public:
+  RedoLog(Disk& disk, LockClient& locks, Catalog& catalog, PageReader& reader,
+          const Layout& layout);
+  RedoLog(const RedoLog&) = delete;
+  RedoLog& operator=(const RedoLog&) = delete;
+  ~RedoLog();
+
+  // Commits atomically and durably, and sets commit.id and the pages' locations. The caller holds
+  // the pages in EX. After ErrorKind::io or disconnected, the outcome is unknown.
+  void append_commit(Commit& commit);
+  // Empties the segment of the latest commit if it is nearly full. Call it without page locks.
+  void checkpoint_if_due();
+  // Empties every segment, and frees the extents of dead writers. Returns false if one was in use.
+  bool checkpoint_all();
+
+ private:
+  struct LockedSegment {
+    Transaction transaction;  // Its destructor invalidates the value block.
+    LockId lock = LockId::none;
+    FrameNumber first = 0;
+    std::uint32_t used_size = 0;
+  };
+
+  std::optional<LockedSegment> lock_segment(std::uint32_t index, const RequestOptions& options);
+  LockedSegment lock_segment_with_space(std::uint32_t frame_count);
+  void unlock_segment(LockedSegment& segment);
+  bool checkpoint_segment(LockedSegment& segment);
+
+  Disk& disk_;
+  LockClient& locks_;
+  Catalog& catalog_;
+  Checkpointer checkpointer_;
+  std::mt19937_64 random_;
+  std::vector<LockId> null_locks_;  // For each segment. They keep the value blocks.
+  std::uint32_t current_index_;
+  bool is_checkpoint_due_ = false;
+};
+
+}  // namespace interlock::storage

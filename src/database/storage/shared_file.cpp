@@ -1,0 +1,228 @@
+#include "storage/shared_file.hpp"
+
+#include <fmt/core.h>
+
+namespace interlock::storage {
+namespace {
+
+constexpr std::uint64_t kMaxReadAheadSize = kMinCacheSize - 1;
+// A scan skips the pages of other tables and indexes.
+constexpr std::uint64_t kMaxSequentialGap = 4;
+
+// Calls visit(page index, offset in the page, part of `bytes`) for each page of the range.
+template <typename Byte, typename Visit>
+void for_each_page(std::uint64_t offset, std::span<Byte> bytes, Visit visit) {
+  while (!bytes.empty()) {
+    const std::size_t size = std::min<std::size_t>(bytes.size(), kPageSize - offset % kPageSize);
+    visit(offset / kPageSize, offset % kPageSize, bytes.first(size));
+    offset += size;
+    bytes = bytes.subspan(size);
+  }
+}
+
+}  // namespace
+
+SharedFile::SharedFile(PageStore& store, const std::string& name, bool may_create)
+    : store_(store), root_page_(store.get_catalog().open_file(name, may_create)) {}
+
+void SharedFile::begin_transaction(bool may_write) {
+  PageLocks& locks = store_.get_locks();
+  locks.begin_transaction(may_write);
+  const bool keeps_root = !may_write || locks.is_contended(root_page_);
+  const Frame& frame = store_.read_page(root_page_);
+  if (frame.page != root_page_) {
+    throw Error(ErrorKind::corrupt, "the root page of the database has a wrong checksum");
+  }
+  root_ = load_value<Root>(frame.bytes);
+  if (root_.shrink_count != committed_root_.shrink_count) {
+    extents_ = {};
+  }
+  committed_root_ = root_;
+  root_version_ = frame.version;
+  max_read_stamp_ = 0;
+  if (!keeps_root) {
+    if (root_.size != 0) {
+      read_page(0, 0, {});  // An engine starts at its header, which thus never has a conflict.
+    }
+    locks.unlock_page(root_page_);
+  }
+}
+
+void SharedFile::end_transaction() noexcept {
+  discard_writes();
+  store_.get_locks().end_transaction();
+}
+
+void SharedFile::lock_root() {
+  if (store_.read_page(root_page_).version != root_version_) {
+    throw_root_conflict();
+  }
+}
+
+void SharedFile::read_bytes(std::uint64_t offset, std::span<std::byte> buffer) {
+  for_each_page(offset, buffer, std::bind_front(&SharedFile::read_page, this));
+}
+
+void SharedFile::write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) {
+  for_each_page(offset, bytes, [this](std::uint64_t index, std::size_t start, auto part) {
+    PageBytes page;
+    if (part.size() != kPageSize) {
+      read_page(index, 0, page);
+    }
+    std::ranges::copy(part, page.begin() + start);
+    const auto written = written_pages_.try_emplace(index, write_buffer_.get_size()).first;
+    write_buffer_.write_bytes(written->second, page);
+  });
+  root_.size = std::max(root_.size, offset + bytes.size());
+}
+
+void SharedFile::commit_writes() {
+  if (!has_writes()) {
+    return;
+  }
+  const bool is_shrinking = root_.get_frame_count() < committed_root_.get_frame_count();
+  for (bool has_reclaimed = false;; has_reclaimed = true) {
+    try {
+      write_commit();
+      break;
+    } catch (const Error& error) {
+      if (error.get_kind() == ErrorKind::busy || error.get_kind() == ErrorKind::conflict ||
+          error.get_kind() == ErrorKind::full) {
+        store_.get_locks().finish_writes(/*is_committed=*/false);
+      }
+      if (error.get_kind() == ErrorKind::full) {
+        reclaim_space();
+      }
+      if (error.get_kind() != ErrorKind::full || has_reclaimed) {
+        throw;
+      }
+    }
+  }
+  if (is_shrinking) {
+    reclaim_space();
+  }
+}
+
+void SharedFile::discard_writes() noexcept {
+  root_ = committed_root_;
+  written_pages_.clear();
+  write_buffer_.truncate_bytes(0);
+}
+
+PageId SharedFile::get_page_id(std::uint64_t index) {
+  if (index >= extents_.get_frame_count()) {
+    extents_ = store_.get_catalog().read_extents(root_page_);
+    extents_.truncate_frames(committed_root_.get_frame_count());
+  }
+  if (index >= extents_.get_frame_count()) {
+    lock_root();
+    throw Error(ErrorKind::corrupt, fmt::format("the catalog has no extent for page {}", index));
+  }
+  return extents_.get_frame(index);
+}
+
+void SharedFile::read_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer) {
+  if (const auto written = written_pages_.find(index); written != written_pages_.end()) {
+    write_buffer_.read_bytes(written->second + offset, buffer);
+    return;
+  }
+  if (index >= committed_root_.get_page_count()) {
+    std::ranges::fill(buffer, std::byte{0});
+    return;
+  }
+  const Frame& frame =
+      store_.read_page(get_page_id(index), [this, index] { return list_read_ahead(index); });
+  if (frame.stamp > root_version_) {
+    throw_root_conflict();
+  }
+  if (frame.version == 0) {
+    lock_root();
+    throw Error(ErrorKind::corrupt,
+                fmt::format("the page at offset {} has a wrong checksum", index * kPageSize));
+  }
+  max_read_stamp_ = std::max(max_read_stamp_, frame.stamp);
+  std::copy_n(frame.bytes.begin() + offset, buffer.size(), buffer.begin());
+}
+
+// The window doubles with each cache miss that continues the previous window.
+std::vector<PageId> SharedFile::list_read_ahead(std::uint64_t index) {
+  const bool is_sequential =
+      index >= read_ahead_end_ && index < read_ahead_end_ + kMaxSequentialGap;
+  read_ahead_size_ = is_sequential ? std::min(2 * read_ahead_size_ + 3, kMaxReadAheadSize) : 0;
+  read_ahead_end_ = std::min(index + 1 + read_ahead_size_, committed_root_.get_page_count());
+  std::vector<PageId> pages;
+  for (std::uint64_t next = index + 1; next < read_ahead_end_; ++next) {
+    pages.push_back(get_page_id(next));
+  }
+  return pages;
+}
+
+void SharedFile::write_commit() {
+  // Every new page is written, so that a page without a frame is always damage.
+  const std::uint64_t old_count =
+      std::min(committed_root_.get_page_count(), root_.get_page_count());
+  std::vector<std::uint64_t> indexes;
+  std::vector<PageId> pages;
+  for (const auto& [index, offset] : written_pages_) {
+    if (index < old_count) {
+      pages.push_back(get_page_id(indexes.emplace_back(index)));
+    }
+  }
+  Root root = root_;
+  const bool changes_root = root != committed_root_;
+  try {
+    if (changes_root) {
+      lock_root();
+      root.shrink_count += root.get_frame_count() < committed_root_.get_frame_count() ? 1 : 0;
+      std::optional<ExtentMap> extents;
+      if (root.get_frame_count() > committed_root_.get_frame_count()) {
+        store_.get_locks().lock_for_write({&root_page_, 1});
+        extents = store_.get_catalog().grow_extents(root_page_, root.get_frame_count());
+      }
+      for (std::uint64_t index = old_count; index < root.get_page_count(); ++index) {
+        indexes.push_back(index);
+        pages.push_back(extents ? extents->get_frame(index) : get_page_id(index));
+      }
+      pages.push_back(root_page_);
+    }
+    const auto read_content = [&](std::size_t position, PageBytes& bytes) {
+      if (position < indexes.size()) {
+        read_page(indexes[position], 0, bytes);
+      } else {
+        bytes = {};
+        std::ranges::copy(get_bytes(root), bytes.begin());
+      }
+    };
+    store_.commit_pages(pages, changes_root ? root_version_ + 1 : max_read_stamp_, read_content);
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::conflict) {
+      pages.resize(std::ranges::lower_bound(indexes, old_count) - indexes.begin());
+      pages.insert(pages.end(), changes_root ? 1 : 0, root_page_);
+      store_.get_locks().record_conflict(pages);
+    }
+    throw;
+  }
+  if (changes_root) {
+    max_read_stamp_ = ++root_version_;
+  }
+  committed_root_ = root;
+  discard_writes();
+}
+
+// Frees the log's extents, and those beyond the end of the file. A failure leaves them allocated,
+// and must not look like a failure of the commit.
+void SharedFile::reclaim_space() try {
+  const bool has_root_lock = store_.get_locks().find_page(root_page_) != nullptr;
+  if (store_.get_log().checkpoint_all() && has_root_lock) {
+    store_.get_catalog().shrink_extents(root_page_, committed_root_.get_frame_count());
+  }
+} catch (const Error&) {
+  return;
+}
+
+void SharedFile::throw_root_conflict() {
+  store_.get_locks().record_conflict({&root_page_, 1});
+  throw Error(ErrorKind::conflict, "another transaction has allocated or freed pages");
+}
+
+}  // namespace interlock::storage

@@ -1,0 +1,83 @@
+// A file on the shared disk that many sessions change in serializable transactions.
+#pragma once
+
+#include <map>
+
+#include "storage/page_store.hpp"
+#include "storage/spill_buffer.hpp"
+
+namespace interlock::storage {
+
+// The engine's record of which parts of the file are in use, such as the head of a free list.
+using AllocationState = std::array<std::byte, 32>;
+
+// The file's size and allocation state are in its root page, which every transaction reads. If each
+// kept that lock, the file could grow only while no other transaction runs. So a transaction may
+// release it, and continue with its copy. Each page is stamped with the version of the root that
+// its content depends on, and reading a page with a later stamp than the copy's is a conflict.
+//
+// Writes stay private until commit_writes(). After an Error other than `busy`, the caller ends the
+// transaction. Not thread-safe.
+class SharedFile {
+ public:
+  SharedFile(PageStore& store, const std::string& name, bool may_create);
+
+  // Without `may_write`, the root stays locked, so no read has a conflict. Writes are still
+  // allowed.
+  void begin_transaction(bool may_write);
+  // Discards the uncommitted writes, and releases the locks.
+  void end_transaction() noexcept;
+  // Locks the root until the transaction ends. It is a conflict if the root has changed. Call it
+  // before following a reference in the allocation state.
+  void lock_root();
+
+  std::uint64_t get_size() const { return root_.size; }
+  const AllocationState& get_allocation_state() const { return root_.allocation_state; }
+  // The range must end at or before get_size().
+  void read_bytes(std::uint64_t offset, std::span<std::byte> buffer);
+
+  void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes);
+  // If the file grows again, the bytes that are not written have an unspecified value.
+  void set_size(std::uint64_t size) { root_.size = size; }
+  void set_allocation_state(const AllocationState& state) { root_.allocation_state = state; }
+  bool has_writes() const { return !written_pages_.empty() || root_ != committed_root_; }
+
+  // After both, the transaction continues with its read locks. After ErrorKind::busy, nothing has
+  // changed, and the commit may be repeated.
+  void commit_writes();
+  void discard_writes() noexcept;
+
+ private:
+  struct Root {
+    std::uint64_t size = 0;
+    std::uint64_t shrink_count = 0;  // Rises whenever extents may be freed.
+    AllocationState allocation_state{};
+
+    bool operator==(const Root&) const = default;
+    std::uint64_t get_page_count() const { return divide_rounding_up(size, kPageSize); }
+    std::uint64_t get_frame_count() const { return round_up_to_extent(get_page_count()); }
+  };
+
+  PageId get_page_id(std::uint64_t index);
+  void read_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer);
+  std::vector<PageId> list_read_ahead(std::uint64_t index);
+  void write_commit();
+  void reclaim_space();
+  [[noreturn]] void throw_root_conflict();
+
+  PageStore& store_;
+  const PageId root_page_;
+  Root committed_root_;
+  Root root_;
+  std::uint64_t root_version_ = 0;
+  std::uint64_t max_read_stamp_ = 0;
+  ExtentMap extents_;  // A prefix of the frames of committed_root_. Later ones can be freed.
+
+  std::map<std::uint64_t, std::uint64_t> written_pages_;  // Page index to offset in write_buffer_.
+  SpillBuffer write_buffer_;
+
+  std::uint64_t read_ahead_end_ = 0;
+  std::uint64_t read_ahead_size_ = 0;
+};
+
+}  // namespace interlock::storage

@@ -1,0 +1,55 @@
+"""Connections to databases on a cluster's shared disk."""
+
+import contextlib
+import functools
+import sqlite3
+import subprocess
+
+from support.cluster import BINARY
+from support.waiting import TIMEOUT
+
+EXTENSION = BINARY.parents[1] / "lib/libinterlock_sqlite.so"
+
+
+@functools.cache
+def load_extension():
+    with contextlib.closing(sqlite3.connect(":memory:")) as connection:
+        connection.enable_load_extension(True)
+        connection.load_extension(str(EXTENSION))
+
+
+def get_uri(cluster, node_id, name):
+    return f"file:{name}?vfs=interlock&socket={cluster.get_socket_file(node_id)}"
+
+
+def connect_uri(uri, timeout=TIMEOUT):
+    """Returns a connection in autocommit mode. `timeout` is its busy timeout in seconds."""
+    load_extension()
+    return sqlite3.connect(uri, uri=True, timeout=timeout, isolation_level=None,
+                           check_same_thread=False)
+
+
+def query_value(connection, sql, *parameters):
+    (value,), = connection.execute(sql, parameters).fetchall()
+    return value
+
+
+def run_transaction(connection, run_body):
+    """Commits run_body(connection), which runs again after each SQLITE_BUSY. Returns its result."""
+    while True:
+        try:
+            connection.execute("BEGIN")
+            result = run_body(connection)
+            connection.execute("COMMIT")
+            return result
+        except sqlite3.OperationalError as error:
+            connection.rollback()
+            if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
+                raise
+
+
+def run_shell(uri, script):
+    """Runs `script` in the sqlite3 shell, and returns the CompletedProcess with text output."""
+    return subprocess.run(
+        ["sqlite3", "-bail", "-cmd", f".load {EXTENSION}", "-cmd", f".open {uri}"], input=script,
+        capture_output=True, text=True, timeout=TIMEOUT, check=False)

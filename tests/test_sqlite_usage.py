@@ -1,0 +1,362 @@
+"""The SQLite extension, as Debian's sqlite3 shell and Python's sqlite3 module use it."""
+
+import concurrent.futures
+import contextlib
+import os
+import re
+import signal
+import sqlite3
+
+import pytest
+
+from support.cluster import TOLERANT_TIMING
+from support.sqlite import connect_uri, get_uri, query_value, run_shell, run_transaction
+
+# Neither program can load a library that needs a sanitizer's runtime.
+pytestmark = pytest.mark.release_only
+
+
+@pytest.fixture
+def connect(cluster, name):
+    """Returns a function that opens this test's database through a node."""
+    with contextlib.ExitStack() as stack:
+        yield lambda node_id=0, suffix="", parameters="", **options: stack.enter_context(
+            contextlib.closing(
+                connect_uri(get_uri(cluster, node_id, name + suffix) + parameters, **options)))
+
+
+def insert_rows(connection, table, row_count, size):
+    connection.execute(f"CREATE TABLE IF NOT EXISTS {table}(id INTEGER PRIMARY KEY, value)")
+    connection.execute(
+        f"WITH RECURSIVE s(i) AS (VALUES(1) UNION ALL SELECT i + 1 FROM s LIMIT {row_count})"
+        f" INSERT INTO {table}(value) SELECT randomblob({size}) FROM s")
+
+
+def create_counters(connection, *tables):
+    for table in tables:
+        connection.executescript(f"CREATE TABLE {table}(n); INSERT INTO {table} VALUES (0)")
+
+
+def assert_intact(connection):
+    assert query_value(connection, "PRAGMA integrity_check") == "ok"
+
+
+@contextlib.contextmanager
+def expect_code(code):
+    with pytest.raises(sqlite3.Error) as caught:
+        yield
+    assert caught.value.sqlite_errorcode & 0xFF == code
+
+
+def start_small_cluster(create_cluster, disk_size):
+    cluster = create_cluster(1, TOLERANT_TIMING)
+    text = re.sub(r"^size = .*\n", "", cluster.config_file.read_text(), flags=re.M)
+    cluster.config_file.write_text(text.replace("[disk]\n", f'[disk]\nsize = "{disk_size}"\n'))
+    return cluster.start()
+
+
+def test_shells_on_two_nodes_share_a_database(cluster, name, tmp_path):
+    first = run_shell(get_uri(cluster, 0, name), """
+        CREATE TABLE seat(id INTEGER PRIMARY KEY, passenger);
+        INSERT INTO seat SELECT value, hex(randomblob(500)) FROM generate_series(1, 2000);""")
+    assert (first.returncode, first.stderr) == (0, "")
+    second = run_shell(get_uri(cluster, 1, name),
+                       f"SELECT count(*) FROM seat;\n.vfsname\n.backup {tmp_path}/copy.db\n")
+    assert (second.stdout, second.stderr) == ("2000\ninterlock\n", "")
+    third = run_shell(get_uri(cluster, 2, name + "-copy"),
+                      f".restore {tmp_path}/copy.db\n"
+                      "SELECT count(*) FROM seat; PRAGMA integrity_check;")
+    assert (third.stdout, third.stderr) == ("2000\nok\n", "")
+
+
+def test_databases_are_separate(connect):
+    for suffix in ("/a", "%252Fa", "b/a"):
+        connect(0, suffix).execute(f"CREATE TABLE t AS SELECT '{suffix}' AS suffix")
+    for suffix in ("/a", "%252Fa", "b/a"):
+        assert query_value(connect(1, suffix), "SELECT * FROM t") == suffix
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_open_transaction_does_not_block_other_pages_or_growth(connect, begin):
+    first, second = connect(0), connect(1)
+    create_counters(first, "a")
+    insert_rows(first, "b", 1, 1)
+    first.executescript(f"{begin}; UPDATE a SET n = 1")
+    second.execute(begin)
+    insert_rows(second, "b", 500, 1000)
+    second.execute("COMMIT")
+    first.execute("COMMIT")
+    assert query_value(second, "SELECT n + (SELECT count(*) FROM b) FROM a") == 502
+    assert_intact(first)
+
+
+def test_read_of_pages_allocated_after_begin_is_busy(connect):
+    first, second = connect(0), connect(1)
+    create_counters(first, "a")
+    insert_rows(first, "b", 1, 1)
+    first.executescript("BEGIN; UPDATE a SET n = 1")
+    insert_rows(second, "b", 50, 1000)
+    for statement in ("SELECT count(*) FROM b", "COMMIT", "COMMIT"):
+        with expect_code(sqlite3.SQLITE_BUSY):
+            first.execute(statement)
+    first.execute("ROLLBACK")
+    assert query_value(first, "SELECT n + (SELECT count(*) FROM b) FROM a") == 51
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "memory", "persist", "truncate"])
+def test_write_skew_is_prevented(connect, journal_mode):
+    first, second = connect(0, timeout=0), connect(1)
+    create_counters(second, "a", "b")
+    assert query_value(first, f"PRAGMA journal_mode={journal_mode}") == journal_mode
+    first.executescript("BEGIN; UPDATE a SET n = 1 WHERE (SELECT n FROM b) = 0")
+    second.executescript("BEGIN; UPDATE b SET n = 1 WHERE (SELECT n FROM a) = 0")
+    with expect_code(sqlite3.SQLITE_BUSY):
+        first.execute("COMMIT")
+    first.execute("ROLLBACK")
+    second.execute("COMMIT")
+    assert connect(2).execute("SELECT a.n, b.n FROM a, b").fetchall() == [(0, 1)]
+
+
+@pytest.mark.parametrize("statement, expected", [("SELECT 1", 2), ("ROLLBACK TO s", 1)])
+def test_commit_can_be_repeated_after_the_reader_ends(connect, statement, expected):
+    writer, reader = connect(0, timeout=0), connect(1)
+    create_counters(reader, "a")
+    reader.executescript("BEGIN; SELECT * FROM a")
+    writer.executescript("BEGIN; UPDATE a SET n = 1; SAVEPOINT s; UPDATE a SET n = 2")
+    with expect_code(sqlite3.SQLITE_BUSY):
+        writer.execute("COMMIT")
+    assert query_value(connect(2), "SELECT n FROM a") == 0
+    reader.execute("COMMIT")
+    writer.execute("PRAGMA busy_timeout=60000")
+    writer.execute(statement)
+    writer.execute("COMMIT")
+    assert query_value(reader, "SELECT n FROM a") == expected
+
+
+def test_commit_waits_for_a_reader_within_the_busy_timeout(cluster, connect):
+    writer, reader = connect(0), connect(1)
+    create_counters(writer, "a")
+    reader.executescript("BEGIN; SELECT * FROM a")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        update = executor.submit(writer.execute, "UPDATE a SET n = 1")
+        cluster.wait_for_pending_requests(0, 1)
+        assert not concurrent.futures.wait([update], timeout=0.5).done
+        reader.execute("COMMIT")
+        update.result()
+    assert query_value(reader, "SELECT n FROM a") == 1
+
+
+def test_autocommit_statement_is_restarted_after_a_conflict(connect):
+    first, second = connect(0), connect(1)
+    insert_rows(first, "a", 1, 1)
+    insert_rows(first, "b", 1, 1)
+    calls = []
+
+    def allocate_pages_once():
+        if not calls:
+            insert_rows(second, "b", 1, 10000)
+        calls.append(None)
+        return bytes(10000)
+
+    first.create_function("allocate_pages_once", 0, allocate_pages_once)
+    first.execute("INSERT INTO a(value) VALUES (allocate_pages_once())")
+    assert (len(calls), query_value(second, "SELECT count(*) FROM a")) == (2, 2)
+    assert_intact(second)
+
+
+def test_many_connections_lose_no_update(connect):
+    connections = [connect(index % 3) for index in range(48)]
+    create_counters(connections[0], "total")
+    for index in range(len(connections)):
+        insert_rows(connections[0], f"t{index}", 0, 1)
+
+    def run_session(index):
+        for _ in range(5):
+            run_transaction(connections[index], lambda c: insert_rows(c, f"t{index}", 1, 1500))
+            run_transaction(connections[index], lambda c: c.execute("UPDATE total SET n = n + 1"))
+
+    with concurrent.futures.ThreadPoolExecutor(len(connections)) as executor:
+        list(executor.map(run_session, range(len(connections))))
+    assert query_value(connections[0], "SELECT n FROM total") == 5 * len(connections)
+    assert_intact(connections[1])
+
+
+def test_schema_change_reaches_a_prepared_statement(connect):
+    first, second = connect(0), connect(1)
+    create_counters(first, "a")
+    assert second.execute("SELECT * FROM a").fetchall() == [(0,)]
+    first.executescript("DROP TABLE a; CREATE TABLE b(x); CREATE TABLE a AS SELECT 1, 2")
+    assert second.execute("SELECT * FROM a").fetchall() == [(1, 2)]
+
+
+def test_cursor_stays_open_across_commits_and_a_rollback(connect):
+    connection, other = connect(0), connect(1)
+    insert_rows(connection, "source", 20, 1000)
+    insert_rows(connection, "copy", 0, 1)
+    for row_id, value in connection.execute("SELECT * FROM source"):
+        connection.execute("BEGIN")
+        connection.execute("INSERT INTO copy VALUES (?, ?)", (row_id, value))
+        connection.execute("COMMIT" if row_id % 2 == 0 else "ROLLBACK")
+        assert query_value(other, "SELECT count(*) FROM copy") == row_id // 2
+    assert_intact(other)
+
+
+def test_transaction_larger_than_the_cache_the_log_and_the_write_buffer(connect):
+    connection = connect(0, parameters="&cache_pages=128")
+    blob = os.urandom(12 << 20)
+    connection.executescript("CREATE TABLE t(value); BEGIN")
+    connection.execute("INSERT INTO t VALUES (?)", (blob,))
+    for statement in ("SAVEPOINT s", "DELETE FROM t", "ROLLBACK TO s", "COMMIT", "BEGIN",
+                      "DELETE FROM t", "ROLLBACK"):
+        connection.execute(statement)
+    with connection.blobopen("t", "value", 1) as handle:
+        handle[-4:] = b"tail"
+    assert query_value(connect(1), "SELECT value FROM t") == blob[:-4] + b"tail"
+
+
+@pytest.mark.parametrize("auto_vacuum", ["none", "full", "incremental"])
+def test_vacuum_changes_the_page_size(connect, auto_vacuum):
+    first, second = connect(0), connect(1)
+    first.execute(f"PRAGMA auto_vacuum={auto_vacuum}")
+    for page_size in (512, 65536, 1024, 4096):
+        insert_rows(second, "t", 300, 2000)
+        second.executescript("DELETE FROM t WHERE id % 3 != 0; PRAGMA incremental_vacuum")
+        expected = second.execute("SELECT * FROM t").fetchall()
+        first.executescript(f"SELECT * FROM t; PRAGMA page_size={page_size}; VACUUM")
+        assert second.execute("SELECT * FROM t").fetchall() == expected
+        assert query_value(connect(2), "PRAGMA page_size") == page_size
+        assert_intact(second)
+
+
+def test_import_and_export(connect, cluster, name, tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "in.db", isolation_level=None)) as local:
+        local.executescript("PRAGMA page_size=8192; PRAGMA journal_mode=WAL")
+        insert_rows(local, "t", 500, 1000)
+        expected = list(local.iterdump())
+        local.backup(connect(0), pages=10)
+    connect(1).execute("VACUUM INTO ?", (get_uri(cluster, 2, name + "-copy"),))
+    connect(0, "-copy").execute("VACUUM INTO ?", (str(tmp_path / "out.db"),))
+    with contextlib.closing(sqlite3.connect(tmp_path / "out.db")) as local:
+        assert list(local.iterdump()) == expected
+        assert_intact(local)
+
+
+def test_backup_in_steps_includes_a_commit_between_them(connect):
+    source, writer = connect(0), connect(1)
+    create_counters(writer, "a")
+    insert_rows(writer, "t", 100, 1000)
+    create_counters(writer, "b")
+    scripts = ["BEGIN; UPDATE a SET n = 1; UPDATE b SET n = 1; COMMIT"]
+    with contextlib.closing(sqlite3.connect(":memory:")) as copy:
+        source.backup(copy, pages=5, sleep=0,
+                      progress=lambda *_: scripts and writer.executescript(scripts.pop()))
+        assert copy.execute("SELECT a.n, b.n FROM a, b").fetchall() == [(1, 1)]
+
+
+@pytest.mark.parametrize("pragma", ["journal_mode=WAL", "journal_mode=off", "mmap_size=1000000",
+                                    "locking_mode=EXCLUSIVE"])
+def test_unsupported_pragma_is_refused(connect, pragma):
+    with pytest.raises(sqlite3.OperationalError, match=f"does not support PRAGMA {pragma}: "):
+        connect().execute(f"PRAGMA {pragma}")
+
+
+def test_synchronous_off_still_commits(connect):
+    connect(0).executescript("PRAGMA synchronous=OFF; CREATE TABLE t AS SELECT 1")
+    assert query_value(connect(1), "SELECT * FROM t") == 1
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_transaction_may_change_only_one_database(connect, cluster, name, tmp_path, is_local,
+                                                  capfd):
+    connection = connect()
+    path = str(tmp_path / "local.db") if is_local else get_uri(cluster, 0, name + "-other")
+    connection.execute("ATTACH ? AS other", (path,))
+    create_counters(connection, "a", "other.b", "temp.c")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.executescript("BEGIN; UPDATE a SET n = 1; UPDATE b SET n = 1; COMMIT")
+    assert "cannot commit atomically" in capfd.readouterr().err
+    connection.executescript(
+        "BEGIN IMMEDIATE; UPDATE a SET n = n + 2 + (SELECT n FROM b); UPDATE c SET n = 3; COMMIT")
+    assert connection.execute("SELECT * FROM a, b, c").fetchall() == [(2, 0, 3)]
+    assert os.path.exists(path) == is_local
+
+
+def test_open_reports_its_cause(connect, name, capfd):
+    for parameters, cause in [("", "needs socket=PATH"), ("&socket=/missing", "cannot attach")]:
+        with expect_code(sqlite3.SQLITE_CANTOPEN):
+            connect_uri(f"file:{name}?vfs=interlock{parameters}")
+        assert cause in capfd.readouterr().err
+    for parameters, cause in [("&mode=rw", "has no database"), ("&cache_pages=x", "at least 128")]:
+        with expect_code(sqlite3.SQLITE_CANTOPEN):
+            connect(parameters=parameters)
+        assert cause in capfd.readouterr().err
+    create_counters(connect(), "a")
+    with expect_code(sqlite3.SQLITE_READONLY):
+        connect(parameters="&mode=ro").execute("UPDATE a SET n = 1")
+
+
+def test_stopped_child_blocks_nobody(connect):
+    connection = connect()
+    create_counters(connection, "a")
+    child = os.fork()
+    if child == 0:
+        try:
+            connection.execute("UPDATE a SET n = n + 1")
+            os.kill(os.getpid(), signal.SIGSTOP)
+        finally:
+            os._exit(1)
+    try:
+        assert os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1])
+        connection.executescript("UPDATE a SET n = n + 1; VACUUM")
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+    assert query_value(connection, "SELECT n FROM a") == 2
+
+
+def test_connection_continues_after_its_node_restarts(create_cluster):
+    cluster = create_cluster(2).start()
+    with contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as connection:
+        create_counters(connection, "a")
+        connection.executescript("BEGIN; UPDATE a SET n = 100")
+        cluster.stop_node(0, signal.SIGKILL)
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute("COMMIT")
+        cluster.wait_for_members([1])
+        assert run_shell(get_uri(cluster, 1, "db"), "UPDATE a SET n = n + 1;").stderr == ""
+        cluster.start_node(0)
+        cluster.wait_for_members([0, 1])
+        assert query_value(connection, "SELECT n FROM a") == 1
+
+
+def test_full_disk_loses_nothing_and_space_is_reused(create_cluster):
+    cluster = start_small_cluster(create_cluster, "8MiB")
+    row_counts = []
+    for database in ("first", "second"):
+        with contextlib.closing(connect_uri(get_uri(cluster, 0, database))) as connection:
+            with expect_code(sqlite3.SQLITE_FULL):
+                insert_rows(connection, "t", 90, 100_000)
+            row_count = 0
+            with expect_code(sqlite3.SQLITE_FULL):
+                while True:
+                    insert_rows(connection, "t", 1, 100_000)
+                    row_count += 1
+            assert query_value(connection, "SELECT count(*) FROM t") == row_count
+            assert_intact(connection)
+            connection.executescript("DELETE FROM t; VACUUM")
+            row_counts.append(row_count)
+    assert min(row_counts) >= 65
+
+
+@pytest.mark.parametrize("offset", [0, 5_000_000])
+def test_disk_of_another_application_is_not_changed(create_cluster, offset, capfd):
+    cluster = start_small_cluster(create_cluster, "8MiB")
+    client = cluster.connect(0)
+    client.run_command("DISK.UNGUARDED")
+    client.run_command("DISK.WRITE", offset, "data")
+    with expect_code(sqlite3.SQLITE_CANTOPEN):
+        connect_uri(get_uri(cluster, 0, "db"))
+    assert "another application's data" in capfd.readouterr().err
+    content = b"".join(client.run_command("DISK.READ", start, 1 << 20)
+                       for start in range(0, 8 << 20, 1 << 20))
+    assert content.strip(b"\0") == b"data"
