@@ -1,6 +1,7 @@
 interlock_add_component(
   requester
-  SOURCES answer_handler.cpp flow_control.cpp load_control.cpp locator.cpp lock_table.cpp master_link.cpp
+  SOURCES answer_handler.cpp contention_monitor.cpp flow_control.cpp load_control.cpp locator.cpp
+          lock_table.cpp master_link.cpp
           request_completer.cpp request_monitor.cpp requester.cpp requester_wait_source.cpp
           restorer.cpp revocable_grants.cpp transaction_operations.cpp transaction_table.cpp
           wait_index.cpp

@@ -18,64 +18,22 @@ FlowControl::Progress FlowControl::classify_request(PoolIndex lock) const {
 
 // A try-lock never waits, and a joined transaction may hold locks on another node.
 bool FlowControl::can_throttle_request(PoolIndex lock) const {
-  return limits_.is_load_control_enabled &&
+  return limits_.is_load_control_enabled && table_[lock].transaction != 0 &&
          !table_.get_transactions()[table_[lock].transaction].is_joined &&
          !table_.get_request(lock).request.has_flag(kNoWait);
 }
 
-bool FlowControl::throttle_request(PoolIndex lock, Progress progress) {
-  const PoolIndex index = table_[lock].transaction;
-  TransactionRecord& transaction = table_.get_transactions()[index];
-  if (!can_throttle_request(lock)) {
-    return false;
-  }
-  if (transaction.load.is_throttled()) {
-    // The pacing of a burst must not reorder requests, as admitting whole transactions would.
-    if (progress != Progress::first_request &&
-        (!load_control_.is_throttling() || transaction.request_count > context_.slice_size)) {
-      load_control_.flush_backlog();
-    }
-    return true;
-  }
-  const bool is_only_active_lock = table_[lock].links.next == lock;
-  if (progress == Progress::first_request ||
-      (transaction.load.needs_readmission() && is_only_active_lock)) {
-    load_control_.record_end(transaction.load);  // Of its previous admission, if any.
-  } else if (progress != Progress::starting || !transaction.load.is_new() ||
-             transaction.lock_count != transaction.request_count) {
-    return false;
-  }
-  return !load_control_.try_admit_transaction(table_.get_transactions().get_handle(index),
-                                              transaction.load, table_[lock].name.get_view(),
-                                              table_.get_request(lock).target);
-}
-
-void FlowControl::resume_throttled_transactions(const LockVisitor& visit,
-                                                const LockVisitor& refuse) {
-  std::vector<PoolIndex> locks;
-  for (std::size_t count = 0; count < context_.slice_size; count += 1 + locks.size()) {
-    locks.clear();
-    const TransactionHandle expired = load_control_.take_expired_transaction();
-    const bool is_expired = expired != TransactionHandle::none;
-    const TransactionHandle handle =
-        is_expired ? expired : load_control_.take_admissible_transaction();
-    if (handle == TransactionHandle::none) {
-      return;
-    }
-    const PoolIndex index = table_.get_transactions().find_transaction(handle);
-    if (index == 0) {
-      continue;
-    }
-    TransactionRecord& transaction = table_.get_transactions()[index];
-    is_expired ? load_control_.record_expiry(transaction.load)
-               : load_control_.record_admission(transaction.load);
-    transaction.active_locks.visit_all(table_.get_locks(), [&](PoolIndex lock) {
-      if (table_.has_request(lock, RequestState::throttled)) {
-        locks.push_back(lock);
-      }
-    });
-    std::ranges::for_each(locks, std::cref(is_expired ? refuse : visit));
-  }
+bool FlowControl::needs_credit(PoolIndex lock, Progress progress) const {
+  const TransactionRecord& transaction = table_.get_transactions()[table_[lock].transaction];
+  const TransactionLoad& load = transaction.load;
+  // The gate has held several requests of the transaction.
+  const bool is_first_of_several = load.state == AdmissionState::created && load.wait_count == 0 &&
+                                   progress == Progress::starting &&
+                                   transaction.lock_count == transaction.request_count;
+  // Waiters in a shared mode are granted all at once, so their next requests are a burst too.
+  const bool is_resumed =
+      load.has_shared_wait && load.blocking_lock == LockId::none && table_[lock].links.next == lock;
+  return progress == Progress::first_request || is_first_of_several || is_resumed;
 }
 
 Result<bool> FlowControl::admit_request(PoolIndex lock, std::optional<NodeId> node) {
@@ -89,17 +47,17 @@ Result<bool> FlowControl::admit_request(PoolIndex lock, std::optional<NodeId> no
                         (progress <= Progress::starting ||
                          table_.get_transactions()[table_[lock].transaction].is_stalled);
 
-  // Any of the gated requests may be for `node`.
+  const bool can_throttle =
+      request.get_state() <= RequestState::gated && can_throttle_request(lock);
+
+  // Any of the gated and throttled requests may be for `node`.
+  const std::size_t delayed_count =
+      (is_gated ? gate_.get_request_count(queue) : 0) +
+      (can_throttle && progress != Progress::running ? table_.get_throttled_count() : 0);
   if (is_new && node &&
-      window_.get_unanswered_count(*node) + (is_gated ? gate_.get_request_count(queue) : 0) >=
-          limits_.max_unanswered_request_count) {
+      window_.get_unanswered_count(*node) + delayed_count >= limits_.max_unanswered_request_count) {
     return make_limit_error(context_, "max_unanswered_request_count",
                             limits_.max_unanswered_request_count);
-  }
-  if (is_new && progress == Progress::first_request && load_control_.get_backlog_size() != 0 &&
-      can_throttle_request(lock) && load_control_.try_refuse_transaction()) {
-    return make_overload_error(
-        context_, "the cluster is overloaded: transactions wait for each other's locks");
   }
   if (is_gated) [[unlikely]] {
     if (progress == Progress::first_request && gate_.try_refuse_transaction(queue)) {
@@ -119,8 +77,12 @@ Result<bool> FlowControl::admit_request(PoolIndex lock, std::optional<NodeId> no
   if (is_backlogged && is_new && window_.is_overloaded(*node)) {
     return make_overload_error(context_, "the cluster is overloaded");
   }
-  if (request.get_state() <= RequestState::gated && table_[lock].transaction != 0 &&
-      throttle_request(lock, progress)) {
+  if (can_throttle && needs_credit(lock, progress) &&
+      !load_control_.begin_admission(lock, is_new && progress == Progress::first_request)) {
+    return make_overload_error(
+        context_, "the cluster is overloaded: transactions wait for each other's locks");
+  }
+  if (can_throttle && load_control_.throttle_request(lock)) {
     table_.set_request_state(lock, RequestState::throttled);
     return false;
   }

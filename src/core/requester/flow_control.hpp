@@ -1,10 +1,8 @@
 // Decides whether the request of a new lock proceeds, waits on this node, or is refused.
 #pragma once
 
-#include <functional>
-
 #include "protocol/requester_limits.hpp"
-#include "requester/lock_table.hpp"
+#include "requester/load_control.hpp"
 #include "requester/request_window.hpp"
 #include "requester/transaction_gate.hpp"
 
@@ -26,24 +24,25 @@ class FlowControl {
   MonotonicTime get_next_deadline() const {
     return window_.can_admit()
                ? context_.now
-               : std::min(gate_.get_next_deadline(), load_control_.get_next_deadline());
+               : std::min(gate_.get_next_deadline(),
+                          load_control_.has_backlog() ? load_control_.get_next_deadline() : kNever);
   }
-  // Calls visit(lock) for each request that has finished a wait, and refuse(lock) for each that has
-  // reached LoadControl::kMaxDelay.
-  template <typename Visitor, typename Refuser>
-  void visit_due_requests(Visitor&& visit, Refuser&& refuse) {
-    const auto visit_if_pending = [&](LockId id) {
+  // Calls visit(lock, action) for each request that has finished a wait.
+  template <typename Visitor>
+  void visit_due_requests(Visitor&& visit) {
+    const auto dispatch_if_pending = [&](LockId id) {
       if (const PoolIndex lock = table_.find_lock(id)) {
-        visit(lock);
+        visit(lock, FlowAction::dispatch);
       }
     };
-    gate_.admit_requests(visit_if_pending);
-    if (load_control_.get_backlog_size() != 0) [[unlikely]] {
-      resume_throttled_transactions(visit, refuse);
+    gate_.admit_requests(dispatch_if_pending);
+    if (load_control_.has_backlog()) [[unlikely]] {
+      load_control_.resume_requests(visit);
     }
-    window_.admit_backlogs(visit_if_pending);
+    window_.admit_backlogs(dispatch_if_pending);
   }
 
+  LoadControl& get_load_control() { return load_control_; }
   TransactionGate& get_gate() { return gate_; }
   RequestWindow& get_window() { return window_; }
 
@@ -57,18 +56,14 @@ class FlowControl {
     running,
   };
 
-  using LockVisitor = std::function<void(PoolIndex)>;
-
   Progress classify_request(PoolIndex lock) const;
   bool can_throttle_request(PoolIndex lock) const;
-  // Returns whether the request must wait for load control.
-  bool throttle_request(PoolIndex lock, Progress progress);
-  void resume_throttled_transactions(const LockVisitor& visit, const LockVisitor& refuse);
+  bool needs_credit(PoolIndex lock, Progress progress) const;
 
   NodeContext& context_;
   const RequesterLimits& limits_;
   LockTable& table_;
-  LoadControl& load_control_ = table_.get_load_control();
+  LoadControl load_control_{context_, table_};
   TransactionGate gate_{context_};
   RequestWindow window_{context_, limits_.request_window};
 };

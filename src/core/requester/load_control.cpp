@@ -1,279 +1,249 @@
 #include "requester/load_control.hpp"
 
 #include <algorithm>
-#include <boost/container_hash/hash.hpp>
-
-#include "base/name.hpp"
-#include "requester/transaction_gate.hpp"
+#include <vector>
 
 namespace interlock {
 namespace {
 
-using Seconds = std::chrono::duration<double>;
-
-// Contention needs both kMinChainedCount and kMaxConflictRatio. It begins only at kMinRowWaitCount,
-// which a steady load does not reach, and lasts at most kContentionTime beyond that.
-constexpr std::uint32_t kMinRowWaitCount = 160;
-constexpr Duration kContentionTime = std::chrono::seconds(2);
-constexpr std::uint32_t kMinChainedCount = 3;
-constexpr double kMaxConflictRatio = 0.1;
-// The admissions that the conflict ratio averages.
-constexpr double kRatioWindow = 256;
-// The cost of a chained transaction, in units of an exclusive wait.
-constexpr double kChainCost = 3;
-
-// Without contention, the admitted transactions may grow by a factor of e in this time.
-constexpr Seconds kGrowthTime = std::chrono::milliseconds(20);
-constexpr std::uint32_t kMinGrowthBase = 32;
-constexpr double kProbesPerSecond = 5;
-
-// The load is stalled when no chain has been resolved for this long.
-constexpr Duration kStallTime = std::chrono::milliseconds(100);
-// In a stall, only a transaction this recent is admitted. It exceeds the time between probes.
-constexpr Duration kMaxRecentAge = std::chrono::milliseconds(250);
-// How long a session keeps its priority between two transactions.
-constexpr Duration kMaxSessionGap = std::chrono::milliseconds(50);
-// No conflict takes this credit, so transactions that never wait keep running.
-constexpr double kReservedCredit = 16;
+// A backlog behind a slow holder is no overload.
+constexpr Duration kMinStallTime = std::chrono::milliseconds(100);
 
 }  // namespace
 
-bool LoadControl::has_many_waiters() const {
-  return chained_count_ >= kMinChainedCount &&
-         (row_wait_count_ >= kMinRowWaitCount || context_.now < contention_end_time_);
+PoolIndex LoadControl::find_delayed_lock(LockId id) const {
+  const PoolIndex lock = table_.find_lock(id);
+  const bool is_delayed =
+      lock != 0 && table_[lock].request != 0 &&
+      (table_.has_request(lock, RequestState::throttled) || table_.get_request(lock).is_withheld);
+  return is_delayed ? lock : 0;
 }
 
-bool LoadControl::is_contended() const {
-  return has_many_waiters() && conflict_ratio_ > kMaxConflictRatio;
+bool LoadControl::needs_credit(PoolIndex lock) const {
+  const TransactionLoad& load = get_transaction(lock).load;
+  return load.state == AdmissionState::delayed && load.needs_credit;
 }
 
-// Behind a slow holder the backlog cannot drain. The newest transaction then goes first, so that
-// sessions with unrelated work, which finish and return, keep running. It never passes a request
-// for the same name.
-bool LoadControl::is_stalled() const {
-  return has_many_waiters() && context_.now - progress_time_ >= kStallTime;
-}
-
-double LoadControl::get_accrual_rate() const {
-  return is_throttling() ? kProbesPerSecond
-                         : std::max(admitted_count_, kMinGrowthBase) / kGrowthTime.count();
-}
-
-// In a stall, old transactions would take the credit of those that finish, and then block.
-bool LoadControl::has_eligible_transaction() const {
-  return !is_stalled() || context_.now - backlog_.back().time <= kMaxRecentAge;
-}
-
-void LoadControl::add_credit(double amount) {
-  credit_ = std::clamp<double>(credit_ + amount, -kReservedCredit, kMaxCredit);
-}
-
-void LoadControl::accrue_credit() {
-  add_credit(get_accrual_rate() * Seconds(context_.now - accrual_time_).count());
-  accrual_time_ = context_.now;
-  if (context_.now >= session_period_end_time_) {
-    session_period_end_time_ = context_.now + kMaxSessionGap;
-    unblocked_sessions_[1] = std::exchange(unblocked_sessions_[0], {});
+std::uint8_t LoadControl::select_backlog(PoolIndex lock, BacklogIndex default_index) const {
+  if (entry_count_ != 0) {
+    const std::uint64_t name_hash = HashedName(table_[lock].name.get_view()).hash;
+    for (std::size_t index = 0; index < backlogs_.size(); ++index) {
+      if (backlogs_[index].throttled_counts.contains(name_hash)) {
+        return index;
+      }
+    }
   }
-  if (is_stalled() || !context_.is_lease_valid()) {
-    backlog_start_time_ = overload_end_time_ = context_.now;
-  } else if (backlog_.empty()) {
-    backlog_start_time_ = context_.now;
+  const bool is_unrelated = monitor_.has_frequent_class() &&
+                            monitor_.is_unrelated(get_transaction(lock).load.transaction_class);
+  return is_unrelated ? kUnrelatedIndex : default_index;
+}
+
+void LoadControl::update_backlog(Backlog& backlog) {
+  if (const double cost = monitor_.take_conflict_cost(); cost != 0) {
+    backlogs_[kNewIndex].credit.charge_conflicts(cost);
+    backlogs_[kResumedIndex].credit.charge_conflicts(cost);
+  }
+  backlog.credit.accrue_credit();
+  backlog.has_row_conflict = backlog.has_row_conflict && !backlog.entries.empty();
+  if (monitor_.get_stall_time() >= kMinStallTime || !context_.is_lease_valid() ||
+      (backlog.entries.empty() && !backlog.overload.is_overloaded(context_.now))) {
+    backlog.overload = OverloadDetector(context_.now);
   }
 }
 
-bool LoadControl::try_refuse_transaction() {
-  accrue_credit();
-  const bool is_sustained = context_.now < overload_end_time_ ||
-                            context_.now - backlog_start_time_ > TransactionGate::kOverloadOnset;
-  if (backlog_.empty() || !is_sustained ||
-      context_.now - backlog_.front().time <= TransactionGate::kMaxOverloadWait) {
+bool LoadControl::begin_admission(PoolIndex lock, bool can_refuse) {
+  TransactionRecord& transaction = get_transaction(lock);
+  TransactionLoad& load = transaction.load;
+  const bool is_new = transaction.granted_locks.is_empty();
+  end_admission(load);
+  load = {.transaction_class = is_new ? ContentionMonitor::classify_transaction(
+                                            table_[lock].name.get_view(), table_.get_request(lock))
+                                      : load.transaction_class};
+  load.backlog_index = select_backlog(lock, is_new ? kNewIndex : kResumedIndex);
+  Backlog& backlog = backlogs_[load.backlog_index];
+  update_backlog(backlog);
+  if (can_refuse && !backlog.entries.empty() &&
+      backlog.overload.try_refuse_transaction(context_.now, backlog.entries.front().time)) {
     return false;
   }
-  overload_end_time_ = context_.now + TransactionGate::kOverloadExpiry;
+  load.state = AdmissionState::delayed;
+  if (backlog.entries.empty() && backlog.credit.has_credit()) {
+    admit_transaction(load);
+  } else {
+    monitor_.add_to_class_counts(load);
+  }
   return true;
 }
 
-// Sessions that conflict lose the priority at their first wait, and unrelated ones keep it.
-bool LoadControl::take_session_priority(std::uint32_t session_hash) {
-  return unblocked_sessions_[0].erase(session_hash) + unblocked_sessions_[1].erase(session_hash) !=
-         0;
+bool LoadControl::throttle_request(PoolIndex lock) {
+  TransactionRecord& transaction = get_transaction(lock);
+  if (transaction.load.state != AdmissionState::delayed && transaction.throttled_count == 0) {
+    return false;
+  }
+  // A transaction starts as a whole. If its requests are interleaved with others, it could
+  // otherwise hold locks while the rest of them waits for another transaction's credit.
+  const bool is_adjacent = std::exchange(last_throttled_transaction_, table_[lock].transaction) ==
+                           table_[lock].transaction;
+  if (transaction.request_count > (is_adjacent ? context_.slice_size : 1) &&
+      std::exchange(transaction.load.needs_credit, false) &&
+      transaction.throttled_count + 1 < transaction.request_count) {
+    urgent_locks_.push_back(table_.get_lock_id(lock));  // Some of its requests are withheld.
+  }
+  Backlog& backlog = backlogs_[transaction.load.backlog_index];
+  backlog.entries.push_back(
+      {context_.now, table_.get_lock_id(lock), HashedName(table_[lock].name.get_view()).hash});
+  ++backlog.throttled_counts[backlog.entries.back().name_hash];
+  ++entry_count_;
+  return true;
 }
 
-bool LoadControl::register_session(std::uint32_t session_hash) {
-  const std::size_t index = session_hash % known_sessions_.size();
-  const bool is_new = !known_sessions_[index];
-  known_sessions_[index] = true;
-  return is_new;
-}
-
-void LoadControl::record_unblocked_session(std::uint32_t session_hash) {
-  if (has_many_waiters()) {
-    unblocked_sessions_[0].insert(session_hash);
+void LoadControl::admit_transaction(TransactionLoad& load) {
+  if (load.state == AdmissionState::delayed) {
+    load.state = AdmissionState::admitted;
+    backlogs_[load.backlog_index].credit.take_credit();
+    if (load.backlog_index != kUnrelatedIndex) {
+      monitor_.record_admission();
+    }
   }
 }
 
-bool LoadControl::try_admit_transaction(TransactionHandle transaction, TransactionLoad& load,
-                                        std::string_view name, EventTarget target) {
-  accrue_credit();
-  load.session_hash_ = boost::hash_value(std::pair(target.queue, target.context));
-  const bool has_priority =
-      (credit_ < 1 || !backlog_.empty()) && take_session_priority(load.session_hash_);
-  // A session that starts during a stall has no part in it, and may be the one that ends it.
-  const bool is_late_session = register_session(load.session_hash_) && is_stalled();
-  const double max_loan =
-      has_priority ? kReservedCredit : (is_late_session ? kReservedCredit / 4 : 0);
-  if (credit_ + max_loan >= 1 &&
-      (backlog_.empty() ||
-       ((has_priority || is_stalled()) && !entry_counts_.contains(HashedName(name).hash)))) {
-    record_admission(load);
-    return true;
+void LoadControl::end_admission(TransactionLoad& load) {
+  if (std::exchange(load.state, AdmissionState::created) == AdmissionState::admitted) {
+    backlogs_[load.backlog_index].credit.return_credit(load.has_waited);
   }
-  load.state_ = TransactionLoad::State::throttled;
-  backlog_.push_back({context_.now, transaction, HashedName(name).hash});
-  ++entry_counts_[backlog_.back().name_hash];
-  return false;
+  monitor_.remove_from_class_counts(load);
+}
+
+// DDL notifies all holders of a table at once, so only the notice of a row lock ends a delay.
+void LoadControl::record_notice(PoolIndex lock) {
+  if (table_[lock].transaction == 0) {
+    return;
+  }
+  const TransactionLoad& load = get_transaction(lock).load;
+  if (table_[lock].held_mode
+          ? load.state == AdmissionState::delayed && load.blocking_lock != LockId::none
+          : table_.get_request(lock).is_withheld) {
+    urgent_locks_.push_back(table_.get_lock_id(lock));
+  }
 }
 
 MonotonicTime LoadControl::get_next_deadline() const {
-  if (backlog_.empty()) {
-    return kNever;
+  MonotonicTime deadline = urgent_locks_.empty() ? kNever : context_.now;
+  for (const Backlog& backlog : backlogs_) {
+    if (backlog.entries.empty()) {
+      continue;
+    }
+    const PoolIndex lock = find_delayed_lock(backlog.entries.front().lock);
+    if (lock == 0 || !needs_credit(lock)) {
+      return context_.now;
+    }
+    deadline = std::min(
+        {deadline, backlog.credit.get_credit_time(), backlog.entries.front().time + kMaxDelay});
+    if (backlog.sent_count < backlog.entries.size()) {
+      deadline = std::min(deadline, backlog.entries[backlog.sent_count].time + kMaxThrottleTime);
+    }
   }
-  if (flushed_count_ != 0) {
-    return context_.now;
-  }
-  if (!has_eligible_transaction()) {
-    return std::max(context_.now, backlog_.front().time + kMaxDelay);
-  }
-  const Seconds accrual_delay((1 - credit_) / get_accrual_rate());
-  // The extra microsecond covers the rounding of the credit.
-  const MonotonicTime credit_time =
-      accrual_time_ + std::chrono::ceil<Duration>(accrual_delay) + std::chrono::microseconds(1);
-  return std::max(context_.now, std::min(credit_time, backlog_.front().time + kMaxDelay));
+  return std::max(deadline, context_.now);
 }
 
-TransactionHandle LoadControl::remove_name(const BacklogEntry& entry) {
-  if (--entry_counts_[entry.name_hash] == 0) {
-    entry_counts_.erase(entry.name_hash);
+void LoadControl::resume_requests(const ActionHandler& handle_action) {
+  monitor_.record_backlog(entry_count_);
+  for (Backlog& backlog : backlogs_) {
+    update_backlog(backlog);
   }
-  return entry.transaction;
-}
-
-TransactionHandle LoadControl::take_oldest_transaction() {
-  const TransactionHandle transaction = remove_name(backlog_.front());
-  backlog_.pop_front();
-  flushed_count_ -= flushed_count_ != 0 ? 1 : 0;
-  return transaction;
-}
-
-TransactionHandle LoadControl::take_admissible_transaction() {
-  if (backlog_.empty()) {
-    return TransactionHandle::none;
+  for (std::size_t count = 0; count < context_.slice_size && !urgent_locks_.empty();) {
+    count += 1 + resume_urgent_transaction(handle_action);
   }
-  accrue_credit();
-  if (flushed_count_ == 0 && (credit_ < 1 || !has_eligible_transaction())) {
-    return TransactionHandle::none;
-  }
-  if (flushed_count_ != 0 || !is_stalled() || entry_counts_[backlog_.back().name_hash] > 1) {
-    return take_oldest_transaction();
-  }
-  const TransactionHandle transaction = remove_name(backlog_.back());
-  backlog_.pop_back();
-  return transaction;
-}
-
-TransactionHandle LoadControl::take_expired_transaction() {
-  return !backlog_.empty() && context_.now - backlog_.front().time >= kMaxDelay
-             ? take_oldest_transaction()
-             : TransactionHandle::none;
-}
-
-void LoadControl::record_admission(TransactionLoad& load) {
-  load.state_ = TransactionLoad::State::admitted;
-  add_credit(-1);
-  ++admitted_count_;
-  // Arithmetic on a subnormal number is slow, so the decay ends at zero.
-  conflict_ratio_ = conflict_ratio_ > 1e-6 ? conflict_ratio_ * (1 - 1 / kRatioWindow) : 0;
-}
-
-void LoadControl::return_credit(TransactionLoad& load, double amount) {
-  if (load.state_ == TransactionLoad::State::admitted) {
-    load.state_ = TransactionLoad::State::refunded;
-    --admitted_count_;
-    add_credit(amount);
+  for (Backlog& backlog : backlogs_) {
+    std::uint32_t count = 0;
+    while (count++ < context_.slice_size && (resume_oldest_request(backlog, handle_action) ||
+                                             send_overdue_request(backlog, handle_action))) {
+    }
   }
 }
 
-// At kMaxConflictRatio, the bonus equals the cost of the conflicts.
-void LoadControl::record_end(TransactionLoad& load) {
-  if (load.has_waited_) {
-    return_credit(load, is_contended() ? 0 : 1);
-  } else if (load.state_ == TransactionLoad::State::admitted) {
-    const double repayment = std::min(debt_, kMaxConflictRatio);
-    debt_ -= repayment;
-    record_unblocked_session(load.session_hash_);
-    return_credit(load, 1 + kMaxConflictRatio - repayment);
-  }
-  load = {};
+void LoadControl::resume_request(PoolIndex lock, const ActionHandler& handle_action) {
+  admit_transaction(get_transaction(lock).load);
+  const bool was_withheld = std::exchange(table_.get_request(lock).is_withheld, false);
+  handle_action(lock, was_withheld ? FlowAction::report_answer : FlowAction::dispatch);
 }
 
-void LoadControl::record_conflict(double cost) {
-  accrue_credit();
-  conflict_ratio_ = std::min(conflict_ratio_ + cost / kRatioWindow, 1.0);
-  if (is_contended()) {
-    const double payment = std::clamp(credit_ - kReservedCredit, 0.0, cost);
-    credit_ -= payment;
-    debt_ = std::min(debt_ + cost - payment, kReservedCredit);
+void LoadControl::mark_sent(Backlog& backlog) {
+  const std::uint64_t name_hash = backlog.entries[backlog.sent_count++].name_hash;
+  if (--backlog.throttled_counts[name_hash] == 0) {
+    backlog.throttled_counts.erase(name_hash);
   }
 }
 
-void LoadControl::record_chain() {
-  if (++chained_count_ == kMinChainedCount) {
-    progress_time_ = context_.now;
+bool LoadControl::resume_oldest_request(Backlog& backlog, const ActionHandler& handle_action) {
+  if (backlog.entries.empty()) {
+    return false;
   }
-  record_conflict(kChainCost);
+  const PoolIndex lock = find_delayed_lock(backlog.entries.front().lock);
+  const bool must_wait = lock != 0 && needs_credit(lock) && !backlog.credit.has_credit();
+  if (must_wait && context_.now - backlog.entries.front().time < kMaxDelay) {
+    return false;
+  }
+  if (backlog.sent_count == 0) {
+    mark_sent(backlog);
+  }
+  backlog.entries.pop_front();
+  --backlog.sent_count;
+  --entry_count_;
+  if (lock != 0) {
+    must_wait ? handle_action(lock, FlowAction::refuse) : resume_request(lock, handle_action);
+  }
+  return true;
 }
 
-// Waiters for PW and EX are served one at a time. Others are served together, and cost nothing. A
-// wait for an intention mode shows DDL, not contention for rows, so it returns the credit.
-void LoadControl::begin_wait(TransactionLoad& load, Mode mode) {
-  if (mode >= Mode::PR && !std::exchange(load.has_row_wait_, true)) {
-    ++row_wait_count_;
+bool LoadControl::send_overdue_request(Backlog& backlog, const ActionHandler& handle_action) {
+  if (backlog.sent_count == backlog.entries.size() ||
+      context_.now - backlog.entries[backlog.sent_count].time < kMaxThrottleTime) {
+    return false;
   }
-  load.has_waited_ = true;
-  load.has_shared_wait_ = mode < Mode::PW;
-  if (mode >= Mode::PW) {
-    record_conflict(1);
-  } else if (mode != Mode::PR) {
-    return_credit(load, 1);
+  const PoolIndex lock = find_delayed_lock(backlog.entries[backlog.sent_count].lock);
+  mark_sent(backlog);
+  if (lock == 0) {
+    return true;
   }
-  if (++load.wait_count_ == 1 && load.is_chained()) {
-    record_chain();
+  RequestRecord& request = table_.get_request(lock);
+  if (!needs_credit(lock) || monitor_.is_unrelated(get_transaction(lock).load.transaction_class)) {
+    resume_request(lock, handle_action);
+  } else if (backlog.has_row_conflict && request.request.mode >= Mode::PR) {
+    handle_action(lock, FlowAction::refuse);
+  } else {
+    request.is_withheld = true;
+    handle_action(lock, FlowAction::dispatch);
   }
+  return true;
 }
 
-void LoadControl::end_wait(TransactionLoad& load) {
-  if (load.wait_count_ == 1 && std::exchange(load.has_row_wait_, false) &&
-      row_wait_count_-- == kMinRowWaitCount) {
-    contention_end_time_ = context_.now + kContentionTime;
+std::size_t LoadControl::resume_urgent_transaction(const ActionHandler& handle_action) {
+  const PoolIndex urgent_lock = table_.find_lock(urgent_locks_.front());
+  urgent_locks_.pop_front();
+  if (urgent_lock == 0 || table_[urgent_lock].transaction == 0) {
+    return 0;
   }
-  if (--load.wait_count_ == 0 && load.has_blocked_) {
-    accrue_credit();
-    --chained_count_;
-    progress_time_ = context_.now;
+  const TransactionRecord& transaction = get_transaction(urgent_lock);
+  Backlog& backlog = backlogs_[transaction.load.backlog_index];
+  const bool is_refused =
+      needs_credit(urgent_lock) && !table_[urgent_lock].held_mode && !backlog.credit.can_borrow();
+  if (is_refused && table_.get_request(urgent_lock).request.mode >= Mode::PR) {
+    backlog.has_row_conflict = true;
   }
-}
-
-void LoadControl::record_notice(TransactionHandle transaction, TransactionLoad& load,
-                                bool is_row_lock) {
-  if (!std::exchange(load.has_notice_, true) && load.is_throttled()) {
-    backlog_.push_front({context_.now, transaction});
-    ++entry_counts_[backlog_.front().name_hash];
-    ++flushed_count_;
+  std::vector<LockId> locks;
+  for (PoolIndex lock = transaction.active_locks.get_front();
+       lock != 0 && locks.size() < context_.slice_size;
+       lock = transaction.active_locks.get_next(table_.get_locks(), lock)) {
+    locks.push_back(table_.get_lock_id(lock));
   }
-  if (is_row_lock && !std::exchange(load.has_blocked_, true) && load.is_chained()) {
-    record_chain();
+  locks.push_back(table_.get_lock_id(urgent_lock));
+  for (const LockId id : locks) {
+    if (const PoolIndex lock = find_delayed_lock(id)) {
+      is_refused ? handle_action(lock, FlowAction::refuse) : resume_request(lock, handle_action);
+    }
   }
+  return locks.size();
 }
 
 }  // namespace interlock

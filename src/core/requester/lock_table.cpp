@@ -30,6 +30,9 @@ void LockTable::assign_lock(PoolIndex lock, const LockRequest& request, PoolInde
   begin_request(lock, request.mode, request.options, request.target);
   record.transaction = transaction;
   transactions_.add_lock(lock);
+  if (transaction != 0) {
+    contention_monitor_.record_request(lock, request.mode);
+  }
 }
 
 void LockTable::set_attachment(PoolIndex lock, PoolIndex transaction) {
@@ -65,13 +68,7 @@ void LockTable::set_lowering(PoolIndex lock, bool is_lowering) {
 void LockTable::mark_blocking(PoolIndex lock) {
   locks_[lock].has_blocked = true;
   wait_index_.add_lock(lock);
-  if (const LockRecord& record = locks_[lock]; record.transaction != 0) {
-    // One DDL request notifies every holder of an intention mode or a delegation.
-    const bool is_row_lock =
-        record.held_mode >= Mode::PR && record.binding.get_state() != Binding::covered;
-    load_control_.record_notice(transactions_.get_handle(record.transaction),
-                                transactions_[record.transaction].load, is_row_lock);
-  }
+  contention_monitor_.record_notice(lock);
 }
 
 void LockTable::mark_released(PoolIndex lock, PoolIndex acknowledgement) {
@@ -141,32 +138,26 @@ void LockTable::set_deadline(RequestRecord& request, MonotonicTime deadline) {
   }
 }
 
-TransactionLoad* LockTable::find_load(PoolIndex lock) {
-  const LockRecord& record = locks_[lock];
-  return record.transaction != 0 && !record.is_attached ? &transactions_[record.transaction].load
-                                                        : nullptr;
-}
-
 void LockTable::begin_wait(PoolIndex lock) {
   RequestRecord& request = get_request(lock);
   if (!std::exchange(request.was_queued_, true)) {
     unqueued_requests_.erase(requests_, locks_[lock].request);
   }
-  if (TransactionLoad* load = find_load(lock)) {
-    load_control_.begin_wait(*load, request.request.mode);
-  }
+  contention_monitor_.begin_wait(lock, request);
 }
 
-void LockTable::end_wait(PoolIndex lock) {
-  if (TransactionLoad* load = find_load(lock)) {
-    load_control_.end_wait(*load);
-  }
+void LockTable::add_throttled_count(PoolIndex lock, int difference) {
+  throttled_count_ += difference;
+  transactions_[locks_[lock].transaction].throttled_count += difference;
 }
 
 void LockTable::set_request_state(PoolIndex lock, RequestState state) {
   RequestRecord& request = get_request(lock);
   if ((state == RequestState::queued) != (request.state_ == RequestState::queued)) {
-    state == RequestState::queued ? begin_wait(lock) : end_wait(lock);
+    state == RequestState::queued ? begin_wait(lock) : contention_monitor_.end_wait(lock);
+  }
+  if (state == RequestState::throttled || request.state_ == RequestState::throttled) [[unlikely]] {
+    add_throttled_count(lock, state == RequestState::throttled ? 1 : -1);
   }
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
@@ -186,9 +177,12 @@ void LockTable::end_request(PoolIndex lock, bool is_granted) {
   RequestRecord& request = get_request(lock);
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
-    end_wait(lock);
+    contention_monitor_.end_wait(lock);
   } else if (!request.was_queued_) {
     unqueued_requests_.erase(requests_, record.request);
+  }
+  if (request.state_ == RequestState::throttled) [[unlikely]] {
+    add_throttled_count(lock, -1);
   }
   set_deadline(request, kNever);
   transactions_.remove_lock(lock);
@@ -275,7 +269,6 @@ LockDescription LockTable::describe_lock(PoolIndex lock) const {
 }
 
 void LockTable::destroy_transaction(PoolIndex transaction) {
-  load_control_.record_end(transactions_[transaction].load);
   wait_index_.remove_transaction(transaction);
   transactions_.records_.free(transaction);
 }

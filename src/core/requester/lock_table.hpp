@@ -1,6 +1,7 @@
 // This node's locks and requests. Sends no message and emits no event.
 #pragma once
 
+#include "requester/contention_monitor.hpp"
 #include "requester/wait_index.hpp"
 
 namespace interlock {
@@ -85,7 +86,8 @@ class LockTable {
   const Pool<RequestRecord>& get_requests() const { return requests_; }
   // The requests that no master has queued yet, oldest first.
   const IndexList<RequestRecord>& get_unqueued_requests() const { return unqueued_requests_; }
-  LoadControl& get_load_control() { return load_control_; }
+  std::uint32_t get_throttled_count() const { return throttled_count_; }
+  ContentionMonitor& get_contention_monitor() { return contention_monitor_; }
   const WaitIndex& get_wait_index() const { return wait_index_; }
   const TransactionTable& get_transactions() const { return transactions_; }
   TransactionTable& get_transactions() { return transactions_; }
@@ -96,10 +98,8 @@ class LockTable {
 
  private:
   void record_held_mode(LockRecord& record, Mode mode) const;
-  // Null unless a transaction owns the lock.
-  TransactionLoad* find_load(PoolIndex lock);
   void begin_wait(PoolIndex lock);
-  void end_wait(PoolIndex lock);
+  void add_throttled_count(PoolIndex lock, int difference);
   void set_deadline(RequestRecord& request, MonotonicTime deadline);
 
   const NodeContext& context_;
@@ -111,7 +111,8 @@ class LockTable {
   TransactionTable transactions_;
   WaitIndex wait_index_{locks_, requests_, transactions_};
   IndexList<RequestRecord> unqueued_requests_;
-  LoadControl load_control_{context_};
+  ContentionMonitor contention_monitor_{context_, locks_, transactions_};
+  std::uint32_t throttled_count_ = 0;
   std::uint32_t last_generation_;
 };
 

@@ -9,8 +9,8 @@
 #include "base/time.hpp"
 #include "protocol/engine_event.hpp"
 #include "protocol/value_store.hpp"
-#include "requester/load_control.hpp"
 #include "requester/lock_states.hpp"
+#include "requester/transaction_load.hpp"
 
 namespace interlock {
 
@@ -96,6 +96,8 @@ class RequestRecord : public TimeoutHook {
   bool needs_fresh_value = false;
   // It is a down-conversion to another mode, which has already taken effect.
   bool has_lowered_mode = false;
+  bool is_withheld = false;  // LoadControl keeps its answer from the application.
+  bool is_queued_event_withheld = false;
   EventTarget target;
   MonotonicTime start_time;
   MonotonicTime send_time = kNever;  // The first. It is unique on this node.
@@ -127,7 +129,8 @@ struct TransactionRecord {
   IndexList<LockRecord> granted_locks;
   std::uint32_t generation = 0;
   std::uint32_t lock_count = 0;
-  std::uint32_t request_count = 0;  // Pending ones.
+  std::uint32_t request_count = 0;    // Pending ones.
+  std::uint32_t throttled_count = 0;  // Requests in RequestState::throttled.
   std::uint32_t victim_cost = 0;
   TransactionLoad load;
   bool has_remote_answer = false;  // Another node has granted or queued one of its requests.

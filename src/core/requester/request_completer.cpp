@@ -3,10 +3,25 @@
 namespace interlock {
 
 void RequestCompleter::grant_request(PoolIndex lock) {
-  if (context_.is_lease_valid()) {
+  // A master sends no notice to a revocable lock, so such a grant cannot be withheld.
+  RequestRecord& request = table_.get_request(lock);
+  request.is_withheld = request.is_withheld && grants_[lock].kind == GrantKind::none;
+  if (request.is_withheld) [[unlikely]] {
+    table_.set_request_state(lock, RequestState::undelivered);
+    notifier_.notify_lock(lock, request.blocked_modes);
+  } else if (context_.is_lease_valid()) {
     deliver_grant(lock);
   } else {
     table_.set_request_state(lock, RequestState::undelivered);
+    undelivered_grants_.push_back(table_.get_lock_id(lock));
+  }
+}
+
+void RequestCompleter::report_withheld_answer(PoolIndex lock) {
+  if (table_.get_request(lock).is_queued_event_withheld) {
+    report_queued(lock);
+  }
+  if (table_.has_request(lock, RequestState::undelivered)) {
     undelivered_grants_.push_back(table_.get_lock_id(lock));
   }
 }
@@ -88,6 +103,7 @@ void RequestCompleter::report_failure(PoolIndex lock, StatusCode status) {
   statistics.deadlock_count += status == StatusCode::deadlock ? 1 : 0;
   statistics.retryable_count += status == StatusCode::retryable ? 1 : 0;
   if (status == StatusCode::deadlock) {
+    table_.get_request(lock).is_withheld = false;
     report_queued(lock);  // A victim always gets `queued` first.
   }
   report_request_event(lock, EventType::failed, status);
@@ -95,7 +111,9 @@ void RequestCompleter::report_failure(PoolIndex lock, StatusCode status) {
 }
 
 void RequestCompleter::report_queued(PoolIndex lock) {
-  if (std::exchange(table_.get_request(lock).is_queued_event_pending, false)) {
+  RequestRecord& request = table_.get_request(lock);
+  request.is_queued_event_withheld = request.is_withheld;
+  if (!request.is_withheld && std::exchange(request.is_queued_event_pending, false)) {
     ++context_.statistics.queued_count;
     report_request_event(lock, EventType::queued, StatusCode::ok);
   }

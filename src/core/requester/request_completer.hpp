@@ -28,8 +28,10 @@ class RequestCompleter {
   void record_local_grants(std::string_view name, std::uint32_t count) {
     monitor_.record_local_grants(context_.now, name, count);
   }
-  // Grants the lock's request as soon as the lease is valid.
+  // Grants the lock's request as soon as the lease is valid, unless it is withheld.
   void grant_request(PoolIndex lock);
+  // Reports the answer, if any, that the request got while it was withheld.
+  void report_withheld_answer(PoolIndex lock);
   // Reports the held mode as granted, for a conversion that needs no request record.
   void report_local_conversion(PoolIndex lock, EventTarget target);
   // Emits the `queued` event of the lock's request, if that is pending.

@@ -51,13 +51,17 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
 
 Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
   ModeRequest& request = table_.get_request(lock).request;
-  if (grants_[lock].state == GrantState::open && !grants_.is_usable(lock, GrantKind::reservation)) {
+  // A withheld request needs an ordinary lock at its master.
+  const bool is_withheld = table_.get_request(lock).is_withheld;
+  if (grants_[lock].state == GrantState::open &&
+      (is_withheld || !grants_.is_usable(lock, GrantKind::reservation))) {
     link_.revoke_grant(lock);
   }
   const bool is_reserved = grants_[lock].kind == GrantKind::reservation;
-  const PoolIndex delegation = is_reserved || request.has_flag(kAdoption | kPersistent)
-                                   ? 0
-                                   : grants_.find_usable_delegation(name, request.mode);
+  const PoolIndex delegation =
+      is_reserved || is_withheld || request.has_flag(kAdoption | kPersistent)
+          ? 0
+          : grants_.find_usable_delegation(name, request.mode);
   const std::optional<NodeId> node =
       is_reserved || delegation != 0 ? std::nullopt : std::optional(routes_.find_route(name));
   if (const Result<bool> is_admitted = flow_control_.admit_request(lock, node);
@@ -65,7 +69,7 @@ Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
     return is_admitted.get_status();
   }
   if (node) {
-    request.flags |= request.has_flag(kAdoption) ? 0 : predict_upgrade(request.mode);
+    request.flags |= is_withheld || request.has_flag(kAdoption) ? 0 : predict_upgrade(request.mode);
     link_.send_acquire(lock, *node);
     return {};
   }
@@ -81,6 +85,17 @@ Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
   ++context_.statistics.local_grant_count;
   completer_.grant_request(lock);
   return {};
+}
+
+void Requester::resume_request(PoolIndex lock, FlowAction action) {
+  if (action == FlowAction::dispatch) {
+    const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
+    INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}", status.get_message());
+  } else if (action == FlowAction::report_answer) {
+    completer_.report_withheld_answer(lock);
+  } else {
+    completer_.fail_request(lock, StatusCode::retryable);
+  }
 }
 
 LockId Requester::add_delegated_lock(LockId delegation_id, TransactionHandle transaction,
@@ -335,12 +350,7 @@ void Requester::run_timers() {
     completer_.fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
   flow_control_.visit_due_requests(
-      [this](PoolIndex lock) {
-        const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
-        INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}",
-                        status.get_message());
-      },
-      [this](PoolIndex lock) { completer_.fail_request(lock, StatusCode::retryable); });
+      [this](PoolIndex lock, FlowAction action) { resume_request(lock, action); });
   transactions_.continue_ending();
   for (std::uint32_t count = 0;
        count < context_.slice_size && grants_.get_next_deadline() <= context_.now; ++count) {

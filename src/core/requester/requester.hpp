@@ -63,6 +63,7 @@ class Requester {
   Status validate_request(const LockRequest& request) const;
   // Grants the request of a new lock locally or sends it, unless flow control makes it wait.
   Status dispatch_request(PoolIndex lock, const HashedName& name);
+  void resume_request(PoolIndex lock, FlowAction action);
   RequestFlags predict_upgrade(Mode mode);
   void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
   void convert_down(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
@@ -79,12 +80,13 @@ class Requester {
   // clang-format off
   MasterLink link_{context_, table_, grants_, routes_, acknowledgements_,
                    flow_control_.get_window(), policy_.max_release_delay};
-  BlockingNotifier notifier_{context_, table_, grants_};
+  BlockingNotifier notifier_{context_, table_, grants_, flow_control_.get_load_control()};
   RequestCompleter completer_{context_, table_, grants_, get_gate(), link_, notifier_};
   AnswerHandler answer_handler_{context_, table_, grants_, link_, notifier_, completer_};
   // clang-format on
   Restorer restorer_{context_, table_, acknowledgements_, link_, notifier_, completer_};
-  TransactionOperations transactions_{context_, limits_, table_, acknowledgements_, completer_};
+  TransactionOperations transactions_{
+      context_, limits_, table_, acknowledgements_, flow_control_.get_load_control(), completer_};
   UpgradePredictor upgrade_predictor_;
 };
 

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "protocol/node_context.hpp"
+#include "requester/overload_detector.hpp"
 
 namespace interlock {
 
@@ -23,11 +24,6 @@ class TransactionGate {
  public:
   // No request waits longer. A new transaction that reaches this bound begins an overload.
   static constexpr Duration kMaxBurstWait = std::chrono::milliseconds(200);
-  static constexpr Duration kMaxOverloadWait = std::chrono::milliseconds(10);
-  // Overload begins with a refusal, or when a FIFO has not drained in kOverloadOnset. It ends after
-  // kOverloadExpiry with no refusal.
-  static constexpr Duration kOverloadOnset = std::chrono::milliseconds(500);
-  static constexpr Duration kOverloadExpiry = std::chrono::milliseconds(100);
   // Requests that one admit_requests() takes from each FIFO.
   static constexpr std::size_t kAdmissionBatchSize = 64;
   // A request that overlaps a rebuild and takes longer than this has stalled its transaction.
@@ -38,7 +34,7 @@ class TransactionGate {
   // Each repeated report of congestion admits one request, so that the events of other work cannot
   // starve new transactions.
   void set_congested(std::uint32_t queue, bool is_congested) {
-    const auto entry = backlogs_.try_emplace(queue, Backlog{.start_time = context_.now}).first;
+    const auto entry = backlogs_.try_emplace(queue, Backlog{OverloadDetector(context_.now)}).first;
     entry->second.has_credit = std::exchange(entry->second.is_congested, is_congested);
     if (is_expired(entry->second)) {
       backlogs_.erase(entry);
@@ -60,14 +56,13 @@ class TransactionGate {
   }
   bool try_refuse_transaction(std::uint32_t queue) {
     Backlog& backlog = backlogs_.at(queue);
-    const bool is_sustained =
-        is_overloaded(backlog) || context_.now - backlog.start_time > kOverloadOnset;
-    if (backlog.requests.empty() || context_.now - backlog.requests.front().time <=
-                                        (is_sustained ? kMaxOverloadWait : kMaxBurstWait)) {
+    if (backlog.requests.empty()) {
       return false;
     }
-    backlog.overload_end_time = context_.now + kOverloadExpiry;
-    return true;
+    if (context_.now > get_overdue_time(backlog)) {
+      backlog.overload.extend_overload(context_.now);
+    }
+    return backlog.overload.try_refuse_transaction(context_.now, backlog.requests.front().time);
   }
   void add_request(std::uint32_t queue, LockId lock) {
     backlogs_.at(queue).requests.push_back({context_.now, lock});
@@ -112,7 +107,7 @@ class TransactionGate {
            count < kAdmissionBatchSize && get_overdue_time(backlog) <= context_.now; ++count) {
         admit(backlog.requests.front().lock);
         backlog.requests.pop_front();
-        backlog.overload_end_time = context_.now + kOverloadExpiry;
+        backlog.overload.extend_overload(context_.now);
       }
       entry = is_expired(backlog) ? backlogs_.erase(entry) : std::next(entry);
     }
@@ -124,8 +119,7 @@ class TransactionGate {
     LockId lock = LockId::none;
   };
   struct Backlog {
-    MonotonicTime start_time;
-    MonotonicTime overload_end_time;
+    OverloadDetector overload;
     bool is_congested = false;
     bool has_credit = false;
     std::deque<WaitingRequest> requests;
@@ -146,12 +140,9 @@ class TransactionGate {
   static MonotonicTime get_overdue_time(const Backlog& backlog) {
     return backlog.requests.empty() ? kNever : backlog.requests.front().time + kMaxBurstWait;
   }
-  bool is_overloaded(const Backlog& backlog) const {
-    return context_.now < backlog.overload_end_time;
-  }
   bool is_expired(const Backlog& backlog) const {
     return !backlog.is_congested && backlog.requests.empty() && backlog.resumed_requests.empty() &&
-           !is_overloaded(backlog);
+           !backlog.overload.is_overloaded(context_.now);
   }
 
   const NodeContext& context_;

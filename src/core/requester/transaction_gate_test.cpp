@@ -70,7 +70,7 @@ TEST_F(TransactionGateTest, AppliesOverloadLimitsUntilRefusalsEnd) {
   context_.now += TransactionGate::kMaxBurstWait + 1ms;
   EXPECT_TRUE(gate_.try_refuse_transaction(kQueue));
 
-  restart_backlog(TransactionGate::kMaxOverloadWait);
+  restart_backlog(OverloadDetector::kMaxWait);
   EXPECT_FALSE(gate_.try_refuse_transaction(kQueue));
   context_.now += 1ms;
   EXPECT_TRUE(gate_.try_refuse_transaction(kQueue));
@@ -78,7 +78,7 @@ TEST_F(TransactionGateTest, AppliesOverloadLimitsUntilRefusalsEnd) {
   gate_.set_congested(kQueue, false);
   admit_requests();
   EXPECT_TRUE(gate_.must_wait(kQueue));
-  context_.now += TransactionGate::kOverloadExpiry;
+  context_.now += OverloadDetector::kExpiryTime;
   restart_backlog(TransactionGate::kMaxBurstWait);
   EXPECT_FALSE(gate_.try_refuse_transaction(kQueue));
 }
@@ -114,12 +114,12 @@ TEST_F(TransactionGateTest, OnlySlowRequestThatOverlapsRebuildIsStalled) {
 
 // The number of sessions may keep every wait below kMaxBurstWait.
 TEST_F(TransactionGateTest, DetectsOverloadFromBacklogThatNeverDrains) {
-  context_.now += TransactionGate::kOverloadOnset;
+  context_.now += OverloadDetector::kOnsetTime;
   gate_.add_request(kQueue, LockId{2});
   gate_.set_congested(kQueue, true);
   EXPECT_EQ(admit_requests(), std::vector{LockId{1}});
   EXPECT_EQ(gate_.get_next_deadline(), context_.now + TransactionGate::kMaxBurstWait);
-  context_.now += 2 * TransactionGate::kMaxOverloadWait;
+  context_.now += 2 * OverloadDetector::kMaxWait;
   EXPECT_TRUE(gate_.try_refuse_transaction(kQueue));
 }
 

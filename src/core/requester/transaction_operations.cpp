@@ -101,6 +101,7 @@ void TransactionOperations::release_slice(EndingTransaction ending) {
     completer_.release_lock(locks.get_front(), ending.invalidate_value, ending.acknowledgement);
   }
   if (locks.is_empty()) {
+    load_control_.end_admission(transactions_[ending.transaction].load);
     table_.destroy_transaction(ending.transaction);
     acknowledgements_.finish_part(ending.acknowledgement);
   } else {

@@ -1,0 +1,188 @@
+#include "requester/contention_monitor.hpp"
+
+#include <algorithm>
+
+namespace interlock {
+namespace {
+
+// Thrashing begins only at kMinRowWaitCount waiting or delayed transactions, which a steady load
+// does not reach, and lasts at most kContentionTime beyond that.
+constexpr std::uint32_t kMinRowWaitCount = 160;
+constexpr Duration kContentionTime = std::chrono::seconds(2);
+// It needs kMinUnorderedCount unordered chains. Below kMaxUnorderedCount, they must also be one in
+// kMaxChainsPerUnordered, or a few sessions that deadlock would delay an ordered load beside them.
+constexpr std::uint32_t kMinUnorderedCount = 3;
+constexpr std::uint32_t kMaxUnorderedCount = 32;
+constexpr std::uint32_t kMaxChainsPerUnordered = 4;
+// A sampled request is compared with this many of its transaction's latest locks.
+constexpr int kSampledLockCount = 4;
+// The admissions that the conflict ratio averages.
+constexpr double kRatioWindow = 256;
+// The cost of a chained transaction, in units of an exclusive wait.
+constexpr double kChainCost = 3;
+// The unrelated classes share this many blocked or delayed transactions. So names without a common
+// pattern, which have a class each, do not escape load control.
+constexpr std::uint32_t kMaxUnrelatedCount = 64;
+
+}  // namespace
+
+bool ContentionMonitor::has_unordered_chains() const {
+  return unordered_chain_count_ >=
+         std::clamp(chain_count_ / kMaxChainsPerUnordered, kMinUnorderedCount, kMaxUnorderedCount);
+}
+
+bool ContentionMonitor::is_thrashing() const {
+  return (row_wait_count_ >= kMinRowWaitCount || context_.now < contention_end_time_) &&
+         conflict_ratio_ > kMaxConflictRatio && has_unordered_chains();
+}
+
+TransactionLoad* ContentionMonitor::find_load(PoolIndex lock) {
+  const LockRecord& record = locks_[lock];
+  return record.transaction != 0 && !record.is_attached ? &transactions_[record.transaction].load
+                                                        : nullptr;
+}
+
+void ContentionMonitor::sample_lock_order(PoolIndex lock) {
+  const IndexList<LockRecord>& held_locks = transactions_[locks_[lock].transaction].granted_locks;
+  PoolIndex held_lock = held_locks.get_back(locks_);
+  for (int count = 0; count < kSampledLockCount && held_lock != 0; ++count) {
+    if (locks_[held_lock].held_mode >= Mode::PR) {
+      lock_order_.record_sample(locks_[held_lock].name.get_view(), locks_[lock].name.get_view());
+    }
+    held_lock = held_lock == held_locks.get_front() ? 0 : locks_[held_lock].links.previous;
+  }
+}
+
+void ContentionMonitor::record_admission() {
+  // Arithmetic on a subnormal number is slow, so the decay ends at zero.
+  conflict_ratio_ = conflict_ratio_ > 1e-6 ? conflict_ratio_ * (1 - 1 / kRatioWindow) : 0;
+}
+
+void ContentionMonitor::record_backlog(std::size_t request_count) {
+  if (row_wait_count_ + request_count >= kMinRowWaitCount) {
+    contention_end_time_ = context_.now + kContentionTime;
+  }
+}
+
+void ContentionMonitor::record_conflict(double cost) {
+  conflict_ratio_ = std::min(conflict_ratio_ + cost / kRatioWindow, 1.0);
+  conflict_cost_ += is_thrashing() ? cost : 0;
+}
+
+// Waiters for PW and EX are served one at a time. Others are served together, and cost nothing.
+void ContentionMonitor::begin_wait(PoolIndex lock, const RequestRecord& request) {
+  TransactionLoad* load = find_load(lock);
+  if (load == nullptr) {
+    return;
+  }
+  ++load->wait_count;
+  if (request.is_withheld) {
+    return;
+  }
+  const Mode mode = request.request.mode;
+  load->has_waited = true;
+  load->has_shared_wait = mode < Mode::PW;
+  if (mode >= Mode::PR && !std::exchange(load->has_row_wait, true)) {
+    ++row_wait_count_;
+    add_to_class_counts(*load);
+  }
+  if (mode >= Mode::PW) {
+    record_conflict(1);
+  }
+  begin_chain(*load, lock);
+}
+
+void ContentionMonitor::end_wait(PoolIndex lock) {
+  TransactionLoad* load = find_load(lock);
+  if (load == nullptr || --load->wait_count != 0) {
+    return;
+  }
+  if (std::exchange(load->has_row_wait, false) && row_wait_count_-- == kMinRowWaitCount) {
+    contention_end_time_ = context_.now + kContentionTime;
+  }
+  if (const ChainKind kind = std::exchange(load->chain_kind, ChainKind::none);
+      kind != ChainKind::none) {
+    --chain_count_;
+    unordered_chain_count_ -= kind == ChainKind::unordered ? 1 : 0;
+    progress_time_ = context_.now;
+  }
+}
+
+void ContentionMonitor::record_notice(PoolIndex lock) {
+  // One DDL request notifies every holder of an intention mode or a delegation.
+  const LockRecord& record = locks_[lock];
+  if (record.transaction == 0 || record.held_mode < Mode::PR ||
+      record.binding.get_state() == Binding::covered) {
+    return;
+  }
+  TransactionRecord& transaction = transactions_[record.transaction];
+  transaction.load.blocking_lock = make_record_id<LockId>(locks_, lock);
+  if (transaction.load.wait_count != 0) {
+    begin_chain(transaction.load, transaction.active_locks.get_back(locks_));
+  }
+}
+
+void ContentionMonitor::begin_chain(TransactionLoad& load, PoolIndex waiting_lock) {
+  const PoolIndex blocking_lock = resolve_record_id(locks_, load.blocking_lock);
+  if (blocking_lock == 0 || load.chain_kind != ChainKind::none) {
+    return;
+  }
+  const bool is_ordered = lock_order_.is_ordered(locks_[blocking_lock].name.get_view(),
+                                                 locks_[waiting_lock].name.get_view());
+  load.chain_kind = is_ordered ? ChainKind::ordered : ChainKind::unordered;
+  ++chain_count_;
+  if (!is_ordered && ++unordered_chain_count_ == kMinUnorderedCount) {
+    progress_time_ = context_.now;
+  }
+  record_conflict(kChainCost);
+}
+
+// The name of an intention lock identifies a table, so its digits matter.
+TransactionClass ContentionMonitor::classify_transaction(std::string_view name,
+                                                         const RequestRecord& request) {
+  const Mode mode = request.request.mode;
+  const std::uint64_t name_hash =
+      mode == Mode::CR || mode == Mode::CW ? HashedName(name).hash : compute_pattern_hash(name);
+  const std::uint64_t queue_hash = request.target.queue * kModeCount + get_mode_index(mode);
+  return {static_cast<std::uint16_t>(name_hash % kClassCount),
+          static_cast<std::uint16_t>(queue_hash % kClassCount)};
+}
+
+void ContentionMonitor::add_to_class_counts(TransactionLoad& load) {
+  if (std::exchange(load.is_in_class_counts, true)) {
+    return;
+  }
+  ++classified_count_;
+  for (std::size_t index = 0; index < class_counts_.size(); ++index) {
+    ClassCounts& counts = class_counts_[index];
+    counts.class_count += ++counts.transaction_counts[load.transaction_class[index]] == 1 ? 1 : 0;
+  }
+}
+
+void ContentionMonitor::remove_from_class_counts(TransactionLoad& load) {
+  if (!std::exchange(load.is_in_class_counts, false)) {
+    return;
+  }
+  --classified_count_;
+  for (std::size_t index = 0; index < class_counts_.size(); ++index) {
+    ClassCounts& counts = class_counts_[index];
+    counts.class_count -= --counts.transaction_counts[load.transaction_class[index]] == 0 ? 1 : 0;
+  }
+}
+
+bool ContentionMonitor::has_frequent_class() const {
+  return classified_count_ >= kMaxUnrelatedCount;
+}
+
+bool ContentionMonitor::is_unrelated(const TransactionClass& transaction_class) const {
+  for (std::size_t index = 0; index < class_counts_.size(); ++index) {
+    const ClassCounts& counts = class_counts_[index];
+    const std::uint64_t count = counts.transaction_counts[transaction_class[index]];
+    if ((count + 1) * counts.class_count <= kMaxUnrelatedCount) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace interlock

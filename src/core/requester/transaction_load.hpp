@@ -1,0 +1,35 @@
+// A transaction's part of the state of load control.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <interlock/types.hpp>
+
+namespace interlock {
+
+// Hashes of what a first request shows of its transaction's kind. See ContentionMonitor.
+using TransactionClass = std::array<std::uint16_t, 2>;
+
+// See LockOrderSampler.
+enum class ChainKind : std::uint8_t { none, ordered, unordered };
+
+enum class AdmissionState : std::uint8_t { created, delayed, admitted };
+
+struct TransactionLoad {
+  // LoadControl writes these.
+  TransactionClass transaction_class{};
+  AdmissionState state = AdmissionState::created;
+  std::uint8_t backlog_index = 0;
+  bool needs_credit = true;
+
+  // ContentionMonitor writes these.
+  ChainKind chain_kind = ChainKind::none;
+  bool is_in_class_counts = false;
+  bool has_row_wait = false;
+  bool has_shared_wait = false;  // Its latest wait was for a mode that many get at once.
+  bool has_waited = false;
+  std::uint32_t wait_count = 0;
+  LockId blocking_lock = LockId::none;  // The latest one in PR, PW or EX that had a notice.
+};
+
+}  // namespace interlock
