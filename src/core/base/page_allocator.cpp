@@ -27,6 +27,13 @@ void free_block(void* block, std::size_t size, bool is_mapped) {
   }
 }
 
+void request_huge_pages(void* block, std::size_t size) {
+  constexpr std::size_t kHugePageSize = 2 << 20;
+  if (size >= kHugePageSize) {
+    ::madvise(block, size, MADV_HUGEPAGE);
+  }
+}
+
 std::size_t discard_pages(char* bytes, std::size_t size) {
   static const std::size_t page_size = ::sysconf(_SC_PAGESIZE);
   void* first_page = bytes;

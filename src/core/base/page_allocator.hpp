@@ -19,6 +19,8 @@ void free_block(void* block, std::size_t size, bool is_mapped);
 // Returns the whole pages within `size` bytes at `bytes` to the kernel, and returns their size.
 // They stay addressable, and their content is lost.
 std::size_t discard_pages(char* bytes, std::size_t size);
+// Asks the kernel to back `size` bytes of a mapped block with huge pages, if it fills any.
+void request_huge_pages(void* block, std::size_t size);
 
 // For standard and Boost containers whose size follows the load.
 template <typename Value>
@@ -42,5 +44,21 @@ struct PageAllocator {
 
 template <typename Value>
 using PageVector = std::vector<Value, PageAllocator<Value>>;
+
+// For short-lived containers with random access. Huge pages save page faults and TLB misses, but
+// one fault then clears 2 MiB, so a thread that serves requests does not fill large ones.
+template <typename Value>
+struct HugePageAllocator : PageAllocator<Value> {
+  using PageAllocator<Value>::PageAllocator;
+
+  Value* allocate(std::size_t count) {
+    Value* values = PageAllocator<Value>::allocate(count);
+    request_huge_pages(values, count * sizeof(Value));
+    return values;
+  }
+};
+
+template <typename Value>
+using HugePageVector = std::vector<Value, HugePageAllocator<Value>>;
 
 }  // namespace interlock

@@ -16,4 +16,8 @@ template <typename Key, typename Value>
 using PageHashMap = boost::unordered_flat_map<Key, Value, boost::hash<Key>, std::equal_to<Key>,
                                               PageAllocator<std::pair<const Key, Value>>>;
 
+template <typename Key, typename Value>
+using HugePageHashMap = boost::unordered_flat_map<Key, Value, boost::hash<Key>, std::equal_to<Key>,
+                                                  HugePageAllocator<std::pair<const Key, Value>>>;
+
 }  // namespace interlock

@@ -1,5 +1,5 @@
 interlock_add_component(deadlock
-  SOURCES bulk_selector.cpp cancel_plan.cpp confirmation_log.cpp cycle_search.cpp
+  SOURCES acyclic_graph.cpp bulk_selector.cpp cancel_plan.cpp confirmation_log.cpp cycle_search.cpp
           deadlock_detector.cpp detection_round.cpp resolver.cpp resolver_election.cpp
           round_analysis.cpp survivor_graph.cpp victim_registry.cpp victim_selector.cpp
           wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
@@ -10,7 +10,7 @@ if(INTERLOCK_BUILD_TESTS)
     SOURCES testing/fake_cluster.cpp testing/fake_wait_source.cpp testing/scenario.cpp
     LIBRARIES interlock_deadlock)
   interlock_add_test(deadlock SHARDS 3 SOURCES deadlock_detector_test.cpp resolver_election_test.cpp
-                                      victim_rules_test.cpp
+                                      victim_rules_test.cpp acyclic_graph_test.cpp
                      LIBRARIES interlock_deadlock_testing)
   interlock_add_test(deadlock_property SHARDS 6 SOURCES deadlock_property_test.cpp
                      LIBRARIES interlock_deadlock_testing rapidcheck)
@@ -18,7 +18,7 @@ if(INTERLOCK_BUILD_TESTS)
     set_tests_properties(deadlock_property/${index} PROPERTIES
                          ENVIRONMENT "RC_PARAMS=max_success=5000")
   endforeach()
-  interlock_add_test(deadlock_engine SOURCES deadlock_engine_test.cpp
+  interlock_add_test(deadlock_engine SOURCES deadlock_engine_test.cpp dense_engine_test.cpp
                      LIBRARIES interlock_deadlock_testing interlock_posix interlock_simulator)
   add_executable(deadlock_benchmark testing/deadlock_benchmark.cpp)
   target_link_libraries(deadlock_benchmark PRIVATE interlock_deadlock_testing benchmark::benchmark)

@@ -1,248 +1,216 @@
 #include "deadlock/bulk_selector.hpp"
 
 #include <algorithm>
-#include <iterator>
+#include <numeric>
+#include <tuple>
 #include <utility>
 
 namespace interlock::deadlock {
+namespace {
+
+// The orders of its requests that are tried before a transaction is deferred.
+constexpr int kMaxAttemptCount = 4;
+constexpr std::ptrdiff_t kPrefetchDistance = 2;
+
+}  // namespace
 
 BulkSelector::BulkSelector(const WaitForGraph& graph, std::span<const VertexList> components,
-                           const VertexList& earlier_victims, Terminal terminal_count)
+                           const VertexList& requests, const VertexList& earlier_victims)
     : graph_(graph),
-      terminal_count_(terminal_count),
-      survivor_graph_(graph),
-      requests_(graph.get_table().get_wait_count()),
-      transactions_(graph.get_table().get_transactions().size()),
-      next_blockers_(graph.get_vertex_count()),
-      reached_sets_(terminal_count) {
+      survivors_(graph, requests),
+      is_deferred_(graph.get_table().get_transactions().size()) {
+  candidates_.reserve(requests.size());
+  for (const Vertex request : requests) {
+    candidates_.push_back({.request = request,
+                           .transaction_index = graph.get_lock(request).transaction_index,
+                           .awaited_segments = survivors_.get_awaited_segments(request)});
+  }
+  group_blockers(components, earlier_victims);
+}
+
+// A counting sort by the key `candidate index * kGroupCount + group`.
+void BulkSelector::group_blockers(std::span<const VertexList> components,
+                                  const VertexList& earlier_victims) {
+  const WaitTable& table = graph_.get_table();
+  HugePageVector<std::uint32_t> request_keys(table.get_wait_count(), kNoIndex);
+  HugePageVector<std::uint32_t> transaction_keys(table.get_transactions().size(), kNoIndex);
+  for (std::uint32_t index = 0; index < candidates_.size(); ++index) {
+    request_keys[candidates_[index].request] = index * kGroupCount;
+    transaction_keys[candidates_[index].transaction_index] = index * kGroupCount;
+  }
+  std::vector<bool> is_earlier_victim(table.get_wait_count());
   for (const Vertex victim : earlier_victims) {
-    requests_[victim].is_earlier_victim = true;
+    is_earlier_victim[victim] = true;
   }
+  const auto find_key = [&](Vertex blocker) {
+    if (const VertexData& data = graph_[blocker]; data.kind != VertexKind::held_mode) {
+      const bool is_position = data.kind == VertexKind::queue_position;
+      if (request_keys[data.lock_index] != kNoIndex) {
+        return request_keys[data.lock_index] + (is_position ? kPositionGroup : kModeGroup);
+      }
+      if (is_position || is_earlier_victim[data.lock_index]) {
+        return kNoIndex;
+      }
+    }
+    return transaction_keys[graph_.get_lock(blocker).transaction_index];
+  };
+
+  HugePageVector<std::pair<std::uint32_t, Index>> entries;
+  entries.reserve(graph_.get_vertex_count());
   for (const VertexList& component : components) {
     for (const Vertex vertex : component) {
-      if (graph.is_request(vertex)) {
-        requests_[vertex].is_candidate = true;
-        ++get_transaction(vertex).candidate_count;
+      if (graph_[vertex].is_blocker() && !graph_[vertex].is_redundant) {
+        entries.emplace_back(find_key(vertex), survivors_.get_segment(vertex));
       }
     }
   }
-  for (const VertexList& component : components) {
-    for (const Vertex vertex : component) {
-      if (graph[vertex].is_blocker() && !graph[vertex].is_redundant) {
-        add_blocker(vertex);
-      }
+  std::erase_if(entries, [](const auto& entry) { return entry.first == kNoIndex; });
+  HugePageVector<std::uint32_t> offsets(candidates_.size() * kGroupCount + 1);
+  for (const auto& [key, segment] : entries) {
+    ++offsets[key];
+  }
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  blocker_segments_.resize(entries.size());
+  for (const auto& [key, segment] : entries) {
+    blocker_segments_[--offsets[key]] = segment;
+  }
+  for (std::size_t index = 0; index < candidates_.size(); ++index) {
+    std::copy_n(&offsets[index * kGroupCount], kGroupCount + 1, candidates_[index].offsets.begin());
+  }
+}
+
+BulkSelector::IndexSpan BulkSelector::get_blockers(const Candidate& candidate, BlockerGroup first,
+                                                   BlockerGroup last) const {
+  return IndexSpan(blocker_segments_)
+      .first(candidate.offsets[last + 1])
+      .subspan(candidate.offsets[first]);
+}
+
+VertexList BulkSelector::select_victims() {
+  auto prefetched = candidates_.begin();
+  for (auto first = candidates_.begin(); first != candidates_.end();) {
+    const auto end = std::find_if(first, candidates_.end(), [&](const Candidate& candidate) {
+      return candidate.transaction_index != first->transaction_index;
+    });
+    for (; prefetched != candidates_.end() && prefetched - end < kPrefetchDistance; ++prefetched) {
+      survivors_.prefetch_segments(prefetched->get_awaited_segments());
+      survivors_.prefetch_segments(get_blockers(*prefetched, kTransactionGroup, kPositionGroup));
+    }
+    decide_transaction({std::exchange(first, end), end});
+    survivors_.commit_changes();
+  }
+  VertexList victims;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.is_victim) {
+      victims.push_back(candidate.request);
     }
   }
+  return victims;
 }
 
-void BulkSelector::add_blocker(Vertex blocker) {
-  TransactionState& transaction = get_transaction(blocker);
-  BlockerList* list = &transaction.blockers;
-  if (const VertexData& data = graph_[blocker]; data.kind != VertexKind::held_mode) {
-    RequestState& request = requests_[data.lock_index];
-    const bool is_position = data.kind == VertexKind::queue_position;
-    if (request.is_earlier_victim || (is_position && !request.is_candidate)) {
-      return;
-    }
-    // All blockers of a transaction with one candidate are equivalent, and share one terminal.
-    if (request.is_candidate && transaction.candidate_count > 1) {
-      list = is_position ? &request.position_blockers : &request.mode_blockers;
-    }
+bool BulkSelector::try_connect_blockers(const Candidate& candidate, BlockerGroup first) {
+  const IndexSpan blockers = get_blockers(candidate, first, kPositionGroup);
+  if (survivors_.has_path(candidate.get_awaited_segments(), blockers)) {
+    return false;
   }
-  next_blockers_[blocker] = std::exchange(*list, blocker);
+  survivors_.add_edges(blockers, candidate.get_awaited_segments());
+  return true;
 }
 
-VertexList BulkSelector::select_victims(VertexList requests) {
-  // A group needs one terminal, and at most two per candidate.
-  const std::size_t max_group_size = (terminal_count_ - 2) / 2;
-  for (std::span<Vertex> remaining = requests; !remaining.empty();) {
-    const std::span all_requests =
-        remaining.first(get_transaction(remaining.front()).candidate_count);
-    remaining = remaining.subspan(all_requests.size());
-    if (next_terminal_ + 1 + 2 * all_requests.size() > terminal_count_) {
-      decide_batch();
-    }
-    if (all_requests.size() > max_group_size) {
-      sort_in_postorder(all_requests);
-    }
-    std::span<Vertex> group = all_requests;
-    for (; group.size() > max_group_size; group = group.subspan(max_group_size)) {
-      add_group(group.first(max_group_size), all_requests);
-      decide_batch();
-    }
-    add_group(group, all_requests);
-  }
-  decide_batch();
-  std::copy_if(indirect_victims_.begin(), indirect_victims_.end(), std::back_inserter(victims_),
-               [this](Vertex victim) { return !is_deferred(victim); });
-  return std::move(victims_);
-}
-
-// Extends the order of decide_candidate() over a transaction that spans batches.
-void BulkSelector::sort_in_postorder(std::span<Vertex> requests) {
-  const auto connect_requests = [&](bool is_connected) {
-    for (const Vertex request : requests) {
-      connect_blockers(requests_[request].mode_blockers, is_connected ? request : kNoIndex);
-      connect_blockers(requests_[request].position_blockers, is_connected ? request : kNoIndex);
-    }
-  };
-  connect_requests(true);
-  survivor_graph_.begin_search();
-  std::vector<std::pair<std::uint32_t, Vertex>> order;
-  for (const Vertex request : requests) {
-    order.emplace_back(survivor_graph_.find_postorder_number(request), request);
-  }
-  std::sort(order.begin(), order.end());
-  std::transform(order.begin(), order.end(), requests.begin(),
-                 [](const auto& entry) { return entry.second; });
-  connect_requests(false);
-}
-
-void BulkSelector::add_group(std::span<const Vertex> requests,
-                             std::span<const Vertex> all_requests) {
-  TransactionState& transaction = get_transaction(requests.front());
-  groups_.push_back(
-      {&transaction, all_requests, candidates_.size(), candidates_.size() + requests.size()});
-  groups_.back().terminals.insert(connect_new_terminal(transaction.blockers));
-  for (const Vertex request : requests) {
-    candidates_.push_back({request, connect_new_terminal(requests_[request].mode_blockers),
-                           connect_new_terminal(requests_[request].position_blockers)});
-  }
-}
-
-Terminal BulkSelector::connect_new_terminal(BlockerList blockers) {
-  if (blockers == kNoIndex) {
-    return kNoTerminal;
-  }
-  connect_blockers(blockers, survivor_graph_.get_terminal_vertex(next_terminal_));
-  return next_terminal_++;
-}
-
-void BulkSelector::connect_blockers(BlockerList blockers, Vertex target) {
-  for (Vertex blocker = blockers; blocker != kNoIndex; blocker = next_blockers_[blocker]) {
-    survivor_graph_.connect_blocker(blocker, target);
-  }
-}
-
-void BulkSelector::decide_batch() {
-  survivor_graph_.begin_terminal_search();
-  for (Candidate& candidate : candidates_) {
-    candidate.reached =
-        survivor_graph_.find_terminals(survivor_graph_.get_request_vertex(candidate.request));
-  }
-  for (Group& group : groups_) {
-    group.reached = survivor_graph_.find_terminals(group.transaction->survivors);
-  }
-  for (Group& group : groups_) {
-    decide_group(group);
-  }
-  candidates_.clear();
-  groups_.clear();
-  next_terminal_ = kNoTerminal + 1;
-  surviving_terminals_ = {};
-}
-
-// One ascending pass suffices: each set includes the paths through its own and earlier groups.
-void BulkSelector::extend_through_decided_groups(TerminalSet& reached) const {
-  reached.visit_intersection(surviving_terminals_,
-                             [&](Terminal terminal) { reached |= *reached_sets_[terminal]; });
-}
-
-void BulkSelector::decide_group(Group& group) {
-  extend_through_decided_groups(group.reached);
-  position_survivors_.clear();
-  for (std::size_t index = group.begin_index; index < group.end_index; ++index) {
-    decide_candidate(group, candidates_[index]);
-  }
-  if (group.transaction->is_deferred) {
-    for (const Vertex request : group.all_requests) {
-      connect_blockers(requests_[request].position_blockers, kNoIndex);
-    }
-    return connect_blockers(group.transaction->blockers, kNoIndex);
-  }
-  connect_blockers(group.transaction->blockers, group.transaction->survivors);
-
-  group.transaction->has_position_survivor |= !position_survivors_.empty();
-  surviving_terminals_ |= group.terminals;
-  group.terminals.visit_intersection(
-      group.terminals, [&](Terminal terminal) { reached_sets_[terminal] = &group.reached; });
-  for (auto next = position_survivors_.end(); next != position_survivors_.begin(); --next) {
-    Candidate& survivor = **std::prev(next);
-    for (const Candidate* later : std::span(next, position_survivors_.end())) {
-      if (survivor.reached.contains(later->position_terminal)) {
-        survivor.reached |= later->reached;
-      }
-    }
-    surviving_terminals_.insert(survivor.position_terminal);
-    reached_sets_[survivor.position_terminal] = &survivor.reached;
-  }
-}
-
-// First decides the candidates of the group that `candidate` reaches, because its cycles can need
-// their requested modes. The depth of the recursion is at most the size of the group.
-void BulkSelector::decide_candidate(Group& group, Candidate& candidate) {
-  if (std::exchange(candidate.is_visited, true)) {
+// The cycles of a candidate can need the requested modes of the candidates that it reaches, so
+// those are decided first. With one mode per resource, the topological order already has them
+// first.
+void BulkSelector::decide_transaction(Transaction candidates) {
+  if (candidates.size() == 1) {
+    survivors_.add_segments(get_blockers(candidates.front(), kTransactionGroup));
+    candidates.front().is_victim = !try_connect_blockers(candidates.front(), kTransactionGroup);
     return;
   }
-  const auto is_reached = [&candidate](const Candidate& other) {
-    return candidate.reached.contains(other.mode_terminal) ||
-           candidate.reached.contains(other.position_terminal);
-  };
-  const auto is_on_cycle = [&] {
-    return is_reached(candidate) || candidate.reached.intersects(group.terminals);
-  };
-  const auto decide_reached_candidates = [&] {
-    for (std::size_t index = group.begin_index; index < group.end_index; ++index) {
-      if (!candidates_[index].is_visited && is_reached(candidates_[index])) {
-        decide_candidate(group, candidates_[index]);
+  sort_candidates(candidates);
+  for (int attempt_count = 1; !try_add_survivors(candidates); ++attempt_count) {
+    survivors_.roll_back_changes();
+    if (attempt_count == kMaxAttemptCount) {
+      return defer_transaction(candidates);
+    }
+    // These temporary edges extend the topological order to the candidates.
+    for (const Candidate& candidate : candidates) {
+      try_connect_blockers(candidate, kModeGroup);
+    }
+    if (attempt_count > 1) {
+      for (Candidate& candidate : candidates) {
+        candidate.has_conflicted |= candidate.is_conflicting;
       }
     }
-  };
-  // In a dense component, most victims have a cycle that avoids the other groups of the batch.
-  if (!is_on_cycle()) {
-    decide_reached_candidates();
-  }
-  if (!is_on_cycle()) {
-    extend_through_decided_groups(candidate.reached);
-    decide_reached_candidates();
-  }
-  const bool is_direct = !group.transaction->has_position_survivor && is_on_cycle();
-  for (const Candidate* survivor : position_survivors_) {
-    if (candidate.reached.contains(survivor->position_terminal)) {
-      candidate.reached |= survivor->reached;
-    }
-  }
-  const RequestState& request = requests_[candidate.request];
-  connect_blockers(request.mode_blockers, kNoIndex);
-  connect_blockers(request.position_blockers, kNoIndex);
-  if (group.transaction->is_deferred) {
-    return;
-  }
-  if (is_direct || is_on_cycle()) {
-    (is_direct ? victims_ : indirect_victims_).push_back(candidate.request);
-  } else if (group.reached.contains(candidate.mode_terminal)) {
-    // Its requested mode closes a cycle through an earlier survivor.
-    group.transaction->is_deferred = true;
-  } else {
-    add_survivor(group, candidate);
+    sort_candidates(candidates);
+    survivors_.roll_back_changes();
   }
 }
 
-void BulkSelector::add_survivor(Group& group, Candidate& candidate) {
-  const RequestState& request = requests_[candidate.request];
-  TransactionState& transaction = *group.transaction;
-  const Vertex vertex = survivor_graph_.get_request_vertex(candidate.request);
-  transaction.survivors = survivor_graph_.add_union(vertex, transaction.survivors);
-  group.reached |= candidate.reached;
-  if (candidate.position_terminal != kNoTerminal) {
-    connect_blockers(request.position_blockers, vertex);
-    position_survivors_.push_back(&candidate);
+// A candidate that has conflicted precedes all that can reach it.
+void BulkSelector::sort_candidates(Transaction candidates) const {
+  for (Candidate& candidate : candidates) {
+    candidate.rank = survivors_.get_source_rank(candidate.get_awaited_segments());
+    if (candidate.has_conflicted) {
+      const IndexSpan blockers = get_blockers(candidate, kModeGroup);
+      candidate.rank = std::min(candidate.rank, survivors_.get_target_rank(blockers) - 1);
+    }
   }
-  group.terminals.insert(candidate.mode_terminal);
-  for (Vertex blocker = request.mode_blockers; blocker != kNoIndex;) {
-    const Vertex next = std::exchange(next_blockers_[blocker], transaction.blockers);
-    transaction.blockers = std::exchange(blocker, next);
+  std::sort(candidates.begin(), candidates.end(), [](const auto& first, const auto& second) {
+    return std::tie(first.rank, first.request) < std::tie(second.rank, second.request);
+  });
+}
+
+BulkSelector::Index BulkSelector::add_transaction(Transaction candidates) {
+  const Index transaction = survivors_.add_transaction(candidates.front().transaction_index);
+  for (const Candidate& candidate : candidates) {
+    survivors_.add_edges(get_blockers(candidate, kTransactionGroup), {&transaction, 1});
   }
+  return transaction;
+}
+
+bool BulkSelector::is_on_cycle(const Candidate& candidate, Index transaction) {
+  const IndexSpan blockers = get_blockers(candidate, kModeGroup, kPositionGroup);
+  targets_.assign(blockers.begin(), blockers.end());
+  targets_.push_back(transaction);
+  return survivors_.has_path(candidate.get_awaited_segments(), targets_);
+}
+
+bool BulkSelector::try_add_survivors(Transaction candidates) {
+  const Index transaction = add_transaction(candidates);
+  bool has_conflict = false;
+  for (Candidate& candidate : candidates) {
+    const IndexSpan mode_blockers = get_blockers(candidate, kModeGroup);
+    candidate.is_victim = is_on_cycle(candidate, transaction);
+    candidate.is_conflicting = false;
+    if (candidate.is_victim) {
+      continue;
+    }
+    candidate.is_conflicting = survivors_.has_path({&transaction, 1}, mode_blockers);
+    has_conflict |= candidate.is_conflicting;
+    if (!candidate.is_conflicting) {
+      const IndexSpan awaited_segments = candidate.get_awaited_segments();
+      survivors_.add_edges({&transaction, 1}, awaited_segments);
+      survivors_.add_edges(mode_blockers, {&transaction, 1});
+      survivors_.add_edges(get_blockers(candidate, kPositionGroup), awaited_segments);
+    }
+  }
+  return !has_conflict;
+}
+
+// Takes the victims whose cycles pass through no other candidate. There is at least one, because a
+// conflicting candidate is first.
+void BulkSelector::defer_transaction(Transaction candidates) {
+  is_deferred_[candidates.front().transaction_index] = true;
+  std::stable_partition(candidates.begin(), candidates.end(),
+                        [](const Candidate& candidate) { return candidate.is_conflicting; });
+  const Index transaction = add_transaction(candidates);
+  for (Candidate& candidate : candidates) {
+    candidate.is_victim = is_on_cycle(candidate, transaction);
+    if (!candidate.is_victim) {
+      survivors_.add_edges(get_blockers(candidate, kModeGroup), {&transaction, 1});
+    }
+  }
+  survivors_.roll_back_changes();
 }
 
 }  // namespace interlock::deadlock

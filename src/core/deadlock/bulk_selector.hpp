@@ -1,4 +1,4 @@
-// Selects the victims of large, dense components, about a thousand requests per search.
+// Selects the victims of large, dense components, with a few reachability queries per request.
 //
 // It starts from a graph without requests, and adds them one transaction at a time. A request that
 // would be on a cycle is a victim and stays out, together with the edges of its requested mode. So
@@ -19,89 +19,73 @@ namespace interlock::deadlock {
 
 class BulkSelector {
  public:
-  // `components` are strongly connected. `terminal_count` is from 4 to kTerminalCount.
-  // `earlier_victims` are requests of other components.
+  // `components` are strongly connected. `requests` are theirs, grouped by transaction, and the
+  // least preferred victim is first. `earlier_victims` are requests of other components.
   BulkSelector(const WaitForGraph& graph, std::span<const VertexList> components,
-               const VertexList& earlier_victims, Terminal terminal_count);
+               const VertexList& requests, const VertexList& earlier_victims);
 
-  // `requests` are those of the components, grouped by transaction, and the least preferred victim
-  // is first. Call it once.
-  VertexList select_victims(VertexList requests);
+  // Call it once.
+  VertexList select_victims();
   // Whether the transaction of `request` is left to the next round. Each victim has a cycle without
   // the surviving requests of such transactions.
-  bool is_deferred(Vertex request) { return get_transaction(request).is_deferred; }
+  bool is_deferred(Vertex request) const {
+    return is_deferred_[graph_.get_lock(request).transaction_index];
+  }
+  std::uint64_t get_step_count() const { return survivors_.get_step_count(); }
 
  private:
-  // The first of a list of blockers, which next_blockers_ links.
-  using BlockerList = Vertex;
+  using Index = SurvivorGraph::Index;
+  using IndexSpan = SurvivorGraph::IndexSpan;
 
-  struct RequestState {
-    bool is_candidate = false;
-    bool is_earlier_victim = false;
-    BlockerList mode_blockers = kNoIndex;
-    BlockerList position_blockers = kNoIndex;
+  // The lists of blockers that each candidate has.
+  enum BlockerGroup : std::uint8_t {
+    kTransactionGroup,  // They lead to its transaction, whichever candidates survive.
+    kModeGroup,         // They lead to its transaction if it survives.
+    kPositionGroup,     // They lead to the candidate.
+    kGroupCount,
   };
 
-  struct TransactionState {
-    std::uint32_t candidate_count = 0;
-    bool has_position_survivor = false;  // From an earlier batch.
-    bool is_deferred = false;            // To the next round.
-    BlockerList blockers = kNoIndex;     // Those that lead to it, whichever candidates survive.
-    Vertex survivors = kNoIndex;         // In survivor_graph_.
-  };
-
-  // A request of the current batch.
   struct Candidate {
     Vertex request = 0;
-    Terminal mode_terminal = kNoTerminal;
-    Terminal position_terminal = kNoTerminal;
-    bool is_visited = false;
-    TerminalSet reached;
+    std::uint32_t transaction_index = 0;
+    // The bounds of its groups in blocker_segments_.
+    std::array<std::uint32_t, kGroupCount + 1> offsets{};
+    bool is_victim = false;
+    // It is on no cycle, but its requested mode closes one through a survivor of its transaction.
+    bool is_conflicting = false;
+    bool has_conflicted = false;  // In any attempt.
+    std::uint64_t rank = 0;
+    SurvivorGraph::RequestSegments awaited_segments;
+
+    IndexSpan get_awaited_segments() const {
+      return {awaited_segments.data(), awaited_segments.size()};
+    }
   };
 
-  // The candidates of one transaction in the current batch.
-  struct Group {
-    TransactionState* transaction = nullptr;
-    std::span<const Vertex> all_requests;  // Including those of other batches.
-    std::size_t begin_index = 0;           // In candidates_.
-    std::size_t end_index = 0;
-    TerminalSet terminals;  // Those that lead to the transaction.
-    TerminalSet reached;    // From its survivors.
-  };
+  using Transaction = std::span<Candidate>;
 
-  TransactionState& get_transaction(Vertex vertex) {
-    return transactions_[graph_.get_lock(vertex).transaction_index];
+  void group_blockers(std::span<const VertexList> components, const VertexList& earlier_victims);
+  // Returns the segments of the blockers in the groups from `first` to `last`.
+  IndexSpan get_blockers(const Candidate& candidate, BlockerGroup first, BlockerGroup last) const;
+  IndexSpan get_blockers(const Candidate& candidate, BlockerGroup group) const {
+    return get_blockers(candidate, group, group);
   }
-  void add_blocker(Vertex blocker);
-  void sort_in_postorder(std::span<Vertex> requests);
-  void add_group(std::span<const Vertex> requests, std::span<const Vertex> all_requests);
-  Terminal connect_new_terminal(BlockerList blockers);
-  void connect_blockers(BlockerList blockers, Vertex target);
-  void decide_batch();
-  void decide_group(Group& group);
-  void decide_candidate(Group& group, Candidate& candidate);
-  void add_survivor(Group& group, Candidate& candidate);
-  // Adds the terminals that paths through the decided groups reach.
-  void extend_through_decided_groups(TerminalSet& reached) const;
+  // Connects the groups from `first` on to `candidate`. Returns false if that would close a cycle.
+  bool try_connect_blockers(const Candidate& candidate, BlockerGroup first);
+  void decide_transaction(Transaction candidates);
+  void sort_candidates(Transaction candidates) const;
+  Index add_transaction(Transaction candidates);
+  bool is_on_cycle(const Candidate& candidate, Index transaction);
+  // Returns false if a candidate is conflicting.
+  bool try_add_survivors(Transaction candidates);
+  void defer_transaction(Transaction candidates);
 
   const WaitForGraph& graph_;
-  const Terminal terminal_count_;
-  SurvivorGraph survivor_graph_;
-  PageVector<RequestState> requests_;
-  PageVector<TransactionState> transactions_;
-  VertexList next_blockers_;
-  VertexList victims_;
-  // The victims whose cycle may need a survivor of their own transaction.
-  VertexList indirect_victims_;
-
-  std::vector<Candidate> candidates_;
-  std::vector<Group> groups_;
-  Terminal next_terminal_ = kNoTerminal + 1;
-  // The terminals of the decided groups that lead to a survivor, and what each then reaches.
-  TerminalSet surviving_terminals_;
-  std::vector<const TerminalSet*> reached_sets_;
-  // The survivors of the current group that have a position terminal.
-  std::vector<Candidate*> position_survivors_;
+  SurvivorGraph survivors_;
+  HugePageVector<Candidate> candidates_;
+  HugePageVector<Index> blocker_segments_;
+  std::vector<bool> is_deferred_;  // By transaction.
+  std::vector<Index> targets_;
 };
 
 }  // namespace interlock::deadlock

@@ -44,8 +44,8 @@ class CancelPlan {
     NodeMask victim_nodes = 0;
   };
 
-  PageVector<Request> requests_;
-  PageVector<Component> components_;
+  HugePageVector<Request> requests_;
+  HugePageVector<Component> components_;
   NodeMask acknowledged_nodes_ = 0;
 };
 

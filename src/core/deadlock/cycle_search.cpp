@@ -87,6 +87,10 @@ void CycleSearch::enter_vertex(Vertex vertex) {
   states_[vertex].search_number = search_number_;
   states_[vertex].link = stack_index;
   stack_.push_back(vertex);
+  if (const Vertex target = graph_[vertex].first_target; target != kNoIndex) {
+    __builtin_prefetch(&states_[target]);
+    __builtin_prefetch(&graph_[target]);
+  }
   frames_.push_back(
       {vertex, stack_index, graph_[vertex].first_target, graph_[vertex].second_target});
 }

@@ -88,11 +88,11 @@ class CycleSearch {
   Cycle trace_cycle(Vertex start, Vertex last) const;
 
   const WaitForGraph& graph_;
-  PageVector<VertexState> states_;
+  HugePageVector<VertexState> states_;
   std::uint32_t scope_number_ = 0;
   std::uint32_t search_number_ = 0;
   std::uint64_t step_count_ = 0;
-  PageVector<Frame> frames_;
+  HugePageVector<Frame> frames_;
   VertexList stack_;
   VertexList next_layer_;
 };

@@ -51,7 +51,8 @@ void DeadlockDetector::install_term(MonotonicTime now) {
   }
   reporter_ = std::make_unique<WaitReporter>(
       ReporterContext{outbox_, source_, config_.describe_owner, *election_, *confirmations_,
-                      config_.wall_clock_offset, config_.max_unfiltered_wait_count, term},
+                      config_.wall_clock_offset, config_.max_unfiltered_wait_count, term,
+                      get_node(self_)},
       now);
   if (term.resolver == self_) {
     resolver_ = std::make_unique<Resolver>(RoundContext{outbox_, recent_deadlocks_, config_}, term,

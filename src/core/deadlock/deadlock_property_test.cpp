@@ -3,7 +3,9 @@
 #include <rapidcheck.h>
 
 #include <algorithm>
+#include <map>
 
+#include "deadlock/bulk_selector.hpp"
 #include "deadlock/testing/fake_cluster.hpp"
 #include "deadlock/victim_selector.hpp"
 
@@ -61,8 +63,7 @@ Scenario generate_dense_scenario() {
 // A low step count selects the method for large components.
 SelectionLimits generate_limits() {
   constexpr std::array<std::uint64_t, 4> kStepCounts{0, 0, 300, 1'000'000};
-  return {kStepCounts[generate_integer(0, 3)],
-          generate_integer(0, 1) == 0 ? kTerminalCount : generate_integer(4, 24)};
+  return {kStepCounts[generate_integer(0, 3)]};
 }
 
 WaitTable make_table(const Scenario& scenario) {
@@ -235,13 +236,7 @@ TEST(DeadlockPropertyTest, EachVictimIsTheCheapestOnACycleThatTheOtherCancelsLea
       const std::size_t victim = cycle.front();
       Scenario remainder = cancel_victims(scenario, cycles);
       remainder[victim] = scenario[victim];
-      IndexSet cheaper_requests;
-      for (std::size_t index = 0; index < scenario.size(); ++index) {
-        if (scenario[index].victim_cost < scenario[victim].victim_cost) {
-          cheaper_requests.insert(index);
-        }
-      }
-      RC_ASSERT(list_requests_on_cycles(remainder, cheaper_requests).contains(victim));
+      RC_ASSERT(is_cheapest_on_a_cycle(remainder, victim));
     }
   });
 }
@@ -257,18 +252,53 @@ TEST(DeadlockPropertyTest, VictimsBreakEveryCycleIfEachTransactionHasOneRequest)
   });
 }
 
-TEST(DeadlockPropertyTest, BatchSizeDoesNotAffectTheVictims) {
+// At equal costs and without conversions, the transactions are added in the order of their IDs.
+TEST(DeadlockPropertyTest, BulkSelectionEqualsTheGreedyModel) {
   check_property([](Scenario scenario) {
-    const auto list_victims = [&scenario](Terminal terminal_count) {
-      IndexSet victims;
-      for (const auto& cycle : Analysis(scenario).select_cycles({0, terminal_count})) {
-        victims.insert(cycle.front());
-      }
-      return victims;
-    };
     keep_one_request_per_transaction(scenario);
-    RC_ASSERT(list_victims(4) == list_victims(generate_integer(5, 24)));
+    std::map<std::uint64_t, std::size_t> requests;  // By transaction.
+    IndexSet expected;
+    for (std::size_t index = 0; index < scenario.size(); ++index) {
+      scenario[index].victim_cost = 0;
+      if (scenario[index].requested_mode) {
+        scenario[index].held_mode.reset();
+        requests.emplace(scenario[index].transaction, index);
+        expected.insert(index);
+      }
+    }
+    const WaitTable table = make_table(scenario);
+    const WaitForGraph graph(table);
+    CycleSearch search(graph);
+    const std::vector<VertexList> components = search.find_all_components();
+    VertexList order;
+    for (const auto& [transaction, index] : requests) {
+      expected.erase(index);
+      if (!list_requests_on_cycles(scenario, expected).empty()) {
+        expected.insert(index);
+      }
+      order.push_back(table.find_lock({{make_lock_id(index)}, scenario[index].node}));
+    }
+    std::erase_if(order, [&search](Vertex request) { return !search.is_on_cycle(request); });
+    IndexSet victims;
+    for (const Vertex victim : BulkSelector(graph, components, order, {}).select_victims()) {
+      victims.insert(get_scenario_index(graph.get_lock(victim).lock.lock));
+    }
+    RC_ASSERT(victims == expected);
   });
+}
+
+TEST(BulkSelectionTest, VisitsABoundedNumberOfVerticesPerLock) {
+  const std::vector<Mode> modes{Mode::PR, Mode::EX};
+  for (const Scenario& scenario :
+       {make_random_waits(40'000), make_torus(200), make_dense_waits({4000, 10, 10'000}),
+        make_dense_waits({4000, 10, 300, modes, 10}), make_dense_waits({2, 20'000, 20'000})}) {
+    const WaitTable table = make_table(scenario);
+    const WaitForGraph graph(table);
+    CycleSearch search(graph);
+    VictimSelector selector(graph, search, {.step_count = 0});
+    EXPECT_GT(selector.select_victims(search.find_all_components()).victims.size(), 200);
+    EXPECT_LT(selector.get_step_count() / scenario.size(), 100);
+  }
 }
 
 TEST(DeadlockPropertyTest, RequestOnAllCyclesIsTheOnlyVictimAtEqualCosts) {
@@ -291,7 +321,7 @@ TEST(DeadlockPropertyTest, RequestOnAllCyclesIsTheOnlyVictimAtEqualCosts) {
 // Compares each cancel with the brute-force model, at the instant at which it takes effect.
 class CheckedCluster : public FakeCluster {
  public:
-  CheckedCluster() {
+  CheckedCluster() : FakeCluster(kAllNodes, generate_integer(0, 1) * generate_integer(0, 4)) {
     victim_observer = [this](std::size_t index) {
       if (!list_requests_on_cycles(get_scenario()).contains(index)) {
         false_victims_.insert(index);

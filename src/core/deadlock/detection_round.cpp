@@ -11,6 +11,11 @@ using namespace std::chrono_literals;
 constexpr Duration kStallTimeout = 30ms;
 // After this much waiting, reports no longer delay that: a slow link can deliver them steadily.
 constexpr Duration kMaxTotalWaitDuration = 400ms;
+constexpr Duration kMinSlowRoundTrip = 100ms;
+// The age at which a stalled round lets another overlap it. A large round is slow by its own work,
+// which the other would repeat.
+constexpr Duration kMinOverlapDelay = 200ms;
+constexpr Duration kOverlapDelayPerEntry = 10us;
 constexpr Duration kJobPollInterval = 250us;
 // The steps that a job counts for each reported lock, which lengthen the pause after the round.
 constexpr std::uint64_t kJobStepCount = kRecordStepCount;
@@ -23,8 +28,9 @@ void RoundContext::release_analysis(SharedAnalysis analysis) const {
   }
 }
 
-DetectionRound::DetectionRound(RoundContext& context, const WaitQuery& query, NodeMask participants)
-    : context_(context), id_(query.round), participants_(participants) {
+DetectionRound::DetectionRound(RoundContext& context, MonotonicTime now, const WaitQuery& query,
+                               NodeMask participants)
+    : context_(context), id_(query.round), participants_(participants), start_time_(now) {
   runner_.start_task(run_round(query));
 }
 
@@ -39,6 +45,11 @@ MonotonicTime DetectionRound::get_stall_time() const {
   }
   const Duration wait_limit = std::max(kMaxTotalWaitDuration - total_wait_duration_, Duration());
   return std::min(progress_time_, wait_start_time_ + wait_limit) + kStallTimeout;
+}
+
+MonotonicTime DetectionRound::get_overlap_time() const {
+  return start_time_ + kMinOverlapDelay +
+         kOverlapDelayPerEntry * static_cast<Duration::rep>(analysis_->get_entry_count());
 }
 
 void DetectionRound::remove_participants(NodeMask nodes) {
@@ -130,7 +141,9 @@ Task DetectionRound::collect_omitted_waits() {
 }
 
 Task DetectionRound::query_omitted_waits(OmittedWaitQuery query) {
-  send_query<WaitReport>(participants_, query);
+  const NodeMask queried_nodes = query.is_empty() ? 0 : nodes_with_omitted_waits_;
+  context_.outbox.broadcast(participants_ & ~queried_nodes, OmittedWaitQuery{id_});
+  send_query<WaitReport>(queried_nodes, query);
   // Includes the local member's work for the query, so that the pause accounts for it.
   const std::uint64_t wait_count =
       filter_.get_omitted_count() / std::max(1, std::popcount(participants_));
@@ -140,18 +153,31 @@ Task DetectionRound::query_omitted_waits(OmittedWaitQuery query) {
 
 void DetectionRound::receive_report(MonotonicTime now, NodeId sender, WaitReport report) {
   if (accept_report(now, sender, WaitReport::kType, report.is_last)) {
+    const NodeMask node = get_node_bit(sender);
+    if ((answering_nodes_ & node) == 0) {
+      answering_nodes_ |= node;
+      context_.slow_nodes &= ~node;
+      context_.slow_nodes |= now - start_time_ >= kMinSlowRoundTrip ? node : 0;
+    }
+    nodes_with_omitted_waits_ |= report.omitted_count != 0 ? node : 0;
+    nodes_with_reported_holds_ |= report.has_all_holds ? node : 0;
     filter_.add_report(report);
+    analysis_->add_holds(sender, std::move(report.holds));
     analysis_->add_waits(sender, std::move(report.entries));
   }
 }
 
 Task DetectionRound::collect_holds() {
-  const PageVector<ReportedTransaction>& transactions = analysis_->get_table().get_transactions();
+  const HugePageVector<ReportedTransaction>& transactions =
+      analysis_->get_table().get_transactions();
   HoldQuery query{id_};
+  if (!transactions.empty() && !id_.is_conversion_only) {
+    context_.outbox.broadcast(participants_ & nodes_with_reported_holds_, query);
+  }
   for (const ReportedTransaction& transaction : transactions) {
     query.transactions.push_back(transaction.summary.id);
     if (query.transactions.size() == kMaxChunkSize || &transaction == &transactions.back()) {
-      send_query<HoldReport>(participants_, query);
+      send_query<HoldReport>(~nodes_with_reported_holds_, query);
       // Includes the local member's work for the query, so that the pause accounts for it.
       co_await runner_.count_steps(query.transactions.size() *
                                    (kRecordStepCount + std::popcount(participants_)));

@@ -23,6 +23,7 @@ struct RoundContext {
   VictimRegistry victims;
   std::uint32_t latest_round_number = 0;
   NodeMask nodes_in_term = 0;  // The members that have sent a message in this term.
+  NodeMask slow_nodes = 0;     // The members whose latest answer to a WaitQuery was slow to begin.
 
   bool needs_executor(const RoundAnalysis& analysis) const {
     return analysis.get_entry_count() > config.max_inline_lock_count;
@@ -33,7 +34,8 @@ struct RoundContext {
 
 class DetectionRound {
  public:
-  DetectionRound(RoundContext& context, const WaitQuery& query, NodeMask participants);
+  DetectionRound(RoundContext& context, MonotonicTime now, const WaitQuery& query,
+                 NodeMask participants);
 
   // These ignore a report that the round does not expect.
   void receive_report(MonotonicTime now, NodeId sender, WaitReport report);
@@ -55,9 +57,12 @@ class DetectionRound {
 
   std::uint32_t get_number() const { return id_.number; }
   NodeMask get_participants() const { return participants_; }
-  NodeMask get_awaited_nodes() const { return awaited_nodes_; }
+  // 0 unless the round can do nothing but wait.
+  NodeMask get_awaited_nodes() const { return is_waiting_ ? awaited_nodes_ : 0; }
   // From this time on, the nodes that the round awaits count as late.
   MonotonicTime get_stall_time() const;
+  // From this time on, another round may ask the same late members.
+  MonotonicTime get_overlap_time() const;
   std::uint64_t get_step_count() const { return runner_.get_step_count(); }
   bool has_found_cycle() const { return has_found_cycle_; }
   bool has_cancelled_victim() const { return uncancelled_count_ < sent_victim_count_; }
@@ -87,6 +92,10 @@ class DetectionRound {
   RoundContext& context_;
   RoundId id_;
   NodeMask participants_;
+  NodeMask answering_nodes_ = 0;  // Those that have begun to answer the WaitQuery.
+  NodeMask nodes_with_omitted_waits_ = 0;
+  NodeMask nodes_with_reported_holds_ = 0;
+  const MonotonicTime start_time_;
   MonotonicTime progress_time_;  // When the round last ran or received a report.
   MonotonicTime run_time_ = MonotonicTime::min();
   bool is_waiting_ = false;

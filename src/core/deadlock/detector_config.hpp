@@ -10,8 +10,8 @@ namespace interlock::deadlock {
 
 struct DetectorConfig {
   Duration wall_clock_offset{};  // Wall time minus monotonic time.
-  // With more leaf waits than this, a node reports only those that can be on a cycle, at the cost
-  // of a round trip.
+  // With more leaf waits or more blocking locks than this, a node reports only those that can be on
+  // a cycle, at the cost of a round trip.
   std::uint32_t max_unfiltered_wait_count = 0;
   // A round with more locks than this passes its analysis to `job_executor`.
   std::uint32_t max_inline_lock_count = 0;

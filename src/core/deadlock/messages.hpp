@@ -77,6 +77,7 @@ struct WaitQuery {
   bool is_complete = false;               // The round covers every wait of every member.
   std::uint32_t oldest_round_number = 0;  // All earlier rounds have ended.
   NodeMask nodes_in_term = 0;             // The members that are known to follow the term.
+  NodeMask slow_nodes = 0;  // These report many more locks unasked, to save round trips.
 };
 
 struct WaitReport {
@@ -84,9 +85,11 @@ struct WaitReport {
   RoundId round;
   bool is_last = false;
   PageVector<WaitEntry> entries;
+  PageVector<LockEntry> holds;  // Count toward kMaxChunkSize.
   // Set in the last answer to a WaitQuery: the leaf waits that were left out, and see WaitSource.
   std::uint32_t omitted_count = 0;
   std::vector<TransactionId> joined_transactions;  // If full, there may be more.
+  bool has_all_holds = false;  // The answers had every blocking lock, so no HoldQuery is needed.
 };
 
 struct QueuePosition {
@@ -96,7 +99,7 @@ struct QueuePosition {
 
 // Asks for the omitted waits that are ahead of one of `positions` or belong to one of
 // `transactions`, or for all. Follows in each round in which any member omitted a wait, and is
-// answered by WaitReport.
+// answered by WaitReport. An empty one only says that the cluster has waits, and has no answer.
 struct OmittedWaitQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 10;
   RoundId round;
@@ -108,6 +111,7 @@ struct OmittedWaitQuery {
 };
 
 // Asks for the blocking locks of some blocked transactions. Each query has its own last report.
+// An empty one only says that the cluster has waits, and has no answer.
 struct HoldQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 4;
   RoundId round;

@@ -7,7 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxConcurrentRoundCount = 8;
+constexpr std::size_t kMaxConcurrentRoundCount = 20;
+// Rounds with all members overlap only below this count, which leaves room for the others.
+constexpr std::size_t kMaxOverlappingRoundCount = 12;
 
 // The pause after a round. It keeps detection to about a tenth of the resolver's time.
 constexpr Duration kPausePerStep = 100ns;
@@ -58,7 +60,7 @@ void Resolver::run_timers(MonotonicTime now) {
   for (Schedule& schedule : schedules_) {
     if (now >= schedule.earliest_start_time) {
       if (const NodeMask participants = select_participants(now, schedule); participants != 0) {
-        start_round(schedule, participants);
+        start_round(now, schedule, participants);
       }
     }
     run_slice(now, schedule);
@@ -71,28 +73,35 @@ NodeMask Resolver::select_participants(MonotonicTime now, const Schedule& schedu
     return 0;
   }
   NodeMask late_nodes = 0;
-  bool has_round_with_all_members = false;
+  bool can_include_all_members = true;
+  for (const auto& [round, is_current] : schedule.rounds) {
+    late_nodes |= now >= round->get_stall_time() ? round->get_awaited_nodes() : 0;
+    if (round->get_participants() == members_) {
+      can_include_all_members &= !is_current && now >= round->get_overlap_time() &&
+                                 schedule.rounds.size() < kMaxOverlappingRoundCount;
+    }
+  }
   for (const ScheduledRound& scheduled : schedule.rounds) {
-    if (now < scheduled.round->get_stall_time()) {
+    const NodeMask awaited_nodes = scheduled.round->get_awaited_nodes();
+    if (awaited_nodes == 0 || (awaited_nodes & ~late_nodes) != 0) {
       return 0;
     }
-    late_nodes |= scheduled.round->get_awaited_nodes();
-    has_round_with_all_members |= scheduled.round->get_participants() == members_;
   }
-  const NodeMask participants = has_round_with_all_members ? members_ & ~late_nodes : members_;
+  const NodeMask participants = can_include_all_members ? members_ : members_ & ~late_nodes;
   const bool is_examined =
       std::any_of(schedule.examined_groups.begin(), schedule.examined_groups.end(),
                   [participants](NodeMask group) { return (participants & ~group) == 0; });
   return is_examined ? 0 : participants;
 }
 
-void Resolver::start_round(Schedule& schedule, NodeMask participants) {
+void Resolver::start_round(MonotonicTime now, Schedule& schedule, NodeMask participants) {
   const std::uint32_t oldest_round_number = get_oldest_round_number();
   const WaitQuery query{{term_, ++context_.latest_round_number, schedule.is_conversion_only},
                         participants == members_ && !schedule.is_conversion_only,
                         oldest_round_number,
-                        context_.nodes_in_term};
-  schedule.rounds.push_back({std::make_unique<DetectionRound>(context_, query, participants)});
+                        context_.nodes_in_term,
+                        context_.slow_nodes};
+  schedule.rounds.push_back({std::make_unique<DetectionRound>(context_, now, query, participants)});
 }
 
 void Resolver::run_slice(MonotonicTime now, Schedule& schedule) {
@@ -158,8 +167,9 @@ void Resolver::update_deadline(MonotonicTime now) {
   for (const Schedule& schedule : schedules_) {
     for (const ScheduledRound& scheduled : schedule.rounds) {
       deadline_ = std::min(deadline_, std::max(now, scheduled.round->get_run_time()));
-      if (const MonotonicTime time = scheduled.round->get_stall_time(); time > now) {
-        deadline_ = std::min(deadline_, time);
+      for (const MonotonicTime time :
+           {scheduled.round->get_stall_time(), scheduled.round->get_overlap_time()}) {
+        deadline_ = std::min(deadline_, time > now ? time : kNever);
       }
     }
     if (select_participants(now, schedule) != 0) {

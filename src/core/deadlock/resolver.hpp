@@ -4,7 +4,8 @@
 // never delays a conversion deadlock. Each kind runs one round at a time, with a pause after it
 // that grows with its work. A round that is stalled by late members keeps waiting for them, and
 // further rounds run without them meanwhile. Those start only beside a round with all members:
-// otherwise members that are late in turn would never be in one round together.
+// otherwise members that are late in turn would never be in one round together. Stalled rounds with
+// all members also overlap, so a cycle through a slow member does not wait for an earlier round.
 #pragma once
 
 #include <array>
@@ -61,7 +62,7 @@ class Resolver {
   static void request_round(Schedule& schedule);
   // Returns the members for the round that is needed next, or 0 if none can start.
   NodeMask select_participants(MonotonicTime now, const Schedule& schedule) const;
-  void start_round(Schedule& schedule, NodeMask participants);
+  void start_round(MonotonicTime now, Schedule& schedule, NodeMask participants);
   void run_slice(MonotonicTime now, Schedule& schedule);
   static void schedule_next_round(MonotonicTime now, Schedule& schedule,
                                   const ScheduledRound& finished);

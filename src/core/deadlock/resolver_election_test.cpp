@@ -21,9 +21,10 @@ std::int64_t measure_longest_cycle(FakeCluster& cluster, Duration fault_period,
                                    std::size_t length = 2) {
   std::vector<MonotonicTime> closing_times;
   Duration longest_duration{};
+  const std::size_t first_index = cluster.get_scenario().size();
   cluster.victim_observer = [&](std::size_t index) {
-    longest_duration =
-        std::max(longest_duration, cluster.get_time() - closing_times[index / (2 * length)]);
+    longest_duration = std::max(
+        longest_duration, cluster.get_time() - closing_times[(index - first_index) / (2 * length)]);
   };
   for (Duration time{}; time < 20s; time += 10ms) {
     if (time % fault_period == 0ms) {
@@ -49,6 +50,31 @@ TEST(ResolverElectionTest, MeetsTheBoundBesideOneSlowNode) {
           << "node=" << node << " delay_ms=" << delay / 1ms;
     }
   }
+}
+
+// The cycles are on nodes 1 and 2, and their victims on node 2.
+TEST(SlowMemberTest, ResolvesItsCyclesInThreeRoundTrips) {
+  for (const NodeId node : {1, 2}) {
+    for (const Duration round_trip : {400ms, 600ms}) {
+      FakeCluster cluster;
+      cluster.set_node_delay(node, round_trip / 2);
+      // Leaf waits, and locks that block them.
+      for (std::uint64_t transaction = 10'000; transaction < 12'000; ++transaction) {
+        cluster.add_scenario(
+            {make_hold(transaction, "table", Mode::CW), make_wait(transaction + 2000, "table")});
+      }
+      cluster.run_for(3s);
+      EXPECT_LT(measure_longest_cycle(cluster, 1h, [] {}), 3 * round_trip / 1ms + 50)
+          << "node=" << node;
+    }
+  }
+}
+
+TEST(SlowMemberTest, MeetsTheBoundWithTwoMembersAndARoundTripOf600Milliseconds) {
+  FakeCluster cluster(0b0011, 64);
+  EXPECT_LT(measure_longest_cycle(
+                cluster, 1h, [&] { cluster.set_node_delay(0, 300ms); }, 1),
+            2000);
 }
 
 TEST(ResolverElectionTest, MeetsTheBoundBesideOneFlappingNode) {

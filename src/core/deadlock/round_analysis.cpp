@@ -27,6 +27,7 @@ void RoundAnalysis::add_holds(NodeId node, PageVector<LockEntry> entries) {
 }
 
 void RoundAnalysis::find_locks_on_cycles() {
+  table_.reserve_locks(entry_count_);
   for (const auto& [node, entries] : std::exchange(hold_chunks_, {})) {
     for (const LockEntry& entry : entries) {
       table_.add_hold(node, entry);
@@ -68,7 +69,7 @@ void RoundAnalysis::add_confirmation(NodeId node, ConfirmationReport report) {
 }
 
 void RoundAnalysis::select_victims() {
-  const PageVector<LockText> texts = read_confirmations();
+  const HugePageVector<LockText> texts = read_confirmations();
   if (exclude_unconfirmed_locks(texts)) {
     find_components();
   }
@@ -85,8 +86,8 @@ void RoundAnalysis::select_victims() {
   }
 }
 
-PageVector<RoundAnalysis::LockText> RoundAnalysis::read_confirmations() const {
-  PageVector<LockText> texts(table_.get_locks().size());
+HugePageVector<RoundAnalysis::LockText> RoundAnalysis::read_confirmations() const {
+  HugePageVector<LockText> texts(table_.get_locks().size());
   for (NodeId node = 0; node < kMaxNodeCount; ++node) {
     auto lock_index = locks_on_cycles_[node].begin();
     for (const ConfirmationReport& report : confirmations_[node]) {
@@ -108,8 +109,8 @@ PageVector<RoundAnalysis::LockText> RoundAnalysis::read_confirmations() const {
 }
 
 // Where two names had one hash, only the locks with the first name remain.
-bool RoundAnalysis::exclude_unconfirmed_locks(const PageVector<LockText>& texts) {
-  PageVector<std::string_view> resource_names(table_.get_resources().size());
+bool RoundAnalysis::exclude_unconfirmed_locks(const HugePageVector<LockText>& texts) {
+  HugePageVector<std::string_view> resource_names(table_.get_resources().size());
   bool has_excluded_lock = false;
   for (const auto& lock_indexes : locks_on_cycles_) {
     for (const std::uint32_t index : lock_indexes) {
@@ -125,7 +126,7 @@ bool RoundAnalysis::exclude_unconfirmed_locks(const PageVector<LockText>& texts)
 }
 
 VictimCycle RoundAnalysis::describe_cycle(const Cycle& cycle,
-                                          const PageVector<LockText>& texts) const {
+                                          const HugePageVector<LockText>& texts) const {
   const WaitForGraph& graph = graph_state_->graph;
   VictimCycle description{cycle.front()};
   for (const Vertex vertex : cycle) {

@@ -1,7 +1,7 @@
 // The data of one round, and the three computations on it that can be long.
 //
 // It refers to nothing else in the engine, so those three can run as jobs on another thread. The
-// round calls nothing while a job is running. Not thread-safe.
+// round calls only get_entry_count() while a job is running. Not thread-safe.
 #pragma once
 
 #include <array>
@@ -75,10 +75,10 @@ class RoundAnalysis {
   };
 
   void find_components();
-  PageVector<LockText> read_confirmations() const;
+  HugePageVector<LockText> read_confirmations() const;
   // Returns whether any lock on a cycle is excluded.
-  bool exclude_unconfirmed_locks(const PageVector<LockText>& texts);
-  VictimCycle describe_cycle(const Cycle& cycle, const PageVector<LockText>& texts) const;
+  bool exclude_unconfirmed_locks(const HugePageVector<LockText>& texts);
+  VictimCycle describe_cycle(const Cycle& cycle, const HugePageVector<LockText>& texts) const;
 
   Chunks<WaitEntry> wait_chunks_;
   Chunks<LockEntry> hold_chunks_;

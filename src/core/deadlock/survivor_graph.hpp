@@ -1,70 +1,65 @@
 // An acyclic subgraph of a WaitForGraph, which grows as its requests are found to be no victims.
 //
-// At first no blocker leads anywhere. The owner connects each blocker to a request or a union of
-// requests, or temporarily to a terminal. One depth-first search then finds the terminals that
-// each vertex reaches, so a thousand reachability queries cost about as much as one. The search
-// skips unconnected blockers 64 at a time, so its cost depends only on the connected ones.
+// The requests divide each list of blockers into segments. A segment is one vertex, which leads to
+// the segment ahead of it and to the targets of its connected blockers. It joins the graph at its
+// first use, so the segments of victims cost nothing. A request needs no vertex besides its
+// segments, and a transaction needs one only if it has several requests. Not thread-safe.
 #pragma once
 
-#include "deadlock/terminal_set.hpp"
+#include <boost/container/static_vector.hpp>
+
+#include "deadlock/acyclic_graph.hpp"
+#include "deadlock/sparse_bitset.hpp"
 #include "deadlock/wait_for_graph.hpp"
 
 namespace interlock::deadlock {
 
 class SurvivorGraph {
  public:
-  explicit SurvivorGraph(const WaitForGraph& graph);
+  using Index = AcyclicGraph::Index;  // Of a segment or a transaction.
+  using IndexSpan = AcyclicGraph::IndexSpan;
+  using RequestSegments = boost::container::static_vector<Index, 2>;
 
-  Vertex get_terminal_vertex(Terminal terminal) const { return first_terminal_ + terminal; }
-  // Returns a vertex that reaches the same vertices as `request`.
-  Vertex get_request_vertex(Vertex request) const;
-  // Returns a vertex that leads to `first` and `second`, either of which may be kNoIndex. Call it
-  // at most once per request.
-  Vertex add_union(Vertex first, Vertex second);
-  // A `target` of kNoIndex disconnects `blocker`.
-  void connect_blocker(Vertex blocker, Vertex target);
+  // Only `requests`, and the blockers that they lead to, may be used.
+  SurvivorGraph(const WaitForGraph& graph, std::span<const Vertex> requests);
 
-  // Discards the results that the two queries below share. Needed after connect_blocker(), and
-  // between queries of different kinds.
-  void begin_search();
-  // The same, and faster if many calls of find_terminals() follow.
-  void begin_terminal_search();
-  // `vertex` may be kNoIndex. The graph must have no cycle.
-  TerminalSet find_terminals(Vertex vertex);
-  // Returns the position of `vertex` in the postorder of the search. The graph may have cycles.
-  std::uint32_t find_postorder_number(Vertex vertex);
+  Index get_segment(Vertex blocker) const { return segments_[blocker]; }
+  RequestSegments get_awaited_segments(Vertex request) const;
+  // Returns a value that does not descend from `segments` to any segment that reaches them.
+  std::uint64_t get_source_rank(IndexSpan segments) const;
+  // Returns a lower bound of the source rank of the segments that reach any of `segments`.
+  std::uint64_t get_target_rank(IndexSpan segments) const;
+  void prefetch_segments(IndexSpan segments) const;
+
+  Index add_transaction(std::uint32_t transaction_index);
+  void add_segments(IndexSpan segments);
+  // Adds an edge from each of `sources` to each of `targets`. None may close a cycle.
+  void add_edges(IndexSpan sources, IndexSpan targets);
+  // A path within one list is found only if either of its ends has been added.
+  bool has_path(IndexSpan sources, IndexSpan targets);
+
+  void commit_changes();
+  // Removes what was added since commit_changes().
+  void roll_back_changes();
+  std::uint64_t get_step_count() const { return acyclic_graph_.get_step_count(); }
 
  private:
-  struct VertexState {
-    Vertex first_target = kNoIndex;
-    Vertex second_target = kNoIndex;
-    std::uint32_t search_number = 0;  // `value` is valid up to this search.
-    std::uint32_t value = 0;          // An index in sets_, or a postorder number.
-  };
+  // Returns the number of segments. The first and the last are sentinels.
+  Index divide_lists(std::span<const Vertex> requests);
+  // These return the nearest added segment of the same list, or kNoIndex. That may be `index`
+  // itself, as it is for a transaction.
+  Index find_segment_ahead(Index index) const;
+  Index find_segment_behind(Index index) const;
 
-  struct Frame {
-    Vertex vertex = 0;
-    Vertex first_target = 0;
-    Vertex second_target = 0;
-  };
-
-  // Returns the first vertex from `vertex` on that is not an unconnected blocker within its list.
-  // Maps kNoIndex to the vertex of kNoTerminal.
-  Vertex skip_unconnected_blockers(Vertex vertex) const;
-  // Returns the value of `root`. The value of a vertex is combine() of the values of its targets.
-  template <typename Combiner>
-  std::uint32_t evaluate_vertex(Vertex root, Combiner&& combine);
-  std::uint32_t unite_sets(std::uint32_t first_index, std::uint32_t second_index);
-
-  const Vertex first_terminal_;
-  PageVector<VertexState> states_;
-  // A bit per vertex. It is clear for an unconnected blocker, unless that ends its list.
-  PageVector<std::uint64_t> connected_words_;
-  PageVector<TerminalSet> sets_;  // Set i has terminal i alone, and set 0 is empty.
-  PageVector<Frame> frames_;
-  std::uint32_t search_number_ = 0;
-  VertexList postorder_;
-  VertexList previous_postorder_;
+  const WaitForGraph& graph_;
+  HugePageVector<Index> segments_;              // By vertex.
+  HugePageVector<std::uint32_t> list_numbers_;  // By segment. The front of a list is last.
+  const Index segment_count_;
+  SparseBitset added_segments_;
+  std::vector<Index> uncommitted_segments_;
+  AcyclicGraph acyclic_graph_;
+  std::vector<Index> sources_;
+  std::vector<Index> targets_;
 };
 
 }  // namespace interlock::deadlock

@@ -112,7 +112,7 @@ bool VictimSelector::has_disjoint_cycles(const VertexList& component) {
 VertexList VictimSelector::rank_cheapest_requests(const Cycle& cycle) const {
   VertexList requests;
   std::uint32_t min_cost = UINT32_MAX;
-  PageHashMap<std::uint32_t, std::uint64_t> first_conversion_sequences;
+  HugePageHashMap<std::uint32_t, std::uint64_t> first_conversion_sequences;
   for (const Vertex vertex : cycle) {
     if (graph_.is_request(vertex)) {
       requests.push_back(vertex);
@@ -271,8 +271,10 @@ bool VictimSelector::restore_redundant_candidates(const VertexList& component) {
 
 // Also removes from `components` the requests that no victim's cycle needs.
 VertexList VictimSelector::select_in_bulk(std::vector<VertexList>& components) {
-  BulkSelector selector(graph_, components, list_first_requests(cycles_), limits_.terminal_count);
-  VertexList victims = selector.select_victims(order_requests(components));
+  BulkSelector selector(graph_, components, order_requests(components),
+                        list_first_requests(cycles_));
+  VertexList victims = selector.select_victims();
+  bulk_step_count_ = selector.get_step_count();
   for (const Vertex victim : victims) {
     search_.set_removed(victim, true);
   }
@@ -300,7 +302,7 @@ VertexList VictimSelector::order_requests(const std::vector<VertexList>& compone
     std::uint32_t converter_rank = 0;  // Rises in queue order from 1, for later converters.
     Vertex last_request = kNoIndex;
   };
-  PageVector<Transaction> transactions(graph_.get_table().get_transactions().size());
+  HugePageVector<Transaction> transactions(graph_.get_table().get_transactions().size());
   VertexList previous_requests(graph_.get_table().get_wait_count());
   std::uint32_t converter_count = 0;
   for (const VertexList& component : components) {

@@ -13,14 +13,12 @@
 #include <vector>
 
 #include "deadlock/cycle_search.hpp"
-#include "deadlock/terminal_set.hpp"
 
 namespace interlock::deadlock {
 
 struct SelectionLimits {
   // The vertices that methods of quadratic cost may visit, in all components together.
   std::uint64_t step_count = 2'000'000;
-  Terminal terminal_count = kTerminalCount;  // See BulkSelector.
 };
 
 struct Selection {
@@ -37,6 +35,8 @@ class VictimSelector {
 
   // `components` is the result of CycleSearch::find_all_components(). Call it once.
   Selection select_victims(std::vector<VertexList> components);
+  // The vertices and edges that the selection has visited.
+  std::uint64_t get_step_count() const { return search_.get_step_count() + bulk_step_count_; }
 
  private:
   // A request that has been removed from the graph, and that may still prove redundant.
@@ -66,6 +66,7 @@ class VictimSelector {
   CycleSearch& search_;
   SelectionLimits limits_;  // Its step count is what remains.
   std::uint64_t last_step_ = 0;
+  std::uint64_t bulk_step_count_ = 0;
   std::vector<Candidate> candidates_;  // Of the current component.
   std::vector<Cycle> cycles_;
 };

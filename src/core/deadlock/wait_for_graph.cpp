@@ -6,13 +6,13 @@
 namespace interlock::deadlock {
 
 WaitForGraph::WaitForGraph(const WaitTable& table) : table_(table) {
-  const PageVector<ReportedLock>& locks = table.get_locks();
+  const HugePageVector<ReportedLock>& locks = table.get_locks();
   vertices_.reserve(4 * locks.size());
   const VertexList transactions = add_requests_and_transactions();
 
   // A counting sort by resource.
-  PageVector<QueuedLock> queued_locks(locks.size());
-  PageVector<std::span<QueuedLock>> resources;
+  HugePageVector<QueuedLock> queued_locks(locks.size());
+  HugePageVector<std::span<QueuedLock>> resources;
   resources.reserve(table.get_resources().size());
   std::size_t offset = 0;
   for (const ReportedResource& resource : table.get_resources()) {

@@ -22,7 +22,7 @@
 namespace interlock::deadlock {
 
 using Vertex = std::uint32_t;
-using VertexList = PageVector<Vertex>;
+using VertexList = HugePageVector<Vertex>;
 
 enum class VertexKind : std::uint8_t {
   request,      // Leads to its two lists of blockers.
@@ -87,7 +87,7 @@ class WaitForGraph {
   Vertex add_vertex(const VertexData& data);
 
   const WaitTable& table_;
-  PageVector<VertexData> vertices_;
+  HugePageVector<VertexData> vertices_;
 };
 
 }  // namespace interlock::deadlock

@@ -16,6 +16,13 @@ constexpr std::uint64_t kCancelStepCount = 4 * kRecordStepCount;
 constexpr std::uint32_t kMaxPacedCancelCount = 2048;
 constexpr std::uint32_t kCancelBatchSize = 16;
 constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
+// The leaf waits, and the blocking locks, that a slow member reports unasked.
+constexpr std::uint32_t kMaxSlowMemberLockCount = 8192;
+
+std::size_t count_elements(const WaitReport& report) {
+  return report.entries.size() + report.holds.size();
+}
+std::size_t count_elements(const HoldReport& report) { return report.entries.size(); }
 
 std::uint64_t hash_name(RoundId round, std::string_view name) {
   return XXH3_64bits_withSeed(name.data(), name.size(), round.number);
@@ -106,17 +113,25 @@ void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
     has_cluster_waits_ = false;
   }
   SliceRunner& runner = add_task(now, query.round);
-  runner.start_task(report_waits(runner, query.round));
+  const bool is_slow = (query.slow_nodes & get_node_bit(context_.local_node)) != 0;
+  runner.start_task(report_waits(
+      runner, query.round, is_slow ? kMaxSlowMemberLockCount : context_.max_unfiltered_wait_count));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, OmittedWaitQuery query) {
   has_cluster_waits_ = true;
+  if (query.is_empty()) {
+    return;
+  }
   SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_omitted_waits(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, HoldQuery query) {
   has_cluster_waits_ = has_cluster_waits_ || !query.round.is_conversion_only;
+  if (query.transactions.empty()) {
+    return;
+  }
   SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_holds(runner, std::move(query)));
 }
@@ -152,10 +167,13 @@ LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
 // Sends `report` if it is full or the last.
 template <typename Report>
 void WaitReporter::send_chunk(Report& report, bool is_last) {
-  if (is_last || report.entries.size() == kMaxChunkSize) {
+  if (is_last || count_elements(report) == kMaxChunkSize) {
     report.is_last = is_last;
     context_.outbox.send(resolver_, report);
     report.entries.clear();
+    if constexpr (std::is_same_v<Report, WaitReport>) {
+      report.holds.clear();
+    }
   }
 }
 
@@ -165,12 +183,13 @@ void WaitReporter::append_wait(WaitReport& report, const WaitRecord& wait) {
   send_chunk(report, false);
 }
 
-Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
+Task WaitReporter::report_waits(SliceRunner& runner, RoundId round,
+                                std::uint32_t max_unfiltered_count) {
   std::vector<LockId> locks;
   context_.source.list_non_leaf_waits(locks);
   std::uint32_t omitted_count =
       round.is_conversion_only ? 0 : context_.source.get_leaf_wait_count();
-  if (omitted_count != 0 && omitted_count <= context_.max_unfiltered_wait_count) {
+  if (omitted_count != 0 && omitted_count <= max_unfiltered_count) {
     context_.source.list_leaf_waits(locks);
     omitted_count = 0;
   }
@@ -182,11 +201,26 @@ Task WaitReporter::report_waits(SliceRunner& runner, RoundId round) {
     }
     co_await runner.count_steps(kRecordStepCount);
   }
+  co_await append_all_holds(runner, report, max_unfiltered_count);
   report.omitted_count = omitted_count;
   if (!round.is_conversion_only) {
     report.joined_transactions = context_.source.list_joined_transactions(kMaxChunkSize);
   }
   send_chunk(report, true);
+}
+
+Task WaitReporter::append_all_holds(SliceRunner& runner, WaitReport& report,
+                                    std::uint32_t max_count) {
+  std::vector<LockId> locks;
+  const bool has_all_holds = context_.source.try_list_all_blocking_locks(max_count, locks);
+  for (const LockId lock : locks) {
+    if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
+      report.holds.push_back(make_entry(report.round, *hold));
+      send_chunk(report, false);
+    }
+    co_await runner.count_steps(kRecordStepCount);
+  }
+  report.has_all_holds = has_all_holds;
 }
 
 // A wait that has stopped being a leaf since the WaitQuery is left to the round that this causes.
@@ -202,9 +236,7 @@ Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery qu
                               wait.transaction.id);
   };
   std::vector<LockId> locks;
-  if (!query.is_empty()) {
-    context_.source.list_leaf_waits(locks);
-  }
+  context_.source.list_leaf_waits(locks);
   WaitReport report{query.round};
   for (const LockId lock : locks) {
     const std::optional<WaitRecord> wait = context_.source.find_wait(lock);

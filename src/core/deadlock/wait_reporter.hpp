@@ -28,6 +28,7 @@ struct ReporterContext {
   Duration wall_clock_offset{};
   std::uint32_t max_unfiltered_wait_count = 0;
   Term term;
+  NodeId local_node = 0;
 };
 
 class WaitReporter {
@@ -56,7 +57,8 @@ class WaitReporter {
   MonotonicTime get_request_time() const;
   void request_round(MonotonicTime now, bool is_conversion_only);
   SliceRunner& add_task(MonotonicTime now, RoundId round);
-  Task report_waits(SliceRunner& runner, RoundId round);
+  Task report_waits(SliceRunner& runner, RoundId round, std::uint32_t max_unfiltered_count);
+  Task append_all_holds(SliceRunner& runner, WaitReport& report, std::uint32_t max_count);
   Task report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query);
   void append_wait(WaitReport& report, const WaitRecord& wait);
   Task report_holds(SliceRunner& runner, HoldQuery query);

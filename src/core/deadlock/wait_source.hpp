@@ -80,6 +80,9 @@ class WaitSource {
   // Appends the ID of each lock of `transaction` that has had a blocking notice. The cost does not
   // depend on the transaction's other locks.
   virtual void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const = 0;
+  // Appends those of all transactions and returns true, unless there are more than `max_count`.
+  virtual bool try_list_all_blocking_locks(std::size_t max_count,
+                                           std::vector<LockId>& locks) const = 0;
   // Empty if `lock` is no longer held.
   virtual std::optional<HoldRecord> find_hold(LockId lock) const = 0;
 

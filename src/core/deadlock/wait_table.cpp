@@ -11,6 +11,11 @@ void WaitTable::reserve_waits(std::size_t wait_count) {
   resources_.reserve(wait_count);
 }
 
+void WaitTable::reserve_locks(std::size_t lock_count) {
+  locks_.reserve(lock_count);
+  lock_indexes_.reserve(lock_count);
+}
+
 void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   if (!lock_indexes_.try_emplace({node, entry.lock.lock.lock}, locks_.size()).second) {
     return;

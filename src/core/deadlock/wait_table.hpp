@@ -38,6 +38,7 @@ struct ReportedResource {
 class WaitTable {
  public:
   void reserve_waits(std::size_t wait_count);
+  void reserve_locks(std::size_t lock_count);
   void add_wait(NodeId node, const WaitEntry& entry);
   // Ignores a lock whose resource has no wait, or whose transaction has none.
   void add_hold(NodeId node, const LockEntry& entry);
@@ -46,22 +47,22 @@ class WaitTable {
   // Returns the index of the lock with the node, ID and version of `lock`, or kNoIndex.
   std::uint32_t find_lock(const ReportedLock& lock) const;
   // The first get_wait_count() locks are the waits.
-  const PageVector<ReportedLock>& get_locks() const { return locks_; }
+  const HugePageVector<ReportedLock>& get_locks() const { return locks_; }
   std::uint32_t get_wait_count() const { return wait_count_; }
-  const PageVector<ReportedTransaction>& get_transactions() const { return transactions_; }
-  const PageVector<ReportedResource>& get_resources() const { return resources_; }
+  const HugePageVector<ReportedTransaction>& get_transactions() const { return transactions_; }
+  const HugePageVector<ReportedResource>& get_resources() const { return resources_; }
 
  private:
   ReportedLock& append_lock(NodeId node, const LockEntry& entry, std::uint32_t transaction_index,
                             std::uint32_t resource_index);
 
-  PageVector<ReportedLock> locks_;
+  HugePageVector<ReportedLock> locks_;
   std::uint32_t wait_count_ = 0;
-  PageVector<ReportedTransaction> transactions_;
-  PageVector<ReportedResource> resources_;
-  PageHashMap<std::pair<NodeId, LockId>, std::uint32_t> lock_indexes_;
-  PageHashMap<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> transaction_indexes_;
-  PageHashMap<std::uint64_t, std::uint32_t> resource_indexes_;
+  HugePageVector<ReportedTransaction> transactions_;
+  HugePageVector<ReportedResource> resources_;
+  HugePageHashMap<std::pair<NodeId, LockId>, std::uint32_t> lock_indexes_;
+  HugePageHashMap<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> transaction_indexes_;
+  HugePageHashMap<std::uint64_t, std::uint32_t> resource_indexes_;
 };
 
 }  // namespace interlock::deadlock

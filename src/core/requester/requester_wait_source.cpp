@@ -66,6 +66,17 @@ void RequesterWaitSource::list_blocking_locks(TransactionId transaction,
                 [&](const auto& entry) { locks.push_back(table_.get_lock_id(entry.second)); });
 }
 
+bool RequesterWaitSource::try_list_all_blocking_locks(std::size_t max_count,
+                                                      std::vector<LockId>& locks) const {
+  if (index_.get_blocking_locks().size() > max_count) {
+    return false;
+  }
+  for (const auto& [transaction, lock] : index_.get_blocking_locks()) {
+    locks.push_back(table_.get_lock_id(lock));
+  }
+  return true;
+}
+
 std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
   const PoolIndex lock = table_.find_lock(id);
   std::optional<Mode> held_mode = lock != 0 ? table_[lock].held_mode : std::nullopt;

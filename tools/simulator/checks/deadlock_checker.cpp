@@ -13,7 +13,7 @@ class DeadlockChecker : public Checker {
  public:
   using Checker::Checker;
 
-  // Remembers, for each request, every state in which it was on a cycle.
+  // Remembers, for each request, every state in which it could reach a cycle.
   void handle_change(const Resource& resource) override {
     const WaitScope scope{.includes_evicted_members = true};
     if (std::none_of(resource.locks.begin(), resource.locks.end(),
@@ -21,12 +21,13 @@ class DeadlockChecker : public Checker {
       return;
     }
     WaitGraph graph = build_wait_graph(model_, scope);
-    if (graph.find_deadlocked_vertices() == 0 || (latest_graph_ && graph == *latest_graph_)) {
+    const VertexMask deadlocked = graph.find_deadlocked_vertices();
+    if (deadlocked.none() || (latest_graph_ && graph == *latest_graph_)) {
       return;
     }
     latest_graph_ = std::make_shared<const WaitGraph>(std::move(graph));
     for (std::size_t index = 0; index < latest_graph_->vertices.size(); ++index) {
-      if (latest_graph_->is_on_cycle(index, 0)) {
+      if (deadlocked[index]) {
         cycle_states_[latest_graph_->vertices[index].request_step].push_back(
             {latest_graph_, index});
       }
@@ -67,14 +68,15 @@ class DeadlockChecker : public Checker {
   };
 
   void check_victim(const Lock& lock, const std::vector<CycleState>& states) const {
-    if (states.empty()) {
+    if (std::none_of(states.rbegin(), states.rend(), [](const CycleState& state) {
+          return state.graph->is_on_cycle(state.vertex, 0);
+        })) {
       throw Violation("deadlock", "the victim {} was never on a cycle", format_lock(lock));
     }
     const auto has_unbroken_cycle = [this](const CycleState& state) {
       VertexMask victims = 0;
       for (std::size_t index = 0; index < state.graph->vertices.size(); ++index) {
-        victims |= VertexMask{victims_.contains(state.graph->vertices[index].request_step)}
-                   << index;
+        victims[index] = victims_.contains(state.graph->vertices[index].request_step);
       }
       return state.graph->is_on_cycle(state.vertex, victims);
     };
@@ -97,8 +99,8 @@ class DeadlockChecker : public Checker {
     const VertexMask deadlocked = graph.find_deadlocked_vertices();
     const VertexMask ungrantable = find_ungrantable_vertices(graph, scope);
     if ((deadlocked == 0) != (ungrantable == 0)) {
-      throw Violation("oracle", "deadlocked_vertices={:#b} but ungrantable_vertices={:#b}",
-                      deadlocked, ungrantable);
+      throw Violation("oracle", "deadlocked_count={} but ungrantable_count={}", deadlocked.count(),
+                      ungrantable.count());
     }
   }
 

@@ -1,7 +1,5 @@
 #include "simulator/checks/wait_graph.hpp"
 
-#include <bit>
-
 #include "base/check.hpp"
 
 namespace interlock::simulator {
@@ -11,18 +9,19 @@ template <typename Predicate>
 VertexMask select_vertices(const WaitGraph& graph, Predicate&& is_selected) {
   VertexMask vertices = 0;
   for (std::size_t index = 0; index < graph.vertices.size(); ++index) {
-    vertices |= is_selected(graph.vertices[index]) ? VertexMask{1} << index : 0;
+    vertices[index] = is_selected(graph.vertices[index]);
   }
   return vertices;
 }
 
 VertexMask find_lock_vertex(const WaitGraph& graph, const Lock& lock) {
-  return select_vertices(graph, [&](const auto& vertex) { return vertex.lock == &lock; });
+  const auto found = graph.lock_vertices.find(&lock);
+  return found == graph.lock_vertices.end() ? VertexMask() : VertexMask().set(found->second);
 }
 
 VertexMask find_transaction_vertices(const WaitGraph& graph, const Lock& lock) {
-  return select_vertices(
-      graph, [&](const auto& vertex) { return vertex.lock->transaction == lock.transaction; });
+  const auto found = graph.transaction_vertices.find(lock.transaction);
+  return found == graph.transaction_vertices.end() ? VertexMask() : found->second;
 }
 
 VertexMask find_successors(const WaitGraph& graph, const WaitScope& scope, const Lock& lock) {
@@ -86,25 +85,30 @@ VertexMask WaitGraph::find_deadlocked_vertices() const {
   });
 }
 
-bool WaitGraph::is_on_cycle(std::size_t vertex, VertexMask excluded_vertices) const {
+bool WaitGraph::is_on_cycle(std::size_t vertex, const VertexMask& excluded_vertices) const {
   VertexMask reached = vertices[vertex].successors & ~excluded_vertices;
-  for (VertexMask expanded = 0; expanded != reached;) {
-    const int index = std::countr_zero(reached & ~expanded);
-    expanded |= VertexMask{1} << index;
-    reached |= vertices[index].successors & ~excluded_vertices;
+  for (VertexMask previous; previous != reached;) {
+    previous = reached;
+    for (std::size_t index = 0; index < vertices.size(); ++index) {
+      if (reached[index]) {
+        reached |= vertices[index].successors & ~excluded_vertices;
+      }
+    }
   }
-  return (reached >> vertex & 1) != 0;
+  return reached[vertex];
 }
 
 WaitGraph build_wait_graph(const Model& model, const WaitScope& scope) {
   WaitGraph graph;
   model.visit_pending_locks([&](const Lock& lock, const Request& request) {
     if (scope.includes_request(lock)) {
+      const std::size_t index = graph.vertices.size();
+      INTERLOCK_CHECK(index < kVertexCapacity, "vertex_count={}", index + 1);
+      graph.lock_vertices.emplace(&lock, index);
+      graph.transaction_vertices[lock.transaction].set(index);
       graph.vertices.push_back({.lock = &lock, .request_step = request.submitted.step});
     }
   });
-  INTERLOCK_CHECK(graph.vertices.size() <= kMaxVertexCount, "vertex_count={}",
-                  graph.vertices.size());
   for (WaitGraph::Vertex& vertex : graph.vertices) {
     vertex.successors = find_successors(graph, scope, *vertex.lock);
   }

@@ -2,17 +2,20 @@
 // execution of the grant rule that must agree with it.
 #pragma once
 
-#include <cstdint>
+#include <bitset>
+#include <boost/container/flat_map.hpp>
 #include <vector>
 
 #include "simulator/checks/model.hpp"
 
 namespace interlock::simulator {
 
-// Bit i stands for vertex i.
-using VertexMask = std::uint64_t;
-
+inline constexpr std::size_t kVertexCapacity = 512;
+// The limit for random workloads, since the cost of each change is quadratic in it.
 inline constexpr std::size_t kMaxVertexCount = 64;
+
+// Bit i stands for vertex i.
+using VertexMask = std::bitset<kVertexCapacity>;
 
 // The locks that an analysis covers. Requests and held modes newer than `latest_time` are ignored.
 struct WaitScope {
@@ -38,21 +41,23 @@ struct WaitGraph {
   struct Vertex {
     const Lock* lock = nullptr;
     Step request_step = 0;
-    VertexMask successors = 0;
+    VertexMask successors;
 
     bool operator==(const Vertex&) const = default;
   };
 
   std::vector<Vertex> vertices;
+  boost::container::flat_map<const Lock*, std::size_t> lock_vertices;
+  boost::container::flat_map<TransactionNumber, VertexMask> transaction_vertices;
 
   bool operator==(const WaitGraph&) const = default;
 
   // Returns the vertices from which a cycle can be reached.
   VertexMask find_deadlocked_vertices() const;
-  bool is_on_cycle(std::size_t vertex, VertexMask excluded_vertices) const;
+  bool is_on_cycle(std::size_t vertex, const VertexMask& excluded_vertices) const;
 };
 
-// The vertices are the requests that can wait, at most kMaxVertexCount.
+// The vertices are the requests that can wait, at most kVertexCapacity.
 WaitGraph build_wait_graph(const Model& model, const WaitScope& scope);
 
 // Ends each transaction that has no request pending, grants what the grant rule allows, and

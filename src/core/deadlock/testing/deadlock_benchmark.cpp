@@ -11,7 +11,7 @@ namespace {
 using Microseconds = std::chrono::duration<double, std::micro>;
 
 // The time of an iteration ends with the last victim. It is summed over the nodes.
-void resolve_scenario(benchmark::State& state, Scenario (*make_scenario)()) {
+void resolve_scenario(benchmark::State& state, const std::function<Scenario()>& make_scenario) {
   const Scenario scenario = make_scenario();
   std::vector<Duration> call_durations;
   for ([[maybe_unused]] const auto iteration : state) {
@@ -40,7 +40,8 @@ void resolve_scenario(benchmark::State& state, Scenario (*make_scenario)()) {
   state.counters["call_max_us"] = Microseconds(call_durations.back()).count();
 }
 
-void register_scenario(const char* name, Scenario (*make_scenario)(), int iteration_count = 3) {
+void register_scenario(const char* name, const std::function<Scenario()>& make_scenario,
+                       int iteration_count = 3) {
   benchmark::RegisterBenchmark(name, resolve_scenario, make_scenario)
       ->UseManualTime()
       ->Iterations(iteration_count)
@@ -67,47 +68,28 @@ int main(int argument_count, char** arguments) {
   register_scenario(
       "400000_random_waits", [] { return make_random_waits(400'000); }, 1);
   register_scenario(
-      "dense_2_of_300",
-      [] {
-        return make_dense_waits({40'000, 2, 300});
-      },
-      1);
+      "torus_of_400000", [] { return make_torus(632); }, 1);
   register_scenario(
-      "dense_4_of_300",
-      [] {
-        return make_dense_waits({40'000, 4, 300});
-      },
-      1);
-  register_scenario(
-      "dense_10_of_300",
-      [] {
-        return make_dense_waits({40'000, 10, 300});
-      },
-      1);
-  register_scenario(
-      "dense_10_of_10000",
-      [] {
-        return make_dense_waits({40'000, 10, 10'000});
-      },
-      1);
-  register_scenario(
-      "dense_10_of_100000",
-      [] {
-        return make_dense_waits({40'000, 10, 100'000});
-      },
-      1);
-  register_scenario(
-      "dense_1000_of_10000",
-      [] {
-        return make_dense_waits({400, 1000, 10'000});
-      },
-      1);
-  register_scenario(
-      "dense_mixed_10_of_300",
-      [] {
-        return make_dense_waits({40'000, 10, 300, {interlock::Mode::PR, interlock::Mode::EX}, 10});
-      },
-      1);
+      "400_groups_of_1000", [] { return make_ring_of_groups(400, 1000); }, 1);
+  using interlock::Mode;
+  const std::vector<Mode> two_modes{Mode::PR, Mode::EX};
+  const std::vector<Mode> five_modes{Mode::CR, Mode::CW, Mode::PR, Mode::PW, Mode::EX};
+  for (const auto& [name, shape] : std::vector<std::pair<const char*, DenseShape>>{
+           {"dense_2_of_300", {40'000, 2, 300}},
+           {"dense_4_of_300", {40'000, 4, 300}},
+           {"dense_10_of_300", {40'000, 10, 300}},
+           {"dense_10_of_10000", {40'000, 10, 10'000}},
+           {"dense_10_of_100000", {40'000, 10, 100'000}},
+           {"dense_2_of_50000", {200'000, 2, 50'000}},
+           {"dense_1000_of_10000", {400, 1000, 10'000}},
+           {"dense_100000_of_100000", {4, 100'000, 100'000}},
+           {"dense_mixed_10_of_300", {40'000, 10, 300, two_modes, 10}},
+           {"dense_mixed_10_of_10000", {40'000, 10, 10'000, two_modes, 10}},
+           {"dense_mixed_1000_of_10000", {400, 1000, 10'000, two_modes, 10}},
+           {"dense_5_modes_10_of_300", {40'000, 10, 300, five_modes, 10}},
+           {"dense_5_modes_10_of_10000", {40'000, 10, 10'000, five_modes, 10}}}) {
+    register_scenario(name, std::bind_front(make_dense_waits, shape), 1);
+  }
   benchmark::Initialize(&argument_count, arguments);
   benchmark::RunSpecifiedBenchmarks();
 }

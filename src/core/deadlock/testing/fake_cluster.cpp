@@ -4,8 +4,9 @@
 
 namespace interlock::deadlock {
 
-FakeCluster::FakeCluster(NodeMask members) {
+FakeCluster::FakeCluster(NodeMask members, std::uint32_t max_unfiltered_wait_count) {
   const DetectorConfig config{
+      .max_unfiltered_wait_count = max_unfiltered_wait_count,
       .max_inline_lock_count = kMaxInlineLockCount,
       .job_executor = [this](Job job) { jobs_.emplace_back(now_ + job_duration, std::move(job)); }};
   for (NodeId id = 0; id < kScenarioNodeCount; ++id) {

@@ -21,7 +21,7 @@ class FakeCluster {
   static constexpr NodeMask kAllNodes = get_node_bit(kScenarioNodeCount) - 1;
   static constexpr std::uint32_t kMaxInlineLockCount = 8;
 
-  explicit FakeCluster(NodeMask members = kAllNodes);
+  explicit FakeCluster(NodeMask members = kAllNodes, std::uint32_t max_unfiltered_wait_count = 0);
 
   // Returns the index of the lock. Sends no blocking notice.
   std::size_t add_lock(const LockSpec& spec);

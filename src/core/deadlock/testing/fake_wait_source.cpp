@@ -94,6 +94,19 @@ void FakeWaitSource::list_blocking_locks(TransactionId transaction,
   }
 }
 
+bool FakeWaitSource::try_list_all_blocking_locks(std::size_t max_count,
+                                                 std::vector<LockId>& locks) const {
+  std::set<LockId> all_locks;
+  for (const auto& [number, transaction] : transactions_) {
+    all_locks.insert(transaction.blocking_locks.begin(), transaction.blocking_locks.end());
+    if (all_locks.size() > max_count) {
+      return false;
+    }
+  }
+  locks.insert(locks.end(), all_locks.begin(), all_locks.end());
+  return true;
+}
+
 std::optional<HoldRecord> FakeWaitSource::find_hold(LockId lock) const {
   const auto found = locks_.find(lock);
   if (found == locks_.end() || !found->second.spec.held_mode) {

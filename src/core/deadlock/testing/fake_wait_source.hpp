@@ -36,6 +36,8 @@ class FakeWaitSource final : public WaitSource {
   std::uint32_t get_leaf_wait_count() const override;
   std::optional<WaitRecord> find_wait(LockId lock) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
+  bool try_list_all_blocking_locks(std::size_t max_count,
+                                   std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId lock) const override;
   bool is_unchanged(LockVersion lock) const;
   bool cancel_victim(LockVersion lock) override;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/dynamic_bitset.hpp>
+#include <numeric>
 #include <random>
 
 #include "lock/mode.hpp"
@@ -113,6 +114,21 @@ Scenario make_random_waits(std::size_t transaction_count) {
   return scenario;
 }
 
+Scenario make_torus(std::size_t width) {
+  std::vector<std::uint64_t> transactions(width * width);
+  std::iota(transactions.begin(), transactions.end(), 1);
+  std::shuffle(transactions.begin(), transactions.end(), std::mt19937_64(width));
+  Scenario scenario;
+  for (std::size_t index = 0; index < transactions.size(); ++index) {
+    for (const std::size_t neighbor :
+         {index - index % width + (index + 1) % width, (index + width) % transactions.size()}) {
+      scenario.push_back(make_hold(transactions[neighbor], make_row_name(index), Mode::PR));
+    }
+    scenario.push_back(make_wait(transactions[index], make_row_name(index)));
+  }
+  return scenario;
+}
+
 Scenario make_dense_waits(const DenseShape& shape) {
   Scenario scenario;
   std::mt19937_64 generator(shape.seed);
@@ -193,6 +209,21 @@ IndexSet list_requests_on_cycles(const Scenario& scenario, const IndexSet& exclu
     }
   }
   return requests;
+}
+
+bool is_cheapest_on_a_cycle(const Scenario& scenario, std::size_t index) {
+  IndexSet reached;
+  for (std::vector<std::size_t> pending{index}; !pending.empty() && !reached.contains(index);) {
+    const IndexSet targets = list_awaited_requests(scenario, pending.back());
+    pending.pop_back();
+    for (const std::size_t target : targets) {
+      if (scenario[target].victim_cost >= scenario[index].victim_cost &&
+          reached.insert(target).second) {
+        pending.push_back(target);
+      }
+    }
+  }
+  return reached.contains(index);
 }
 
 }  // namespace interlock::deadlock

@@ -45,6 +45,9 @@ Scenario make_cycle_through_large_transaction(std::size_t lock_count);
 Scenario make_ring_of_groups(std::size_t group_count, std::size_t group_size);
 // Each transaction holds 3 rows in PR and waits for one in EX, all drawn from `transaction_count`.
 Scenario make_random_waits(std::size_t transaction_count);
+// A square grid of transactions in a random order, whose opposite sides are joined. Each waits for
+// a row that its right and lower neighbors hold in PR.
+Scenario make_torus(std::size_t width);
 // Each transaction requests `request_count` of `row_count` rows at once, in one of `modes`, and the
 // requests arrive in a random order. Victim costs are drawn from `cost_count` values.
 struct DenseShape {
@@ -64,5 +67,7 @@ Scenario concatenate_scenarios(Scenario first, const Scenario& second);
 IndexSet list_awaited_requests(const Scenario& scenario, std::size_t index);
 // Returns the requests that lie on a cycle which avoids `excluded_requests`.
 IndexSet list_requests_on_cycles(const Scenario& scenario, const IndexSet& excluded_requests = {});
+// Whether the request at `index` lies on a cycle that has no lower victim cost.
+bool is_cheapest_on_a_cycle(const Scenario& scenario, std::size_t index);
 
 }  // namespace interlock::deadlock
