@@ -83,6 +83,10 @@ def test_recovery_runs_after_a_cold_start(run_demo):
     assert result["undone_booking_count"] >= 1
 
 
+def test_backup_during_the_sale_restores_to_a_consistent_database(run_demo):
+    assert run_demo("--scenario", "restore")["rejoin_count"] >= 8
+
+
 def test_audit_fails_without_row_locks(run_demo):
     result = run_demo("--skip-row-locks", expected_status=1)
     assert result["double_sold_seat_count"] > 0

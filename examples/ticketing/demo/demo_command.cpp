@@ -31,7 +31,8 @@ std::map<std::string, demo::Scenario> list_scenarios() {
   return {{"kill-and-pause", demo::Scenario::kill_and_pause},
           {"kill-during-recovery", demo::Scenario::kill_during_recovery},
           {"kill-during-repair", demo::Scenario::kill_during_repair},
-          {"cold-start", demo::Scenario::cold_start}};
+          {"cold-start", demo::Scenario::cold_start},
+          {"restore", demo::Scenario::restore}};
 }
 
 nlohmann::json format_result(const demo::DemoResult& result) {

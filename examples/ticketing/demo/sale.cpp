@@ -34,6 +34,15 @@ Sale::Sale(ServerSettings settings, interlock::posix::TerminationSignals& signal
   }
 }
 
+void Sale::truncate_confirmations(std::size_t count) {
+  // The sockets of the killed servers may still hold confirmations.
+  is_stopping_ = true;
+  run_until_all_ended();
+  is_stopping_ = false;
+  confirmed_bookings_.resize(count);
+  statistics_.confirmed_count = count;
+}
+
 void Sale::run_for(interlock::Duration duration) {
   for (const auto end_time = Clock::now() + duration; Clock::now() < end_time;) {
     run_iteration();
@@ -60,7 +69,11 @@ void Sale::run_until_all_ready() {
 void Sale::stop_servers() {
   is_stopping_ = true;
   std::for_each(servers_.begin(), servers_.end(), std::mem_fn(&ServerProcess::request_stop));
-  run_until("every server to leave", [&] {
+  run_until_all_ended();
+}
+
+void Sale::run_until_all_ended() {
+  run_until("every server to end", [&] {
     return std::all_of(servers_.begin(), servers_.end(), std::mem_fn(&ServerProcess::has_ended));
   });
 }

@@ -39,6 +39,9 @@ class Sale {
   ServerProcess& get_server(interlock::NodeId node) { return servers_[node]; }
   const SaleStatistics& get_statistics() const { return statistics_; }
   const std::vector<Booking>& get_confirmed_bookings() const { return confirmed_bookings_; }
+  // Keeps the first `count` confirmations, since a restore may have undone the later ones. Every
+  // server must have been killed.
+  void truncate_confirmations(std::size_t count);
 
   void run_for(interlock::Duration duration);
   // `description` names the condition in the error after a timeout.
@@ -48,6 +51,7 @@ class Sale {
   void stop_servers();
 
  private:
+  void run_until_all_ended();
   void run_iteration();
   void send_orders(ServerProcess& server);
   Booking make_booking();

@@ -30,9 +30,17 @@ std::vector<Fault> list_faults(Scenario scenario) {
     case Scenario::kill_during_repair:
       return {kill, make_fault(FaultPoint::after_recovery_completion, SIGKILL)};
     case Scenario::cold_start:
+    case Scenario::restore:
       break;
   }
   return {make_fault(FaultPoint::after_seat, SIGSTOP)};
+}
+
+void require_success(interlock::ChildProcess& process, std::string_view command) {
+  if (process.wait_for_exit(std::chrono::seconds(90)) != 0) {
+    throw StatusError(
+        {interlock::StatusCode::io_error, fmt::format("`interlock {}` failed", command)});
+  }
 }
 
 class Demo {
@@ -52,7 +60,11 @@ class Demo {
     print_line_(fmt::format("{} servers share one disk, and sell seats", kServerCount));
     sale_.run_for(options_.duration / 3);
     if (options_.scenario == Scenario::cold_start) {
+      trigger_fault(kKilledServer, kKilledBooking);
       kill_everything();
+      restart_everything();
+    } else if (options_.scenario == Scenario::restore) {
+      back_up_and_restore();
     } else {
       kill_server();
     }
@@ -110,7 +122,6 @@ class Demo {
   }
 
   void kill_everything() {
-    trigger_fault(kKilledServer, kKilledBooking);
     for (interlock::NodeId node = 0; node < kServerCount; ++node) {
       sale_.get_server(node).send_signal(SIGKILL);
       sale_.get_server(node).mark_unavailable();
@@ -118,8 +129,33 @@ class Demo {
     disk_.send_signal(SIGKILL);
     disk_.stop();
     print_line_("FAULT: every server and the disk service are killed");
+  }
+
+  void restart_everything() {
     disk_ = start_disk();
     sale_.run_until_all_ready();
+  }
+
+  void back_up_and_restore() {
+    trigger_fault(kKilledServer, kKilledBooking);
+    print_line_(fmt::format("a backup starts while server {} has written 1 of a booking's 3 seats",
+                            kKilledServer));
+    const std::size_t confirmed_count = sale_.get_confirmed_bookings().size();
+    interlock::ChildProcess backup = start_backup_command("backup");
+    sale_.run_until("the backup", [&] { return !backup.is_running(); });
+    require_success(backup, "backup");
+    sale_.run_for(options_.duration / 6);
+    kill_everything();
+    interlock::ChildProcess restore = start_backup_command("restore");
+    require_success(restore, "restore");
+    sale_.truncate_confirmations(confirmed_count);
+    restart_everything();
+  }
+
+  interlock::ChildProcess start_backup_command(const char* command) const {
+    return require_value(interlock::ChildProcess::spawn(
+        {{interlock::get_interlock_program(), command, "--config", get_config_file(),
+          directory_.get_path() / "backup.img"}}));
   }
 
   const DemoOptions& options_;

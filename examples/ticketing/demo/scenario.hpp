@@ -12,6 +12,7 @@ enum class Scenario : std::uint8_t {
   kill_during_recovery,
   kill_during_repair,
   cold_start,  // Every server and the disk service are killed at once.
+  restore,     // The same, and a backup that was taken during the sale replaces the disk.
 };
 
 struct DemoOptions {
