@@ -26,6 +26,7 @@ if(INTERLOCK_BUILD_PROGRAM)
   install(TARGETS interlock_disk_plugin LIBRARY DESTINATION lib/interlock)
   install(FILES man/interlock.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
   file(GLOB systemd_units CONFIGURE_DEPENDS deploy/*.service deploy/*/*.service)
-  install(FILES deploy/prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+  install(FILES deploy/prometheus/alerts.yml deploy/grafana/dashboard.json
+          DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
   install(FILES ${systemd_units} DESTINATION lib/systemd/system)
 endif()

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import re
 import socket
 import subprocess
@@ -109,7 +110,7 @@ def test_idle_and_malformed_connections_keep_no_client_out(cluster):
     assert send_request(cluster, method="DELETE")[0] == 405
 
 
-def test_manual_and_alert_rules_name_the_real_metrics(cluster):
+def test_manual_alert_rules_and_dashboard_name_the_real_metrics(cluster):
     families = set(re.findall(r"^# TYPE (\w+)", send_request(cluster)[1], re.M))
 
     def find_families(path):
@@ -118,6 +119,17 @@ def test_manual_and_alert_rules_name_the_real_metrics(cluster):
 
     assert find_families(REPOSITORY / "docs/reference/metrics.md") == families
     assert find_families(DEPLOY_DIRECTORY / "prometheus/alerts.yml") <= families
+    assert set() < find_families(DEPLOY_DIRECTORY / "grafana/dashboard.json") <= families
+
+
+def test_promtool_accepts_each_dashboard_query(tmp_path):
+    dashboard = json.loads((DEPLOY_DIRECTORY / "grafana/dashboard.json").read_text())
+    rules = [{"record": f"panel_{panel['id']}_{target['refId']}",
+              "expr": target["expr"].replace("$__rate_interval", "1m")}
+             for panel in dashboard["panels"] for target in panel["targets"]]
+    rule_file = tmp_path / "rules.yml"
+    rule_file.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+    run_promtool("check", "rules", rule_file)
 
 
 def test_promtool_accepts_the_alert_rules_and_they_fire():

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from support.cluster import TOLERANT_TIMING, run_interlock
-from support.lock_holder import HOLDER_PROGRAM
+from support.lock_holder import HOLDER_PROGRAM, start_holder
 from support.resp import get_error_code
 from support.waiting import TIMEOUT
 
@@ -53,6 +53,25 @@ def test_only_an_idle_transaction_is_terminated(create_cluster):
     active.acquire_lock("row", "EX")
     assert [client.run_command("UNLOCKALL") for client in (active, cache, unused)] == [2, 1, 0]
     assert [type(waiter.read_reply()) for _ in range(2)] == [int, int]
+
+
+def test_attached_process_is_terminated_when_idle_but_not_while_it_waits(create_cluster):
+    cluster = configure_sessions(create_cluster, "idle_transaction_timeout_ms = 1000").start()
+    cache = cluster.connect(0, 3)
+    lock_id = cache.acquire_lock("waiter/cached", "EX", "NOTXN")
+    with subprocess.Popen([HOLDER_PROGRAM, cluster.get_socket_file(0), "waiter"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as waiter:
+        try:
+            assert cache.read_push() == ("blocking", lock_id, "EX")
+            start_time = time.monotonic()
+            with start_holder(cluster.get_socket_file(0), "idle") as holder:
+                cache.acquire_lock("idle", "EX", "NOTXN")
+                assert time.monotonic() - start_time >= 0.99
+                assert holder.communicate(timeout=TIMEOUT)[0] == "fenced\n"
+            cache.close()
+            assert waiter.stdout.readline() == "ready\n"
+        finally:
+            waiter.kill()
 
 
 def test_default_lock_timeout_applies_to_requests_without_one(create_cluster):

@@ -261,7 +261,12 @@ def create_cases() -> list[Case]:
                (f"{TICKETING} --duration 3 --backend {variant.replace('baseline', 'interlock')}",))
           for variant in ("interlock", "valkey", "baseline")),
         Case("operator/without", programs.measure_bench, (operator_options, "")),
-        Case("operator/with", programs.measure_with_operator, (operator_options,)),
+        Case("operator/with", programs.measure_with_operator,
+             (operator_options, *programs.OPERATOR_COMMANDS)),
+        *(Case(f"operator/only-{line.split()[0]}", programs.measure_with_operator,
+               (operator_options, line)) for line in programs.OPERATOR_COMMANDS[:3]),
+        Case("operator/history-size", programs.measure_history_size,
+             ("--workload hot-table --duration 20",)),
         Case("resolver/large-graphs", programs.measure_micro_benchmark,
              ("deadlock_benchmark", "^(cycle_of_1000|5000_cycles|behind_|through_)")),
     ]

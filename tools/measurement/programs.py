@@ -17,7 +17,7 @@ TRACE_GENERATOR = Path(__file__).parent.parent / "workloads" / "generate_trace.p
 COMMON_FIGURES = """requests_per_s transaction_lock_time_us.p50 transaction_lock_time_us.p99
     messages_per_request cpu_us_per_request"""
 OPERATOR_COMMANDS = ["status", "blockers", "locks --prefix seat/1", "deadlocks", "events",
-                     "top --count 1 --interval 100"]
+                     "top --count 1 --interval 100", "waits"]
 
 
 def select_figures(output: str, figure_paths: str) -> Figures:
@@ -68,10 +68,10 @@ def measure_trace(binary: Path, workload: str, options: str) -> Figures:
     return select_figures(result.stdout, "aborted_count")
 
 
-def measure_with_operator(binary: Path, options: str) -> Figures:
-    """Runs OPERATOR_COMMANDS back to back against the benchmark's cluster."""
+def measure_with_operator(binary: Path, options: str, *command_lines: str) -> Figures:
+    """Runs `command_lines` back to back against the benchmark's cluster."""
     command_count = 0
-    commands = itertools.cycle(OPERATOR_COMMANDS)
+    commands = itertools.cycle(command_lines)
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as output:
         with subprocess.Popen([binary, "bench", "--json", *options.split()], stdout=output,
                               env=os.environ | {"TMPDIR": directory}) as bench:
@@ -85,6 +85,24 @@ def measure_with_operator(binary: Path, options: str) -> Figures:
                     time.sleep(0.05)
         output.seek(0)
         return select_figures(output.read(), "") | {"command_count": command_count}
+
+
+def measure_history_size(binary: Path, options: str) -> Figures:
+    """Adds the size of the largest wait history, and that of all nodes' logs together."""
+    history_size = 0
+    with (tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as output,
+          tempfile.TemporaryFile() as log):
+        environment = os.environ | {"TMPDIR": directory, "INTERLOCK_LOG_LEVEL": "info"}
+        with subprocess.Popen([binary, "bench", "--json", *options.split()], stdout=output,
+                              stderr=log, env=environment) as bench:
+            while bench.poll() is None:
+                time.sleep(0.2)
+                with contextlib.suppress(FileNotFoundError):  # The benchmark removes its files.
+                    for path in Path(directory).glob("*/*.waits"):
+                        history_size = max(history_size, path.stat().st_size)
+        output.seek(0)
+        return select_figures(output.read(), "") | {
+            "history_bytes": history_size, "log_bytes": os.fstat(log.fileno()).st_size}
 
 
 def measure_micro_benchmark(binary: Path, program: str, name_pattern: str) -> Figures:

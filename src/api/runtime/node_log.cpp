@@ -11,6 +11,9 @@
 namespace interlock::detail {
 namespace {
 
+// A process that resumes from a pause also finds its lease lapsed, but renews it sooner than this.
+constexpr Duration kMinOutageDuration = std::chrono::milliseconds(200);
+
 spdlog::level::level_enum read_log_level() {
   const char* variable = std::getenv("INTERLOCK_LOG_LEVEL");
   const std::string name = variable != nullptr && *variable != '\0' ? variable : "info";
@@ -61,7 +64,30 @@ void NodeLog::log_record_events(const MembershipAgent& membership) {
   logged_event_epoch_ = events.back().epoch;
 }
 
+void NodeLog::log_disk_outage(MonotonicTime lease_expiry, MonotonicTime now) {
+  if (lease_expiry == MonotonicTime()) {
+    return;  // The node is provisional, leaving or stopped.
+  }
+  if (now >= lease_expiry) [[unlikely]] {
+    lapse_time_ = std::min(lapse_time_, now);
+    if (now - lapse_time_ >= kMinOutageDuration && !std::exchange(has_logged_outage_, true)) {
+      outage_log_.log_warning(
+          "disk outage: the lease has lapsed, because the disk is unavailable or too slow. Locks "
+          "stay held, and no grant is delivered",
+          now);
+    }
+  } else if (lapse_time_ != kNever) [[unlikely]] {
+    const Duration duration = now - std::exchange(lapse_time_, kNever);
+    if (std::exchange(has_logged_outage_, false)) {
+      outage_log_.log_warning(
+          fmt::format("disk outage ended: lapse_ms={}", duration / std::chrono::milliseconds(1)),
+          now);
+    }
+  }
+}
+
 void NodeLog::log_progress(const Engine& engine, MonotonicTime now) {
+  log_disk_outage(engine.get_membership().get_lease_expiry(), now);
   log_record_events(engine.get_membership());
   const View& view = engine.get_membership().get_view();
   const RebuildProgress progress = engine.get_rebuild_progress();

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "admin/rate_limited_log.hpp"
 #include "engine/engine.hpp"
 
 namespace interlock::detail {
@@ -20,16 +21,23 @@ class NodeLog {
   spdlog::logger& get_logger() { return *logger_; }
 
   void log_node_event(const Event& event);
-  // Logs the record's new joins, leaves and evictions, and each change of the rebuild phase.
+  // Logs the record's new joins, leaves and evictions, each change of the rebuild phase, and the
+  // start and end of a disk outage.
   void log_progress(const Engine& engine, MonotonicTime now);
   // An event has no message, so the cause is logged, at most once per second.
   void log_disk_error(const Status& status, MonotonicTime now);
+  void log_operator_action(std::string_view text) { action_log_.log_warning(text); }
   void log_stop(NodeState state, std::string_view reason);
 
  private:
   void log_record_events(const MembershipAgent& membership);
+  void log_disk_outage(MonotonicTime lease_expiry, MonotonicTime now);
 
   std::shared_ptr<spdlog::logger> logger_;
+  admin::RateLimitedLog action_log_{*logger_};
+  admin::RateLimitedLog outage_log_{*logger_};
+  MonotonicTime lapse_time_ = kNever;  // When this thread first saw the current lapse of the lease.
+  bool has_logged_outage_ = false;
   MonotonicTime next_disk_error_time_;
   std::uint32_t logged_event_epoch_ = 0;
   std::uint32_t logged_epoch_ = 0;

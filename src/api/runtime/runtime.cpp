@@ -3,12 +3,14 @@
 #include <map>
 #include <random>
 
+#include "admin/history/wait_recorder.hpp"
 #include "admin/split_check.hpp"
 #include "base/text.hpp"
 #include "config/key_file.hpp"
 #include "posix/descriptor_passing.hpp"
 #include "posix/job_thread.hpp"
 #include "posix/signals.hpp"
+#include "runtime/idle_process_monitor.hpp"
 #include "transport/socket.hpp"
 
 namespace interlock::detail {
@@ -166,7 +168,8 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
           run_on_engine,
           std::bind_front(&Runtime::describe_owner, this),
           std::bind_front(&Runtime::terminate_owner, this),
-          [this] { return loop_.get_driver().get_disk_run_id(); }};
+          [this] { return loop_.get_driver().get_disk_run_id(); },
+          std::bind_front(&NodeLog::log_operator_action, &log_)};
 }
 
 SessionDescription Runtime::describe_owner(LockId lock) {
@@ -188,8 +191,8 @@ void Runtime::terminate_owner(LockId lock) {
     connections_->request_termination(owner.session_id);
   } else if (owner.session_type == SessionType::attached &&
              loop_.get_dispatcher().terminate_client(owner.session_id, admin::kTerminationReason)) {
-    log_.get_logger().warn("terminated attached process {}: {}", owner.process_id,
-                           admin::kTerminationReason);
+    log_.log_operator_action(fmt::format("terminated attached process {}: {}", owner.process_id,
+                                         admin::kTerminationReason));
   }
 }
 
@@ -273,7 +276,15 @@ void Runtime::attach_process(posix::FileDescriptor socket) {
 void Runtime::run_engine_thread() {
   pthread_setname_np(pthread_self(), "interlock-loop");
   NodeStatus status;
+  // These two end after stop_clients(), which fails the tasks that their threads wait for.
+  std::optional<admin::WaitRecorder> wait_recorder;
+  std::optional<IdleProcessMonitor> idle_process_monitor;
   try {
+    wait_recorder.emplace(inspector_, log_.get_logger());
+    if (const Duration timeout = config_.sessions.idle_transaction_timeout;
+        timeout != Duration::zero()) {
+      idle_process_monitor.emplace(loop_, timeout, log_.get_logger());
+    }
     status = loop_.run([this] { report_join_or_stop(); });
     const MembershipAgent& membership = loop_.get_engine().get_membership();
     is_departure_recorded_ = !membership.get_record().make_view().contains(membership.get_self());

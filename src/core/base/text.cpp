@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 
 namespace interlock {
@@ -59,6 +60,10 @@ std::optional<std::string> unescape_bytes(std::string_view text) {
     text.remove_prefix(size);
   }
   return bytes;
+}
+
+std::string quote_text(const std::string& escaped_text) {
+  return fmt::format("\"{}\"", boost::replace_all_copy(escaped_text, "\"", "\\x22"));
 }
 
 }  // namespace interlock

@@ -14,6 +14,8 @@ namespace interlock {
 std::string escape_bytes(std::string_view bytes);
 // The inverse. Returns nothing for any other use of a backslash.
 std::optional<std::string> unescape_bytes(std::string_view text);
+// Puts the result of escape_bytes() in double quotes, within which a double quote is \x22.
+std::string quote_text(const std::string& escaped_text);
 
 // Compares without regard to ASCII letter case.
 inline bool matches_keyword(std::string_view text, std::string_view keyword) {

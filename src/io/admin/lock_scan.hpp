@@ -9,6 +9,10 @@ namespace interlock::admin {
 
 // Records that one slice visits. See journal/operator-endpoint.md for its cost.
 inline constexpr std::uint32_t kSliceSize = 256;
+// The pause after a slice. It is longer than the wake-up of a sleeping thread.
+inline constexpr Duration kSliceGap = std::chrono::microseconds(100);
+// The most records of one table that a scan for the wait history visits.
+inline constexpr std::uint32_t kMaxSampledSlotCount = 1 << 17;
 
 class LockScan {
  public:

@@ -8,7 +8,9 @@ namespace interlock::admin {
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const LocksQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const WaitsQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const TerminateQuery& query);
-// Both throw ProtocolError for a query that is out of range.
+// These throw ProtocolError for a query that is out of range.
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector,
+                                       const QueueHeadsQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const HoldersQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const ActivityQuery& query);
 

@@ -22,6 +22,10 @@ inline constexpr std::uint32_t kOperatorProtocolVersion = 2;
 inline constexpr std::uint32_t kMaxEntryCount = 20'000;
 // The most names, and the most transactions, in a HoldersQuery.
 inline constexpr std::size_t kMaxFilterCount = 50'000;
+// The most summaries in a HistoryReport, and the most names in a QueueHeadsQuery.
+inline constexpr std::size_t kMaxSummaryCount = 500;
+// Between two samples of a node's waits.
+inline constexpr std::chrono::milliseconds kMaxSampleInterval(1000);
 
 enum class QueryType : std::uint8_t {
   status,
@@ -31,7 +35,9 @@ enum class QueryType : std::uint8_t {
   holders,
   deadlocks,
   abort,
-  terminate
+  terminate,
+  queue_heads,
+  history
 };
 
 // Precedes each query.
@@ -193,6 +199,70 @@ struct TerminateQuery {
   static constexpr QueryType kType = QueryType::terminate;
   using Report = std::vector<SessionDescription>;  // An embedded one has not ended.
   TransactionId transaction;
+};
+
+struct QueueHeads {
+  std::vector<LockEntry> first_requests;  // This node's first queued request for each name.
+  // These two cover the locks that have had a blocking notice. The oldest of each name and mode.
+  std::vector<LockEntry> holders;
+  std::vector<HolderCount> counts;
+};
+
+// Sent by a member whose requests wait on `names`.
+struct QueueHeadsQuery {
+  static constexpr QueryType kType = QueryType::queue_heads;
+  using Report = QueueHeads;
+  std::vector<std::string> names;
+};
+
+// A request or a holder in the wait history. Its strings are the result of escape_bytes().
+struct WaitParticipant {
+  NodeId node = 0;
+  std::string host;
+  std::uint32_t pid = 0;
+  std::string transaction;
+  std::string label;
+  std::string mode;
+  std::int64_t age_ms = 0;
+  UnknownFields unknown_fields;
+};
+
+// The waiters on one resource that have one label.
+struct WaiterGroup {
+  WaitParticipant oldest_request;
+  std::int64_t wait_time_ms = 0;
+  UnknownFields unknown_fields;
+};
+
+// The waits on one resource, in one sample or merged from several.
+struct WaitSummary {
+  std::string name;                // Escaped. Empty for the resources that a sample omits.
+  std::int64_t start_time_ms = 0;  // The Unix time at which the first wait began.
+  std::int64_t end_time_ms = 0;    // That of the last sample.
+  std::int64_t wait_time_ms = 0;   // The sum over all requests, estimated from the samples.
+  std::int64_t longest_wait_ms = 0;
+  std::uint64_t waiting_count = 0;  // The most at once.
+  std::vector<WaiterGroup> waiters;
+  // These are from the sample with the longest wait.
+  std::optional<WaitParticipant> first_request;  // In the queue.
+  std::optional<WaitParticipant> holder;         // The oldest that conflicts with that request.
+  std::uint64_t holder_count = 0;
+  UnknownFields unknown_fields;
+};
+
+struct HistoryReport {
+  std::vector<WaitSummary> summaries;
+  std::string error;  // Empty if every file was readable.
+};
+
+struct HistoryQuery {
+  static constexpr QueryType kType = QueryType::history;
+  using Report = HistoryReport;
+  std::int64_t since_ms = 0;
+  std::int64_t until_ms = 0;
+  std::string prefix;
+  bool is_whole_name = false;
+  std::string label_part;  // Escaped.
 };
 
 // Keeps the `limit` resources with the highest request rates, and the `limit` others with the most

@@ -109,7 +109,8 @@ class NodeExchange final : private transport::ConnectionOwner {
 std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& key_file,
                                                    const std::vector<PresharedKey>& keys,
                                                    const std::vector<NodeRequest>& requests,
-                                                   Duration timeout) {
+                                                   Duration timeout,
+                                                   const std::stop_token& stop_token) {
   spdlog::logger silent_logger("operator");
   transport::TlsContext tls(key_file, keys, silent_logger);
   transport::Poller poller;
@@ -124,7 +125,7 @@ std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& 
       const MonotonicTime now = std::chrono::steady_clock::now();
       poller.dispatch(now);
       for (NodeExchange& exchange : exchanges) {
-        exchange.run_timers(now, timeout);
+        exchange.run_timers(now, stop_token.stop_requested() ? Duration::zero() : timeout);
       }
       poller.wait_until(result ? now : now + kPollInterval);
     }

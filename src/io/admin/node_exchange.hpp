@@ -1,10 +1,12 @@
 // Sends one message to each of several nodes in parallel, and collects their answers.
 #pragma once
 
+#include <stop_token>
 #include <string>
 #include <vector>
 
 #include "config/cluster_config.hpp"
+#include "protocol/codec.hpp"
 
 namespace interlock::admin {
 
@@ -14,10 +16,24 @@ struct NodeRequest {
 };
 
 // Returns one result per request, in order. A node fails when it makes no progress for `timeout`;
-// one that is scanning reports progress. Blocks the calling thread. Throws std::system_error.
+// one that is scanning reports progress. A stop request ends the wait like a timeout.
+// Blocks the calling thread. Throws std::system_error.
 std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& key_file,
                                                    const std::vector<PresharedKey>& keys,
                                                    const std::vector<NodeRequest>& requests,
-                                                   Duration timeout);
+                                                   Duration timeout,
+                                                   const std::stop_token& stop_token = {});
+
+// Returns an empty report if `answer` is an error, or is malformed.
+template <typename Report>
+Report decode_answer(const Result<std::string>& answer) try {
+  Report report;
+  if (answer.is_ok()) {
+    Decoder(*answer).read(report);
+  }
+  return report;
+} catch (const ProtocolError&) {
+  return {};
+}
 
 }  // namespace interlock::admin

@@ -67,6 +67,18 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
   return report;
 }
 
+std::map<NodeId, Address> NodeInspector::list_member_addresses() const {
+  View view;
+  run_on_engine([&view](const Engine& engine) { view = engine.get_membership().get_view(); });
+  std::map<NodeId, Address> addresses;
+  visit_nodes(view.nodes, [&](NodeId member) {
+    if (const Result<Address> address = parse_address(view.addresses[member]); address.is_ok()) {
+      addresses[member] = *address;
+    }
+  });
+  return addresses;
+}
+
 LockEntry NodeInspector::make_entry(const LockDescription& lock) const {
   const SessionDescription owner = describe_owner(lock.lock);
   return {.node = node,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "admin/messages.hpp"
 #include "config/cluster_config.hpp"
@@ -22,9 +23,12 @@ struct NodeInspector {
   OwnerDescriber describe_owner;
   std::function<void(LockId lock)> terminate_owner;
   std::function<std::uint64_t()> get_disk_run_id;
+  // Logs an operator's action. It is called within run_on_engine.
+  std::function<void(std::string_view text)> log_action;
 
   // Occupies that thread for a time that depends only on the number of members.
   NodeReport make_report(const StatusQuery& query) const;
+  std::map<NodeId, Address> list_member_addresses() const;
   LockEntry make_entry(const LockDescription& lock) const;
 };
 

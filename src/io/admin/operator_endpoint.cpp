@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "admin/chunks.hpp"
+#include "admin/lock_scan.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
 
@@ -11,8 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Longer than the wake-up of a sleeping thread.
-constexpr Duration kSliceGap = 100us;
 constexpr Duration kProgressInterval = 50ms;
 // For the handshake, and then for each gap in the client's sending or reading.
 constexpr Duration kSessionTimeout = 10s;

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "admin/history/history_task.hpp"
 #include "admin/lock_tasks.hpp"
+#include "admin/transaction_log.hpp"
 #include "base/text.hpp"
 #include "protocol/codec.hpp"
 
@@ -62,9 +64,17 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const Abo
   return std::make_unique<SingleSliceTask>([&inspector, query] {
     AbortReport report;
     inspector.run_on_engine([&](Engine& engine) {
+      const std::optional<std::string> description =
+          describe_transaction(inspector, engine, query.transaction);
       const std::uint64_t prior_count = engine.get_statistics().cancelled_count;
       report.part_count = engine.abort_transaction(query.transaction);
       report.cancelled_count = engine.get_statistics().cancelled_count - prior_count;
+      if (description || report.part_count != 0) {
+        inspector.log_action(fmt::format(
+            "an operator ran `interlock abort`: {} cancelled_count={}",
+            description.value_or("transaction=" + format_transaction_id(query.transaction)),
+            report.cancelled_count));
+      }
     });
     return encode(report);
   });
@@ -73,6 +83,10 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const Abo
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector,
                                        const DeadlocksQuery& query) {
   return std::make_unique<DeadlocksTask>(inspector, query);
+}
+
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const HistoryQuery& query) {
+  return create_history_task(*inspector.config.find_node(inspector.node), query);
 }
 
 void check_header(const NodeInspector& inspector, const QueryHeader& header) {
@@ -118,6 +132,10 @@ std::unique_ptr<QueryTask> create_query_task(const NodeInspector& inspector,
       return decode_task<DeadlocksQuery>(inspector, decoder);
     case QueryType::terminate:
       return decode_task<TerminateQuery>(inspector, decoder);
+    case QueryType::queue_heads:
+      return decode_task<QueueHeadsQuery>(inspector, decoder);
+    case QueryType::history:
+      return decode_task<HistoryQuery>(inspector, decoder);
     case QueryType::abort:
       return decode_task<AbortQuery>(inspector, decoder);
   }

@@ -26,17 +26,6 @@ void wait_for_lease(const NodeInspector& inspector) {
   }
 }
 
-// Returns a report without a lease if `answer` is an error, or is malformed.
-NodeReport decode_report(const Result<std::string>& answer) try {
-  NodeReport report;
-  if (answer.is_ok()) {
-    Decoder(*answer).read(report);
-  }
-  return report;
-} catch (const ProtocolError&) {
-  return {};
-}
-
 std::optional<NodeId> find_node_on_other_disk(const NodeInspector& inspector,
                                               const std::vector<PresharedKey>& keys) {
   const ClusterConfig& config = inspector.config;
@@ -52,7 +41,7 @@ std::optional<NodeId> find_node_on_other_disk(const NodeInspector& inspector,
   const auto answers = exchange_messages(config.key_file, keys, requests, kAnswerTimeout);
   const std::uint64_t own_run_id = inspector.get_disk_run_id();
   for (std::size_t index = 0; index < targets.size(); ++index) {
-    const NodeReport report = decode_report(answers[index]);
+    const NodeReport report = decode_answer<NodeReport>(answers[index]);
     if (report.has_lease() && report.disk_run_id != own_run_id) {
       return targets[index];
     }

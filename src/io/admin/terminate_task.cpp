@@ -3,6 +3,7 @@
 
 #include "admin/lock_scan.hpp"
 #include "admin/lock_tasks.hpp"
+#include "admin/transaction_log.hpp"
 #include "protocol/codec.hpp"
 
 namespace interlock::admin {
@@ -33,6 +34,10 @@ class TerminateTask final : public QueryTask {
         locks.push_back(lock.lock);
       }
     });
+    if (!locks.empty() && locks.size() == owners_.size()) {
+      inspector_.log_action("an operator ran `interlock terminate`: " +
+                            describe_transaction(inspector_, engine, transaction_).value_or(""));
+    }
     for (const LockId lock : locks) {
       inspector_.terminate_owner(lock);
     }

@@ -29,13 +29,6 @@ struct BlockersOptions : OperatorOptions {
   std::uint32_t limit = 5;
 };
 
-std::string format_owner(const Json& lock) {
-  const std::string label = lock["label"];
-  return fmt::format("{} on node {}{}, pid {} on {}", format_field(lock, "transaction"),
-                     format_field(lock, "node"), label.empty() ? "" : " (" + label + ")",
-                     format_field(lock, "pid"), format_field(lock, "host"));
-}
-
 // Returns text such as "2001 waiters (2000 CW, 1 EX)".
 std::string format_summary(const Json& resource, const std::string& role) {
   std::vector<std::string> modes;

@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "admin/ranking.hpp"
-#include "base/text.hpp"
 #include "cli/operator_support.hpp"
 
 namespace interlock::cli {
@@ -65,32 +64,11 @@ int list_locks(const LocksOptions& options, ClusterClient& client) {
   return print_node_report(options, client.get_survey(), std::move(report), format_locks);
 }
 
-CLI::Option* add_name_option(CLI::App& command, LocksQuery& query, bool is_whole_name) {
-  const std::string name = is_whole_name ? "--name" : "--prefix";
-  const auto set_prefix = [&query, name, is_whole_name](const std::string& text) {
-    const std::optional<std::string> bytes = unescape_bytes(text);
-    if (!bytes) {
-      throw CLI::ValidationError(name, "a backslash must precede another, or x and 2 hex digits");
-    }
-    if (bytes->size() > kMaxNameSize || (is_whole_name && bytes->empty())) {
-      throw CLI::ValidationError(
-          name, fmt::format("a name has 1 to {} bytes, not {}", kMaxNameSize, bytes->size()));
-    }
-    query.prefix = *bytes;
-    query.is_whole_name = is_whole_name;
-  };
-  return command.add_option_function<std::string>(
-      name, set_prefix,
-      is_whole_name ? R"(Only this resource, written as it is printed (\\ and \xNN))"
-                    : "Only the resources whose names start with this");
-}
-
 CommandRunner define_locks_command(CLI::App& command) {
   auto options = std::make_shared<LocksOptions>();
   CommandRunner runner = define_operator_command(
       command, *options, [options](ClusterClient& client) { return list_locks(*options, client); });
-  CLI::Option* name_option = add_name_option(command, options->query, true);
-  add_name_option(command, options->query, false)->excludes(name_option);
+  add_name_options(command, options->query.prefix, options->query.is_whole_name);
   add_node_option(command, "--node", options->node, "Only the locks that this node requested");
   add_transaction_option(command, "--transaction,--txn", options->query.transaction,
                          "Only the locks of this transaction");

@@ -7,6 +7,31 @@
 #include "base/text.hpp"
 
 namespace interlock::cli {
+namespace {
+
+CLI::Option* add_name_option(CLI::App& command, std::string& prefix, bool& selects_whole_name,
+                             bool is_whole_name) {
+  const std::string name = is_whole_name ? "--name" : "--prefix";
+  const auto set_prefix = [&prefix, &selects_whole_name, name,
+                           is_whole_name](const std::string& text) {
+    const std::optional<std::string> bytes = unescape_bytes(text);
+    if (!bytes) {
+      throw CLI::ValidationError(name, "a backslash must precede another, or x and 2 hex digits");
+    }
+    if (bytes->size() > kMaxNameSize || (is_whole_name && bytes->empty())) {
+      throw CLI::ValidationError(
+          name, fmt::format("a name has 1 to {} bytes, not {}", kMaxNameSize, bytes->size()));
+    }
+    prefix = *bytes;
+    selects_whole_name = is_whole_name;
+  };
+  return command.add_option_function<std::string>(
+      name, set_prefix,
+      is_whole_name ? R"(Only this resource, written as it is printed (\\ and \xNN))"
+                    : "Only the resources whose names start with this");
+}
+
+}  // namespace
 
 CommandRunner define_operator_command(CLI::App& command, OperatorOptions& options,
                                       std::function<int(admin::ClusterClient& client)> run) {
@@ -63,6 +88,18 @@ CLI::Option* add_transaction_option(CLI::App& command, const std::string& name,
   };
   return command.add_option_function<std::string>(name, parse_transaction, description)
       ->type_name("ID");
+}
+
+void add_name_options(CLI::App& command, std::string& prefix, bool& is_whole_name) {
+  CLI::Option* name_option = add_name_option(command, prefix, is_whole_name, true);
+  add_name_option(command, prefix, is_whole_name, false)->excludes(name_option);
+}
+
+std::string format_owner(const Json& lock) {
+  const std::string label = lock["label"];
+  return fmt::format("{} on node {}{}, pid {} on {}", admin::format_field(lock, "transaction"),
+                     admin::format_field(lock, "node"), label.empty() ? "" : " (" + label + ")",
+                     admin::format_field(lock, "pid"), admin::format_field(lock, "host"));
 }
 
 void print_report(const OperatorOptions& options, const Json& report,

@@ -38,6 +38,11 @@ CLI::Option* add_node_option(CLI::App& command, const std::string& name,
 CLI::Option* add_transaction_option(CLI::App& command, const std::string& name,
                                     std::optional<TransactionId>& transaction,
                                     const std::string& description);
+// Adds --name and --prefix, which exclude each other.
+void add_name_options(CLI::App& command, std::string& prefix, bool& is_whole_name);
+
+// Returns "TRANSACTION on node N (LABEL), pid P on HOST".
+std::string format_owner(const Json& lock);
 
 using TextFormatter = std::function<std::string(const Json& report)>;
 

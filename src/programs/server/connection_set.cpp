@@ -110,13 +110,14 @@ bool ConnectionSet::terminate_connection(ConnectionId id, std::string_view reaso
     return false;
   }
   ClientSession& session = connection->get_session();
-  const std::string label = escape_bytes(session.get_label());
+  const std::string label = quote_text(escape_bytes(session.get_label()));
   const std::size_t lock_count = session.get_locks().get_size();
   if (!connection->terminate(reason)) {
     return false;
   }
-  server_.logger->warn("terminated connection {} (pid={} label=\"{}\" lock_count={}): {}", id,
-                       session.get_process_id(), label, lock_count, reason);
+  termination_log_.log_warning(
+      fmt::format("terminated connection {} (pid={} label={} lock_count={}): {}", id,
+                  session.get_process_id(), label, lock_count, reason));
   schedule_connection(*connection);
   return true;
 }

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "admin/rate_limited_log.hpp"
 #include "server/connection.hpp"
 #include "server/io_thread_pool.hpp"
 
@@ -57,6 +58,7 @@ class ConnectionSet {
 
   ServerState& server_;
   int epoll_;
+  admin::RateLimitedLog termination_log_{*server_.logger};
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::deque<Connection*> runnable_;
   std::vector<Connection*> running_;
