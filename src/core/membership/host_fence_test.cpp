@@ -128,6 +128,17 @@ TEST_P(HostFenceTest, DelaysRejoinUntilAbandonedAgentHasEnded) {
   cluster_.run_for(kTimeout);
 }
 
+TEST_P(HostFenceTest, DelaysRejoinUntilRunningAgentHasEnded) {
+  agent_duration_ = kTimeout - 200ms;
+  cluster_.kill_nodes(0x8);
+  wait_for_runner(3);
+  ended_members_.insert(get_fence(3).member);
+  cluster_.change_record([](auto& record) { confirm_host_fence(record, 3); });
+  cluster_.start_nodes(0x8);
+  expect_members_within(kNodes, 6s);
+  cluster_.run_for(kTimeout);
+}
+
 TEST_P(HostFenceTest, StartsAloneAfterCrashOfAllNodes) {
   cluster_.kill_nodes(kNodes);
   cluster_.start_nodes(0x2);
