@@ -30,7 +30,7 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                                 const NodeOptions& options) {
   std::random_device random;
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
-  std::map<NodeId, Duration> fence_agent_timeouts;
+  std::array<Duration, kMaxNodeCount> fence_agent_timeouts{};
   for (const NodeConfig& other : config.nodes) {
     if (!other.fence_agent.empty()) {
       fence_agent_timeouts[other.id] = other.fence_timeout;

@@ -35,7 +35,7 @@ bool awaits_host_fence(const MembershipRecord& record, MemberId member) {
 void reset_host_fence(MembershipRecord& record, MemberId member, const MembershipConfig& config) {
   std::erase_if(record.host_fences,
                 [&](const HostFence& fence) { return get_node(fence.member) == config.node; });
-  if (config.fence_agent_timeouts.contains(config.node)) {
+  if (config.has_fence_agent(config.node)) {
     record.host_fences.push_back({.member = member, .address_hash = hash_address(config.address)});
   }
 }

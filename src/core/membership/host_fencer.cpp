@@ -37,18 +37,18 @@ std::optional<std::vector<HostFence>> HostFencer::propose_change(MonotonicTime n
   bool is_changed = false;
   for (HostFence& fence : fences) {
     Attempt& attempt = attempts_[get_node(fence.member)];
-    const auto timeout = config_.fence_agent_timeouts.find(get_node(fence.member));
+    const Duration timeout = config_.fence_agent_timeouts[get_node(fence.member)];
     if (fence.runner == self && attempt.outcome) {
       fence.runner = MemberId::none;
       fence.last_outcome = *attempt.outcome;
       fence.state = fence.last_outcome == 0 ? HostFenceState::fenced : fence.state;
       is_changed = true;
     } else if (fence.runner == MemberId::none && now >= attempt.due_time && has_lease &&
-               timeout != config_.fence_agent_timeouts.end()) {
-      attempt.deadline = std::min(attempt.deadline, now + timeout->second);
+               config_.has_fence_agent(get_node(fence.member))) {
+      attempt.deadline = std::min(attempt.deadline, now + timeout);
       fence.runner = self;
       fence.attempt_count = attempt.number;
-      fence.longest_timeout = std::max(fence.longest_timeout, timeout->second);
+      fence.longest_timeout = std::max(fence.longest_timeout, timeout);
       is_changed = true;
     }
   }

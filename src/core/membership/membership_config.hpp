@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
-#include <map>
 #include <string>
 
 #include "base/member_id.hpp"
@@ -62,8 +62,10 @@ struct MembershipConfig {
   std::uint64_t random_seed = 0;
   // The newest record revision that this process has seen. An older disk is refused.
   std::uint64_t minimum_revision = 0;
-  // Has an entry for each node that has a fence agent.
-  std::map<NodeId, Duration> fence_agent_timeouts;
+  // By node; zero for one without a fence agent.
+  std::array<Duration, kMaxNodeCount> fence_agent_timeouts{};
+
+  bool has_fence_agent(NodeId id) const { return fence_agent_timeouts[id] != Duration::zero(); }
 };
 
 }  // namespace interlock

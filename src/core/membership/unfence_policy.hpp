@@ -25,7 +25,7 @@ class UnfencePolicy {
 
   std::optional<std::string> find_fence_wait(MonotonicTime now, const MembershipRecord& record,
                                              const HostFence& fence, bool has_running_member) const;
-  bool has_agent() const { return config_.fence_agent_timeouts.contains(config_.node); }
+  bool has_agent() const { return config_.has_fence_agent(config_.node); }
 
   const MembershipConfig& config_;
   std::vector<AgentRequest>& requests_;

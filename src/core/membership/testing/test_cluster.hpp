@@ -54,7 +54,7 @@ class TestCluster {
     bool rejoins_after_fence = false;
     bool finishes_departures = true;
     bool demotes_automatically = false;
-    std::map<NodeId, Duration> fence_agent_timeouts;
+    std::array<Duration, kMaxNodeCount> fence_agent_timeouts{};
   };
 
   explicit TestCluster(std::uint64_t seed) : random_(seed) {}
