@@ -100,12 +100,14 @@ typedef struct interlock_request_options {
   size_t size;
   int64_t timeout_ns; /* With has_timeout. Must not be negative. */
   bool has_timeout;
-  bool no_wait;          /* Fail with INTERLOCK_CONFLICT instead of waiting. */
-  bool notify_blockers;  /* With no_wait: send blocking notices to the conflicting holders. */
-  bool acknowledge;      /* Complete a down-conversion only when every later request sees it. */
-  uint32_t padding;      /* Ignored. */
-  bool persistent;       /* Retain the lock in CR and PR too if its node fails. */
-  bool fail_if_retained; /* Fail with INTERLOCK_CONFLICT instead of waiting for a recovery. */
+  bool no_wait;            /* Fail with INTERLOCK_CONFLICT instead of waiting. */
+  bool notify_blockers;    /* With no_wait: send blocking notices to the conflicting holders. */
+  bool acknowledge;        /* Complete a down-conversion only when every later request sees it. */
+  uint32_t padding;        /* Ignored. */
+  bool persistent;         /* The lock outlives its process and its node, as an orphan. */
+  bool fail_if_retained;   /* Fail with INTERLOCK_CONFLICT instead of waiting for a recovery. */
+  uint8_t more_padding[6]; /* Ignored. */
+  bool adopt_orphan;       /* Take over an orphan of this name and mode, or fail with CONFLICT. */
 } interlock_request_options;
 
 /* A lock that a failed incarnation keeps until its recovery. Later versions may append fields. */
@@ -118,10 +120,38 @@ typedef struct interlock_retained_lock {
 
 typedef void (*interlock_retained_lock_visitor)(const interlock_retained_lock* lock, void* context);
 
+/* One holder or waiter of a resource. Later versions may append fields. */
+typedef struct interlock_lock_details {
+  const char* name; /* Valid during the visit, as is `label`. */
+  size_t name_size;
+  const char* label;
+  size_t label_size;
+  interlock_incarnation owner; /* For an orphan, the member that keeps it. */
+  interlock_transaction_id transaction;
+  interlock_mode held_mode;      /* -1 if it has none. */
+  interlock_mode requested_mode; /* -1 if it has none. */
+  bool is_persistent;
+  bool is_orphan;
+  bool is_retained; /* `owner` has failed, and is not recovered yet. */
+} interlock_lock_details;
+
+/* It may call the library. */
+typedef void (*interlock_lock_visitor)(const interlock_lock_details* lock, void* context);
+
+/* Selects the orphans that match both. A name_size of 0 and a NULL transaction match all. */
+typedef struct interlock_orphan_filter {
+  size_t size;
+  const char* name;
+  size_t name_size;
+  const interlock_transaction_id* transaction;
+} interlock_orphan_filter;
+
 typedef struct interlock_release_options {
   size_t size;
   bool acknowledge;      /* Complete only when every later try-lock sees the release. */
   bool invalidate_value; /* Flag the value block of each PW or EX lock invalid. */
+  uint8_t padding[6];    /* Ignored. */
+  bool orphan;           /* Leave each persistent lock in force as an orphan. */
 } interlock_release_options;
 
 typedef struct interlock_transaction_options {
@@ -238,6 +268,7 @@ typedef struct interlock_statistics {
   uint64_t idle_resource_count;
   uint64_t mastered_lock_count;
   uint64_t directory_entry_count;
+  uint64_t orphan_count;
 } interlock_statistics;
 
 /* The message of this thread's latest failed call. Valid until its next failed call. */
@@ -349,6 +380,19 @@ interlock_status interlock_node_get_fencing_token(interlock_node* node, interloc
 interlock_status interlock_node_locate(interlock_node* node, const char* name, size_t name_size,
                                        interlock_location* location);
 
+/* Visits the holders of `name` on all nodes, and then its waiters in queue order. */
+interlock_status interlock_node_query_resource(interlock_node* node, const char* name,
+                                               size_t name_size, interlock_lock_visitor visit,
+                                               void* context);
+/* Visits the orphans in the cluster, by name. */
+interlock_status interlock_node_list_orphans(interlock_node* node,
+                                             const interlock_orphan_filter* filter,
+                                             interlock_lock_visitor visit, void* context);
+/* Releases them with `acknowledge` and `invalidate_value`. `filter` must not be empty. */
+interlock_status interlock_node_purge_orphans(interlock_node* node,
+                                              const interlock_orphan_filter* filter,
+                                              size_t* purged_count);
+
 /* Blocking fenced disk I/O, at any byte offset. */
 
 interlock_status interlock_node_read_disk(interlock_node* node, uint64_t offset, void* buffer,
@@ -373,6 +417,13 @@ interlock_status interlock_node_join_transaction(interlock_node* node, interlock
  * locks stay. */
 interlock_status interlock_transaction_cancel_requests(interlock_transaction* transaction,
                                                        bool* was_pending);
+interlock_status interlock_transaction_create_savepoint(interlock_transaction* transaction,
+                                                        uint64_t* savepoint);
+/* Releases each lock that was requested since `savepoint`, and returns an older lock that "hold at
+ * least" has raised since to its mode. The savepoint stays, and later ones end. */
+interlock_status interlock_transaction_roll_back_to(interlock_transaction* transaction,
+                                                    uint64_t savepoint,
+                                                    const interlock_release_options* options);
 /* Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
  * `acknowledge`. The handle must still be destroyed. */
 interlock_status interlock_transaction_end(interlock_transaction* transaction,

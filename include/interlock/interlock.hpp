@@ -113,6 +113,13 @@ class INTERLOCK_API Transaction {
   // granted locks stay. Returns whether a request was pending.
   Result<bool> cancel_requests();
 
+  Result<Savepoint> create_savepoint();
+  // Releases each lock that was requested since `savepoint`, and cancels its pending request. An
+  // older lock that hold_at_least() has raised since returns to its mode; Node::convert() and
+  // attach() are not undone. Value blocks and disk writes are treated as by Node::release(). The
+  // savepoint stays, and later ones end. Requests of other threads wait meanwhile.
+  Status roll_back_to(Savepoint savepoint, const ReleaseOptions& options = {});
+
   // Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
   // options.acknowledge. It follows earlier disk writes as Node::release() does. Afterwards the
   // handle is empty.
@@ -188,7 +195,8 @@ class INTERLOCK_API CompletionQueue {
   Status end_transaction(Transaction& transaction, const ReleaseOptions& options, void* context);
 
   // For the recovery handler: takes over a lock of a fenced incarnation, ahead of every waiter.
-  // Fails with `conflict` if a member holds the name in an incompatible mode.
+  // Fails with `conflict` if a member holds the name in an incompatible mode. A persistent lock
+  // stays persistent.
   Result<LockId> adopt_lock(Transaction* transaction, std::string_view name, Mode mode,
                             void* context);
 
@@ -310,6 +318,14 @@ class INTERLOCK_API Node {
   Result<FencingToken> get_fencing_token(LockId lock);
 
   Result<ResourceLocation> locate(std::string_view name);
+  // The holders of `name` on all nodes, and then its waiters in queue order. It is no snapshot: a
+  // lock that changes meanwhile appears in either state.
+  Result<std::vector<LockDetails>> query_resource(std::string_view name);
+  // The orphans in the cluster, by name. RequestOptions::adopt_orphan takes one over.
+  Result<std::vector<LockDetails>> list_orphans(const OrphanFilter& filter = {});
+  // Releases them with `acknowledge` and `invalidate_value`, and returns them. `filter` must not be
+  // empty. Fails with `retryable` while the member that kept one awaits its recovery.
+  Result<std::vector<LockDetails>> purge_orphans(const OrphanFilter& filter);
 
   // The blocking forms of the queue's disk operations.
   Status read_disk(std::uint64_t offset, std::span<std::byte> buffer);
@@ -323,7 +339,8 @@ class INTERLOCK_API Node {
   // Ends its retained locks on `name`, if it has any. The caller has durably recorded that no later
   // recovery may write under them.
   Status release_retained_lock(Incarnation incarnation, std::string_view name);
-  // Reports that the data of `incarnation` is repaired or covered by adopted locks.
+  // Reports that the data of `incarnation` is repaired or covered by adopted locks. Its persistent
+  // locks that were neither adopted nor released become orphans.
   Status complete_recovery(Incarnation incarnation);
 
   // Whether this node's locks are certainly still in force. A few loads and one clock read.
@@ -337,7 +354,8 @@ class INTERLOCK_API Node {
 
   // Drains disk writes, gives up every lock, and leaves the cluster without a lease wait. If the
   // disk is silent for seconds, stops anyway and returns `timeout`; the members then evict it. An
-  // attached handle gives up only its own locks, and the node stays a member.
+  // attached handle gives up only its own locks, and the node stays a member. Persistent locks
+  // become orphans.
   Status leave();
 
  private:

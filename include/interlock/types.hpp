@@ -121,11 +121,15 @@ struct RequestOptions {
   // Fail with StatusCode::timeout after this long. Must not be negative. With 0, the request is a
   // try-lock that reports `timeout`.
   std::optional<std::chrono::nanoseconds> timeout;
-  // From this grant on, the lock is retained in CR and PR too if its node fails. A conversion
-  // cannot both lower a lock and make it persistent.
+  // From this grant on, the lock outlives its process and its node, as an orphan, unless it is in
+  // NL. A conversion cannot both lower a lock and make it persistent.
   bool persistent = false;
   // Fail with StatusCode::conflict instead of waiting for the recovery of a failed node.
   bool fail_if_retained = false;
+  // For a new lock: take over an orphan with this name and mode, ahead of every waiter, or fail
+  // with StatusCode::conflict. An orphan of the same transaction ID is preferred. It stays
+  // persistent.
+  bool adopt_orphan = false;
 };
 
 struct ReleaseOptions {
@@ -133,6 +137,8 @@ struct ReleaseOptions {
   bool acknowledge = false;
   // Flag the value block of each PW or EX lock invalid instead of writing it.
   bool invalidate_value = false;
+  // Leave each persistent lock in force as an orphan, instead of releasing it.
+  bool orphan = false;
 };
 
 // One run of a node, from its join to its eviction or leave.
@@ -151,6 +157,29 @@ struct RetainedLock {
 
   auto operator<=>(const RetainedLock&) const = default;
 };
+
+// One holder or waiter of a resource.
+struct LockDetails {
+  std::string name;
+  Incarnation owner;  // For an orphan, the member that keeps it.
+  TransactionId transaction;
+  std::string label;
+  std::optional<Mode> held_mode;
+  std::optional<Mode> requested_mode;
+  bool is_persistent = false;
+  bool is_orphan = false;
+  // `owner` has failed and is not recovered yet. Its transaction and label may be unknown.
+  bool is_retained = false;
+};
+
+// Selects the orphans that match both fields. An empty field matches all.
+struct OrphanFilter {
+  std::string_view name;
+  std::optional<TransactionId> transaction;
+};
+
+// Names a point in the requests of one Transaction.
+enum class Savepoint : std::uint64_t {};
 
 struct ResourceLocation {
   NodeId directory = 0;
@@ -182,6 +211,7 @@ struct Statistics {
   std::uint64_t idle_resource_count = 0;
   std::uint64_t mastered_lock_count = 0;
   std::uint64_t directory_entry_count = 0;  // Names of this node's shards mastered elsewhere.
+  std::uint64_t orphan_count = 0;           // Those that this node keeps. lock_count includes them.
 };
 
 }  // namespace interlock

@@ -7,6 +7,7 @@
 
 from interlock.client import Client, Notice
 from interlock.core.client_calls import Location
+from interlock.core.query_calls import LockDetails
 from interlock.errors import (
     CancelledError,
     CommandError,
@@ -37,6 +38,7 @@ __all__ = [
     "InterlockError",
     "Location",
     "Lock",
+    "LockDetails",
     "LockTimeoutError",
     "Mode",
     "Notice",

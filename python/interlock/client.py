@@ -4,10 +4,11 @@ import os
 from typing import Self
 
 from interlock.connection import Connection
-from interlock.core import client_calls, lock_calls
+from interlock.core import client_calls, lock_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
 from interlock.core.protocol import NoticeState
+from interlock.core.query_calls import LockDetails
 from interlock.interrupts import protect_entry
 from interlock.locks import BlockingNotice, Lock
 from interlock.modes import Mode
@@ -18,7 +19,7 @@ Notice = BlockingNotice | AbortNotice | FencedNotice
 
 
 class Client:
-    """A connection to a node's socket. Closing it releases every lock.
+    """A connection to a node's socket. Closing it releases or, if persistent, orphans each lock.
 
     It has one transaction at a time. Thread-safe, so one thread can wait for a lock while another
     reacts to notices. It never reconnects by itself, because its locks end with its connection.
@@ -62,6 +63,26 @@ class Client:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         call = lock_calls.request_lock(name, request, None, self._connection.get_scope())
         return self._connection.create_handle(call, Lock._get_handle)
+
+    def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
+        """Takes over an orphan, outside any transaction, or raises ConflictError."""
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, set())
+        return self._connection.create_handle(call, Lock._get_handle)
+
+    def list_orphans(self, name: str | bytes | None = None, *,
+                     transaction_id: str | None = None) -> list[LockDetails]:
+        call = query_calls.query_orphans("ORPHAN.LIST", name, transaction_id)
+        return self._connection.run_call(call)
+
+    def purge_orphans(self, name: str | bytes | None = None, *,
+                      transaction_id: str | None = None) -> list[LockDetails]:
+        """Releases the matching orphans, and returns them. Needs one of the two arguments."""
+        call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id)
+        return self._connection.run_call(call)
+
+    def query_resource(self, name: str | bytes) -> list[LockDetails]:
+        """Returns the holders on all nodes, and then the waiters in queue order."""
+        return self._connection.run_call(query_calls.query_resource(name))
 
     def is_lease_valid(self) -> bool:
         """Whether the client's locks are certainly still in force."""

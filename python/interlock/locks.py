@@ -66,9 +66,13 @@ class Lock(LockHandle[Connection]):
         return self._connection.run_call(client_calls.run_query(bool, "CANCEL", self.id))
 
     @protect_entry
-    def release(self) -> None:
-        """Also cancels the pending request. Does nothing if the lock is already gone."""
-        self.__exit__(None, None, None)
+    def release(self, *, orphan: bool = False) -> None:
+        """Also cancels the pending request. Does nothing if the lock is already gone.
+
+        With `orphan`, a persistent lock stays in force as an orphan.
+        """
+        self._connection.run_release(
+            lambda: lock_calls.release_lock(self._state, orphan=orphan), False)
 
     def get_fencing_token(self) -> int:
         """Needs PW or EX. A later lock or up-conversion on the resource gets a higher token."""

@@ -22,6 +22,10 @@ class Mode(enum.StrEnum):
         return cls.__members__.get(names.get(name, name))
 
 
+def parse_optional_mode(name: bytes | None) -> Mode | None:
+    return None if name is None else Mode(name.decode())
+
+
 def is_at_least(mode: Mode, other: Mode) -> bool:
     """Whether `mode` excludes everything that `other` excludes. CW and PR are incomparable."""
     modes = list(Mode)

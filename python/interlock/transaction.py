@@ -61,6 +61,18 @@ class Transaction(TransactionHandle[Connection]):
         return self._connection.create_handle(
             call, lambda connection, hold: (Lock._get_handle(connection, hold[0]), hold[1]))
 
+    def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
+        """Takes over an orphan, by preference one of this ID, or raises ConflictError."""
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, set())
+        return self._connection.create_handle(call, Lock._get_handle)
+
+    def create_savepoint(self) -> int:
+        return self._connection.run_call(lock_calls.create_savepoint(self._state))
+
+    def roll_back_to(self, savepoint: int, *, invalidate_value: bool = False) -> None:
+        """Releases the locks that were requested since `savepoint`, and undoes hold_at_least()."""
+        self._connection.run_call(lock_calls.roll_back_to(self._state, savepoint, invalidate_value))
+
     def set_label(self, label: str) -> None:
         """Sets the text that operators see."""
         self._run_command("TXN.LABEL", label)
@@ -77,9 +89,13 @@ class Transaction(TransactionHandle[Connection]):
         self._run_command("TXN.DETACH", lock.id)
 
     @protect_entry
-    def end(self) -> None:
-        """Cancels the pending requests, and releases the locks. Does nothing a second time."""
-        self.__exit__(None, None, None)
+    def end(self, *, orphan: bool = False) -> None:
+        """Cancels the pending requests, and releases the locks. Does nothing a second time.
+
+        With `orphan`, the persistent locks stay in force as orphans.
+        """
+        self._connection.run_release(
+            lambda: client_calls.end_transaction(self._state, orphan=orphan), False)
 
     def _run_command(self, *arguments: Argument) -> None:
         self._connection.run_call(client_calls.run_command(*arguments, transaction=self._state))

@@ -7,6 +7,8 @@
 #include "deadlock/messages.hpp"
 #include "fuzzer.hpp"
 #include "protocol/lock_messages.hpp"
+#include "protocol/persistent_lock_messages.hpp"
+#include "protocol/query_messages.hpp"
 #include "protocol/retained_lock_messages.hpp"
 #include "protocol/takeover_messages.hpp"
 #include "stepped_cluster.hpp"
@@ -33,8 +35,10 @@ class MessageForger {
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
       InvalidationMarkMessage, ValueHandoverMessage, RetainedLockQuery, RetainedLockReport,
-      RetainedLockConflict, deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery,
-      deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
+      RetainedLockConflict, PersistentLockChange, PersistentLockSnapshot, PersistentLockEnd,
+      BarrierRequest, BarrierReply, ResourceQuery, OwnerQuery, LockQueryReport,
+      deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
+      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
       deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
       deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
       deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;

@@ -2,6 +2,7 @@
 
 #include "membership/testing/later_version.hpp"
 #include "simulator/scenario/fault_schedule.hpp"
+#include "simulator/scenario/orphan_resolver.hpp"
 #include "simulator/scenario/recovery_handler.hpp"
 
 namespace interlock::simulator {
@@ -66,6 +67,7 @@ void run_scenario(CheckedCluster& cluster, Random& random, Duration network_dela
   Workload workload(cluster, client, random,
                     draw_workload_profile(random, cluster.get_node_count(), network_delay));
   const RecoveryHandler recovery_handler(cluster, client, injector, workload, random);
+  OrphanResolver orphan_resolver(cluster, client, workload, random);
   FaultSchedule schedule(cluster, injector, workload, random);
 
   for (NodeId node = 0; node < cluster.get_node_count(); ++node) {

@@ -9,9 +9,10 @@ from interlock.aio.context import allow_async_with
 from interlock.aio.locks import BlockingNotice, Lock
 from interlock.aio.transaction import Transaction
 from interlock.channel import Channel
-from interlock.core import client_calls, lock_calls
+from interlock.core import client_calls, lock_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
+from interlock.core.query_calls import LockDetails
 from interlock.modes import Mode
 from interlock.notices import AbortNotice, FencedNotice
 
@@ -54,6 +55,24 @@ class Client:
         call = lock_calls.request_lock(name, request, None,
                                        self._connection.get_scope())
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    @allow_async_with
+    async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, set())
+        return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    async def list_orphans(self, name: str | bytes | None = None, *,
+                           transaction_id: str | None = None) -> list[LockDetails]:
+        call = query_calls.query_orphans("ORPHAN.LIST", name, transaction_id)
+        return await self._connection.run_call(call)
+
+    async def purge_orphans(self, name: str | bytes | None = None, *,
+                            transaction_id: str | None = None) -> list[LockDetails]:
+        call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id)
+        return await self._connection.run_call(call)
+
+    async def query_resource(self, name: str | bytes) -> list[LockDetails]:
+        return await self._connection.run_call(query_calls.query_resource(name))
 
     async def is_lease_valid(self) -> bool:
         return await self._connection.is_lease_valid()

@@ -52,8 +52,9 @@ class Lock(LockHandle[Connection]):
     async def cancel(self) -> bool:
         return await self._connection.run_call(client_calls.run_query(bool, "CANCEL", self.id))
 
-    async def release(self) -> None:
-        await self.__aexit__(None, None, None)
+    async def release(self, *, orphan: bool = False) -> None:
+        await self._connection.run_release(
+            lock_calls.release_lock(self._state, orphan=orphan), False)
 
     async def get_fencing_token(self) -> int:
         return await self._connection.run_call(client_calls.run_query(int, "LOCK.TOKEN", self.id))

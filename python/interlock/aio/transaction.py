@@ -54,6 +54,18 @@ class Transaction(TransactionHandle[Connection]):
             name, request, self._state, self._connection.get_scope()))
         return Lock._get_handle(self._connection, state), prior_mode
 
+    @allow_async_with
+    async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, set())
+        return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    async def create_savepoint(self) -> int:
+        return await self._connection.run_call(lock_calls.create_savepoint(self._state))
+
+    async def roll_back_to(self, savepoint: int, *, invalidate_value: bool = False) -> None:
+        await self._connection.run_call(
+            lock_calls.roll_back_to(self._state, savepoint, invalidate_value))
+
     async def set_label(self, label: str) -> None:
         await self._run_command("TXN.LABEL", label)
 
@@ -66,8 +78,9 @@ class Transaction(TransactionHandle[Connection]):
     async def detach(self, lock: Lock) -> None:
         await self._run_command("TXN.DETACH", lock.id)
 
-    async def end(self) -> None:
-        await self.__aexit__(None, None, None)
+    async def end(self, *, orphan: bool = False) -> None:
+        await self._connection.run_release(
+            client_calls.end_transaction(self._state, orphan=orphan), False)
 
     async def _run_command(self, *arguments: Argument) -> None:
         await self._connection.run_call(

@@ -145,12 +145,13 @@ def begin_transaction(join_id: str | None, timeout: float | None = None) -> Call
     return call
 
 
-def end_transaction(transaction: TransactionState, has_failed: bool = False) -> Call[None]:
+def end_transaction(transaction: TransactionState, has_failed: bool = False,
+                    orphan: bool = False) -> Call[None]:
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         transaction.leave_scope()
         if not transaction.has_ended:
             transaction.has_ended = True
-            yield ("TXN.END", *protocol.get_release_options(transaction, has_failed))
+            yield ("TXN.END", *protocol.get_release_options(transaction, has_failed, orphan))
             for lock in list(transaction.locks):
                 protocol.remove_lock(lock)
 

@@ -11,7 +11,7 @@ from interlock.core.protocol import Protocol
 from interlock.core.resp import Argument, encode_command
 from interlock.core.state import LockState, RequestState, Scope, TransactionState
 from interlock.errors import CommandError, InterlockError, LockTimeoutError
-from interlock.modes import Mode, is_at_least
+from interlock.modes import Mode, is_at_least, parse_optional_mode
 
 # Seconds by which the node's answer may be late. A node that is paused reports no timeout.
 ANSWER_GRACE_PERIOD = 0.5
@@ -28,11 +28,17 @@ class Request(NamedTuple):
     timeout: float | None
     persistent: bool
     fail_if_retained: bool
+    adopt_orphan: bool = False
+
+    @classmethod
+    def create_adoption(cls, mode: Mode | str) -> "Request":
+        return cls(mode, no_wait=False, timeout=None, persistent=False, fail_if_retained=False,
+                   adopt_orphan=True)
 
     def encode_arguments(self) -> list[Argument]:
         arguments: list[Argument] = [self.mode, "ASYNC"]
         flags = {"NOWAIT": self.no_wait, "PERSISTENT": self.persistent,
-                 "FAILRETAINED": self.fail_if_retained}
+                 "FAILRETAINED": self.fail_if_retained, "ADOPT": self.adopt_orphan}
         arguments += [keyword for keyword, is_set in flags.items() if is_set]
         if self.timeout is not None:
             if not 0 <= self.timeout < math.inf:
@@ -57,6 +63,8 @@ def request_lock(name: str | bytes, request: Request, transaction: TransactionSt
         check_active(transaction)
         lock = protocol.add_lock(LockState((yield ("LOCK", name, *arguments)), name, transaction))
         _begin_request(lock, call)
+        if request.adopt_orphan:
+            call.undo = lambda: release_lock(lock, orphan=True)
         if scope is not None:
             yield from _await_grant(lock, scope)
         return lock
@@ -110,7 +118,7 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
             unanswered.end_request(None, None)
             protocol.wake_waiters(unanswered.waiters)
         yield from _await_grant(lock, scope)
-        return lock, None if prior_mode is None else Mode(prior_mode.decode())
+        return lock, parse_optional_mode(prior_mode)
 
     return Call(make_steps, timeout=request.get_call_timeout(),
                 get_timeout_result=request.raise_timeout)
@@ -138,15 +146,37 @@ def get_value(lock: LockState) -> Call[bytes | None]:
     return run_query(lambda reply: None if reply is None else bytes(reply), "VALUE.GET", lock.id)
 
 
-def release_lock(lock: LockState, has_failed: bool = False) -> Call[None]:
+def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False) -> Call[None]:
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         lock.leave_scope()
         if lock.id in protocol.locks:
             lock.is_release_sent = True
             # The node refuses the ID if the request has just failed, or it was released already.
             with contextlib.suppress(CommandError):
-                yield ("UNLOCK", lock.id, *protocol.get_release_options(lock, has_failed))
+                yield ("UNLOCK", lock.id, *protocol.get_release_options(lock, has_failed, orphan))
             protocol.remove_lock(lock)
+
+    return Call(make_steps, is_cancellable=False)
+
+
+def create_savepoint(transaction: TransactionState) -> Call[int]:
+    def make_steps(_protocol: Protocol, _call: Call[int]) -> Steps[int]:
+        check_active(transaction)
+        return int((yield ("TXN.SAVEPOINT",)))
+
+    return Call(make_steps)
+
+
+def roll_back_to(transaction: TransactionState, savepoint: int,
+                 invalidate_value: bool) -> Call[None]:
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        check_active(transaction)
+        options = ["INVALIDATE"] if invalidate_value else []
+        for lock_id, mode_name in (yield ("TXN.ROLLBACK", savepoint, *options)):
+            if lock := protocol.locks.get(lock_id):
+                lock.mode = parse_optional_mode(mode_name)
+                if lock.mode is None:
+                    protocol.remove_lock(lock)
 
     return Call(make_steps, is_cancellable=False)
 

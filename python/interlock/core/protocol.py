@@ -51,10 +51,11 @@ class Protocol:
     def has_valid_lease(self) -> bool:
         return read_lease_clock() < self.lease_expiry
 
-    def get_release_options(self, member: ScopeMember, has_failed: bool) -> list[str]:
+    def get_release_options(self, member: ScopeMember, has_failed: bool, orphan: bool) -> list[str]:
         """A block that raises after a disk write may have left an update incomplete."""
         has_written = self.write_count > member.initial_write_count
-        return ["INVALIDATE"] if has_failed and has_written else []
+        flags = {"INVALIDATE": has_failed and has_written, "ORPHAN": orphan}
+        return [keyword for keyword, is_set in flags.items() if is_set]
 
     def start_call(self, call: Call[Any]) -> None:
         if self._reverting_calls:

@@ -296,6 +296,51 @@ static void test_leave(void) {
   interlock_transaction_destroy(transaction);
 }
 
+static void count_orphan(const interlock_lock_details* lock, void* count) {
+  EXPECT(lock->is_orphan && lock->held_mode == INTERLOCK_EX && lock->requested_mode == -1);
+  EXPECT(lock->name_size == 4 && memcmp(lock->name, "kept", 4) == 0);
+  ++*(int*)count;
+}
+
+static void test_savepoints_and_orphans(void) {
+  interlock_request_options options = {.size = sizeof options, .persistent = true};
+  interlock_release_options release_options = {.size = sizeof release_options, .acknowledge = true};
+  interlock_transaction* transaction = begin_transaction(0);
+  interlock_lock_id lock = 0;
+  uint64_t tokens[2] = {0, 0};
+  uint64_t savepoint = 0;
+  EXPECT_OK(
+      interlock_transaction_acquire(transaction, NAME("kept"), INTERLOCK_EX, &options, &lock));
+  EXPECT_OK(interlock_node_get_fencing_token(nodes[0], lock, &tokens[0]));
+  EXPECT_OK(interlock_transaction_create_savepoint(transaction, &savepoint));
+  EXPECT_OK(
+      interlock_transaction_acquire(transaction, NAME("undone"), INTERLOCK_EX, &options, &lock));
+  EXPECT_INVALID(interlock_transaction_roll_back_to(transaction, savepoint + 1, NULL), "savepoint");
+  EXPECT_OK(interlock_transaction_roll_back_to(transaction, savepoint, &release_options));
+  release_options.orphan = true;
+  EXPECT_OK(interlock_transaction_end(transaction, &release_options));
+  interlock_transaction_destroy(transaction);
+
+  int count = 0;
+  EXPECT_OK(interlock_node_list_orphans(nodes[0], NULL, count_orphan, &count));
+  EXPECT_OK(interlock_node_query_resource(nodes[1], NAME("kept"), count_orphan, &count));
+  EXPECT_OK(interlock_node_query_resource(nodes[1], NAME("undone"), count_orphan, &count));
+  EXPECT(count == 2);
+  interlock_lock* adopted = NULL;
+  options.adopt_orphan = true;
+  EXPECT_OK(
+      interlock_node_acquire(nodes[1], NAME("kept"), INTERLOCK_EX, &options, NULL, NULL, &adopted));
+  EXPECT_OK(interlock_node_get_fencing_token(nodes[1], interlock_lock_get_id(adopted), &tokens[1]));
+  EXPECT(tokens[1] > tokens[0]);
+  EXPECT_OK(interlock_lock_release(adopted, &release_options));
+  interlock_lock_destroy(adopted);
+  const interlock_orphan_filter filter = {sizeof filter, NAME("kept"), NULL};
+  size_t purged_count = 0;
+  EXPECT_INVALID(interlock_node_purge_orphans(nodes[1], NULL, &purged_count), "needs a name");
+  EXPECT_OK(interlock_node_purge_orphans(nodes[1], &filter, &purged_count));
+  EXPECT(purged_count == 1);
+}
+
 static interlock_incarnation recovered_incarnation;
 
 static void release_retained_lock(const interlock_retained_lock* lock, void* count) {
@@ -359,6 +404,7 @@ int main(int argument_count, char** arguments) {
   test_blocking_calls();
   test_events();
   test_many_events();
+  test_savepoints_and_orphans();
   test_disk();
   test_leave();
   interlock_queue_destroy(queues[1]);

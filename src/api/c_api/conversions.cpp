@@ -71,7 +71,8 @@ RequestOptions convert_options(const interlock_request_options* options) {
                         .notify_blockers = source.notify_blockers,
                         .acknowledge = source.acknowledge,
                         .persistent = source.persistent,
-                        .fail_if_retained = source.fail_if_retained};
+                        .fail_if_retained = source.fail_if_retained,
+                        .adopt_orphan = source.adopt_orphan};
   if (source.has_timeout) {
     target.timeout = std::chrono::nanoseconds(source.timeout_ns);
   } else if (source.timeout_ns != 0) {
@@ -83,7 +84,9 @@ RequestOptions convert_options(const interlock_request_options* options) {
 
 ReleaseOptions convert_options(const interlock_release_options* options) {
   const interlock_release_options source = read_struct(options);
-  return {.acknowledge = source.acknowledge, .invalidate_value = source.invalidate_value};
+  return {.acknowledge = source.acknowledge,
+          .invalidate_value = source.invalidate_value,
+          .orphan = source.orphan};
 }
 
 TransactionOptions convert_options(const interlock_transaction_options* options) {

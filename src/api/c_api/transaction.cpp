@@ -27,6 +27,23 @@ interlock_status interlock_transaction_cancel_requests(interlock_transaction* tr
   });
 }
 
+interlock_status interlock_transaction_create_savepoint(interlock_transaction* transaction,
+                                                        uint64_t* savepoint) {
+  return run_call([&] {
+    uint64_t& target = require_pointer(savepoint, "savepoint");
+    return store_result(unwrap(transaction).create_savepoint(),
+                        [&](Savepoint value) { target = static_cast<uint64_t>(value); });
+  });
+}
+
+interlock_status interlock_transaction_roll_back_to(interlock_transaction* transaction,
+                                                    uint64_t savepoint,
+                                                    const interlock_release_options* options) {
+  return run_call([&] {
+    return unwrap(transaction).roll_back_to(Savepoint{savepoint}, convert_options(options));
+  });
+}
+
 interlock_status interlock_transaction_end(interlock_transaction* transaction,
                                            const interlock_release_options* options) {
   return run_call([&] { return unwrap(transaction).end(convert_options(options)); });

@@ -59,7 +59,7 @@ Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType ty
     return status;
   }
   const UndeliveredGrant grant(request.client, submitted->hold.lock, session.get_event().mode,
-                               !submitted->hold.prior_mode, deadline);
+                               !submitted->hold.prior_mode, deadline, request.options.adopt_orphan);
   INTERLOCK_RETURN_IF_ERROR(grant.wait_for_lease(session));
   return submitted->hold;
 }
@@ -79,12 +79,14 @@ Status acquire_all_locks(const BlockingRequest& request,
     status = session.wait_for_outcome();
   }
   for (std::size_t index = 0; status.is_ok() && index < locks.size(); ++index) {
-    status =
-        UndeliveredGrant(request.client, locks[index], specifications[index].mode, true, deadline)
-            .wait_for_lease(session);
+    status = UndeliveredGrant(request.client, locks[index], specifications[index].mode, true,
+                              deadline, request.options.adopt_orphan)
+                 .wait_for_lease(session);
   }
+  Operation release;
+  release.set_flag(kOrphanFlag, request.options.adopt_orphan);
   for (LockId& lock : status.is_ok() ? std::span<LockId>() : locks) {
-    static_cast<void>(release_lock(session, std::exchange(lock, LockId::none), {}));
+    static_cast<void>(release_lock(session, std::exchange(lock, LockId::none), release));
   }
   return status;
 }

@@ -89,6 +89,30 @@ Result<bool> ClientTransaction::cancel_requests() {
       {.type = OperationType::cancel_requests, .transaction = handle_});
 }
 
+Savepoint ClientTransaction::create_savepoint() {
+  const std::lock_guard lock(mutex_);
+  if (!savepoints_) {
+    savepoints_ = std::make_unique<SavepointLog>();
+  }
+  return savepoints_->create_savepoint();
+}
+
+Status ClientTransaction::roll_back_to(Savepoint savepoint,
+                                       const std::function<void(const HoldResult&)>& undo) {
+  const std::lock_guard lock(mutex_);
+  if (!savepoints_) {
+    return SavepointLog().begin_rollback(savepoint);
+  }
+  INTERLOCK_RETURN_IF_ERROR(savepoints_->begin_rollback(savepoint));
+  const Client::FailureGuard failure_guard(get_client());
+  while (!savepoints_->is_rollback_complete()) {
+    if (const std::optional<HoldResult> hold = savepoints_->take_undo()) {
+      undo(*hold);
+    }
+  }
+  return {};
+}
+
 template <typename Visitor>
 void ClientTransaction::visit_fast_locks(Visitor&& visit) {
   for (std::uint64_t mask = fast_slot_mask_; mask != 0; mask &= mask - 1) {

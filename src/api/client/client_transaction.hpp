@@ -2,9 +2,11 @@
 #pragma once
 
 #include <bitset>
+#include <functional>
 #include <mutex>
 
 #include "client/client.hpp"
+#include "lock/savepoint_log.hpp"
 
 namespace interlock::detail {
 
@@ -33,6 +35,9 @@ class ClientTransaction {
   // Adds this transaction to `operation`, and submits it. With kReplyFlag, waits for the reply.
   Status submit_operation(Operation operation, std::string_view payload = {});
   Result<bool> cancel_requests();
+  Savepoint create_savepoint();
+  // Calls undo(hold) for each result of SavepointLog::take_undo().
+  Status roll_back_to(Savepoint savepoint, const std::function<void(const HoldResult&)>& undo);
   // Ends the transaction with `operation`, which has the options and the port. Returns whether the
   // operation was submitted; otherwise the end is complete.
   Result<bool> end(ClientSession& session, Operation operation);
@@ -67,6 +72,7 @@ class ClientTransaction {
   std::uint64_t fast_slot_mask_ = 0;
   // A Bloom filter of the names on which the transaction may have a lock.
   std::bitset<256> name_filter_;
+  std::unique_ptr<SavepointLog> savepoints_;  // Null until the first savepoint.
 };
 
 // The error for a handle that cannot be used with another node. `owner` is null if it is empty.

@@ -48,7 +48,8 @@ Event PendingOperations::translate_event(Event event) {
     event = {EventType::failed, operation.failure, operation.mode, event.lock, event.context};
   } else if (event.type == EventType::granted) {
     grants_.emplace_back(client_, event.lock, event.mode,
-                         operation.type == OperationType::request_lock, operation.deadline);
+                         operation.type == OperationType::request_lock, operation.deadline,
+                         operation.adopts_orphan);
   }
   if (event.type == EventType::failed && operation.type == OperationType::request_lock) {
     forget_lock(client_, event.lock);
@@ -107,7 +108,7 @@ std::optional<Event> PendingOperations::resolve_grant(const UndeliveredGrant& gr
   }
   ClientSession& session = *client_.get_session();
   if (grant.is_new_lock()) {
-    static_cast<void>(release_lock(session, event.lock, {}));
+    grant.undo_new_lock(session);
     event.type = EventType::failed;
     return event;
   }

@@ -18,6 +18,7 @@ struct PendingOperation {
   MonotonicTime deadline = kNever;
   // Not ok if the operation undoes a conversion, whose request then fails with it.
   StatusCode failure = StatusCode::ok;
+  bool adopts_orphan = false;
 };
 
 // An operation's index is its context in the engine. Because the client keeps this table, each

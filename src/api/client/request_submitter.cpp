@@ -31,14 +31,15 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
     INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(specification.mode, options));
   }
   operation_.set_options(options);
-  allows_fast_path_ &= !options.persistent && !operation_.has_flag(kAdoptionFlag);
+  allows_fast_path_ &=
+      !options.persistent && !options.adopt_orphan && !operation_.has_flag(kAdoptionFlag);
   return operation_.type == OperationType::request_at_least
              ? Status()
              : session_.check_capacity(specifications.size(), 0);
 }
 
-Result<SubmittedRequest> RequestSubmitter::submit_request(const LockSpecification& specification,
-                                                          std::uint64_t context) {
+Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecification& specification,
+                                                            std::uint64_t context) {
   const HashedName name(specification.name);
   const Mode mode = specification.mode;
   Client& client = session_.get_client();

@@ -28,9 +28,18 @@ class RequestSubmitter {
   // Only request_at_least can fail, and it waits for the engine if the transaction may have a lock
   // on the name.
   Result<SubmittedRequest> submit_request(const LockSpecification& specification,
-                                          std::uint64_t context);
+                                          std::uint64_t context) {
+    Result<SubmittedRequest> request = dispatch_request(specification, context);
+    if (transaction_ != nullptr && transaction_->savepoints_ && request.is_ok()) [[unlikely]] {
+      const Client::FailureGuard failure_guard(session_.get_client());
+      transaction_->savepoints_->record_request(request->hold, specification.mode);
+    }
+    return request;
+  }
 
  private:
+  Result<SubmittedRequest> dispatch_request(const LockSpecification& specification,
+                                            std::uint64_t context);
   Handle try_fast_path(const HashedName& name, Mode mode);
 
   ClientSession& session_;

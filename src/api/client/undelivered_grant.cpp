@@ -12,8 +12,8 @@ constexpr Duration kMaxLeaseLapse = std::chrono::milliseconds(7500);
 }  // namespace
 
 UndeliveredGrant::UndeliveredGrant(Client& client, LockId lock, Mode mode, bool is_new_lock,
-                                   MonotonicTime request_deadline)
-    : lock_(lock), request_deadline_(request_deadline), mode_(mode) {
+                                   MonotonicTime request_deadline, bool adopts_orphan)
+    : lock_(lock), request_deadline_(request_deadline), mode_(mode), adopts_orphan_(adopts_orphan) {
   const Mode prior_mode = client.get_handles().replace_held_mode(static_cast<Handle>(lock), mode);
   if (!is_new_lock) {
     prior_mode_ = prior_mode;
@@ -36,6 +36,12 @@ StatusCode UndeliveredGrant::get_outcome() const {
   }
   return posix::read_boot_clock() >= request_deadline_ ? StatusCode::timeout
                                                        : StatusCode::retryable;
+}
+
+void UndeliveredGrant::undo_new_lock(ClientSession& session) const {
+  Operation operation;
+  operation.set_flag(kOrphanFlag, adopts_orphan_);
+  static_cast<void>(release_lock(session, lock_, operation));
 }
 
 Operation UndeliveredGrant::make_reverse_conversion(Client& client) const {
@@ -62,8 +68,8 @@ Status UndeliveredGrant::wait_for_lease(ClientSession& session) const {
   if (outcome == StatusCode::ok) {
     return {};
   }
-  static_cast<void>(is_new_lock() ? release_lock(session, lock_, {}).get_status()
-                                  : session.run_call(make_reverse_conversion(client)));
+  is_new_lock() ? undo_new_lock(session)
+                : static_cast<void>(session.run_call(make_reverse_conversion(client)));
   return {outcome, "the node's lease lapsed before the grant could be handed over"};
 }
 

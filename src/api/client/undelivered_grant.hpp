@@ -12,13 +12,15 @@ class UndeliveredGrant {
  public:
   // Records `mode` as the held mode of `lock`.
   UndeliveredGrant(Client& client, LockId lock, Mode mode, bool is_new_lock,
-                   MonotonicTime request_deadline);
+                   MonotonicTime request_deadline, bool adopts_orphan = false);
 
   // When the wait for the lease ends.
   MonotonicTime get_deadline(const Client& client) const;
   // The request's outcome at that time.
   StatusCode get_outcome() const;
   bool is_new_lock() const { return !prior_mode_; }
+  // Needs a new lock that fails. An adopted orphan becomes an orphan again.
+  void undo_new_lock(ClientSession& session) const;
   // Needs a conversion that fails. The operation has no port yet, and ends within milliseconds.
   Operation make_reverse_conversion(Client& client) const;
 
@@ -30,6 +32,7 @@ class UndeliveredGrant {
   MonotonicTime request_deadline_;
   Mode mode_;
   std::optional<Mode> prior_mode_;
+  bool adopts_orphan_;
 };
 
 // Returns when a request that starts now times out.

@@ -290,7 +290,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
   }
   const Handle handle = make_handle(binding.generation, index);
   Operation operation{.type = is_lock ? OperationType::release : OperationType::end_transaction,
-                      .flags = kInvalidateValueFlag,
+                      .flags = kInvalidateValueFlag | kOrphanFlag,
                       .lock = handle,
                       .transaction = handle};
   OperationExecutor(context_, client, operation).run_internal();

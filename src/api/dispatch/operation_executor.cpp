@@ -127,6 +127,16 @@ Status OperationExecutor::run_operation() {
     case OperationType::release_retained_lock:
       return engine_.release_retained_lock(static_cast<MemberId>(operation_.argument), payload_,
                                            get_target());
+    case OperationType::query_locks:
+      return query_locks();
+    case OperationType::take_query_result:
+      return write_reply(Result(take_query_result()));
+    case OperationType::discard_query_result:
+      require_port(operation_.argument).get_query_results().erase(operation_.size);
+      return {};
+    case OperationType::prepare_rollback:
+      return write_reply(engine_.prepare_rollback(get_lock(), operation_.mode,
+                                                  operation_.has_flag(kInvalidateValueFlag)));
     case OperationType::get_membership:
       return write_reply(Result(context_.get_membership()));
     case OperationType::get_statistics:
@@ -483,6 +493,35 @@ RetainedLocksReply OperationExecutor::take_retained_locks() {
     reply.entries[reply.size++] = static_cast<char>(lock.name.size());
     reply.size += lock.name.copy(reply.entries.data() + reply.size, lock.name.size());
   }
+  return reply;
+}
+
+Status OperationExecutor::query_locks() {
+  if (operation_.argument > static_cast<std::uint64_t>(LockQueryType::purge_orphans)) {
+    throw SessionError("a lock query has an unknown type");
+  }
+  LockQuery query{static_cast<LockQueryType>(operation_.argument), {payload_}};
+  if (operation_.has_flag(kTransactionFilterFlag)) {
+    query.filter.transaction = {operation_.lock, operation_.transaction};
+  }
+  const QueryResult& result =
+      require_port(operation_.port).get_query_results()[operation_.size] = {};
+  return engine_.query_locks(query, result.locks, get_target());
+}
+
+QueryResultReply OperationExecutor::take_query_result() {
+  auto& results = require_port(operation_.argument).get_query_results();
+  QueryResult& result = results[operation_.size];
+  QueryResultReply reply;
+  for (; result.taken_count < result.locks->size(); ++result.taken_count) {
+    const std::string bytes = encode((*result.locks)[result.taken_count]);
+    if (reply.size + bytes.size() > reply.bytes.size()) {
+      reply.is_last = false;
+      return reply;
+    }
+    reply.size += bytes.copy(reply.bytes.data() + reply.size, bytes.size());
+  }
+  results.erase(operation_.size);
   return reply;
 }
 

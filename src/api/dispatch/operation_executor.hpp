@@ -46,6 +46,8 @@ class OperationExecutor {
   Status open_queue();
   Status close_queue();
   Status check_capacity();
+  Status query_locks();
+  QueryResultReply take_query_result();
   Status complete_recovery();
   RetainedLocksReply take_retained_locks();
 

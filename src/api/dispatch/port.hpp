@@ -2,6 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <memory>
 #include <vector>
 
 #include "posix/file_descriptor.hpp"
@@ -10,6 +12,12 @@
 namespace interlock::detail {
 
 class ClientState;
+
+// The engine fills `locks`, and the client then takes them in parts.
+struct QueryResult {
+  std::shared_ptr<std::vector<LockDetails>> locks = std::make_shared<std::vector<LockDetails>>();
+  std::size_t taken_count = 0;
+};
 
 // Never waits for the consumer, and is memory-safe for any content of the ring. Not thread-safe.
 class Port {
@@ -37,6 +45,8 @@ class Port {
   void wake_after_stop() noexcept;
   // Returns the events that the consumer has not taken.
   std::vector<Event> list_unread_events() const;
+  // By a key that the client chooses.
+  std::map<std::uint64_t, QueryResult>& get_query_results() { return query_results_; }
 
   const PortId id;
   ClientState& owner;
@@ -56,6 +66,7 @@ class Port {
   std::uint64_t write_position_ = 0;
   std::uint64_t read_position_ = 0;  // At most the ring's.
   std::deque<Completion> overflow_;
+  std::map<std::uint64_t, QueryResult> query_results_;
 };
 
 }  // namespace interlock::detail

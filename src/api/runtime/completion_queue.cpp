@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "client/lock_calls.hpp"
+#include "client/lock_queries.hpp"
 #include "client/request_submitter.hpp"
 #include "protocol/validation.hpp"
 #include "runtime/handle_access.hpp"
@@ -42,9 +43,9 @@ Status submit_requests(EventQueue& queue, const Transaction* transaction, Operat
   const detail::Client::FailureGuard failure_guard(client);
   detail::PendingOperations& pending = submission.get_pending();
   for (std::size_t index = 0; index < specifications.size(); ++index) {
-    const PoolIndex pending_index =
-        pending.add_operation({OperationType::request_lock, specifications[index].mode,
-                               LockId::none, context, detail::get_request_deadline(options)});
+    const PoolIndex pending_index = pending.add_operation(
+        {OperationType::request_lock, specifications[index].mode, LockId::none, context,
+         detail::get_request_deadline(options), StatusCode::ok, options.adopt_orphan});
     const auto request = submitter.submit_request(specifications[index], pending_index);
     if (!request.is_ok()) {
       pending.remove_operation(pending_index);
@@ -284,6 +285,39 @@ Status CompletionQueue::watch_descriptor(int descriptor) {
   }
   queue_->set_watched_descriptor(descriptor);
   return {};
+}
+
+Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::uint64_t key,
+                         void* context) {
+  INTERLOCK_RETURN_IF_ERROR(validate_query(query));
+  return submit_release(HandleAccess::get_queue(queue), LockId::none, {.acknowledge = true},
+                        context, [&](ClientSession& session, const Operation& release) {
+                          Operation operation = detail::make_query_operation(query, key);
+                          operation.port = release.port;
+                          operation.context = release.context;
+                          session.submit_operation(operation, query.filter.name);
+                          return Result(true);
+                        });
+}
+
+Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key) {
+  EventQueue& events = HandleAccess::get_queue(queue);
+  return detail::take_query_result(*events.get_client().get_session(), events.get_port(), key);
+}
+
+void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key) {
+  EventQueue& events = HandleAccess::get_queue(queue);
+  events.get_client().get_session()->submit_operation(
+      {.type = OperationType::discard_query_result, .argument = events.get_port(), .size = key});
+}
+
+Result<bool> prepare_rollback(CompletionQueue& queue, LockId lock, Mode mode,
+                              const ReleaseOptions& options) {
+  Operation operation{.type = OperationType::prepare_rollback,
+                      .mode = mode,
+                      .lock = static_cast<detail::Handle>(lock)};
+  operation.set_options(options);
+  return HandleAccess::get_queue(queue).get_client().get_session()->query_engine<bool>(operation);
 }
 
 void disable_write_ordering(CompletionQueue& queue) {

@@ -2,6 +2,7 @@
 #include "client/attach.hpp"
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
+#include "client/lock_queries.hpp"
 #include "client/undelivered_grant.hpp"
 #include "protocol/validation.hpp"
 #include "runtime/fault_injection.hpp"
@@ -244,6 +245,18 @@ Result<ResourceLocation> Node::locate(std::string_view name) {
   ClientSession& session = *client_->get_session();
   INTERLOCK_RETURN_IF_ERROR(session.run_call({.type = OperationType::locate}, name));
   return session.get_event().location;
+}
+
+Result<std::vector<LockDetails>> Node::query_resource(std::string_view name) {
+  return detail::run_lock_query(*client_, {LockQueryType::resource, {name}});
+}
+
+Result<std::vector<LockDetails>> Node::list_orphans(const OrphanFilter& filter) {
+  return detail::run_lock_query(*client_, {LockQueryType::list_orphans, filter});
+}
+
+Result<std::vector<LockDetails>> Node::purge_orphans(const OrphanFilter& filter) {
+  return detail::run_lock_query(*client_, {LockQueryType::purge_orphans, filter});
 }
 
 Status Node::read_disk(std::uint64_t offset, std::span<std::byte> buffer) {

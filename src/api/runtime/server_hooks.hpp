@@ -5,6 +5,7 @@
 
 #include "admin/connection_registry.hpp"
 #include "posix/file_descriptor.hpp"
+#include "protocol/lock_query.hpp"
 
 namespace interlock {
 
@@ -20,5 +21,16 @@ void attach_process(Node& node, posix::FileDescriptor socket);
 // No release waits for the later writes of `queue`. For a caller that serves many clients on one
 // queue, and keeps the order of each by itself.
 void disable_write_ordering(CompletionQueue& queue);
+
+// The asynchronous form of Node::query_resource(), list_orphans() and purge_orphans(). It ends with
+// the event `released`. The caller then takes the result, or discards it at any time, by `key`.
+Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::uint64_t key,
+                         void* context);
+Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key);
+void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key);
+
+// See Engine::prepare_rollback().
+Result<bool> prepare_rollback(CompletionQueue& queue, LockId lock, Mode mode,
+                              const ReleaseOptions& options);
 
 }  // namespace interlock

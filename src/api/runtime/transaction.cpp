@@ -3,6 +3,7 @@
 
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
+#include "client/rollback.hpp"
 #include "protocol/validation.hpp"
 
 namespace interlock {
@@ -94,6 +95,16 @@ Result<HoldResult> Transaction::hold_at_least(std::string_view name, Mode mode,
 Result<bool> Transaction::cancel_requests() {
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return state_->cancel_requests();
+}
+
+Result<Savepoint> Transaction::create_savepoint() {
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  return state_->create_savepoint();
+}
+
+Status Transaction::roll_back_to(Savepoint savepoint, const ReleaseOptions& options) {
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  return detail::roll_back_transaction(*state_, savepoint, options);
 }
 
 Status Transaction::end(const ReleaseOptions& options) {

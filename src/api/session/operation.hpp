@@ -76,8 +76,13 @@ enum class OperationType : std::uint8_t {
   list_retained_locks,  // argument (MemberId).
   take_retained_locks,  // -> RetainedLocksReply, from the session's latest list.
   release_retained_lock,  // argument (MemberId), payload (name).
-  get_membership,         // -> MembershipReply.
-  get_statistics,         // -> Statistics.
+  query_locks,        // argument (LockQueryType), lock and transaction (TransactionId), size (key),
+                      // payload (name).
+  take_query_result,  // argument (port), size (key) -> QueryResultReply.
+  discard_query_result,  // argument (port), size (key).
+  prepare_rollback,      // lock, mode -> bool. See Engine::prepare_rollback().
+  get_membership,        // -> MembershipReply.
+  get_statistics,        // -> Statistics.
 };
 
 // Returns the event that ends a failed operation, or nothing if its type has no events.
@@ -89,6 +94,7 @@ constexpr std::optional<EventType> get_failure_event_type(OperationType type) {
       return EventType::failed;
     case OperationType::release:
     case OperationType::end_transaction:
+    case OperationType::query_locks:
       return EventType::released;
     case OperationType::locate:
       return EventType::located;
@@ -116,6 +122,8 @@ enum OperationFlag : std::uint16_t {
   kBatchFlag = 1 << 9,  // A session's port also gets a refusal as an event.
   kPersistentFlag = 1 << 10,
   kFailIfRetainedFlag = 1 << 11,
+  kOrphanFlag = 1 << 14,  // A request adopts an orphan, and a release leaves one.
+  kTransactionFilterFlag = 1 << 15,
 };
 
 inline constexpr std::uint64_t kSequenceRangeSize = std::uint64_t{1} << 16;
@@ -149,6 +157,7 @@ struct Operation {
     set_flag(kAcknowledgeFlag, options.acknowledge);
     set_flag(kPersistentFlag, options.persistent);
     set_flag(kFailIfRetainedFlag, options.fail_if_retained);
+    set_flag(kOrphanFlag, options.adopt_orphan);
     set_flag(kTimeoutFlag, options.timeout.has_value());
     argument = options.timeout ? options.timeout->count() : 0;
   }
@@ -159,15 +168,18 @@ struct Operation {
             .timeout = has_flag(kTimeoutFlag) ? std::optional(std::chrono::nanoseconds(argument))
                                               : std::nullopt,
             .persistent = has_flag(kPersistentFlag),
-            .fail_if_retained = has_flag(kFailIfRetainedFlag)};
+            .fail_if_retained = has_flag(kFailIfRetainedFlag),
+            .adopt_orphan = has_flag(kOrphanFlag)};
   }
   void set_options(const ReleaseOptions& options) {
     set_flag(kAcknowledgeFlag, options.acknowledge);
     set_flag(kInvalidateValueFlag, options.invalidate_value);
+    set_flag(kOrphanFlag, options.orphan);
   }
   ReleaseOptions get_release_options() const {
     return {.acknowledge = has_flag(kAcknowledgeFlag),
-            .invalidate_value = has_flag(kInvalidateValueFlag)};
+            .invalidate_value = has_flag(kInvalidateValueFlag),
+            .orphan = has_flag(kOrphanFlag)};
   }
 };
 
@@ -199,6 +211,13 @@ struct RetainedLocksReply {
 
   std::uint32_t size = 0;
   std::array<char, sizeof(MembershipReply) - sizeof(size)> entries{};
+};
+
+// The encodings of as many LockDetails as fit.
+struct QueryResultReply {
+  std::uint16_t size = 0;
+  bool is_last = true;
+  std::array<char, sizeof(MembershipReply) - 4> bytes{};
 };
 
 }  // namespace interlock::detail

@@ -27,7 +27,8 @@
   action(live_resource_count) \
   action(idle_resource_count) \
   action(mastered_lock_count) \
-  action(directory_entry_count)
+  action(directory_entry_count)            \
+  action(orphan_count)
 // clang-format on
 
 #define INTERLOCK_ADD_STATISTIC_SIZE(name) +sizeof(std::uint64_t)  // NOLINT(bugprone-macro-*)

@@ -78,11 +78,18 @@ Status Engine::set_victim_cost(TransactionHandle transaction, std::uint32_t cost
 
 Status Engine::end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
                                EventTarget target) {
+  if (options.orphan && is_active()) [[unlikely]] {
+    components_->orphans.orphan_transaction_locks(transaction);
+  }
   return components_->run_request(&TransactionOperations::end_transaction, transaction, options,
                                   target);
 }
 
 Result<LockId> Engine::request_lock(const LockRequest& request) {
+  if (request.is_adoption || request.options.adopt_orphan) [[unlikely]] {
+    return components_->run_operation(
+        [&] { return components_->orphans.request_adoption(request); });
+  }
   return components_->run_request(&Requester::request_lock, request);
 }
 
@@ -104,6 +111,12 @@ Result<bool> Engine::cancel_requests(TransactionHandle transaction) {
 }
 
 Status Engine::release_lock(LockId lock, const ReleaseOptions& options, EventTarget target) {
+  if (options.orphan && is_active() && components_->orphans.orphan_lock(lock)) [[unlikely]] {
+    components_->context.emit_event(options.acknowledge ? target : EventTarget(),
+                                    {.type = EventType::released, .lock = lock});
+    components_->process_local_messages();
+    return {};
+  }
   return components_->run_request(&Requester::release_lock, lock, options, target);
 }
 
@@ -152,9 +165,33 @@ Status Engine::release_retained_lock(MemberId member, std::string_view name, Eve
   return components_->run_operation([&]() -> Status {
     INTERLOCK_RETURN_IF_ERROR(components_->rebuild.validate_recovery(member));
     INTERLOCK_RETURN_IF_ERROR(validate_name(name));
-    components_->retained_lock_client.start_query(member, name, nullptr, target);
+    if (components_->orphans.discard_retained_locks(member, name)) {
+      components_->retained_lock_client.start_query(member, name, nullptr, target);
+    } else {
+      components_->context.emit_event(target, {.type = EventType::released});
+    }
     return {};
   });
+}
+
+Status Engine::query_locks(const LockQuery& query, std::shared_ptr<std::vector<LockDetails>> locks,
+                           EventTarget target) {
+  return components_->run_operation(
+      [&] { return components_->query_client.start_query(query, std::move(locks), target); });
+}
+
+std::size_t Engine::purge_own_orphans(const OrphanFilter& filter) {
+  std::vector<LockId> locks;
+  components_->orphans.visit_orphans(filter, [&](MemberId owner, const PersistentLock& entry) {
+    if (owner == components_->context.self && is_active()) {
+      locks.push_back(entry.lock);
+    }
+  });
+  for (const LockId lock : locks) {
+    components_->orphans.release_orphan(lock, /*is_purge=*/true);
+  }
+  components_->process_local_messages();
+  return locks.size();
 }
 
 Status Engine::complete_recovery(MemberId member) {
@@ -163,11 +200,13 @@ Status Engine::complete_recovery(MemberId member) {
 
 void Engine::leave() {
   Components& components = *components_;
+  if (!is_active() && components.context.self != MemberId::none) {
+    return;
+  }
   components.context.observer->revoke_all_delegations();
   const bool needs_recovery = components.requester.holds_write_lock();
   components.stop_requests();
-  components.membership.leave(components.context.now, needs_recovery);
-  components.context.lease_expiry = components.membership.get_lease_expiry();
+  components.graceful_leave.begin_leave(needs_recovery);
 }
 
 void Engine::set_observer(RequesterObserver& observer) {
@@ -205,6 +244,10 @@ Status Engine::prepare_release(LockId lock) {
 
 Status Engine::set_lowering(LockId lock, bool is_lowering) {
   return components_->run_request(&Requester::set_lowering, lock, is_lowering);
+}
+
+Result<bool> Engine::prepare_rollback(LockId lock, Mode mode, bool invalidate_value) {
+  return components_->run_request(&Requester::prepare_rollback, lock, mode, invalidate_value);
 }
 
 bool Engine::gives_up_write_mode(LockId lock, Mode mode) const {
@@ -255,7 +298,7 @@ std::optional<std::uint32_t> Engine::scan_locks(
   const LockTable& table = components_->requester.get_table();
   return table.get_locks().scan(cursor, slot_count, [&](PoolIndex lock) {
     if (table.is_owned(lock)) {
-      visit(table.describe_lock(lock));
+      visit(components_->orphans.describe_lock(lock));
     }
   });
 }

@@ -17,6 +17,7 @@
 #include "deadlock/deadlock_detector.hpp"
 #include "engine/engine_config.hpp"
 #include "membership/membership.hpp"
+#include "protocol/lock_query.hpp"
 #include "protocol/requester_observer.hpp"
 #include "recovery/rebuild_progress.hpp"
 #include "requester/request_monitor.hpp"
@@ -82,6 +83,9 @@ class Engine {
   Status list_retained_locks(MemberId member, std::shared_ptr<std::deque<RetainedLock>> locks,
                              EventTarget target);
   Status release_retained_lock(MemberId member, std::string_view name, EventTarget target);
+  // Ends with the event `released`, and has then filled `locks`.
+  Status query_locks(const LockQuery& query, std::shared_ptr<std::vector<LockDetails>> locks,
+                     EventTarget target);
   Status complete_recovery(MemberId member);
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();
@@ -102,6 +106,9 @@ class Engine {
   Status prepare_end(TransactionHandle transaction);
   Status prepare_release(LockId lock);
   Status set_lowering(LockId lock, bool is_lowering);
+  // Cancels the lock's request, and returns whether it holds more than `mode`. With
+  // `invalidate_value`, the down-conversion that must then follow invalidates a writer's value.
+  Result<bool> prepare_rollback(LockId lock, Mode mode, bool invalidate_value);
   // Whether a conversion of `lock` to `mode` would be accepted and end its CW, PW or EX.
   bool gives_up_write_mode(LockId lock, Mode mode) const;
   // These two need a lock that exists.
@@ -118,6 +125,8 @@ class Engine {
   // Cancels the pending requests of the local parts of `id`, and emits abort_requested for each
   // part. Returns the number of parts.
   std::size_t abort_transaction(TransactionId id);
+  // Purges the selected orphans that this node keeps, and returns their number.
+  std::size_t purge_own_orphans(const OrphanFilter& filter);
   // Visits the locks in up to `slot_count` slots from `cursor`, which starts at 0. Returns the next
   // cursor, or nothing at the end.
   std::optional<std::uint32_t> scan_locks(

@@ -58,9 +58,10 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
                 .max_inline_lock_count = config.slice_size / kSliceSizePerInlineLock,
                 .job_executor = config.job_executor,
                 .describe_owner = config.describe_owner}),
-      rebuild(context, membership, {requester, locator, retained_lock_client, serving}),
+      rebuild(context, membership,
+              {requester, locator, retained_lock_client, serving, orphans, query_client}),
       stall_monitor(context, membership, rebuild,
-                    {requester, locator, retained_lock_client, serving}) {
+                    {requester, locator, retained_lock_client, serving, orphans, query_client}) {
   outbox.set_local_node(config.membership.node);
 }
 
@@ -76,12 +77,22 @@ void Engine::Components::dispatch_message(MemberId sender, MessageType type,
   if (type >= kFirstMembershipMessageType && type < kFirstDeadlockMessageType) {
     membership.receive_message(context.now, sender, type, payload);
     context.lease_expiry = membership.get_lease_expiry();
-  } else if (!is_active_ || !context.view.contains(sender)) {
+  } else if (!context.view.contains(sender)) {
     return;
+  } else if (!is_active_) {
+    dispatch_leave_message(sender, type, payload);
   } else if (type >= kFirstDeadlockMessageType) {
     detector.receive_message(context.now, get_node(sender), type, payload);
   } else if (!is_outdated(sender, type)) {
     dispatch_lock_message(sender, type, payload);
+  }
+}
+
+void Engine::Components::dispatch_leave_message(MemberId sender, MessageType type,
+                                                std::string_view payload) {
+  if (!dispatch_to<BarrierRequest, BarrierReply>(barrier, sender, type, payload) &&
+      graceful_leave.is_running() && !is_outdated(sender, type)) {
+    dispatch_to<ReleaseMessage>(graceful_leave, sender, type, payload);
   }
 }
 
@@ -131,7 +142,11 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
       dispatch_to<WitnessAcknowledgementMessage>(master.get_witness_link(), sender, type,
                                                  payload) ||
       dispatch_to<ValueHandoverMessage>(master.get_value_handover(), sender, type, payload) ||
-      dispatch_to<ValueHandoverMessage>(master.get_value_handover(), sender, type, payload) ||
+      dispatch_to<PersistentLockChange, PersistentLockSnapshot>(registry, sender, type, payload) ||
+      dispatch_to(orphans, sender, {type, payload}, &OrphanLocks::handle_end) ||
+      dispatch_to<BarrierRequest, BarrierReply>(barrier, sender, type, payload) ||
+      dispatch_to<ResourceQuery, OwnerQuery>(query_service, sender, type, payload) ||
+      dispatch_to(query_client, sender, {type, payload}, &LockQueryClient::handle_report) ||
       dispatch_to<InvalidationMarkMessage>(serving.marks, sender, type, payload) ||
       dispatch_to<FlushMarkerMessage, RegistrationDoneMessage, BlockingLocksRestoredMessage,
                   RestorationDoneMessage>(rebuild, sender, type, payload);
@@ -187,6 +202,8 @@ void Engine::Components::check_fencing_clock() {
   if (context.fencing_clock.is_exhausted()) {
     membership.fail(fmt::format("epoch {} has no fencing tokens left", context.view.epoch));
     context.lease_expiry = membership.get_lease_expiry();
+  } else if (context.fencing_clock.get_counter() >= config.token_renewal_threshold) {
+    membership.request_new_epoch();
   }
 }
 
@@ -210,6 +227,9 @@ void Engine::Components::run_timers() {
     membership.run_timers(context.now);
     context.lease_expiry = membership.get_lease_expiry();
   }
+  if (graceful_leave.is_running()) [[unlikely]] {
+    graceful_leave.run_timers();
+  }
   if (is_active_) {
     requester.run_timers();
     try {
@@ -231,7 +251,7 @@ void Engine::Components::run_timers() {
 
 MonotonicTime Engine::Components::get_next_deadline() const {
   if (!is_active_) {
-    return membership.get_next_deadline();
+    return std::min(membership.get_next_deadline(), graceful_leave.get_next_deadline());
   }
   if (has_rebuild_work() || master.has_serving_resource()) {
     return context.now;
@@ -247,14 +267,21 @@ void Engine::Components::handle_view_change(const View& previous_view) {
     is_active_ = true;
   }
   if (!is_active_) {
+    if (previous_view.epoch != context.view.epoch) {
+      graceful_leave.handle_epoch_change();
+    }
     return;
   }
   context.observer->revoke_all_delegations();
   context.fencing_clock.begin_epoch(context.view.epoch);
+  master.get_value_handover().set_drained(
+      (membership.get_record().drained_nodes & get_node_bit(config.membership.node)) != 0);
+  registry.install_view(previous_view);
   rebuild.install_view(previous_view);
   if (previous_view.epoch != context.view.epoch) {
     report_member_changes(previous_view);
     router.install_view();
+    barrier.begin_epoch();
     detector.handle_epoch_change(context.now, context.self);
   }
 }
@@ -286,6 +313,8 @@ void Engine::Components::stop_requests() {
     requester.stop_requests();
     locator.fail_older(kNever, StatusCode::fenced);
     retained_lock_client.fail_older(kNever, StatusCode::fenced);
+    query_client.fail_older(kNever, StatusCode::fenced);
+    barrier.discard_continuations();
   }
 }
 

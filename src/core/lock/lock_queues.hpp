@@ -140,6 +140,24 @@ class LockQueues {
                 [&](Mode mode) { heads.holders[get_mode_index(mode)].visit_all(locks_, visit); });
   }
 
+  // Calls visit(lock) once for each lock, whether it holds or requests a mode.
+  template <typename Visitor>
+  void visit_locks(const QueueHeads& heads, Visitor&& visit) const {
+    visit_holders(heads, kAllModesMask, visit);
+    if (!has_requests(heads)) {
+      return;
+    }
+    const Contention& contention = contentions_[heads.contention];
+    for (const RequestList* queue :
+         {&contention.waiting, &contention.deferred, &contention.suspended}) {
+      queue->visit_all(requests_, [&](PoolIndex pending) {
+        if (const PoolIndex lock = requests_[pending].lock; !locks_[lock].held_mode) {
+          visit(lock);
+        }
+      });
+    }
+  }
+
   // Calls visit(lock) for each revocable lock, and touches no other holder.
   template <typename Visitor>
   void visit_revocable(const QueueHeads& heads, Visitor&& visit) const {

@@ -186,7 +186,7 @@ void Master::handle_message(MemberId sender, const SplitMessage& message) {
   }
   Resource& resource = resources_[delegation.resource];
   const PoolIndex lock = create_lock(delegation.resource, sender, message.lock, false);
-  queues_.set_held_mode(resource.queues, lock, mode);
+  queues_.force_held_mode(resource.queues, lock, mode);  // An outdated orphan may conflict with it.
   queues_.get_lock(lock).notified_modes = message.notified_modes;
   witness_link_.report_change(lock);
   context_.send(sender, BoundMessage{lock, message.lock});

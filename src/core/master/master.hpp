@@ -62,6 +62,8 @@ class Master final : private QueueListener {
   ValueHandover& get_value_handover() { return value_handover_; }
   WitnessLink& get_witness_link() { return witness_link_; }
   const WitnessLink& get_witness_link() const { return witness_link_; }
+  // Returns 0 if `handle` does not name that lock of `owner`.
+  PoolIndex find_lock(MemberId owner, MasterHandle handle, LockId id) const;
   PoolIndex create_lock(PoolIndex resource, MemberId owner, LockId id, bool is_persistent);
   void destroy_lock(PoolIndex lock);
   // A writer's change of the value block. An invalid value then outlives the resource.
@@ -86,8 +88,6 @@ class Master final : private QueueListener {
   void handle_blocking(PoolIndex lock, Mode blocked_mode) override;
   void handle_conversion_deadlock() override { has_conversion_deadlock_ = true; }
 
-  // Returns 0 if `handle` does not name that lock of `owner`.
-  PoolIndex find_lock(MemberId owner, MasterHandle handle, LockId id) const;
   PoolIndex get_held_lock(MemberId owner, MasterHandle handle, LockId id) const;
 
   // Returns whether the request has had an answer.

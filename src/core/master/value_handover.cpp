@@ -2,56 +2,102 @@
 
 namespace interlock {
 
-void ValueHandover::handle_master_change(const View& previous_view) {
-  discard_values();
-  if (context_.view.epoch != previous_view.epoch + 1) {
-    return;
-  }
-  const NodeMask demoted_nodes = context_.view.demoted_nodes & previous_view.get_serving_nodes();
-  if ((demoted_nodes & get_node_bit(context_.get_local_node())) != 0) {
-    send_values();
-  } else {
-    senders_ = demoted_nodes;
+void ValueHandover::send_value(PoolIndex resource, const ShardMap& successors,
+                               std::uint32_t epoch) const {
+  const Resource& record = resources_[resource];
+  const ModeMask held_modes = LockQueues::get_held_modes(record.queues);
+  const ValueField value = values_.get_field(record.value);
+  if (value && held_modes != 0 && (held_modes & kWriterModes) == 0 && !record.is_restricted()) {
+    const HashedName name = resources_.get_name(resource);
+    context_.outbox.send(successors.get_directory_node(name),
+                         ValueHandoverMessage{epoch, name.bytes, *value});
   }
 }
 
-void ValueHandover::send_values() {
-  resources_.get_records().visit_all([this](PoolIndex index) {
-    const Resource& resource = resources_[index];
-    if (has_bytes(resource.value) &&
-        (LockQueues::get_held_modes(resource.queues) & kWriterModes) == 0 &&
-        !resource.is_restricted()) {
-      const HashedName name = resources_.get_name(index);
-      context_.outbox.send(shard_map_.get_directory_node(name),
-                           ValueHandoverMessage{context_.view.epoch, name.bytes,
-                                                values_.get_field(resource.value).value_or("")});
+void ValueHandover::handle_master_change(const View& previous_view) {
+  clear_copies(previous_view.epoch);
+  master_change_epoch_ = context_.view.epoch;
+  if (context_.view.epoch != previous_view.epoch + 1) {
+    return;
+  }
+  const NodeMask ended_nodes =
+      context_.get_changed_masters(previous_view) & previous_view.get_serving_nodes();
+  if ((ended_nodes & get_node_bit(context_.get_local_node())) == 0) {
+    senders_ = ended_nodes;
+    is_active_ = ended_nodes != 0;
+    sender_epoch_ = previous_view.epoch;
+    return;
+  }
+  resources_.get_records().visit_all([&](PoolIndex resource) {
+    if (is_drained_ || has_bytes(resources_[resource].value)) {
+      send_value(resource, shard_map_, previous_view.epoch);
     }
   });
 }
 
 void ValueHandover::handle_message(MemberId sender, const ValueHandoverMessage& message) {
-  const NodeId node = get_node(sender);
-  if ((senders_ & get_node_bit(node)) != 0 && message.epoch == context_.view.role_epochs[node]) {
-    entries_.push_back({std::string(message.name), make_value_block(message.value)});
+  if (message.name.empty() || message.name.size() > kMaxNameSize ||
+      message.value.size() > kMaxValueSize) {
+    throw ProtocolError(fmt::format("a value handover has name_size={} value_size={}",
+                                    message.name.size(), message.value.size()));
+  }
+  const HashedName name(message.name);
+  if (message.epoch != context_.view.epoch &&
+      (!has_ended(get_node(sender), message.epoch) || written_names_.contains(name.hash))) {
+    return;
+  }
+  const PoolIndex existing_copy = copies_.find(name);
+  Copy& copy = copies_[existing_copy != 0 ? existing_copy : copies_.insert(name)];
+  copy.sender = get_node(sender);
+  copy.epoch = message.epoch;
+  copy.is_relinquished = message.is_relinquished;
+  copied_values_.assign(copy.value, message.value);
+  if (message.is_relinquished) {
+    is_active_ = true;
+  } else {
+    latest_copy_epoch_ = std::max(latest_copy_epoch_, message.epoch);
+  }
+  if (const PoolIndex resource = resources_.find(name);
+      resource != 0 && !resources_[resource].is_idle) {
+    try_apply_copy(resource, name);
   }
 }
 
-void ValueHandover::apply_values() {
-  for (const Entry& entry : entries_) {
-    const HashedName name(entry.name);
-    const PoolIndex index = resources_.find(name);
-    if (index != 0 && !resources_[index].is_idle &&
-        resources_[index].value == StoredValue::invalid && !written_names_.contains(name.hash)) {
-      values_.assign(resources_[index].value, entry.value.get_bytes());
-    }
+// An assigned resource comes from another successor, which may have written it.
+bool ValueHandover::try_apply_copy(PoolIndex resource, const HashedName& name) {
+  const PoolIndex copy = copies_.find(name);
+  if (copy == 0 ||
+      !(copies_[copy].is_relinquished ? copies_[copy].epoch >= master_change_epoch_
+                                      : has_ended(copies_[copy].sender, copies_[copy].epoch)) ||
+      resources_[resource].is_assigned) {
+    return false;
   }
-  discard_values();
+  values_.assign(resources_[resource].value, copied_values_.get_field(copies_[copy].value));
+  if (!resources_[resource].has_restored_lock) {
+    resources_[resource].has_restored_lock = true;  // No restored lock now invalidates the value.
+    ++context_.statistics.rebuilt_resource_count;
+  }
+  return true;
 }
 
-void ValueHandover::discard_values() {
+void ValueHandover::update_copy(PoolIndex resource) {
+  const HashedName name = resources_.get_name(resource);
+  written_names_.insert(name.hash);
+  if (const PoolIndex copy = copies_.find(name)) {
+    copied_values_.assign(copies_[copy].value, values_.get_field(resources_[resource].value));
+  }
+}
+
+void ValueHandover::discard_values() { clear_copies(context_.view.epoch); }
+
+void ValueHandover::clear_copies(std::uint32_t epoch) {
   senders_ = 0;
-  entries_ = std::vector<Entry>();
+  is_active_ = false;
   written_names_ = PageHashSet<std::uint64_t>();
+  if (latest_copy_epoch_ != epoch) {
+    copies_.clear();
+    copied_values_.clear_all();
+  }
 }
 
 }  // namespace interlock

@@ -1,8 +1,5 @@
-// Carries value blocks from a demoted master to its successors.
+// Carries value blocks from a demoted or leaving master to its successors.
 #pragma once
-
-#include <string>
-#include <vector>
 
 #include "base/page_containers.hpp"
 #include "master/resource_table.hpp"
@@ -10,43 +7,68 @@
 
 namespace interlock {
 
-// A demoted master's copy is the latest if it records no writer, and its successor has had no write
-// since. The successor can vouch for that only if it took over directly, so each further change of
-// masters discards the copies. They take effect when every lock is restored.
+// A master that has stopped granting has the latest value of each resource without a writer. Its
+// successor can vouch for that copy only if it took over directly, so each further change of
+// masters discards the copies. Until every lock is restored, a copy follows the successor's writes.
 class ValueHandover {
  public:
   ValueHandover(NodeContext& context, const ShardMap& shard_map, ResourceTable& resources,
                 ValueStore& values)
       : context_(context), shard_map_(shard_map), resources_(resources), values_(values) {}
 
+  // A drained master also sends its empty values. A slow one would delay its own report with them.
+  void set_drained(bool is_drained) { is_drained_ = is_drained; }
+  // Sends the value of `resource`, if it is certain, to its directory node in `successors`.
+  void send_value(PoolIndex resource, const ShardMap& successors, std::uint32_t epoch) const;
+
   // Needs the new shard map, and precedes Master::clear().
   void handle_master_change(const View& previous_view);
-  void record_write(PoolIndex resource) {
-    if (senders_ != 0) [[unlikely]] {
-      written_names_.insert(resources_.get_name(resource).hash);
-    }
-  }
   // Throws ProtocolError.
   void handle_message(MemberId sender, const ValueHandoverMessage& message);
+  // Precedes each new lock. Returns whether the resource had no lock, and now has the value of a
+  // copy.
+  bool try_initialize_value(PoolIndex resource, const HashedName& name) {
+    return is_active_ && resources_[resource].is_idle && try_apply_copy(resource, name);
+  }
+  void record_write(PoolIndex resource) {
+    if (is_active_) [[unlikely]] {
+      update_copy(resource);
+    }
+  }
   // Needs every member's locks to be restored.
-  void apply_values();
+  void discard_values();
 
  private:
-  struct Entry {
-    std::string name;
-    ValueBlock value;
+  struct Copy {
+    StoredName name;
+    std::uint8_t sender = 0;
+    bool is_relinquished = false;
+    StoredValue value = StoredValue::empty;
+    std::uint32_t epoch = 0;
   };
 
-  void send_values();
-  void discard_values();
+  bool has_ended(NodeId sender, std::uint32_t epoch) const {
+    return (senders_ & get_node_bit(sender)) != 0 && epoch == sender_epoch_;
+  }
+  bool try_apply_copy(PoolIndex resource, const HashedName& name);
+  void update_copy(PoolIndex resource);
+  // Keeps them if a leaving master has sent one in `epoch`.
+  void clear_copies(std::uint32_t epoch);
 
   NodeContext& context_;
   const ShardMap& shard_map_;
   ResourceTable& resources_;
   ValueStore& values_;
-  NodeMask senders_ = 0;  // The members that the latest change of masters demoted.
-  std::vector<Entry> entries_;
-  PageHashSet<std::uint64_t> written_names_;  // By hash.
+  bool is_drained_ = false;
+  bool is_active_ = false;  // Some copy may be usable, now or later in this takeover.
+  std::uint32_t master_change_epoch_ = 0;
+  // The masters that the latest change of masters ended, and their last epoch.
+  NodeMask senders_ = 0;
+  std::uint32_t sender_epoch_ = 0;
+  std::uint32_t latest_copy_epoch_ = 0;
+  NameTable<Copy> copies_;
+  ValueStore copied_values_;
+  PageHashSet<std::uint64_t> written_names_;  // By hash. A later copy of these is outdated.
 };
 
 }  // namespace interlock

@@ -468,7 +468,10 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   const NodeMask promoted_nodes = demotion_policy_.decide_promotions(now, get_record());
   // Without a lease the swap could take effect long after its reason has ended.
   const bool is_role_change_due = (demotion || promoted_nodes != 0) && lease_.is_valid(now);
-  if (!is_leaving && !is_eviction_due && !is_role_change_due && finished_departures_.empty()) {
+  const bool is_epoch_obsolete =
+      get_record().epoch == obsolete_epoch_ && has_spare_epoch(get_record());
+  if (!is_leaving && !is_epoch_obsolete && !is_eviction_due && !is_role_change_due &&
+      finished_departures_.empty()) {
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
@@ -483,6 +486,8 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
     demote_member(proposal, *demotion, self_, get_wall_time(now));
   } else if (is_role_change_due) {
     promote_members(proposal, promoted_nodes, self_, get_wall_time(now));
+  } else if (is_epoch_obsolete) {
+    ++proposal.epoch;
   }
   return proposal;
 }

@@ -108,6 +108,8 @@ class MembershipAgent {
   void fail(std::string reason);
   // Removes the departure of `member` from the record, retrying until it is gone. Idempotent.
   void finish_departure(MonotonicTime now, MemberId member);
+  // Makes the next tick end the current epoch, even if no member or role changes.
+  void request_new_epoch() { obsolete_epoch_ = view_.epoch; }
 
   MemberState get_state() const { return state_; }
   // Why the node has not joined yet, or why it stopped.
@@ -195,6 +197,7 @@ class MembershipAgent {
   EvictionPlan eviction_plan_;
   MonotonicTime eviction_time_ = kNever;  // When this node's turn to propose the plan comes.
   std::vector<MemberId> finished_departures_;
+  std::uint32_t obsolete_epoch_ = 0;
   bool leave_needs_recovery_ = false;
   MonotonicTime leave_deadline_ = kNever;
 

@@ -148,14 +148,17 @@ DemotionCause get_join_demotion_cause(const MembershipRecord& record, NodeId nod
 
 }  // namespace
 
+bool has_spare_epoch(const MembershipRecord& record) {
+  return record.epoch + 2 + kMaxNodeCount <= kMaxEpoch;
+}
+
 std::optional<std::string> find_join_conflict(const MembershipRecord& record,
                                               const MembershipConfig& config) {
   if (std::max(config.cluster_id.size(), config.address.size()) > kMaxRecordTextSize) {
     return fmt::format("the cluster ID or the address '{}' is longer than {} bytes",
                        escape_bytes(config.address), kMaxRecordTextSize);
   }
-  // Each member must still be able to depart in an epoch of its own.
-  if (record.epoch + 2 + kMaxNodeCount > kMaxEpoch) {
+  if (!has_spare_epoch(record)) {
     return fmt::format("epoch {} is too close to the limit of {}", record.epoch, kMaxEpoch);
   }
   return std::nullopt;

@@ -31,12 +31,22 @@ struct Route {
 // For a request that is sent again: how long it had waited when its origin began the epoch.
 using RequestAge = std::optional<Duration>;
 
+struct LockReference {
+  MemberId owner = MemberId::none;
+  LockId lock = LockId::none;
+
+  auto operator<=>(const LockReference&) const = default;
+};
+
 struct AcquireMessage {
   static constexpr MessageType kType = 1;
   Route route;
   LockId lock = LockId::none;
   ModeRequest request;
   RequestAge age;
+  // With kAdoption: the orphan to take over. An empty reference makes a new orphan in place of a
+  // departed member's lock, and is never refused.
+  std::optional<LockReference> orphan;
 };
 
 // Reports a lock whose master departed. Answered by BoundMessage.
@@ -206,7 +216,7 @@ struct UnbindMessage {
   LockId lock = LockId::none;
   std::uint8_t write_count = 0;
   ValueField value;
-  bool is_value_lost = false;  // It ended with a master, so an NL lock has nothing to carry.
+  bool is_value_lost = false;  // It is lost or handed over, so an NL lock has nothing to carry.
 };
 
 // Asks the master to make a held lock revocable, so that its release needs no acknowledgement.

@@ -56,12 +56,13 @@ struct InvalidationMarkMessage {
   bool is_removal = false;
 };
 
-// The value of a resource that the sender mastered until its demotion in `epoch`.
+// The value of a resource that the sender masters until `epoch` ends with its demotion or leave.
 struct ValueHandoverMessage {
   static constexpr MessageType kType = 37;
   std::uint32_t epoch = 0;
   std::string_view name;
   std::string_view value;
+  bool is_relinquished = false;  // Instead, the sender has given the resource up in `epoch`.
 };
 
 }  // namespace interlock

@@ -25,6 +25,7 @@ void Rebuild::install_view(const View& previous_view) {
   registration_cursor_.reset();
 
   roles_.requester.begin_rebuild();
+  roles_.query_client.begin_epoch();
   const std::vector<ShardId> unregistered_shards = roles_.serving.install_view(previous_view);
   context_.outbox.broadcast(
       context_.view.nodes,
@@ -99,6 +100,7 @@ void Rebuild::update_phase() {
   }
   if (phase_ >= RebuildPhase::fencing) {
     start_recoveries();
+    finish_recoveries();
   } else if (phase_ != RebuildPhase::flushing) {
     report_local_progress();
   }
@@ -134,6 +136,8 @@ void Rebuild::enter_phase(RebuildPhase phase) {
   } else if (phase == RebuildPhase::fencing) {
     roles_.serving.master.get_resources().set_erasure_allowed(true);
     restorer_.allow_adoptions();
+  } else if (phase == RebuildPhase::recovering) {
+    roles_.query_client.resume_queries();
   } else if (phase == RebuildPhase::complete) {
     roles_.requester.get_gate().end_rebuild();
     ++context_.statistics.rebuild_count;
@@ -162,6 +166,7 @@ void Rebuild::report_local_progress() {
   }
   if (next_report_ == Report::all_locks && restorer_.is_restoration_done()) {
     next_report_ = Report::none;
+    roles_.requester.get_link().get_publisher().get_registry().send_departed_locks();
     context_.outbox.broadcast(view.nodes, RestorationDoneMessage{view.epoch});
   }
 }
@@ -229,9 +234,22 @@ void Rebuild::start_recoveries() {
     if (needs_recovery_handler(departure)) {
       context_.emit_node_event(EventType::recovery_requested, departure.member);
     } else {
-      membership_.finish_departure(context_.now, departure.member);
+      completed_recoveries_.push_back(departure.member);
     }
   }
+}
+
+void Rebuild::finish_recoveries() {
+  const std::vector<Departure>& departures = context_.view.departures;
+  std::erase_if(completed_recoveries_, [&](MemberId member) {
+    const auto departure = std::ranges::find(departures, member, &Departure::member);
+    if (departure != departures.end() && departure->needs_recovery &&
+        !roles_.orphans.inherit_locks(member)) {
+      return false;
+    }
+    membership_.finish_departure(context_.now, member);
+    return true;
+  });
 }
 
 Status Rebuild::validate_recovery(MemberId member) const {
@@ -246,7 +264,7 @@ Status Rebuild::validate_recovery(MemberId member) const {
 Status Rebuild::complete_recovery(MemberId member) {
   Status status = validate_recovery(member);
   if (status.is_ok()) {
-    membership_.finish_departure(context_.now, member);
+    completed_recoveries_.push_back(member);
   }
   return status;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "membership/membership.hpp"
+#include "recovery/lock_query_client.hpp"
 #include "recovery/rebuild_progress.hpp"
 #include "recovery/serving_roles.hpp"
 #include "requester/locator.hpp"
@@ -18,6 +19,8 @@ struct Roles {
   Locator& locator;
   RetainedLockClient& retained_lock_client;
   ServingRoles& serving;
+  OrphanLocks& orphans;
+  LockQueryClient& query_client;
 };
 
 // A new epoch restarts the steps, whatever the phase. Work already done stays valid: a restored
@@ -60,6 +63,7 @@ class Rebuild {
   bool needs_recovery_handler(const Departure& departure) const;
   bool can_start_recovery(const Departure& departure) const;
   void start_recoveries();
+  void finish_recoveries();
 
   NodeContext& context_;
   MembershipAgent& membership_;
@@ -74,6 +78,8 @@ class Rebuild {
   std::bitset<kShardCount> unregistered_shards_;
   ScanCursor registration_cursor_;
   std::vector<MemberId> started_recoveries_;
+  // Of those, the ones that only wait until this node has inherited their persistent locks.
+  std::vector<MemberId> completed_recoveries_;
 };
 
 }  // namespace interlock

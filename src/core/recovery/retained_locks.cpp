@@ -8,22 +8,46 @@ namespace interlock {
 
 template <typename Predicate>
 bool RetainedLocks::has_holder(const Resource& resource, ModeMask modes,
-                               Predicate&& matches_owner) const {
+                               Predicate&& matches) const {
   bool has_match = false;
   queues_.visit_holders(resource.queues, modes, [&](PoolIndex lock) {
-    has_match = has_match || matches_owner(queues_.get_lock(lock).owner);
+    has_match = has_match || matches(queues_.get_lock(lock));
   });
   return has_match;
 }
 
 bool RetainedLocks::has_member_holder(const Resource& resource, ModeMask modes) const {
   return has_holder(resource, modes,
-                    [this](MemberId owner) { return context_.view.contains(owner); });
+                    [this](const MasterLock& lock) { return context_.view.contains(lock.owner); });
+}
+
+bool RetainedLocks::contradicts_holders(const Resource& resource,
+                                        const RestoreMessage& message) const {
+  return !message.is_persistent &&
+         has_holder(resource, get_conflict_mask(message.held_mode.value_or(Mode::NL)),
+                    [this](const MasterLock& lock) {
+                      return context_.view.contains(lock.owner) && !lock.is_persistent;
+                    });
+}
+
+bool RetainedLocks::must_refuse_adoption(const Resource& resource,
+                                         const AcquireMessage& message) const {
+  if (message.orphan == LockReference()) {
+    return false;
+  }
+  const auto is_orphan = [&](const MasterLock& lock) {
+    return message.orphan == LockReference{lock.owner, lock.id} &&
+           context_.view.contains(lock.owner);
+  };
+  return (message.orphan && !has_holder(resource, get_conflict_mask(Mode::EX), is_orphan)) ||
+         has_holder(resource, get_conflict_mask(message.request.mode), [&](const MasterLock& lock) {
+           return context_.view.contains(lock.owner) && !is_orphan(lock);
+         });
 }
 
 bool RetainedLocks::has_unexpired_holder(const Resource& resource, Mode mode) const {
-  return has_holder(resource, get_conflict_mask(mode), [this](MemberId owner) {
-    return !context_.view.contains(owner) && !reports_.is_expired(owner);
+  return has_holder(resource, get_conflict_mask(mode), [this](const MasterLock& lock) {
+    return !context_.view.contains(lock.owner) && !reports_.is_expired(lock.owner);
   });
 }
 
@@ -89,13 +113,16 @@ bool RetainedLocks::decide_adoption(PoolIndex resource_index, const AcquireMessa
   for (const Mode mode : kAllModes) {
     covering_modes |= is_at_least(mode, request.mode) ? get_mode_bit(mode) : 0;
   }
-  const auto is_departed = [this](MemberId owner) { return !context_.view.contains(owner); };
-  if (!resource.is_frozen && !has_holder(resource, covering_modes, is_departed)) {
+  const auto is_departed = [this](const MasterLock& lock) {
+    return !context_.view.contains(lock.owner);
+  };
+  if (!message.orphan && !resource.is_frozen &&
+      !has_holder(resource, covering_modes, is_departed)) {
     return false;
   }
   const PoolIndex lock = master_.create_lock(resource_index, message.route.origin, message.lock,
                                              request.has_flag(kPersistent));
-  if (has_member_holder(resource, get_conflict_mask(request.mode))) {
+  if (must_refuse_adoption(resource, message)) {
     master_.refuse_request(lock, request);
   } else {
     queues_.visit_holders(resource.queues, kWriterModes,
@@ -116,8 +143,9 @@ bool RetainedLocks::decide_adoption(PoolIndex resource_index, const AcquireMessa
 // A request keeps its position until its owner withdraws it. Otherwise a later request could be
 // granted while the owner still believes that it waits.
 void RetainedLocks::refuse_stalled_requests(NodeMask silent_nodes) {
-  const auto is_unreachable = [&](MemberId owner) {
-    return !context_.view.contains(owner) || (silent_nodes & get_node_bit(get_node(owner))) != 0;
+  const auto is_unreachable = [&](const MasterLock& lock) {
+    return !context_.view.contains(lock.owner) ||
+           (silent_nodes & get_node_bit(get_node(lock.owner))) != 0;
   };
   boost::unordered_flat_map<PoolIndex, bool> is_resource_stalled;
   const StalledRequestSet previous_requests = std::exchange(stalled_requests_, {});

@@ -32,6 +32,9 @@ class RetainedLocks {
   void retain_bound(PoolIndex resource, MemberId owner, LockBound bound);
 
   bool has_member_holder(const Resource& resource, ModeMask modes) const;
+  // Whether a member's lock rules out the restored lock. A persistent one may be an orphan, which
+  // overlaps with its adopter for a moment.
+  bool contradicts_holders(const Resource& resource, const RestoreMessage& message) const;
   // Whether a departed owner may still use a lock that conflicts with `mode`.
   bool has_unexpired_holder(const Resource& resource, Mode mode) const;
   // Grants or refuses an adoption. Returns false, and changes nothing, if there is nothing to
@@ -46,7 +49,8 @@ class RetainedLocks {
   using StalledRequestSet = PageHashSet<std::tuple<MemberId, LockId, std::uint32_t>>;
 
   template <typename Predicate>
-  bool has_holder(const Resource& resource, ModeMask modes, Predicate&& matches_owner) const;
+  bool has_holder(const Resource& resource, ModeMask modes, Predicate&& matches) const;
+  bool must_refuse_adoption(const Resource& resource, const AcquireMessage& message) const;
   void invalidate_value(PoolIndex lock);
   void update_lock(PoolIndex lock);
 

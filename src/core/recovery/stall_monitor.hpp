@@ -24,6 +24,7 @@ class StallMonitor {
     next_check_time_ = context_.now + kCheckInterval;
     Restorer& restorer = roles_.requester.get_restorer();
     restorer.fail_unqueued_requests(context_.now - kAnswerTimeout);
+    roles_.query_client.fail_older(context_.now - kAnswerTimeout, StatusCode::retryable);
     // Longer than two intervals between peer heartbeats.
     const Duration silence_threshold =
         membership_.get_record().timing.get_peer_heartbeat_interval() * 12 / 5;

@@ -53,7 +53,7 @@ void Takeover::restore_lock(PoolIndex resource_index, const RestoreMessage& mess
   const bool is_within_bounds = (get_conflict_mask(held_mode) & ~resource.excluded_modes) == 0 &&
                                 (!has_position || resource.excluded_modes != 0);
   if ((!resource.is_frozen && !is_within_bounds) || (!message.held_mode && !has_position) ||
-      retained_locks_.has_member_holder(resource, get_conflict_mask(held_mode))) {
+      retained_locks_.contradicts_holders(resource, message)) {
     master_.finish_operation(resource_index);
     throw ProtocolError("a restored lock contradicts the queues of its resource");
   }
@@ -126,10 +126,22 @@ bool Takeover::relinquish_resource(PoolIndex resource_index) {
   ValueStore& values = master_.get_values();
   const bool is_value_lost = resource.value == StoredValue::invalid &&
                              !marks_.contains(resources_.get_name(resource_index));
+  // NL locks that carry no value move in the background, so a promoted node grants at once.
+  const HashedName name = resources_.get_name(resource_index);
+  const NodeId successor = directory_.get_shard_map().get_directory_node(name);
+  const bool is_value_sent =
+      resource.value == StoredValue::empty &&
+      LockQueues::get_held_modes(resource.queues) == get_mode_bit(Mode::NL) &&
+      context_.get_master_id(successor) != context_.view.members[successor];
+  if (is_value_sent) {
+    context_.outbox.send(successor,
+                         ValueHandoverMessage{context_.view.epoch, name.bytes, "", true});
+  }
   for (const PoolIndex lock : locks) {
     const MasterLock& record = queues_.get_lock(lock);
-    context_.send(record.owner, UnbindMessage{record.id, record.write_count,
-                                              values.get_field(resource.value), is_value_lost});
+    context_.send(record.owner,
+                  UnbindMessage{record.id, record.write_count, values.get_field(resource.value),
+                                is_value_lost || is_value_sent});
     master_.destroy_lock(lock);
   }
   values.clear(resource.value);
@@ -245,7 +257,7 @@ void Takeover::begin_pass() {
   });
   if (bounds_.empty() && reports_.have_all_reported_or_expired(RestorationStage::all_locks)) {
     are_values_unknown_ = false;
-    master_.get_value_handover().apply_values();
+    master_.get_value_handover().discard_values();
     directory_.resume_lookups([this](MemberId witnessed_master) {
       return reports_.have_all_reported(RestorationStage::all_locks, witnessed_master);
     });

@@ -30,6 +30,9 @@ class Takeover {
   PoolIndex create_resource(const HashedName& name, MemberId witnessed_master);
   // Precedes each new lock. A resource without locks has no value of its own.
   void initialize_value(PoolIndex resource, const HashedName& name) {
+    if (master_.get_value_handover().try_initialize_value(resource, name)) [[unlikely]] {
+      return;
+    }
     if ((are_values_unknown_ || !marks_.is_empty()) && resources_[resource].is_idle &&
         !resources_[resource].is_frozen) {
       invalidate_unknown_value(resource, name);

@@ -66,7 +66,8 @@ void AnswerHandler::accept_grant(PoolIndex lock, GrantKind kind) {
   table_.get_request(lock).needs_fresh_value = false;
   if (kind != GrantKind::none) {
     // No recall can be answered before the delivery, so a delayed one returns the right at once.
-    const bool can_keep_right = context_.is_lease_valid() && !context_.is_demoted();
+    const bool can_keep_right = context_.is_lease_valid() && !context_.is_demoted() &&
+                                !link_.get_publisher().is_request_persistent(lock);
     grants_.set_grant(lock, can_keep_right ? kind : GrantKind::provisional_mode);
   }
   completer_.grant_request(lock);

@@ -33,6 +33,16 @@ class LockTable {
   void mark_blocking(PoolIndex lock);
   // Every lock ends here. Needs a lock without a request.
   void mark_released(PoolIndex lock, PoolIndex acknowledgement);
+  // The lock stays held, but loses its transaction, its staged value and its application's handle.
+  void mark_orphaned(PoolIndex lock) {
+    set_attachment(lock, 0);
+    set_lowering(lock, false);
+    LockRecord& record = locks_[lock];
+    values_.clear(record.staged_value);
+    record.has_staged_value = false;
+    record.notice_queue = 0;
+    context_.observer->handle_lock_end(std::exchange(record.notice_context, nullptr));
+  }
   void destroy_lock(PoolIndex lock);
 
   RequestRecord& begin_request(PoolIndex lock, Mode mode, const RequestOptions& options,

@@ -48,8 +48,10 @@ void MasterLink::send_acquire(PoolIndex lock, NodeId node) {
     table_.get_request(lock).window_number = window_.record_sent(node);
     age = record_send(lock);
   }
-  context_.outbox.send(node, AcquireMessage{begin_route(lock, node, Binding::routed),
-                                            table_.get_lock_id(lock), request, age});
+  context_.outbox.send(
+      node, AcquireMessage{
+                begin_route(lock, node, Binding::routed), table_.get_lock_id(lock), request, age,
+                request.has_flag(kAdoption) ? publisher_.find_adopted_orphan(lock) : std::nullopt});
 }
 
 std::optional<ValueField> MasterLink::take_written_value(PoolIndex lock) {
@@ -59,6 +61,7 @@ std::optional<ValueField> MasterLink::take_written_value(PoolIndex lock) {
 }
 
 void MasterLink::send_update(PoolIndex lock) {
+  publisher_.update_mode(lock);
   if (table_[lock].request != 0) {
     record_send(lock);
   }
@@ -130,6 +133,12 @@ void MasterLink::release_lock(PoolIndex lock, PoolIndex acknowledgement) {
   binding.invalidates_value = record.has_unsent_value && record.value == StoredValue::invalid;
   grants_.erase_grant(lock);
   table_.mark_released(lock, acknowledgement);
+  // After its acknowledgement, no failure turns a released lock into an orphan.
+  if (publisher_.remove_lock(lock) && acknowledgement != 0) [[unlikely]] {
+    acknowledgements_.add_part(acknowledgement);
+    publisher_.get_barrier().start_barrier(
+        [this, acknowledgement] { acknowledgements_.finish_part(acknowledgement); });
+  }
   if (binding.get_state() == Binding::covered) {
     const PoolIndex delegation = grants_.uncover_lock(lock);
     table_.destroy_lock(lock);
@@ -180,6 +189,7 @@ void MasterLink::cover_lock(PoolIndex lock, PoolIndex delegation) {
 void MasterLink::split_lock(PoolIndex lock) {
   const PoolIndex delegation = grants_.uncover_lock(lock);
   get_binding(lock).set_state(Binding::splitting, table_[lock].binding.get_master());
+  splitting_locks_.insert(table_.get_lock_id(lock));
   if (const MasterBinding& binding = table_[delegation].binding; has_live_master(binding)) {
     SplitMessage message{binding.get_handle(), table_.get_lock_id(delegation),
                          table_.get_lock_id(lock)};
@@ -199,6 +209,9 @@ bool MasterLink::bind_lock(PoolIndex lock, NodeId master, MasterHandle handle) {
   }
   if (!binding.is_routed() && binding.get_state() != Binding::splitting) {
     throw ProtocolError("an answer names a lock that was not sent to its sender");
+  }
+  if (binding.get_state() == Binding::splitting) [[unlikely]] {
+    splitting_locks_.erase(table_.get_lock_id(lock));
   }
   end_route(lock);
   if (binding.get_master() != master_id) {
@@ -221,7 +234,9 @@ void MasterLink::unbind_lock(PoolIndex lock, const UnbindMessage& message) {
   if (message.write_count == binding.write_count) {
     table_.set_value(lock, message.value);
   }
-  binding.has_latest_value = !message.is_value_lost || message.write_count != binding.write_count;
+  binding.has_latest_value =
+      (!message.is_value_lost || message.write_count != binding.write_count) &&
+      !publisher_.is_orphan(lock);
   binding.set_state(Binding::unbound);
 }
 
@@ -240,6 +255,10 @@ void MasterLink::install_view() {
   window_.install_view();
   epoch_start_time_ = std::max(context_.now, last_send_time_ + Duration(1));
   restoring_count_ = 0;
+  std::erase_if(splitting_locks_, [this](LockId id) {
+    const PoolIndex lock = table_.find_record(id);
+    return lock == 0 || table_[lock].binding.get_state() != Binding::splitting;
+  });
   are_resends_allowed_ = are_adoptions_allowed_ = false;
 }
 
@@ -271,8 +290,9 @@ void MasterLink::resend_lock(PoolIndex lock) {
     record_lost_release(lock);
     table_.take_unsent_value(lock);
     // A demoted master may still record the lock, even one whose grant never arrived. So only its
-    // successor can confirm the release.
-    const bool needs_master = record.acknowledgement != 0 && context_.view.demoted_nodes != 0;
+    // successor can confirm the release. An unbound lock may have the only copy of the value.
+    const bool needs_master = (record.acknowledgement != 0 && context_.view.demoted_nodes != 0) ||
+                              record.binding.has_latest_value;
     return needs_master ? send_restore(lock) : forget_master(lock);
   }
   // The grants of the lost master are void, so a request with a position waits again.
@@ -285,6 +305,7 @@ void MasterLink::resend_lock(PoolIndex lock) {
   if (record.request != 0) {
     table_.get_request(lock).first_waiter_sequence = 0;
     table_.set_request_state(lock, has_position ? RequestState::queued : RequestState::admitted);
+    publisher_.update_mode(lock);
   }
   record.held_mode || has_position ? send_restore(lock) : send_acquire(lock, find_route(lock));
 }
@@ -302,7 +323,9 @@ void MasterLink::send_restore(PoolIndex lock) {
     message.is_persistent |= table_.get_request(lock).request.has_flag(kPersistent);
     message.age = record_send(lock);
   }
-  if (!is_released && (record.held_mode > Mode::CR || record.binding.has_latest_value)) {
+  // An adopter may have overwritten the value of which an orphan has a copy.
+  if (((!is_released && record.held_mode > Mode::CR) || record.binding.has_latest_value) &&
+      !publisher_.is_orphan(lock)) {
     message.value = table_.get_value(record.value);
   }
   if (table_.has_request(lock, RequestState::queued) ||

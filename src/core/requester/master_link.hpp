@@ -1,9 +1,11 @@
 // Keeps each lock's master informed of the lock's state.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "requester/acknowledgements.hpp"
+#include "requester/persistent_lock_publisher.hpp"
 #include "requester/release_delay.hpp"
 #include "requester/request_window.hpp"
 #include "requester/revocable_grants.hpp"
@@ -28,6 +30,9 @@ class MasterLink {
         window_(window),
         release_delay_(context, max_release_delay) {}
 
+  NodeId find_route(PoolIndex lock) const {
+    return routes_.find_route(HashedName(table_[lock].name.get_view()));
+  }
   // Asks `node` for a new lock, delegation or reservation. An adoption waits for allow_adoptions().
   void send_acquire(PoolIndex lock, NodeId node);
   // Tells the master the lock's held mode, request and written value. Closes its revocable grant.
@@ -61,7 +66,10 @@ class MasterLink {
   // No master will apply the release of `lock`.
   void record_lost_release(PoolIndex lock);
 
+  // Contains each lock in Binding::splitting, and possibly some that have lost their master since.
+  const std::set<LockId>& get_splitting_locks() const { return splitting_locks_; }
   std::uint32_t get_restoring_count() const { return restoring_count_; }
+  PersistentLockPublisher& get_publisher() { return publisher_; }
   ReleaseDelay& get_release_delay() { return release_delay_; }
   MonotonicTime get_next_deadline() const { return release_delay_.get_next_deadline(); }
 
@@ -69,9 +77,6 @@ class MasterLink {
   MasterBinding& get_binding(PoolIndex lock) { return table_.get_binding(lock, {}); }
   bool has_live_master(const MasterBinding& binding) const {
     return binding.get_state() == Binding::bound && context_.is_serving(binding.get_master());
-  }
-  NodeId find_route(PoolIndex lock) const {
-    return routes_.find_route(HashedName(table_[lock].name.get_view()));
   }
   Route begin_route(PoolIndex lock, NodeId node, Binding state);
   void end_route(PoolIndex lock);
@@ -97,6 +102,8 @@ class MasterLink {
   bool are_resends_allowed_ = false;
   bool are_adoptions_allowed_ = false;
   std::vector<LockId> unsent_adoptions_;
+  std::set<LockId> splitting_locks_;
+  PersistentLockPublisher publisher_{context_, table_};
 };
 
 }  // namespace interlock

@@ -9,12 +9,18 @@ void RequestCompleter::grant_request(PoolIndex lock) {
   if (request.is_withheld) [[unlikely]] {
     table_.set_request_state(lock, RequestState::undelivered);
     notifier_.notify_lock(lock, request.blocked_modes);
-  } else if (context_.is_lease_valid()) {
+  } else if (context_.is_lease_valid() && !link_.get_publisher().must_publish_grant(lock)) {
     deliver_grant(lock);
   } else {
     table_.set_request_state(lock, RequestState::undelivered);
-    undelivered_grants_.push_back(table_.get_lock_id(lock));
+    schedule_delivery(lock);
   }
+}
+
+void RequestCompleter::schedule_delivery(PoolIndex lock) {
+  const auto enqueue = [this, id = table_.get_lock_id(lock)] { undelivered_grants_.push_back(id); };
+  PersistentLockPublisher& publisher = link_.get_publisher();
+  publisher.must_publish_grant(lock) ? publisher.publish_grant(lock, enqueue) : enqueue();
 }
 
 void RequestCompleter::report_withheld_answer(PoolIndex lock) {
@@ -22,7 +28,7 @@ void RequestCompleter::report_withheld_answer(PoolIndex lock) {
     report_queued(lock);
   }
   if (table_.has_request(lock, RequestState::undelivered)) {
-    undelivered_grants_.push_back(table_.get_lock_id(lock));
+    schedule_delivery(lock);
   }
 }
 
@@ -32,7 +38,8 @@ void RequestCompleter::deliver_grants() {
     undelivered_grants_.pop_front();
     // The grant of a lost master is void, and the restoration sends its request again.
     if (lock != 0 && table_.has_request(lock, RequestState::undelivered) &&
-        context_.is_serving(table_[lock].binding.get_master())) {
+        context_.is_serving(table_[lock].binding.get_master()) &&
+        link_.get_publisher().can_deliver_grant(lock)) {
       deliver_grant(lock);
     }
   }
@@ -52,6 +59,9 @@ void RequestCompleter::deliver_grant(PoolIndex lock) {
   }
   report_grant(lock, request.request.mode, request.target, request.start_time);
   table_.end_request(lock, true);
+  if (table_[lock].is_persistent) [[unlikely]] {
+    link_.get_publisher().record_delivery(lock);
+  }
   if (grants_[lock].kind == GrantKind::provisional_mode) {
     link_.send_update(lock);
   }

@@ -56,6 +56,7 @@ class RequestCompleter {
   bool awaits_acknowledgement(PoolIndex lock) const {
     return table_[lock].held_mode == table_.get_request(lock).request.mode;
   }
+  void schedule_delivery(PoolIndex lock);
   void deliver_grant(PoolIndex lock);
   void report_request_event(PoolIndex lock, EventType type, StatusCode status);
   void report_grant(PoolIndex lock, Mode mode, EventTarget target, MonotonicTime start_time);

@@ -50,6 +50,7 @@ struct LockDescription {
   Duration hold_age{};
   Duration wait_age{};
   bool has_blocked = false;  // It has had a blocking notice.
+  bool is_orphan = false;
 };
 
 }  // namespace interlock

@@ -10,6 +10,8 @@ bool adds_persistence(const LockRecord& record, const RequestOptions& options) {
   return options.persistent && !record.is_persistent;
 }
 
+Status make_adoption_error() { return make_argument_error("only a new lock can adopt an orphan"); }
+
 }  // namespace
 
 Status Requester::validate_request(const LockRequest& request) const {
@@ -133,6 +135,9 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   if (Status status = validate_request(request); !status.is_ok()) {
     return status;
   }
+  if (request.options.adopt_orphan) {
+    return make_adoption_error();
+  }
   const PoolIndex lock = table_.get_transactions().find_strongest_lock(transaction, request.name);
   if (lock == 0) {
     const Result<LockId> id = request_lock(request);
@@ -163,6 +168,9 @@ Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions&
   }
   if (Status status = validate_mode_and_options(mode, options); !status.is_ok()) {
     return status;
+  }
+  if (options.adopt_orphan) {
+    return make_adoption_error();
   }
   if (table_[lock].request != 0) {
     return make_lock_error(id, "already has a pending request");
@@ -252,6 +260,22 @@ Status Requester::prepare_release(LockId id) {
     table_.set_attachment(lock, 0);
   }
   return set_lowering(id, true);
+}
+
+Result<bool> Requester::prepare_rollback(LockId id, Mode mode, bool invalidate_value) {
+  static_cast<void>(cancel_request(id));
+  const PoolIndex lock = table_.find_lock(id);
+  const Mode held_mode = lock != 0 ? table_[lock].held_mode.value_or(mode) : mode;
+  if (held_mode == mode || !is_at_least(held_mode, mode)) {
+    return false;
+  }
+  if (table_[lock].request != 0) {
+    completer_.fail_request(lock, StatusCode::cancelled);  // It only awaits an acknowledgement.
+  }
+  if (invalidate_value && can_write_value(held_mode)) {
+    table_.stage_value(lock, std::nullopt);
+  }
+  return true;
 }
 
 Status Requester::release_lock(LockId id, const ReleaseOptions& options, EventTarget target) {

@@ -20,6 +20,7 @@ class Requester {
         routes_(routes),
         table_(context, seeds) {}
 
+  Status validate_request(const LockRequest& request) const;
   Result<LockId> request_lock(const LockRequest& request);
   Result<HoldResult> request_at_least(const LockRequest& request);
   Status request_conversion(LockId id, Mode mode, const RequestOptions& options,
@@ -34,6 +35,7 @@ class Requester {
   bool gives_up_write_mode(LockId id, Mode mode) const;
   Status set_lowering(LockId id, bool is_lowering);
   Status prepare_release(LockId id);
+  Result<bool> prepare_rollback(LockId id, Mode mode, bool invalidate_value);
   LockId add_delegated_lock(LockId delegation_id, TransactionHandle transaction,
                             EventTarget notice_target);
   void record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count);
@@ -52,6 +54,9 @@ class Requester {
   RequestCompleter& get_completer() { return completer_; }
   Restorer& get_restorer() { return restorer_; }
   TransactionGate& get_gate() { return flow_control_.get_gate(); }
+  MasterLink& get_link() { return link_; }
+  const RevocableGrants& get_grants() const { return grants_; }
+  LockTable& get_table() { return table_; }
   const LockTable& get_table() const { return table_; }
   std::uint32_t get_delegation_count() const { return grants_.get_delegation_count(); }
   // Does not count delegations and reservations.
@@ -60,7 +65,6 @@ class Requester {
   }
 
  private:
-  Status validate_request(const LockRequest& request) const;
   // Grants the request of a new lock locally or sends it, unless flow control makes it wait.
   Status dispatch_request(PoolIndex lock, const HashedName& name);
   void resume_request(PoolIndex lock, FlowAction action);

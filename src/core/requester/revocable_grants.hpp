@@ -92,6 +92,11 @@ class RevocableGrants {
   MasterHandle cover_lock(PoolIndex lock, PoolIndex delegation);
   // Returns the delegation.
   PoolIndex uncover_lock(PoolIndex lock);
+  template <typename Visitor>
+  void visit_covered_locks(PoolIndex delegation, Visitor&& visit) const {
+    (*this)[delegation].covered_locks.visit_all(
+        covered_locks_, [&](PoolIndex handle) { visit(covered_locks_[handle].lock); });
+  }
   // Returns a lock that the delegation covers and that has a pending notice, or 0.
   PoolIndex find_pending_notice(PoolIndex delegation) const;
   ModeMask take_pending_notices(PoolIndex lock);

@@ -34,6 +34,7 @@ constexpr auto kStatisticMetrics = std::to_array<StatisticMetric>({
     {"idle_resource_count", "idle_resources", "Resources mastered here that have no lock."},
     {"mastered_lock_count", "mastered_locks", "Locks on the resources mastered here."},
     {"directory_entry_count", "directory_entries", "Names of local shards mastered elsewhere."},
+    {"orphan_count", "orphans", "Orphan locks that this node keeps."},
 });
 
 double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

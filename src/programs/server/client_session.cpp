@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "runtime/server_hooks.hpp"
 #include "server/limits.hpp"
 
 namespace interlock::server {
@@ -123,6 +124,7 @@ Status ClientSession::join_transaction(TransactionId id) {
   if (transaction.is_ok()) {
     transaction_ = std::move(*transaction);
     transaction_label_.reset();
+    savepoints_ = {};
   }
   return transaction.get_status();
 }
@@ -156,10 +158,25 @@ void ClientSession::end_transaction(bool includes_notxn_locks, ReleaseOptions op
   run_release_slice();
 }
 
+Status ClientSession::roll_back_to(Savepoint savepoint, ReleaseOptions options) {
+  Status status = savepoints_.begin_rollback(savepoint);
+  if (status.is_ok()) {
+    release_options_ = options;
+    reply_ = {.type = ReplyType::rollback};
+    task_ = Task::roll_back;
+    run_rollback_slice();
+  }
+  return status;
+}
+
 void ClientSession::close() {
   is_closed_ = true;
+  if (reply_ && reply_->type == ReplyType::lock_list) {
+    discard_lock_query_result(get_service().queue, id_);
+    reply_->type = ReplyType::ok;
+  }
   if (!is_fenced_ && task_ != Task::release_all) {
-    release_options_ = {.acknowledge = true, .invalidate_value = true};
+    release_options_ = {.acknowledge = true, .invalidate_value = true, .orphan = true};
     task_ = Task::release_all;
   }
   run_task_slice();
@@ -198,6 +215,8 @@ void ClientSession::run_task_slice() {
     run_fence_report_slice();
   } else if (has_disk_operation()) {
     run_cancellation_slice();
+  } else if (task_ == Task::roll_back) {
+    run_rollback_slice();
   } else {
     run_release_slice();
   }
@@ -214,6 +233,7 @@ void ClientSession::run_release_slice() {
           get_service().queue.end_transaction(*transaction_, release_options_, get_context()),
           reply);
       transaction_.reset();
+      savepoints_ = {};
       transaction_label_.reset();
     } else if (task_ == Task::release_all && locks_.get_size() != 0) {
       begin_release(*locks_.find_any_lock(/*is_transactional=*/false),
@@ -224,6 +244,54 @@ void ClientSession::run_release_slice() {
       return;
     }
   }
+}
+
+void ClientSession::run_rollback_slice() {
+  for (std::size_t count = 0; count < kMaxLocksPerSlice && reply_; ++count) {
+    if (savepoints_.is_rollback_complete()) {
+      task_ = Task::none;
+      return count_awaited_event(StatusCode::ok);
+    }
+    if (const std::optional<HoldResult> hold = savepoints_.take_undo()) {
+      undo_request(*hold, *reply_);
+    }
+  }
+}
+
+void ClientSession::undo_request(const HoldResult& hold, PendingReply& reply) {
+  ClientLock* const record = locks_.find_lock(hold.lock);
+  if (record == nullptr) {
+    return;
+  }
+  if (hold.prior_mode) {
+    CompletionQueue& queue = get_service().queue;
+    const Result<bool> is_higher =
+        prepare_rollback(queue, hold.lock, *hold.prior_mode, release_options_);
+    if (!is_higher.is_ok() || (!*is_higher && !locks_.get_async_requests().contains(hold.lock))) {
+      return;
+    }
+    // The reply awaits the push that ends an ASYNC request, and then the conversion.
+    reply.converting_locks.insert(hold.lock);
+    reply.awaited_event_count += locks_.get_async_requests().count(hold.lock);
+    if (!*is_higher) {
+      return;
+    }
+    locks_.begin_conversion(*record, *hold.prior_mode);
+    count_release(
+        queue.request_conversion(hold.lock, *hold.prior_mode, {.acknowledge = true}, get_context()),
+        reply);
+  } else {
+    begin_release(*record, /*is_ended_with_transaction=*/false, reply);
+  }
+  reply.changed_locks.emplace_back(hold.lock, hold.prior_mode);
+}
+
+void ClientSession::finish_lock_query(PendingReply& reply, StatusCode status) {
+  Result<std::vector<LockDetails>> locks = take_lock_query_result(get_service().queue, id_);
+  if (locks.is_ok()) {
+    reply.locks = std::move(*locks);
+  }
+  count_awaited_event(locks.is_ok() ? status : locks.get_status().get_code());
 }
 
 void ClientSession::run_cancellation_slice() {
@@ -271,6 +339,9 @@ void ClientSession::handle_event(const Event& event) {
       [[fallthrough]];
     case EventType::disk_completed:
     case EventType::released:
+      if (reply_ && reply_->type == ReplyType::lock_list) [[unlikely]] {
+        return finish_lock_query(*reply_, event.status);
+      }
       count_awaited_event(event.status);
       break;
     default:
@@ -303,8 +374,8 @@ void ClientSession::handle_request_outcome(const Event& event) {
     push_lock_event(is_granted ? "granted" : "failed", event.lock,
                     is_granted ? get_mode_name(event.mode) : get_error_code(event.status));
   }
-  // The only command that awaits an ASYNC request is CANCEL, which has succeeded.
-  if (reply_ && reply_->lock == event.lock) {
+  // Only CANCEL and TXN.ROLLBACK await an ASYNC request, and they have succeeded.
+  if (reply_ && (reply_->lock == event.lock || reply_->converting_locks.contains(event.lock))) {
     count_awaited_event(is_async ? StatusCode::ok : event.status);
   }
 }

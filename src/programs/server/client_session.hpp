@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "lock/savepoint_log.hpp"
 #include "server/lock_set.hpp"
 #include "server/pending_reply.hpp"
 #include "server/resp_writer.hpp"
@@ -50,6 +51,7 @@ class ClientSession {
   // Needs an unfenced session on a node that is a member, as do all lock methods below.
   LockService& get_service() { return *server_.service; }
   LockSet& get_locks() { return locks_; }
+  SavepointLog& get_savepoints() { return savepoints_; }
   RespWriter& get_writer() { return writer_; }
   bool is_fenced() const { return is_fenced_; }
 
@@ -107,6 +109,8 @@ class ClientSession {
   // These reply once the releases are acknowledged.
   void release_lock(ClientLock& record, ReleaseOptions options);
   void end_transaction(bool includes_notxn_locks, ReleaseOptions options);
+  // After an error there is no reply.
+  Status roll_back_to(Savepoint savepoint, ReleaseOptions options);
 
   // Events, sliced work and the end of the connection.
 
@@ -119,13 +123,13 @@ class ClientSession {
   bool take_push_flag() { return std::exchange(has_new_push_, false); }
   // Ends every pending request with FENCED, and forgets the locks. Needs the fenced service.
   void fence();
-  // Cancels the requests, and releases the locks once no disk operation is in flight.
+  // Cancels the requests, and releases or orphans the locks once no disk operation is in flight.
   void close();
   bool is_finished() const { return is_closed_ && task_ == Task::none; }
 
  private:
   // Work whose time grows with the number of locks.
-  enum class Task : std::uint8_t { none, end_transaction, release_all, report_fence };
+  enum class Task : std::uint8_t { none, end_transaction, release_all, roll_back, report_fence };
 
   void publish_label();
   TransactionOptions make_transaction_options();
@@ -133,6 +137,9 @@ class ClientSession {
   // Removes `record`, and releases its lock unless the end of the transaction will.
   void begin_release(ClientLock& record, bool is_ended_with_transaction, PendingReply& reply);
   void run_release_slice();
+  void run_rollback_slice();
+  void undo_request(const HoldResult& hold, PendingReply& reply);
+  void finish_lock_query(PendingReply& reply, StatusCode status);
   void run_cancellation_slice();
   void run_fence_report_slice();
 
@@ -154,6 +161,7 @@ class ClientSession {
   std::optional<std::string> transaction_label_;
   std::optional<Transaction> transaction_;
   LockSet locks_;
+  SavepointLog savepoints_;
   std::optional<PendingReply> reply_;
   Task task_ = Task::none;
   ReleaseOptions release_options_;  // Of the releases in progress.

@@ -30,13 +30,16 @@ Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments&
     request.options.fail_if_retained = true;
   } else if (syntax.allows_notxn && matches_keyword(text, "NOTXN")) {
     request.is_transactional = false;
+  } else if (syntax.allows_adopt && matches_keyword(text, "ADOPT")) {
+    request.options.adopt_orphan = request.options.persistent = true;
   } else if (matches_keyword(text, "ASYNC")) {
     request.is_async = true;
   } else {
     return {StatusCode::invalid_argument,
-            fmt::format("unknown option {}: expected ASYNC, FAILRETAINED, {}NOWAIT, NOTIFY, "
+            fmt::format("unknown option {}: expected {}ASYNC, FAILRETAINED, {}NOWAIT, NOTIFY, "
                         "PERSISTENT or TIMEOUT ms",
-                        quote_argument(text), syntax.allows_notxn ? "NOTXN, " : "")};
+                        quote_argument(text), syntax.allows_adopt ? "ADOPT, " : "",
+                        syntax.allows_notxn ? "NOTXN, " : "")};
   }
   return {};
 }
@@ -57,6 +60,14 @@ Result<std::int64_t> parse_integer(std::string_view argument_name, std::string_v
                               quote_argument(text)));
   }
   return *value;
+}
+
+Result<TransactionId> parse_transaction_argument(std::string_view text) {
+  if (const std::optional<TransactionId> id = parse_transaction_id(text)) {
+    return *id;
+  }
+  return Status(StatusCode::invalid_argument,
+                "a transaction ID has 32 hexadecimal digits, got " + quote_argument(text));
 }
 
 Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyntax syntax) {
@@ -81,13 +92,21 @@ Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyn
 }
 
 Result<ReleaseOptions> parse_release_options(Arguments arguments) {
-  if (!arguments.empty() && !matches_keyword(arguments.front(), "INVALIDATE")) {
-    return Status(
-        StatusCode::invalid_argument,
-        fmt::format("wrong number of arguments, or unknown option {}: expected INVALIDATE",
-                    quote_argument(arguments.front())));
+  ReleaseOptions options{.acknowledge = true};
+  for (const std::string_view argument : arguments) {
+    if (matches_keyword(argument, "INVALIDATE") && !options.invalidate_value) {
+      options.invalidate_value = true;
+    } else if (matches_keyword(argument, "ORPHAN") && !options.orphan) {
+      options.orphan = true;
+    } else {
+      return Status(
+          StatusCode::invalid_argument,
+          fmt::format(
+              "wrong number of arguments, or unknown option {}: expected INVALIDATE or ORPHAN",
+              quote_argument(argument)));
+    }
   }
-  return ReleaseOptions{.acknowledge = true, .invalidate_value = !arguments.empty()};
+  return options;
 }
 
 }  // namespace interlock::server

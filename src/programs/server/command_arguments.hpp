@@ -17,6 +17,8 @@ std::string quote_argument(std::string_view text);
 Result<std::int64_t> parse_integer(std::string_view argument_name, std::string_view text,
                                    std::int64_t maximum = INT64_MAX);
 
+Result<TransactionId> parse_transaction_argument(std::string_view text);
+
 struct RequestArguments {
   Mode mode = Mode::NL;
   RequestOptions options;
@@ -27,12 +29,13 @@ struct RequestArguments {
 // The options that only some commands accept.
 struct RequestSyntax {
   bool allows_notxn = false;
+  bool allows_adopt = false;
 };
 
 // Parses `mode [option]...`.
 Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyntax syntax);
 
-// Parses `[INVALIDATE]`.
+// Parses `[INVALIDATE] [ORPHAN]`.
 Result<ReleaseOptions> parse_release_options(Arguments arguments);
 
 }  // namespace interlock::server

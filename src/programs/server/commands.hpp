@@ -33,6 +33,8 @@ Result<LockId> parse_own_lock(ClientSession& session, std::string_view text);
 // transaction_commands.cpp
 Progress run_unlock_all(ClientSession& session, Arguments arguments);
 Progress run_transaction_end(ClientSession& session, Arguments arguments);
+Progress run_transaction_savepoint(ClientSession& session, Arguments arguments);
+Progress run_transaction_rollback(ClientSession& session, Arguments arguments);
 Progress run_transaction_id(ClientSession& session, Arguments arguments);
 Progress run_transaction_join(ClientSession& session, Arguments arguments);
 Progress run_transaction_label(ClientSession& session, Arguments arguments);
@@ -40,6 +42,11 @@ Progress run_transaction_cost(ClientSession& session, Arguments arguments);
 Progress run_transaction_attach(ClientSession& session, Arguments arguments);
 Progress run_transaction_detach(ClientSession& session, Arguments arguments);
 Progress run_lock_group(ClientSession& session, Arguments arguments);
+
+// query_commands.cpp
+Progress run_lock_query(ClientSession& session, Arguments arguments);
+Progress run_orphan_list(ClientSession& session, Arguments arguments);
+Progress run_orphan_purge(ClientSession& session, Arguments arguments);
 
 // disk_commands.cpp
 Progress run_disk_read(ClientSession& session, Arguments arguments);

@@ -9,7 +9,7 @@
 namespace interlock::server {
 namespace {
 
-constexpr RequestSyntax kLockSyntax{.allows_notxn = true};
+constexpr RequestSyntax kLockSyntax{.allows_notxn = true, .allows_adopt = true};
 
 Status make_lock_error(LockId lock, std::string_view problem) {
   return {StatusCode::invalid_argument,
@@ -73,6 +73,9 @@ Progress submit_lock(ClientSession& session, std::string_view name,
     return session.reply_with_status(lock.get_status());
   }
   session.get_locks().add_lock(service.locks, *lock, name, request.is_transactional);
+  if (request.is_transactional) {
+    session.get_savepoints().record_request({*lock}, request.mode);
+  }
   return session.await_request({.type = ReplyType::lock_id, .lock = *lock}, request.is_async);
 }
 
@@ -88,6 +91,7 @@ Progress submit_hold(ClientSession& session, std::string_view name,
   if (!hold.is_ok()) {
     return session.reply_with_status(hold.get_status());
   }
+  session.get_savepoints().record_request(*hold, request.mode);
   if (session.get_locks().find_lock(hold->lock) == nullptr) {
     session.get_locks().add_lock(service.locks, hold->lock, name,
                                  /*is_transactional=*/true);

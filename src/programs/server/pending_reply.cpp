@@ -1,6 +1,31 @@
 #include "server/pending_reply.hpp"
 
 namespace interlock::server {
+namespace {
+
+void write_mode(std::optional<Mode> mode, RespWriter& writer) {
+  mode ? writer.write_string(get_mode_name(*mode)) : writer.write_null();
+}
+
+void write_lock_details(const LockDetails& lock, RespWriter& writer) {
+  const auto write_key = [&writer](std::string_view key) -> RespWriter& {
+    writer.write_string(key);
+    return writer;
+  };
+  writer.begin_map(10);
+  write_key("name").write_string(lock.name);
+  write_key("node").write_integer(lock.owner.node);
+  write_key("incarnation").write_integer(lock.owner.number);
+  write_key("transaction").write_string(format_transaction_id(lock.transaction));
+  write_key("label").write_string(lock.label);
+  write_mode(lock.held_mode, write_key("held_mode"));
+  write_mode(lock.requested_mode, write_key("requested_mode"));
+  write_key("is_persistent").write_integer(lock.is_persistent ? 1 : 0);
+  write_key("is_orphan").write_integer(lock.is_orphan ? 1 : 0);
+  write_key("is_retained").write_integer(lock.is_retained ? 1 : 0);
+}
+
+}  // namespace
 
 void write_reply(const PendingReply& reply, RespWriter& writer) {
   if (reply.status != StatusCode::ok) {
@@ -17,11 +42,7 @@ void write_reply(const PendingReply& reply, RespWriter& writer) {
     case ReplyType::hold_result:
       writer.begin_array(3);
       writer.write_lock_id(reply.lock);
-      if (reply.prior_mode) {
-        writer.write_string(get_mode_name(*reply.prior_mode));
-      } else {
-        writer.write_null();
-      }
+      write_mode(reply.prior_mode, writer);
       writer.write_string(get_mode_name(reply.granted_mode));
       break;
     case ReplyType::integer:
@@ -29,6 +50,20 @@ void write_reply(const PendingReply& reply, RespWriter& writer) {
       break;
     case ReplyType::bytes:
       writer.write_string({reply.bytes.data(), reply.bytes.size()});
+      break;
+    case ReplyType::lock_list:
+      writer.begin_array(std::ssize(reply.locks));
+      for (const LockDetails& lock : reply.locks) {
+        write_lock_details(lock, writer);
+      }
+      break;
+    case ReplyType::rollback:
+      writer.begin_array(std::ssize(reply.changed_locks));
+      for (const auto& [lock, mode] : reply.changed_locks) {
+        writer.begin_array(2);
+        writer.write_lock_id(lock);
+        write_mode(mode, writer);
+      }
       break;
     case ReplyType::location:
       writer.begin_array(2);

@@ -3,13 +3,23 @@
 #include <cstdint>
 #include <interlock/types.hpp>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "server/resp_writer.hpp"
 
 namespace interlock::server {
 
-enum class ReplyType : std::uint8_t { ok, lock_id, hold_result, integer, bytes, location };
+enum class ReplyType : std::uint8_t {
+  ok,
+  lock_id,
+  hold_result,
+  integer,
+  bytes,
+  location,
+  lock_list,
+  rollback
+};
 
 // The reply to a command, which may await events of the library.
 struct PendingReply {
@@ -22,7 +32,11 @@ struct PendingReply {
   Mode granted_mode = Mode::NL;
   std::int64_t integer = 0;
   ResourceLocation location;
-  std::vector<char> bytes;  // The buffer of a disk operation. A move keeps its address.
+  std::vector<LockDetails> locks;
+  // The locks that a rollback has changed, each with its new mode unless it was released.
+  std::vector<std::pair<LockId, std::optional<Mode>>> changed_locks;
+  std::set<LockId> converting_locks;  // Those whose requests a rollback awaits.
+  std::vector<char> bytes;            // The buffer of a disk operation. A move keeps its address.
 };
 
 void write_reply(const PendingReply& reply, RespWriter& writer);

@@ -50,6 +50,25 @@ Progress run_transaction_end(ClientSession& session, Arguments arguments) {
   return end_transaction(session, arguments, /*includes_notxn_locks=*/false);
 }
 
+Progress run_transaction_savepoint(ClientSession& session, Arguments /*arguments*/) {
+  if (const Result<Transaction*> transaction = session.get_transaction(); !transaction.is_ok()) {
+    return session.reply_with_status(transaction.get_status());
+  }
+  session.get_writer().write_integer(
+      static_cast<std::int64_t>(session.get_savepoints().create_savepoint()));
+  return Progress::done;
+}
+
+Progress run_transaction_rollback(ClientSession& session, Arguments arguments) {
+  const Result<std::int64_t> savepoint = parse_integer("savepoint", arguments[0]);
+  const Result<ReleaseOptions> options =
+      savepoint.is_ok() ? parse_release_options(arguments.subspan(1)) : savepoint.get_status();
+  const Status status = options.is_ok()
+                            ? session.roll_back_to(static_cast<Savepoint>(*savepoint), *options)
+                            : options.get_status();
+  return status.is_ok() ? Progress::done : session.reply_with_status(status);
+}
+
 Progress run_transaction_id(ClientSession& session, Arguments /*arguments*/) {
   const Result<Transaction*> transaction = session.get_transaction();
   if (!transaction.is_ok()) {
@@ -60,12 +79,8 @@ Progress run_transaction_id(ClientSession& session, Arguments /*arguments*/) {
 }
 
 Progress run_transaction_join(ClientSession& session, Arguments arguments) {
-  const std::optional<TransactionId> id = parse_transaction_id(arguments[0]);
-  if (!id) {
-    return session.reply_with_error("a transaction ID has 32 hexadecimal digits, got " +
-                                    quote_argument(arguments[0]));
-  }
-  return session.reply_with_status(session.join_transaction(*id));
+  const Result<TransactionId> id = parse_transaction_argument(arguments[0]);
+  return session.reply_with_status(id.is_ok() ? session.join_transaction(*id) : id.get_status());
 }
 
 Progress run_transaction_label(ClientSession& session, Arguments arguments) {

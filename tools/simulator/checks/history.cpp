@@ -148,6 +148,12 @@ void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock
     }
   }
   notify_checkers(&Checker::handle_grant, lock, request);
+  for (Lock* other : lock.resource->locks) {
+    other->may_be_adopted_or_purged |= request.kind == RequestKind::adoption && other != &lock &&
+                                       !other->owner->is_live() &&
+                                       is_as_strong_as(mode, other->held_mode.value_or(Mode::NL));
+  }
+  lock.grant_epoch = lock.is_persistent ? lock.grant_epoch : request.epoch;
   lock.is_persistent = lock.is_persistent || request.options.persistent;
   const bool is_unconfirmed = request.has_lowered_mode && may_have_expired(request);
   if (value && (value->is_valid || !is_unconfirmed)) {
@@ -289,6 +295,29 @@ void History::record_retained_release(MemberId owner, std::string_view name) {
   }
 }
 
+void History::record_purge(std::string_view name, bool is_pending) {
+  Resource& resource = get_resource(name);
+  resource.pending_purge_count += is_pending ? 1 : -1;
+  finish_change(resource);
+}
+
+void History::record_query_answer(std::string_view name, Step submission_step,
+                                  std::vector<LockDetails> locks) {
+  for (const Lock* lock : get_resource(name).locks) {
+    if (!lock->owner->is_live() || !lock->held_mode || lock->held_since.step > submission_step) {
+      continue;
+    }
+    const auto match = std::ranges::find_if(locks, [&](const LockDetails& details) {
+      return details.owner == get_incarnation(lock->owner->id) &&
+             details.held_mode == lock->held_mode;
+    });
+    if (match == locks.end()) {
+      throw Violation("query", "the answer lacks {}", format_lock(*lock));
+    }
+    locks.erase(match);
+  }
+}
+
 void History::record_recovery(MemberId member) { get_member(member).is_recovered = true; }
 
 void History::check_deadlines(bool is_converged) {
@@ -352,6 +381,7 @@ Request& History::submit_request(Lock& lock, RequestKind kind, Mode mode,
       lock.transaction, kind == RequestKind::adoption ? ", adoption" : "",
       options.no_wait ? ", no_wait" : "", options.acknowledge ? ", acknowledge" : "",
       options.timeout ? fmt::format(", timeout={} s", get_seconds(*options.timeout)) : "");
+  request.epoch = lock.owner->installed_epoch;
   lock.resource->requesters.insert(lock.owner->id);
   if (options.timeout == 0s) {
     request.reports_conflict_as_timeout = !std::exchange(request.options.no_wait, true);
@@ -397,6 +427,9 @@ void History::end_departed_lock(Lock& lock, bool is_adopted) {
 }
 
 void History::finish_change(Resource& resource) {
+  for (Lock* lock : resource.locks) {
+    lock->may_be_adopted_or_purged |= resource.pending_purge_count != 0 && !lock->owner->is_live();
+  }
   std::erase_if(resource.locks,
                 [](const Lock* lock) { return !lock->held_mode && !lock->request; });
   notify_checkers(&Checker::handle_change, resource);

@@ -49,6 +49,11 @@ class History {
   void record_leave(MemberId member);
   void record_exit(MemberId member);
   void record_retained_release(MemberId owner, std::string_view name);
+  // From the call until its answer, which a failed caller never gets.
+  void record_purge(std::string_view name, bool is_pending);
+  // Checks the answer to a query of `name` that was submitted at `submission_step`.
+  void record_query_answer(std::string_view name, Step submission_step,
+                           std::vector<LockDetails> locks);
   void record_recovery(MemberId member);
 
   // To be called periodically.

@@ -67,6 +67,7 @@ struct Request {
   Instant unblocked;
   Step last_blocked_step = 0;       // No master can have granted it before this step.
   const Member* grantor = nullptr;  // The master that has sent its grant, if it was queued.
+  std::uint32_t epoch = 0;          // Of its owner's view at its submission.
   bool is_cancelled = false;
   bool has_lowered_mode = false;
   // It was submitted with a timeout of 0, and `options` are those of the equivalent try-lock.
@@ -99,6 +100,8 @@ struct Lock {
   std::optional<std::string> staged_value;
   bool is_persistent = false;
   bool is_released_by_handler = false;
+  bool may_be_adopted_or_purged = false;
+  std::uint32_t grant_epoch = 0;  // Of the request that made it persistent.
 
   // Whether it outlasts the lease of a departed owner.
   bool is_retained() const {
@@ -111,7 +114,8 @@ struct Lock {
 struct Resource {
   std::size_t index = 0;
   std::string name;
-  std::vector<Lock*> locks;       // Held or pending, oldest first.
+  std::vector<Lock*> locks;  // Held or pending, oldest first.
+  std::uint32_t pending_purge_count = 0;
   std::set<MemberId> requesters;  // Every member that has requested or prefetched it.
 };
 

@@ -4,6 +4,8 @@
 
 #include "base/text.hpp"
 #include "deadlock/messages.hpp"
+#include "protocol/persistent_lock_messages.hpp"
+#include "protocol/query_messages.hpp"
 #include "protocol/retained_lock_messages.hpp"
 #include "protocol/takeover_messages.hpp"
 #include "simulator/cluster/scheduler.hpp"
@@ -71,10 +73,12 @@ std::string format_message(std::string_view bytes) {
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
       InvalidationMarkMessage, ValueHandoverMessage, RetainedLockQuery, RetainedLockReport,
-      RetainedLockConflict, ConversionAlert, RoundRequest, WaitQuery, WaitReport, HoldQuery,
-      HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand, CancelReport,
-      OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest, Vote>(
-      static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
+      RetainedLockConflict, PersistentLockChange, PersistentLockSnapshot, PersistentLockEnd,
+      BarrierRequest, BarrierReply, ResourceQuery, OwnerQuery, LockQueryReport, ConversionAlert,
+      RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport, ConfirmationQuery,
+      ConfirmationReport, CancelCommand, CancelReport, OmittedWaitQuery, TermNotice, ResolverProbe,
+      ResolverProbeReply, VoteRequest, Vote>(static_cast<MessageType>(bytes.front()),
+                                             bytes.substr(kMessageHeaderSize));
 }
 
 std::string format_view(const View& view) {

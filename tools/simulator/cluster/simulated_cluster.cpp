@@ -107,7 +107,8 @@ std::vector<EngineEvent> SimulatedCluster::take_events(NodeId node) {
 
 bool SimulatedCluster::is_active_member(NodeId node) const {
   return is_running(node) && !is_paused(node) &&
-         get_engine(node).get_membership().get_state() == MemberState::member;
+         get_engine(node).get_membership().get_state() == MemberState::member &&
+         get_engine(node).is_active();
 }
 
 bool SimulatedCluster::is_converged() const {

@@ -71,6 +71,15 @@ void CheckedCluster::wait_until_empty(Duration timeout) {
   }
 }
 
+bool CheckedCluster::has_orphans() const {
+  for (NodeId node = 0; node < get_node_count(); ++node) {
+    if (is_running(node) && get_engine(node).get_statistics().orphan_count != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Coverage CheckedCluster::get_coverage() const {
   Coverage coverage = coverage_;
   for (NodeId node = 0; node < get_node_count(); ++node) {
@@ -136,7 +145,7 @@ void CheckedCluster::check_deadlines() {
       history_.record_lease_lapse(get_member(node));
     }
   }
-  history_.check_deadlines(is_converged());
+  history_.check_deadlines(is_converged() && !has_orphans());
   get_scheduler().schedule_after(kCheckInterval, [this] { check_deadlines(); });
 }
 

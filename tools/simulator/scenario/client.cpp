@@ -289,6 +289,32 @@ std::shared_ptr<std::deque<RetainedLock>> Client::list_retained_locks(NodeId nod
   return locks;
 }
 
+std::shared_ptr<std::vector<LockDetails>> Client::query_locks(NodeId node, LockQueryType type,
+                                                              const std::string& name) {
+  ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
+  auto locks = std::make_shared<std::vector<LockDetails>>();
+  const bool is_purge = type == LockQueryType::purge_orphans;
+  query.handle_answer = [=, this, owner = query.owner,
+                         step = history_.get_model().now.step](StatusCode status) {
+    if (is_purge) {
+      history_.record_purge(name, false);
+    } else if (type == LockQueryType::resource && status == StatusCode::ok &&
+               history_.get_model().members.at(owner).is_live()) {
+      history_.record_query_answer(name, step, *locks);
+    }
+  };
+  if (is_purge) {
+    history_.record_purge(name, true);
+  }
+  call_engine(
+      query.owner, is_purge ? "purge_orphans" : "query_locks",
+      [&](Engine& engine) {
+        return engine.query_locks({type, {name}}, locks, {&query, kQueryQueue});
+      },
+      [](const Status&) {});
+  return locks;
+}
+
 void Client::release_retained_lock(NodeId node, MemberId owner, std::string_view name) {
   INTERLOCK_TRACE(cluster_.get_scheduler(), "node {} releases {} of {}", node, name,
                   format_member(owner));
@@ -344,7 +370,7 @@ ClientLock& Client::add_lock(MemberId owner, LockId id, ClientTransaction* trans
     transaction->locks.push_back(&lock);
   }
   lock.model = &history_.record_request(owner, number, request.name, request.mode, request.options,
-                                        request.is_adoption);
+                                        request.is_adoption || request.options.adopt_orphan);
   INTERLOCK_TRACE(cluster_.get_scheduler(), "  lock {} has ID #{:x}", lock.model->index,
                   static_cast<std::uint64_t>(id));
   return lock;

@@ -45,6 +45,9 @@ class Client {
   const std::optional<ResourceLocation>& locate(NodeId node, std::string_view name);
   // The result is complete once has_unanswered_query() is false.
   std::shared_ptr<std::deque<RetainedLock>> list_retained_locks(NodeId node, MemberId owner);
+  // The same. A purge needs a name.
+  std::shared_ptr<std::vector<LockDetails>> query_locks(NodeId node, LockQueryType type,
+                                                        const std::string& name = {});
   void release_retained_lock(NodeId node, MemberId owner, std::string_view name);
   void complete_recovery(NodeId node, MemberId recovered_member);
 

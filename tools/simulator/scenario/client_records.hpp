@@ -48,11 +48,12 @@ inline constexpr EventTarget kLockTarget{.queue = 1};
 inline constexpr std::uint32_t kQueryQueue = 2;
 inline constexpr std::uint32_t kTransactionQueue = 3;
 
-// An acknowledged release or a locate.
+// An acknowledged release, a locate or a LockQuery.
 struct ClientQuery {
   MemberId owner = MemberId::none;
   std::vector<const Lock*> released_locks;
   std::optional<ResourceLocation> location;
+  std::function<void(StatusCode)> handle_answer = [](StatusCode) {};
   bool is_answered = false;
 };
 

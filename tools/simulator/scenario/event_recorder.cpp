@@ -97,6 +97,7 @@ void EventRecorder::handle_answer(ClientQuery& query, const Event& event) {
   if (std::exchange(query.is_answered, true)) {
     throw Violation("outcome", "{} answered a release or locate twice", format_member(query.owner));
   }
+  query.handle_answer(event.status);
   if (event.status != StatusCode::ok) {
     return;
   }

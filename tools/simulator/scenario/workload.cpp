@@ -162,6 +162,8 @@ void Workload::run_operation(Operation operation, Session& session, ClientTransa
     case Operation::attach_lock:
       return attach_cached_lock(part);
     case Operation::locate:
+      client_.query_locks(get_node(part.owner), LockQueryType::resource,
+                          draw_name(get_node(part.owner)).name);
       client_.locate(get_node(part.owner), draw_name(get_node(part.owner)).name);
       return;
     case Operation::prefetch_lock: {

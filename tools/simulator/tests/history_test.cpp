@@ -109,6 +109,30 @@ TEST_F(HistoryTest, KeepsPersistentReadLockUntilHandlerReleasesIt) {
   EXPECT_NO_THROW(history_.record_grant(lock, Mode::EX));
 }
 
+TEST_F(HistoryTest, KeepsOrphanUntilItIsPurged) {
+  history_.record_grant(request_lock(kSecond, Mode::PR, {.persistent = true}), Mode::PR);
+  crash_second_member();
+  advance_time(300ms, false);
+  history_.record_recovery(kSecond);
+  Lock& lock = request_lock(kFirst, Mode::EX);
+  EXPECT_VIOLATION(history_.record_grant(lock, Mode::EX), "left it as an orphan");
+  history_.record_purge("row", true);
+  EXPECT_NO_THROW(history_.record_grant(lock, Mode::EX));
+}
+
+TEST_F(HistoryTest, RejectsFencingTokenThatDoesNotRise) {
+  history_.record_token(request_lock(kFirst, Mode::PW), 7);
+  Lock& lock = request_lock(kSecond, Mode::EX);
+  EXPECT_VIOLATION(history_.record_token(lock, 7), "fencing_token=0x7 after 0x7");
+  EXPECT_VIOLATION(history_.record_token(lock, UINT64_MAX), "fencing_token");
+  EXPECT_NO_THROW(history_.record_token(lock, 8));
+}
+
+TEST_F(HistoryTest, RejectsQueryAnswerThatLacksHolder) {
+  hold_lock(kSecond, Mode::PR);
+  EXPECT_VIOLATION(history_.record_query_answer("row", history_.get_model().now.step, {}), "lacks");
+}
+
 TEST_F(HistoryTest, RejectsRetainedConflictWithoutFailure) {
   hold_lock(kSecond, Mode::EX);
   Lock& lock = request_lock(kFirst, Mode::EX, {.fail_if_retained = true});

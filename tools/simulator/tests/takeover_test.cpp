@@ -164,8 +164,11 @@ TEST_F(TakeoverTest, RetainsPersistentReadLocks) {
     EXPECT_FALSE(is_granted_at_once(2, name, Mode::EX)) << name;
     EXPECT_TRUE(is_granted_at_once(2, name, Mode::PR)) << name;
   }
-  recover_member(member);
+  client_.complete_recovery(0, member);
+  cluster_.wait_until([this] { return cluster_.is_converged(); });
   for (const std::string& name : names) {
+    EXPECT_FALSE(is_granted_at_once(2, name, Mode::EX)) << name;
+    client_.query_locks(1, LockQueryType::purge_orphans, name);
     EXPECT_TRUE(is_granted_at_once(2, name, Mode::EX)) << name;
   }
 }

@@ -1,0 +1,17 @@
+// The client's part of Engine::query_locks().
+#pragma once
+
+#include "client/client.hpp"
+#include "protocol/lock_query.hpp"
+
+namespace interlock::detail {
+
+// The payload is the name of the query's filter. The operation's port keeps the result under `key`.
+Operation make_query_operation(const LockQuery& query, std::uint64_t key);
+// Follows the event that ends the query, whatever its status, and frees the result.
+Result<std::vector<LockDetails>> take_query_result(ClientSession& session, PortId port,
+                                                   std::uint64_t key);
+// The blocking form of both.
+Result<std::vector<LockDetails>> run_lock_query(Client& client, const LockQuery& query);
+
+}  // namespace interlock::detail

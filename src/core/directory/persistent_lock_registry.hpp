@@ -1,0 +1,67 @@
+// This member's copy of every incarnation's persistent locks.
+#pragma once
+
+#include <map>
+
+#include "protocol/node_context.hpp"
+#include "protocol/persistent_lock_messages.hpp"
+
+namespace interlock {
+
+// It decides no grant. It says which orphans exist, and which locks of a failed incarnation must
+// become orphans. A copy is a prefix of its owner's changes, so the highest version is the most
+// accurate. Handlers throw ProtocolError.
+class PersistentLockRegistry {
+ public:
+  using Locks = std::map<std::pair<std::string, LockId>, PersistentLock>;
+
+  explicit PersistentLockRegistry(NodeContext& context) : context_(context) {}
+
+  // These two change the local copy at once, and tell the other members.
+  void publish_change(PersistentLock lock);
+  void publish_end(const PersistentLockEnd& end);
+
+  void handle_message(MemberId sender, const PersistentLockChange& change);
+  void handle_message(MemberId sender, const PersistentLockSnapshot& snapshot);
+  void handle_message(MemberId sender, const PersistentLockEnd& end);
+
+  // Forgets recovered owners, and sends this node's locks to the members that have joined.
+  void install_view(const View& previous_view);
+  // Sends the locks of departed owners to the members that may recover them or lack them. Precedes
+  // RestorationDoneMessage, so a recovery starts with the best copy of all serving members.
+  void send_departed_locks() const;
+
+  const Locks& get_locks(MemberId owner) const;
+  // Returns null if there is none.
+  const PersistentLock* find_lock(LockReference reference, std::string_view name) const;
+  // Calls visit(owner, lock) for the locks on `name`, or for all locks if it is empty.
+  template <typename Visitor>
+  void visit_locks(std::string_view name, Visitor&& visit) const {
+    for (const auto& [owner, copy] : copies_) {
+      for (auto entry = copy.locks.lower_bound({std::string(name), LockId::none});
+           entry != copy.locks.end() && (name.empty() || entry->second.name == name); ++entry) {
+        visit(owner, entry->second);
+      }
+    }
+  }
+
+ private:
+  struct Copy {
+    std::uint64_t version = 0;
+    Locks locks;
+  };
+
+  bool is_unrecovered(MemberId owner) const;
+  void erase_lock(const PersistentLockEnd& end);
+  NodeMask get_peers() const {
+    return context_.view.nodes & ~get_node_bit(context_.get_local_node());
+  }
+  void send_snapshot(NodeMask nodes, MemberId owner) const;
+
+  NodeContext& context_;
+  std::map<MemberId, Copy> copies_;
+  std::map<MemberId, Locks> incomplete_snapshots_;  // By sender.
+  std::uint32_t last_epoch_without_departure_ = 0;
+};
+
+}  // namespace interlock

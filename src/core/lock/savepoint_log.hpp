@@ -1,0 +1,74 @@
+// What a transaction has requested since its first savepoint, so that a rollback can undo it.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <interlock/interlock.hpp>
+#include <map>
+#include <vector>
+
+#include "lock/mode.hpp"
+
+namespace interlock {
+
+// It records nothing before the first savepoint. A rollback takes time for the requests that it
+// undoes, and none for earlier ones. Not thread-safe.
+class SavepointLog {
+ public:
+  Savepoint create_savepoint() {
+    if (marks_.empty() || marks_.back().request_count != requests_.size()) {
+      marks_.push_back({Savepoint{++savepoint_count_}, requests_.size()});
+    }
+    return marks_.back().savepoint;
+  }
+  // `hold` has no prior mode for a new lock.
+  void record_request(const HoldResult& hold, Mode mode) {
+    if (!marks_.empty() && !(hold.prior_mode && is_at_least(*hold.prior_mode, mode))) [[unlikely]] {
+      requests_.push_back(hold);
+    }
+  }
+
+  // Discards the later savepoints. The caller then calls take_undo() until is_rollback_complete().
+  Status begin_rollback(Savepoint savepoint) {
+    const auto mark = std::ranges::lower_bound(marks_, savepoint, {}, &Mark::savepoint);
+    if (mark == marks_.end() || mark->savepoint != savepoint) {
+      return {StatusCode::invalid_argument, fmt::format("the transaction has no savepoint {}",
+                                                        static_cast<std::uint64_t>(savepoint))};
+    }
+    marks_.erase(mark + 1, marks_.end());
+    return {};
+  }
+  bool is_rollback_complete() const {
+    return requests_.size() == marks_.back().request_count && prior_modes_.empty();
+  }
+  // Takes one step. Returns a lock to release, or one to convert down to its prior mode, or
+  // nothing. The lock may have ended.
+  std::optional<HoldResult> take_undo() {
+    if (requests_.size() == marks_.back().request_count) {
+      const auto entry = prior_modes_.extract(prior_modes_.begin());
+      return HoldResult{entry.key(), entry.mapped()};
+    }
+    const HoldResult hold = requests_.back();
+    requests_.pop_back();
+    if (hold.prior_mode) {
+      prior_modes_[hold.lock] = *hold.prior_mode;
+      return std::nullopt;
+    }
+    prior_modes_.erase(hold.lock);
+    return hold;
+  }
+
+ private:
+  struct Mark {
+    Savepoint savepoint{};
+    std::size_t request_count = 0;
+  };
+
+  std::vector<Mark> marks_;
+  std::vector<HoldResult> requests_;
+  std::map<LockId, Mode> prior_modes_;  // Of the rollback in progress.
+  std::uint64_t savepoint_count_ = 0;
+};
+
+}  // namespace interlock

@@ -1,0 +1,24 @@
+// A question about the locks of the whole cluster.
+#pragma once
+
+#include "protocol/validation.hpp"
+
+namespace interlock {
+
+enum class LockQueryType : std::uint8_t { resource, list_orphans, purge_orphans };
+
+struct LockQuery {
+  LockQueryType type = LockQueryType::resource;
+  OrphanFilter filter;  // For LockQueryType::resource, only its name counts.
+};
+
+inline Status validate_query(const LockQuery& query) {
+  if (query.type == LockQueryType::resource || !query.filter.name.empty()) {
+    return validate_name(query.filter.name);
+  }
+  return query.type == LockQueryType::purge_orphans && !query.filter.transaction
+             ? make_argument_error("a purge needs a name or a transaction ID")
+             : Status();
+}
+
+}  // namespace interlock

@@ -1,0 +1,64 @@
+// One round trip to every serving member.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "protocol/node_context.hpp"
+#include "protocol/query_messages.hpp"
+
+namespace interlock {
+
+// Links keep their order. So when a barrier has passed, each serving member has handled what this
+// node sent before it, and this node has handled what they had sent by then.
+class MemberBarrier {
+ public:
+  explicit MemberBarrier(NodeContext& context) : context_(context) {}
+
+  // Returns the barrier's number. `continuation` runs later, inside a message handler.
+  std::uint64_t start_barrier(std::function<void()> continuation) {
+    continuations_.push_back(std::move(continuation));
+    ++last_number_;
+    send_requests();
+    return last_number_;
+  }
+  bool has_passed(std::uint64_t number) const {
+    return number <= last_number_ - continuations_.size();
+  }
+  void discard_continuations() { continuations_.clear(); }
+
+  void begin_epoch() {
+    replied_numbers_ = {};
+    if (!continuations_.empty()) {
+      send_requests();
+    }
+  }
+
+  void handle_message(MemberId sender, const BarrierRequest& request) {
+    context_.send(sender, BarrierReply{request.number});
+  }
+  void handle_message(MemberId sender, const BarrierReply& reply) {
+    replied_numbers_[get_node(sender)] = reply.number;
+    std::uint64_t passed_number = last_number_;
+    visit_nodes(context_.view.get_serving_nodes(), [&](NodeId node) {
+      passed_number = std::min(passed_number, replied_numbers_[node]);
+    });
+    while (!has_passed(passed_number)) {
+      const std::function<void()> continuation = std::move(continuations_.front());
+      continuations_.pop_front();
+      continuation();
+    }
+  }
+
+ private:
+  void send_requests() {
+    context_.outbox.broadcast(context_.view.get_serving_nodes(), BarrierRequest{last_number_});
+  }
+
+  NodeContext& context_;
+  std::deque<std::function<void()>> continuations_;
+  std::array<std::uint64_t, kMaxNodeCount> replied_numbers_{};
+  std::uint64_t last_number_ = 0;
+};
+
+}  // namespace interlock

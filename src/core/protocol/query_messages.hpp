@@ -1,0 +1,51 @@
+// Messages that list the locks of a resource, purge orphans, and await the other members.
+#pragma once
+
+#include <string>
+
+#include "protocol/lock_messages.hpp"
+
+namespace interlock {
+
+struct BarrierRequest {
+  static constexpr MessageType kType = 51;
+  std::uint64_t number = 0;
+};
+
+struct BarrierReply {
+  static constexpr MessageType kType = 52;
+  std::uint64_t number = 0;
+};
+
+// Goes to the directory node, which passes it on to the master.
+struct ResourceQuery {
+  static constexpr MessageType kType = 53;
+  Route route;
+  std::uint64_t query = 0;
+};
+
+// Asks the owner of `locks` for one part of the answer to a query of `origin`.
+struct OwnerQuery {
+  static constexpr MessageType kType = 54;
+  MemberId origin = MemberId::none;
+  std::uint64_t query = 0;
+  std::vector<LockId> locks;
+  // In the first part for an owner, who adds the locks on `name` whose SplitMessage is in flight.
+  std::string_view name;
+  bool is_purge = false;  // The owner releases those that are orphans, and describes none.
+};
+
+struct ReportedLock {
+  LockDetails details;
+  std::uint64_t sequence = 0;  // Orders queued requests; 0 if not queued.
+};
+
+struct LockQueryReport {
+  static constexpr MessageType kType = 55;
+  std::uint64_t query = 0;
+  std::vector<ReportedLock> locks;
+  bool ends_part = false;
+  std::uint32_t part_count = 0;  // From the master, whose own answer is one of them. Otherwise 0.
+};
+
+}  // namespace interlock

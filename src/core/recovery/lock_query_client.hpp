@@ -1,0 +1,58 @@
+// Runs this node's queries of a resource's locks, and its listings and purges of orphans.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "directory/shard_map.hpp"
+#include "protocol/lock_query.hpp"
+#include "recovery/orphan_locks.hpp"
+
+namespace interlock {
+
+// A query starts again in each new epoch, under a new ID. It ends with the event `released`.
+class LockQueryClient {
+ public:
+  using Output = std::shared_ptr<std::vector<LockDetails>>;
+
+  LockQueryClient(NodeContext& context, const ShardMap& shard_map, MemberBarrier& barrier,
+                  const OrphanLocks& orphans)
+      : context_(context), shard_map_(shard_map), barrier_(barrier), orphans_(orphans) {}
+
+  Status start_query(const LockQuery& query, Output output, EventTarget target);
+  void handle_report(MemberId sender, const LockQueryReport& report);
+
+  // Queries wait from begin_epoch() until resume_queries(), which needs every lock to have a
+  // master.
+  void begin_epoch();
+  void resume_queries();
+  // Ends with `status` each query that began at or before `time`.
+  void fail_older(MonotonicTime time, StatusCode status);
+
+ private:
+  struct Query {
+    LockQueryType type = LockQueryType::resource;
+    std::string name;
+    std::optional<TransactionId> transaction;
+    Output output;
+    EventTarget target;
+    MonotonicTime start_time;
+    std::vector<ReportedLock> locks;
+    std::uint32_t part_count = 0;  // 0 while it is unknown.
+    std::uint32_t finished_part_count = 0;
+  };
+
+  void send_query(std::uint64_t id, const Query& query);
+  void select_orphans(std::uint64_t id);
+  void finish_query(std::uint64_t id, StatusCode status);
+
+  NodeContext& context_;
+  const ShardMap& shard_map_;
+  MemberBarrier& barrier_;
+  const OrphanLocks& orphans_;
+  std::map<std::uint64_t, Query> queries_;  // Oldest first.
+  std::uint64_t last_query_id_ = 0;
+  bool is_suspended_ = true;
+};
+
+}  // namespace interlock

@@ -1,0 +1,122 @@
+#include "recovery/lock_query_service.hpp"
+
+namespace interlock {
+namespace {
+
+// With the longest names and labels, a report stays below kMaxPayloadSize.
+constexpr std::ptrdiff_t kMaxLocksPerMessage = 256;
+
+}  // namespace
+
+std::uint32_t send_owner_queries(const NodeContext& context, OwnerQuery query,
+                                 const std::map<MemberId, std::vector<LockId>>& locks_by_owner) {
+  std::uint32_t part_count = 0;
+  const std::string_view name = query.name;
+  for (const auto& [owner, locks] : locks_by_owner) {
+    for (auto first = locks.begin(); first != locks.end(); first += std::ssize(query.locks)) {
+      query.locks.assign(first, first + std::min(kMaxLocksPerMessage, locks.end() - first));
+      query.name = first == locks.begin() ? name : "";
+      context.send(owner, query);
+      ++part_count;
+    }
+  }
+  return part_count;
+}
+
+void LockQueryService::append_lock(MemberId origin, LockQueryReport& report,
+                                   ReportedLock lock) const {
+  if (std::ssize(report.locks) == kMaxLocksPerMessage) {
+    context_.send(origin, report);
+    report.locks.clear();
+  }
+  report.locks.push_back(std::move(lock));
+}
+
+void LockQueryService::handle_message(MemberId /*sender*/, const ResourceQuery& query) {
+  const Route& route = query.route;
+  if (route.epoch != context_.view.epoch) {
+    return;
+  }
+  const HashedName name(route.name);
+  LockQueryReport report{query.query};
+  std::map<MemberId, std::vector<LockId>> locks_by_owner;
+  if (const PoolIndex resource = serving_.master.get_resources().find(name)) {
+    LockQueues& queues = serving_.master.get_queues();
+    queues.visit_locks(serving_.master.get_resources()[resource].queues, [&](PoolIndex index) {
+      const MasterLock& lock = queues.get_lock(index);
+      if (context_.view.contains(lock.owner)) {
+        locks_by_owner[lock.owner].push_back(lock.id);
+      } else if (lock.held_mode) {
+        append_lock(route.origin, report,
+                    {{.name = std::string(route.name),
+                      .owner = get_incarnation(lock.owner),
+                      .held_mode = lock.held_mode,
+                      .is_persistent = lock.is_persistent,
+                      .is_retained = true}});
+      }
+    });
+  } else if (serving_.directory.is_local(name)) {
+    if (const DirectoryAnswer answer = serving_.directory.look_up(name);
+        answer.kind == DirectoryAnswer::Kind::mastered) {
+      return context_.outbox.send(answer.master, query);
+    }
+  }
+  report.part_count =
+      1 + send_owner_queries(context_,
+                             {.origin = route.origin, .query = query.query, .name = route.name},
+                             locks_by_owner);
+  report.ends_part = true;
+  context_.send(route.origin, report);
+}
+
+void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& query) {
+  LockQueryReport report{query.query};
+  if (query.is_purge) {
+    for (const LockId id : query.locks) {
+      orphans_.release_orphan(id, /*is_purge=*/true);
+    }
+    report.ends_part = true;
+    requester_.get_link().get_publisher().get_barrier().start_barrier(
+        [this, origin = query.origin, report] { context_.send(origin, report); });
+    return;
+  }
+  const LockTable& table = requester_.get_table();
+  const auto append_own_lock = [&](PoolIndex lock) {
+    if (table.is_owned(lock)) {
+      append_lock(query.origin, report, describe_own_lock(lock));
+    }
+  };
+  for (const LockId id : query.locks) {
+    if (const PoolIndex lock = table.find_record(id)) {
+      if (requester_.get_grants()[lock].kind == GrantKind::delegation) {
+        context_.observer->revoke_delegation(id);  // The sessions then report their fast locks.
+      }
+      append_own_lock(lock);
+      requester_.get_grants().visit_covered_locks(lock, append_own_lock);
+    }
+  }
+  for (const LockId id : requester_.get_link().get_splitting_locks()) {
+    if (const PoolIndex lock = table.find_record(id);
+        lock != 0 && table[lock].binding.get_state() == Binding::splitting &&
+        table[lock].name.get_view() == query.name) {
+      append_own_lock(lock);
+    }
+  }
+  report.ends_part = true;
+  context_.send(query.origin, report);
+}
+
+ReportedLock LockQueryService::describe_own_lock(PoolIndex lock) const {
+  const LockDescription description = orphans_.describe_lock(lock);
+  return {{.name = std::string(description.name),
+           .owner = get_incarnation(context_.self),
+           .transaction = description.transaction,
+           .label = std::string(description.label),
+           .held_mode = description.held_mode,
+           .requested_mode = description.requested_mode,
+           .is_persistent = requester_.get_table()[lock].is_persistent,
+           .is_orphan = description.is_orphan},
+          description.sequence};
+}
+
+}  // namespace interlock

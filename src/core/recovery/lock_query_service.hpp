@@ -1,0 +1,37 @@
+// Answers the queries of any node's LockQueryClient.
+#pragma once
+
+#include <map>
+
+#include "recovery/orphan_locks.hpp"
+#include "recovery/serving_roles.hpp"
+
+namespace interlock {
+
+// Sends `query` to each owner, with its locks, in parts of a bounded size. Returns their number.
+std::uint32_t send_owner_queries(const NodeContext& context, OwnerQuery query,
+                                 const std::map<MemberId, std::vector<LockId>>& locks_by_owner);
+
+// The master knows which locks a resource has. Only their owners know the transactions, the actual
+// modes of revocable grants, and the locks under a delegation. Neither scans its other locks.
+class LockQueryService {
+ public:
+  LockQueryService(NodeContext& context, ServingRoles& serving, Requester& requester,
+                   OrphanLocks& orphans)
+      : context_(context), serving_(serving), requester_(requester), orphans_(orphans) {}
+
+  void handle_message(MemberId sender, const ResourceQuery& query);
+  void handle_message(MemberId sender, const OwnerQuery& query);
+
+ private:
+  // Sends the earlier locks of `report` to `origin` if it is full.
+  void append_lock(MemberId origin, LockQueryReport& report, ReportedLock lock) const;
+  ReportedLock describe_own_lock(PoolIndex lock) const;
+
+  NodeContext& context_;
+  ServingRoles& serving_;
+  Requester& requester_;
+  OrphanLocks& orphans_;
+};
+
+}  // namespace interlock
