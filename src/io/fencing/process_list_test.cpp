@@ -31,8 +31,8 @@ class ProcessListTest : public testing::Test {
 
 TEST_F(ProcessListTest, ListsProcessUntilItIsZombie) {
   const pid_t child = ::fork();
-  while (child == 0) {
-    ::pause();
+  if (child == 0) {
+    ::_exit(::pause());
   }
   ASSERT_GT(child, 0);
   add_process(child);
