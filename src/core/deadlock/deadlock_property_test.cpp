@@ -276,7 +276,7 @@ TEST(DeadlockPropertyTest, BulkSelectionEqualsTheGreedyModel) {
       if (!list_requests_on_cycles(scenario, expected).empty()) {
         expected.insert(index);
       }
-      order.push_back(table.find_lock({{make_lock_id(index)}, scenario[index].node}));
+      order.push_back(table.find_wait({{make_lock_id(index)}, scenario[index].node}));
     }
     std::erase_if(order, [&search](Vertex request) { return !search.is_on_cycle(request); });
     IndexSet victims;

@@ -31,12 +31,14 @@ void RoundContext::release_analysis(SharedAnalysis analysis) const {
 DetectionRound::DetectionRound(RoundContext& context, MonotonicTime now, const WaitQuery& query,
                                NodeMask participants)
     : context_(context), id_(query.round), participants_(participants), start_time_(now) {
+  pacer_.begin_round(now, query.is_paced);
   runner_.start_task(run_round(query));
 }
 
 void DetectionRound::run_slice(MonotonicTime now) {
   progress_time_ = now;
-  runner_.run_slice();
+  const MonotonicTime resume_time = pacer_.run_slice(now, runner_);
+  run_time_ = std::max(run_time_, resume_time);
 }
 
 MonotonicTime DetectionRound::get_stall_time() const {
@@ -259,7 +261,7 @@ void DetectionRound::receive_report(MonotonicTime now, NodeId sender, const Canc
   uncancelled_count_ += report.uncancelled_victims.size();
   const WaitTable& table = analysis_->get_table();
   for (const LockVersion lock : report.uncancelled_victims) {
-    if (const Vertex victim = table.find_lock({lock, sender}); victim < table.get_wait_count()) {
+    if (const Vertex victim = table.find_wait({lock, sender}); victim < table.get_wait_count()) {
       analysis_->get_plan().drop_victim(victim);
     }
   }

@@ -10,6 +10,7 @@
 
 #include "deadlock/detector_config.hpp"
 #include "deadlock/omitted_wait_filter.hpp"
+#include "deadlock/round_pacer.hpp"
 #include "deadlock/victim_registry.hpp"
 #include "protocol/outbox.hpp"
 
@@ -111,6 +112,7 @@ class DetectionRound {
   bool has_selected_victims_ = false;
   OmittedWaitFilter filter_;
   SharedAnalysis analysis_ = std::make_shared<RoundAnalysis>();
+  RoundPacer pacer_;
   SliceRunner runner_;
 };
 

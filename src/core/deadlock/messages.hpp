@@ -78,6 +78,7 @@ struct WaitQuery {
   std::uint32_t oldest_round_number = 0;  // All earlier rounds have ended.
   NodeMask nodes_in_term = 0;             // The members that are known to follow the term.
   NodeMask slow_nodes = 0;  // These report many more locks unasked, to save round trips.
+  bool is_paced = false;    // See RoundPacer.
 };
 
 struct WaitReport {

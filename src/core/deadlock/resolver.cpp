@@ -15,6 +15,10 @@ constexpr std::size_t kMaxOverlappingRoundCount = 12;
 constexpr Duration kPausePerStep = 100ns;
 constexpr Duration kMinGeneralPause = 10ms;
 constexpr Duration kMaxPause = 200ms;
+// Among many waits, a request to an idle resolver can be the first of a burst. A round that began
+// at once would compete with that burst, and miss most of its cycles.
+constexpr Duration kStartDelayPerWait = 1us;
+constexpr Duration kMaxStartDelay = 10ms;
 // Under contention, a victim's rollback soon closes the next cycle, and throughput is inversely
 // proportional to the time until that is found. So when victims follow within two rounds of each
 // other, the pause becomes short, and doubles with each further round up to the usual one.
@@ -42,7 +46,12 @@ bool Resolver::is_idle() const {
 
 void Resolver::receive_request(MonotonicTime now, NodeId sender, const RoundRequest& request) {
   context_.nodes_in_term |= get_node_bit(sender);
-  request_round(get_schedule(request.round));
+  Schedule& schedule = get_schedule(request.round);
+  if (schedule.rounds.empty() && !schedule.examined_groups.empty()) {
+    schedule.earliest_start_time =
+        std::max(schedule.earliest_start_time, now + schedule.start_delay);
+  }
+  request_round(schedule);
   update_deadline(now);
 }
 
@@ -100,7 +109,8 @@ void Resolver::start_round(MonotonicTime now, Schedule& schedule, NodeMask parti
                         participants == members_ && !schedule.is_conversion_only,
                         oldest_round_number,
                         context_.nodes_in_term,
-                        context_.slow_nodes};
+                        context_.slow_nodes,
+                        !schedule.is_conversion_only && schedule.pause_shift == 0};
   schedule.rounds.push_back({std::make_unique<DetectionRound>(context_, now, query, participants)});
 }
 
@@ -136,6 +146,11 @@ void Resolver::schedule_next_round(MonotonicTime now, Schedule& schedule,
     schedule.examined_groups.push_back(round.get_participants());
   }
   const Duration pause = kPausePerStep * static_cast<Duration::rep>(round.get_step_count());
+  schedule.start_delay =
+      schedule.is_conversion_only || schedule.pause_shift != 0
+          ? Duration::zero()
+          : std::min(kStartDelayPerWait * static_cast<Duration::rep>(round.get_wait_count()),
+                     kMaxStartDelay);
   const Duration min_pause = schedule.is_conversion_only ? Duration::zero() : kMinGeneralPause;
   schedule.earliest_start_time =
       now + std::clamp(pause, min_pause, kMaxPause) / (1 << schedule.pause_shift);

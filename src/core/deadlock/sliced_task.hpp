@@ -78,8 +78,8 @@ class SliceRunner {
     task_ = std::move(task);
     suspended_ = task_.handle_;
   }
-  void run_slice() {
-    slice_end_ = step_count_ + kSliceStepCount;
+  void run_slice(std::uint64_t max_step_count = kSliceStepCount) {
+    slice_end_ = step_count_ + max_step_count;
     suspended_.resume();
   }
   bool is_finished() const { return task_.handle_.done(); }

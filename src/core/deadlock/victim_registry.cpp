@@ -15,7 +15,7 @@ Task visit_common_requests(SliceRunner& runner, RoundAnalysis& own, RoundAnalysi
   const RoundAnalysis& smaller = is_own_smaller ? own : earlier;
   const WaitTable& larger = (is_own_smaller ? earlier : own).get_table();
   for (const Vertex request : smaller.get_requests_on_cycles()) {
-    const Vertex match = larger.find_lock(smaller.get_table().get_locks()[request]);
+    const Vertex match = larger.find_wait(smaller.get_table().get_locks()[request]);
     if (match < larger.get_wait_count()) {
       handle_request(own, is_own_smaller ? request : match, earlier.get_plan(),
                      is_own_smaller ? match : request);

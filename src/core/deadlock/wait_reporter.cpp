@@ -58,18 +58,20 @@ void WaitReporter::run_timers(MonotonicTime now) {
     request_round(now, false);
   }
   work_time_ = now;
-  run_slice(conversion_tasks_);
-  if (now >= resume_time_) {
-    run_slice(general_tasks_);
+  if (!conversion_tasks_.empty()) {
+    conversion_tasks_.front().run_slice();
+    remove_finished_task(conversion_tasks_);
+  }
+  if (!general_tasks_.empty() && now >= resume_time_) {
+    const MonotonicTime resume_time = pacer_.run_slice(now, general_tasks_.front());
+    resume_time_ = std::max(resume_time_, resume_time);
+    remove_finished_task(general_tasks_);
   }
 }
 
-void WaitReporter::run_slice(TaskQueue& tasks) {
-  if (!tasks.empty()) {
-    tasks.front().run_slice();
-    if (tasks.front().is_finished()) {
-      tasks.pop_front();
-    }
+void WaitReporter::remove_finished_task(TaskQueue& tasks) {
+  if (tasks.front().is_finished()) {
+    tasks.pop_front();
   }
 }
 
@@ -108,6 +110,7 @@ void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
   context_.election.monitor_resolver(now);
   context_.confirmations.expire_queries(query.oldest_round_number, query.nodes_in_term);
   if (query.is_complete) {
+    pacer_.begin_round(now, query.is_paced);
     cancel_count_ = 0;
     covered_change_count_ = context_.source.get_edge_change_count();
     has_cluster_waits_ = false;

@@ -10,7 +10,7 @@
 
 #include "deadlock/confirmation_log.hpp"
 #include "deadlock/resolver_election.hpp"
-#include "deadlock/sliced_task.hpp"
+#include "deadlock/round_pacer.hpp"
 #include "protocol/outbox.hpp"
 #include "protocol/session_description.hpp"
 
@@ -53,7 +53,7 @@ class WaitReporter {
  private:
   using TaskQueue = std::deque<SliceRunner>;
 
-  static void run_slice(TaskQueue& tasks);
+  static void remove_finished_task(TaskQueue& tasks);
   MonotonicTime get_request_time() const;
   void request_round(MonotonicTime now, bool is_conversion_only);
   SliceRunner& add_task(MonotonicTime now, RoundId round);
@@ -80,6 +80,7 @@ class WaitReporter {
   // bounds them.
   TaskQueue conversion_tasks_;
   TaskQueue general_tasks_;
+  RoundPacer pacer_;
   MonotonicTime resume_time_ = MonotonicTime::min();  // Of general_tasks_.
   std::uint32_t cancel_count_ = 0;                    // Since the latest complete round began.
 };

@@ -6,18 +6,13 @@ namespace interlock::deadlock {
 
 void WaitTable::reserve_waits(std::size_t wait_count) {
   locks_.reserve(2 * wait_count);
-  lock_indexes_.reserve(wait_count);
+  wait_indexes_.reserve(wait_count);
   transactions_.reserve(wait_count);
   resources_.reserve(wait_count);
 }
 
-void WaitTable::reserve_locks(std::size_t lock_count) {
-  locks_.reserve(lock_count);
-  lock_indexes_.reserve(lock_count);
-}
-
 void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
-  if (!lock_indexes_.try_emplace({node, entry.lock.lock.lock}, locks_.size()).second) {
+  if (!wait_indexes_.try_emplace({node, entry.lock.lock.lock}, locks_.size()).second) {
     return;
   }
   const TransactionId id = entry.lock.transaction.id;
@@ -49,14 +44,14 @@ void WaitTable::add_hold(NodeId node, const LockEntry& entry) {
   const TransactionId id = entry.transaction.id;
   const auto transaction = transaction_indexes_.find({id.origin, id.sequence});
   if (transaction != transaction_indexes_.end() &&
-      lock_indexes_.try_emplace({node, entry.lock.lock}, locks_.size()).second) {
+      !wait_indexes_.contains({node, entry.lock.lock})) {
     append_lock(node, entry, transaction->second, resource->second);
   }
 }
 
-std::uint32_t WaitTable::find_lock(const ReportedLock& lock) const {
-  const auto found = lock_indexes_.find({lock.node, lock.lock.lock});
-  return found != lock_indexes_.end() && locks_[found->second].lock.version == lock.lock.version
+std::uint32_t WaitTable::find_wait(const ReportedLock& lock) const {
+  const auto found = wait_indexes_.find({lock.node, lock.lock.lock});
+  return found != wait_indexes_.end() && locks_[found->second].lock.version == lock.lock.version
              ? found->second
              : kNoIndex;
 }

@@ -1,7 +1,7 @@
 // The locks that the nodes reported in one round, grouped by transaction and by resource.
 //
-// Accepts any entries: the first report of a lock is kept and later ones are ignored. Every wait
-// must be added before the first hold. Each addition costs O(1).
+// Accepts any entries: once a lock is a wait, later reports of it are ignored. Every wait must be
+// added before the first hold. Each addition costs O(1).
 #pragma once
 
 #include "base/member_id.hpp"
@@ -38,14 +38,14 @@ struct ReportedResource {
 class WaitTable {
  public:
   void reserve_waits(std::size_t wait_count);
-  void reserve_locks(std::size_t lock_count);
+  void reserve_locks(std::size_t lock_count) { locks_.reserve(lock_count); }
   void add_wait(NodeId node, const WaitEntry& entry);
   // Ignores a lock whose resource has no wait, or whose transaction has none.
   void add_hold(NodeId node, const LockEntry& entry);
   void exclude_lock(std::uint32_t index) { locks_[index].is_excluded = true; }
 
-  // Returns the index of the lock with the node, ID and version of `lock`, or kNoIndex.
-  std::uint32_t find_lock(const ReportedLock& lock) const;
+  // Returns the index of the wait with the node, ID and version of `lock`, or kNoIndex.
+  std::uint32_t find_wait(const ReportedLock& lock) const;
   // The first get_wait_count() locks are the waits.
   const HugePageVector<ReportedLock>& get_locks() const { return locks_; }
   std::uint32_t get_wait_count() const { return wait_count_; }
@@ -60,7 +60,7 @@ class WaitTable {
   std::uint32_t wait_count_ = 0;
   HugePageVector<ReportedTransaction> transactions_;
   HugePageVector<ReportedResource> resources_;
-  HugePageHashMap<std::pair<NodeId, LockId>, std::uint32_t> lock_indexes_;
+  HugePageHashMap<std::pair<NodeId, LockId>, std::uint32_t> wait_indexes_;
   HugePageHashMap<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> transaction_indexes_;
   HugePageHashMap<std::uint64_t, std::uint32_t> resource_indexes_;
 };
