@@ -287,6 +287,31 @@ TEST(DeadlockPropertyTest, BulkSelectionEqualsTheGreedyModel) {
   });
 }
 
+// Each EX request waits for a reader that is queued behind the next EX request. Whichever one is
+// cancelled, a cycle remains, and of two victims one is on no cycle without the other.
+TEST(BulkSelectionTest, TakesOneVictimFromEachTransactionThatItDefers) {
+  Scenario scenario;
+  for (const std::uint64_t writer : {4, 8}) {
+    for (std::uint64_t offset = 1; offset <= 3; ++offset) {
+      scenario.push_back(make_hold(writer - offset, std::to_string(writer - offset), Mode::PR));
+      scenario.push_back(make_wait(writer, std::to_string(writer - offset)));
+    }
+    for (std::uint64_t offset = 1; offset <= 3; ++offset) {
+      scenario.push_back(
+          make_wait(writer - offset, std::to_string(writer - 1 - offset % 3), Mode::PR));
+    }
+  }
+  const WaitTable table = make_table(scenario);
+  const WaitForGraph graph(table);
+  CycleSearch search(graph);
+  const VertexList victims = VictimSelector(graph, search, {.step_count = 0})
+                                 .select_victims(search.find_all_components())
+                                 .victims;
+  ASSERT_EQ(victims.size(), 2);
+  EXPECT_EQ(graph.get_transaction(victims[0]).id.sequence, 4);
+  EXPECT_EQ(graph.get_transaction(victims[1]).id.sequence, 8);
+}
+
 TEST(BulkSelectionTest, VisitsABoundedNumberOfVerticesPerLock) {
   const std::vector<Mode> modes{Mode::PR, Mode::EX};
   for (const Scenario& scenario :

@@ -35,6 +35,12 @@ std::ostream& operator<<(std::ostream& stream, const LockSpec& lock) {
                                lock.node, lock.victim_cost);
 }
 
+std::ostream& operator<<(std::ostream& stream, const DenseShape& shape) {
+  return stream << fmt::format("{{transactions={} requests={} rows={} modes={}}}",
+                               shape.transaction_count, shape.request_count, shape.row_count,
+                               shape.modes.size());
+}
+
 LockSpec make_hold(std::uint64_t transaction, std::string name, Mode mode) {
   return make_lock(transaction, std::move(name), mode, std::nullopt);
 }

@@ -58,6 +58,7 @@ struct DenseShape {
   std::uint32_t cost_count = 1;
   std::uint64_t seed = 0;
 };
+std::ostream& operator<<(std::ostream& stream, const DenseShape& shape);
 Scenario make_dense_waits(const DenseShape& shape);
 // Transactions that each hold one table in PR, and request a second lock on it in EX.
 Scenario make_self_blocked_group(std::size_t group_size);
