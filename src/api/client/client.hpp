@@ -7,6 +7,7 @@
 
 #include "base/status_macros.hpp"
 #include "client/client_session.hpp"
+#include "client/disk_block_pool.hpp"
 #include "client/handle_table.hpp"
 #include "client/reusable_list.hpp"
 #include "client/value_cache.hpp"
@@ -79,6 +80,9 @@ class Client : public std::enable_shared_from_this<Client> {
   const std::shared_ptr<ClientSession>& get_session();
   // Throws std::bad_alloc.
   QueueBlockEntry& borrow_queue_block();
+  // Returns the index of an unused block. Throws std::bad_alloc.
+  std::uint32_t allocate_block();
+  DiskBlockPool& get_disk_blocks() { return disk_blocks_; }
 
   void ring_doorbell() const;
   // Returns the value by which an operation names `descriptor`. Throws std::system_error.
@@ -131,7 +135,6 @@ class Client : public std::enable_shared_from_this<Client> {
   Client(std::shared_ptr<const posix::MemoryMapping> page, std::shared_ptr<ClientChannel> channel,
          posix::FileDescriptor socket);
   const std::shared_ptr<ClientSession>& open_session();
-  std::uint32_t allocate_block();
   void stop_locally(NodeState state) const;
 
   const posix::ProcessIdentity process_;
@@ -145,6 +148,7 @@ class Client : public std::enable_shared_from_this<Client> {
   ValueCache values_;
   ReusableList<ClientSession> sessions_;
   ReusableList<std::uint32_t> queue_blocks_;
+  DiskBlockPool disk_blocks_;
   alignas(kCacheLineSize) std::atomic<std::uint64_t> write_count_ = 0;
   std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
 };

@@ -14,12 +14,10 @@ Result<DiskTransfer> DiskTransfer::create(Client& client, const DiskCall& call) 
   if (!client.is_attached()) {
     transfer.operation_.lock = encode_context(call.buffer.data());
   } else if (size != 0) {
-    const posix::FileDescriptor file = posix::create_memory_file("interlock-buffer", size);
-    transfer.shared_buffer_ = posix::MemoryMapping(file.get(), size);
+    transfer.map_shared_buffer(client);
     if (call.type == OperationType::write_disk) {
-      std::ranges::copy(call.buffer, transfer.shared_buffer_.get_bytes().begin());
+      std::ranges::copy(call.buffer, transfer.shared_buffer_.begin());
     }
-    transfer.operation_.lock = client.pass_descriptor(file.get());
   }
   return transfer;
 } catch (const std::system_error& error) {
@@ -28,7 +26,32 @@ Result<DiskTransfer> DiskTransfer::create(Client& client, const DiskCall& call) 
 
 void DiskTransfer::finish_read() const {
   if (operation_.type == OperationType::read_disk) {
-    std::ranges::copy(shared_buffer_.get_bytes(), buffer_.begin());
+    std::ranges::copy(shared_buffer_, buffer_.begin());
+  }
+}
+
+void DiskTransfer::map_shared_buffer(Client& client) {
+  if (buffer_.size() <= kBlockSize) {
+    block_slot_ = {client.get_disk_blocks().borrow_slot(), SlotReturner{&client}};
+  }
+  if (block_slot_) {
+    if (*block_slot_ == 0) {
+      *block_slot_ = client.allocate_block();
+    }
+    operation_.transaction = *block_slot_;
+    shared_buffer_ = {&client.get_segment().get_block<std::byte>(*block_slot_), buffer_.size()};
+    return;
+  }
+  const posix::FileDescriptor file = posix::create_memory_file("interlock-buffer", buffer_.size());
+  mapping_ = posix::MemoryMapping(file.get(), buffer_.size());
+  shared_buffer_ = mapping_.get_bytes();
+  operation_.lock = client.pass_descriptor(file.get());
+}
+
+void DiskTransfer::SlotReturner::operator()(const std::uint32_t* slot) const {
+  // A stopped client ends its operations itself, while the node may still read their blocks.
+  if (!client->is_stopped()) {
+    client->get_disk_blocks().return_slot(slot);
   }
 }
 

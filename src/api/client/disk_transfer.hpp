@@ -18,7 +18,8 @@ inline DiskCall make_disk_write(std::uint64_t offset, std::span<const std::byte>
           std::span(const_cast<std::byte*>(bytes.data()), bytes.size()), is_durable};
 }
 
-// The embedding process lends its buffer. An attached process copies it through shared memory.
+// The embedding process lends its buffer. An attached process copies it through shared memory:
+// a block of its Segment if it can, or else a new memory file.
 class DiskTransfer {
  public:
   static Result<DiskTransfer> create(Client& client, const DiskCall& call);
@@ -29,9 +30,19 @@ class DiskTransfer {
   void finish_read() const;
 
  private:
+  struct SlotReturner {
+    void operator()(const std::uint32_t* slot) const;
+
+    Client* client;
+  };
+
+  void map_shared_buffer(Client& client);
+
   Operation operation_;
   std::span<std::byte> buffer_;
-  posix::MemoryMapping shared_buffer_;
+  std::span<std::byte> shared_buffer_;
+  std::unique_ptr<std::uint32_t, SlotReturner> block_slot_;
+  posix::MemoryMapping mapping_;
 };
 
 }  // namespace interlock::detail

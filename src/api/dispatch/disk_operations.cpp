@@ -17,17 +17,27 @@ posix::MemoryMapping map_buffer(ClientState& client, const Operation& operation)
   return {};
 }
 
+std::span<std::byte> map_block(ClientState& client, std::uint64_t index, std::uint64_t size) {
+  if (index >= kMaxBlockCount || size > kBlockSize) {
+    throw SessionError("the buffer of a disk operation is not inside a block");
+  }
+  return {&client.channel->map_block<std::byte>(index), size};
+}
+
 }  // namespace
 
 Status DiskOperations::submit_operation(ClientState& client, const Operation& operation,
                                         DataDevice::Callback callback) {
-  posix::MemoryMapping mapping = client.is_attached() && operation.size != 0
-                                     ? map_buffer(client, operation)
-                                     : posix::MemoryMapping();
-  const std::span<std::byte> buffer =
-      client.is_attached()
-          ? mapping.get_bytes()
-          : std::span(static_cast<std::byte*>(decode_context(operation.lock)), operation.size);
+  posix::MemoryMapping mapping;
+  std::span<std::byte> buffer;
+  if (!client.is_attached()) {
+    buffer = {static_cast<std::byte*>(decode_context(operation.lock)), operation.size};
+  } else if (operation.transaction != 0) {
+    buffer = map_block(client, operation.transaction, operation.size);
+  } else if (operation.size != 0) {
+    mapping = map_buffer(client, operation);
+    buffer = mapping.get_bytes();
+  }
   if (is_draining_) {
     return {StatusCode::fenced, "the node is leaving the cluster"};
   }

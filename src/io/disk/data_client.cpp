@@ -6,6 +6,8 @@
 //
 // A durable write is a plain write followed by a flush. One flush covers every write that waits for
 // it, so any number of durable writes share one fdatasync and occupy no worker of the service.
+// Unless transfers are backlogged, that flush is sent together with the writes, which saves a round
+// trip.
 #include <fmt/core.h>
 
 #include <atomic>
@@ -29,6 +31,8 @@ constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
 
 enum class OperationType : std::uint8_t { read, write, flush };
 
+struct Flush;
+
 struct Operation {
   OperationType type = OperationType::read;
   std::uint64_t offset = 0;
@@ -38,9 +42,20 @@ struct Operation {
   // A transfer restarts when its connection changes, since the service may have lost its cache.
   std::size_t transferred_size = 0;
   std::uint64_t connection_number = 0;
+  std::shared_ptr<Flush>
+      flush;  // Sent behind the last command of a durable write, until its reply.
 };
 
 using OperationHandle = std::list<Operation>::iterator;
+
+struct Flush {
+  std::vector<OperationHandle> waiters;
+  // It covers this many of the writes that completed without durability.
+  std::uint64_t write_count = 0;
+  std::size_t missing_reply_count = 0;  // Its own, and those of the writes that it was sent behind.
+  int error = 0;
+  std::string reply = std::string(sizeof(disk::ImagePosition), '\0');
+};
 
 Status make_status(int error) {
   if (error == 0) {
@@ -135,19 +150,35 @@ class DiskDataClient::Implementation {
   std::vector<NbdChannel*> fill_channel() {
     take_submitted_operations();
     if (!flush_waiters_.empty() && flush_count_ < kMaxConcurrentFlushCount) {
-      start_flush();
+      start_flush({});
     }
-    while (!transfer_queue_.empty() &&
-           channel_.get_command_count() < NbdChannel::kMaxInFlightCount) {
-      start_transfer(transfer_queue_.front());
+    std::vector<OperationHandle> durable_writes;
+    while (!transfer_queue_.empty() && can_start_transfer(*transfer_queue_.front())) {
+      const OperationHandle operation = transfer_queue_.front();
       transfer_queue_.pop_front();
+      start_transfer(operation);
+      if (operation->is_durable &&
+          operation->buffer.size() - operation->transferred_size <= kMaxCommandSize) {
+        durable_writes.push_back(operation);
+      }
+    }
+    if (!durable_writes.empty() && transfer_queue_.empty() &&
+        flush_count_ < kMaxConcurrentFlushCount) {
+      start_flush(durable_writes);
+      are_writes_held_ = true;
     }
     return {&channel_};
+  }
+
+  bool can_start_transfer(const Operation& operation) const {
+    return channel_.get_command_count() < NbdChannel::kMaxInFlightCount &&
+           !(operation.type == OperationType::write && are_writes_held_);
   }
 
   void start_transfer(OperationHandle operation) {
     const std::span<std::byte> remainder = operation->buffer.subspan(operation->transferred_size);
     const std::size_t size = std::min(remainder.size(), kMaxCommandSize);
+    unanswered_write_count_ += operation->type == OperationType::write ? 1 : 0;
     channel_.submit(
         {operation->type == OperationType::read ? NbdCommand::Type::read : NbdCommand::Type::write,
          operation->offset + operation->transferred_size, remainder.first(size),
@@ -155,6 +186,18 @@ class DiskDataClient::Implementation {
   }
 
   void finish_transfer(OperationHandle operation, std::size_t size, int error) {
+    if (operation->type == OperationType::write && --unanswered_write_count_ == 0) {
+      are_writes_held_ = false;
+    }
+    const std::shared_ptr<Flush> flush = std::move(operation->flush);
+    advance_transfer(operation, size, error, flush ? flush->waiters : flush_waiters_);
+    if (flush) {
+      count_reply(*flush);
+    }
+  }
+
+  void advance_transfer(OperationHandle operation, std::size_t size, int error,
+                        std::vector<OperationHandle>& flush_waiters) {
     if (must_retry(error) || (operation->transferred_size != 0 && has_reconnected(operation))) {
       restart_transfer(operation);
       return;
@@ -166,7 +209,7 @@ class DiskDataClient::Implementation {
     } else if (operation->transferred_size < operation->buffer.size()) {
       transfer_queue_.push_back(operation);
     } else if (operation->is_durable) {
-      flush_waiters_.push_back(operation);
+      flush_waiters.push_back(operation);
     } else {
       if (operation->type == OperationType::write) {
         detect_lost_writes();
@@ -185,21 +228,32 @@ class DiskDataClient::Implementation {
     transfer_queue_.push_front(operation);
   }
 
-  void start_flush() {
+  // Also covers `sent_writes`, whose last commands have no reply yet.
+  void start_flush(const std::vector<OperationHandle>& sent_writes) {
     ++flush_count_;
-    const auto reply = std::make_shared<std::string>(sizeof(disk::ImagePosition), '\0');
-    const auto complete = [this, reply, waiters = std::exchange(flush_waiters_, {}),
-                           write_count = cached_write_count_](int error) {
+    const auto flush = std::make_shared<Flush>(
+        Flush{std::exchange(flush_waiters_, {}), cached_write_count_, 1 + sent_writes.size()});
+    for (const OperationHandle& operation : sent_writes) {
+      operation->flush = flush;
+    }
+    const auto complete = [this, flush](int error) {
       if (error == 0) {
-        positions_->record_position(decode<disk::ImagePosition>(*reply));
+        positions_->record_position(decode<disk::ImagePosition>(flush->reply));
       }
-      finish_flush(waiters, write_count, error);
+      flush->error = error;
+      count_reply(*flush);
     };
-    channel_.submit({NbdCommand::Type::read, disk::kFlushOffset,
-                     std::as_writable_bytes(std::span(*reply)), complete});
+    channel_.submit({sent_writes.empty() ? NbdCommand::Type::read : NbdCommand::Type::ordered_flush,
+                     disk::kFlushOffset, std::as_writable_bytes(std::span(flush->reply)),
+                     complete});
   }
 
-  // The flush covers the first `write_count` of the writes that completed without durability.
+  void count_reply(Flush& flush) {
+    if (--flush.missing_reply_count == 0) {
+      finish_flush(flush.waiters, flush.write_count, flush.error);
+    }
+  }
+
   void finish_flush(const std::vector<OperationHandle>& waiters, std::uint64_t write_count,
                     int error) {
     --flush_count_;
@@ -249,6 +303,8 @@ class DiskDataClient::Implementation {
   std::deque<OperationHandle> transfer_queue_;
   std::vector<OperationHandle> flush_waiters_;
   std::size_t flush_count_ = 0;
+  std::size_t unanswered_write_count_ = 0;
+  bool are_writes_held_ = false;  // An ordered flush counts the unanswered writes.
 
   std::uint64_t cache_id_ = 0;
   std::uint64_t cached_write_count_ = 0;

@@ -60,8 +60,10 @@ inline constexpr std::uint64_t kControlExportSize = 3 * kMaxControlMessageSize;
 
 // On a member's data export, a read at this offset flushes, and returns the encoded ImagePosition.
 // NBD_CMD_FLUSH cannot return a value. The offset is beyond the largest disk.
+// A read at kFlushOffset + N first waits until N writes of the connection have ended. The client
+// sends no further write until those N are answered, so they are exactly the first N.
 inline constexpr std::uint64_t kFlushOffset = std::uint64_t{1} << 60;
-inline constexpr std::uint64_t kMemberExportSize = kFlushOffset + sizeof(ImagePosition);
+inline constexpr std::uint64_t kMemberExportSize = 2 * kFlushOffset;
 
 // In a write, `revision` is the expected revision.
 struct Record {

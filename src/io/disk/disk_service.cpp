@@ -66,7 +66,7 @@ int DiskService::read(const ExportName& connection, std::uint64_t offset, std::s
   if (connection.kind == ExportKind::control) {
     return gate_.is_fenced(connection.member) ? kFencedError : read_control(offset, buffer);
   }
-  if (offset != kFlushOffset) {
+  if (offset < kFlushOffset) {
     return read_data(connection, offset, buffer);
   }
   const int error = flush(connection);

@@ -141,13 +141,29 @@ int ImageFile::read_data(std::uint64_t offset, std::span<char> buffer) const {
 
 int ImageFile::write_data(std::uint64_t offset, std::string_view bytes) {
   // The data area is sparse. Allocating first keeps a write of several pages from failing midway.
-  if (offset % kPageSize + bytes.size() > kPageSize &&
-      ::fallocate(file_.get(), 0, static_cast<off_t>(kDataOffset + offset),
-                  static_cast<off_t>(bytes.size())) != 0 &&
+  const int error = offset % kPageSize + bytes.size() > kPageSize
+                        ? allocate_range(kDataOffset + offset, bytes.size())
+                        : 0;
+  return error != 0 ? error : posix::write_range(file_.get(), kDataOffset + offset, bytes);
+}
+
+// On ext4, even a fallocate() that changes nothing makes the next fdatasync() commit the journal.
+int ImageFile::allocate_range(std::uint64_t offset, std::uint64_t size) {
+  const std::uint64_t end_page = (offset + size + kPageSize - 1) / kPageSize;
+  std::uint64_t page = offset / kPageSize;
+  while (page < end_page && allocated_pages_[page % allocated_pages_.size()] == page) {
+    ++page;
+  }
+  if (page < end_page &&
+      ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(page * kPageSize),
+                  static_cast<off_t>((end_page - page) * kPageSize)) != 0 &&
       errno != EOPNOTSUPP) {
     return errno;
   }
-  return posix::write_range(file_.get(), kDataOffset + offset, bytes);
+  for (; page < end_page; ++page) {
+    allocated_pages_[page % allocated_pages_.size()] = page;
+  }
+  return 0;
 }
 
 }  // namespace interlock::disk

@@ -1,8 +1,10 @@
 // The layout of the image file: two copies of the metadata, the flush stamp, then the user data.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <span>
+#include <vector>
 
 #include "disk/image_metadata.hpp"
 #include "posix/file_descriptor.hpp"
@@ -44,11 +46,15 @@ class ImageFile {
 
  private:
   Status select_metadata(std::string_view copies, const std::filesystem::path& path);
+  int allocate_range(std::uint64_t offset, std::uint64_t size);
 
   posix::FileDescriptor file_;
   posix::FileDescriptor synchronous_file_;  // The same file, with O_DSYNC.
   ImageMetadata metadata_;
   std::uint64_t intact_copy_index_ = 0;
+  // A direct-mapped set of the file's pages that are known to be allocated.
+  std::vector<std::atomic<std::uint64_t>> allocated_pages_ =
+      std::vector<std::atomic<std::uint64_t>>(1 << 16);
 };
 
 }  // namespace interlock::disk

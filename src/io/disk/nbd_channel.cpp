@@ -172,6 +172,7 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   untried_addresses_.clear();
   key_line_file_ = {};
   ++connection_count_;
+  sent_write_count_ = 0;
   key_failure_count_ = 0;
   is_open_ = true;
 }
@@ -245,6 +246,7 @@ void NbdChannel::send_commands(MonotonicTime now) {
     if (cookie < 0) {
       command.complete(nbd_get_errno() != 0 ? nbd_get_errno() : EIO);
     } else {
+      sent_write_count_ += command.type == NbdCommand::Type::write ? 1 : 0;
       in_flight_.emplace(cookie, std::move(command));
     }
   }
@@ -258,6 +260,9 @@ std::int64_t NbdChannel::send_command(const NbdCommand& command) {
       return nbd_aio_pread(handle_.get(), buffer.data(), buffer.size(), command.offset, {}, 0);
     case NbdCommand::Type::write:
       return nbd_aio_pwrite(handle_.get(), buffer.data(), buffer.size(), command.offset, {}, 0);
+    case NbdCommand::Type::ordered_flush:
+      return nbd_aio_pread(handle_.get(), buffer.data(), buffer.size(),
+                           kFlushOffset + sent_write_count_, {}, 0);
     case NbdCommand::Type::probe:
       break;
   }

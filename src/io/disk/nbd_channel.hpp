@@ -26,7 +26,8 @@ inline constexpr int kDisconnectedError = ENOTCONN;
 inline constexpr int kRefusedError = EKEYREJECTED;
 
 struct NbdCommand {
-  enum class Type : std::uint8_t { read, write, probe };
+  // ordered_flush is a read that flushes after every earlier write. See kFlushOffset.
+  enum class Type : std::uint8_t { read, write, ordered_flush, probe };
 
   Type type = Type::probe;
   std::uint64_t offset = 0;
@@ -98,6 +99,7 @@ class NbdChannel {
   ServiceIdentity identity_;
   std::uint64_t export_size_ = 0;
   std::uint64_t connection_count_ = 0;
+  std::uint64_t sent_write_count_ = 0;  // On this connection.
   std::string failure_cause_;
 
   std::deque<NbdCommand> queued_;

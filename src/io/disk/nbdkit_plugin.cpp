@@ -14,10 +14,13 @@
 
 #include "base/text.hpp"
 #include "disk/disk_service.hpp"
+#include "disk/write_counter.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::disk {
 namespace {
+
+constexpr std::chrono::seconds kWriteStartTimeout(5);
 
 ImageOptions image_options;
 std::filesystem::path pid_file;
@@ -31,6 +34,7 @@ struct Connection {
   std::optional<ExportName> name;  // Empty if refused.
   std::string description;
   std::shared_ptr<ImageSnapshot> snapshot;  // Of a snapshot export.
+  mutable WriteCounter writes;
 };
 
 const Connection& get_connection(void* handle) { return *static_cast<Connection*>(handle); }
@@ -194,6 +198,10 @@ int run_command(void* handle, const char* command_name, auto operation) {
 int read_range(void* handle, void* buffer, std::uint32_t size, std::uint64_t offset,
                std::uint32_t /*flags*/) {
   return run_command(handle, "read", [=](const ExportName& name) {
+    if (offset > kFlushOffset &&
+        !get_connection(handle).writes.wait_for_writes(offset - kFlushOffset, kWriteStartTimeout)) {
+      return kSupersededError;  // The client repeats the writes on a new connection.
+    }
     const std::span bytes(static_cast<char*>(buffer), size);
     const std::shared_ptr<ImageSnapshot>& snapshot = get_connection(handle).snapshot;
     return snapshot ? snapshot->read_range(offset, bytes) : service->read(name, offset, bytes);
@@ -202,9 +210,13 @@ int read_range(void* handle, void* buffer, std::uint32_t size, std::uint64_t off
 
 int write_range(void* handle, const void* bytes, std::uint32_t size, std::uint64_t offset,
                 std::uint32_t /*flags*/) {
-  return run_command(handle, "write", [=](const ExportName& name) {
+  WriteCounter& writes = get_connection(handle).writes;
+  writes.begin_write();
+  const int result = run_command(handle, "write", [=](const ExportName& name) {
     return service->write(name, offset, {static_cast<const char*>(bytes), size});
   });
+  writes.end_write();
+  return result;
 }
 
 int flush_writes(void* handle, std::uint32_t /*flags*/) {
