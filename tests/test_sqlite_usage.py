@@ -90,13 +90,14 @@ def test_open_transaction_does_not_block_other_pages_or_growth(connect, begin):
     assert_intact(first)
 
 
-def test_read_of_pages_allocated_after_begin_is_busy(connect):
+@pytest.mark.parametrize("query", ["SELECT count(*) FROM b", "PRAGMA integrity_check"])
+def test_read_of_pages_allocated_after_begin_is_busy(connect, query):
     first, second = connect(0), connect(1)
     create_counters(first, "a")
     insert_rows(first, "b", 1, 1)
     first.executescript("BEGIN; UPDATE a SET n = 1")
     insert_rows(second, "b", 50, 1000)
-    for statement in ("SELECT count(*) FROM b", "COMMIT", "COMMIT"):
+    for statement in (query, "COMMIT", "COMMIT"):
         with expect_code(sqlite3.SQLITE_BUSY):
             first.execute(statement)
     first.execute("ROLLBACK")
@@ -286,7 +287,8 @@ def test_open_reports_its_cause(connect, name, capfd):
         with expect_code(sqlite3.SQLITE_CANTOPEN):
             connect_uri(f"file:{name}?vfs=interlock{parameters}")
         assert cause in capfd.readouterr().err
-    for parameters, cause in [("&mode=rw", "has no database"), ("&cache_pages=x", "at least 128")]:
+    for parameters, cause in [("&mode=rw", "has no database"), ("&cache_pages=x", "at least 128"),
+                              ("&nolock=1", "nolock=1 is not supported")]:
         with expect_code(sqlite3.SQLITE_CANTOPEN):
             connect(parameters=parameters)
         assert cause in capfd.readouterr().err

@@ -115,6 +115,9 @@ int DatabaseFile::control_file(int operation, void* argument) {
     case SQLITE_FCNTL_COMMIT_PHASETWO:
       return commit_in_phase_two();
     case SQLITE_FCNTL_PRAGMA:
+      if (is_integrity_check(argument)) {
+        prepare_integrity_check();
+      }
       return check_pragma(argument);
     case SQLITE_FCNTL_PDB:
       connection_.set_handle(argument);
@@ -161,7 +164,8 @@ void DatabaseFile::attach_to_node() {
 void DatabaseFile::begin_transaction() {
   using enum Connection::Activity;
   const Connection::Activity activity = connection_.get_activity();
-  const bool may_write = activity == update || activity == transaction;
+  const bool may_write = activity != no_statement &&
+                         !std::exchange(expects_integrity_check_, false) && activity != query;
   abort_cause_ = nullptr;
   try {
     get_file().begin_transaction(may_write);
@@ -229,6 +233,17 @@ std::size_t DatabaseFile::read_without_lock(std::uint64_t offset, std::span<std:
   }
   lower_lock(SQLITE_LOCK_NONE);
   return size;
+}
+
+// The check would report a page that a conflict keeps it from reading as damaged. With the root
+// locked, no read has a conflict.
+void DatabaseFile::prepare_integrity_check() {
+  expects_integrity_check_ = true;  // Also for the retry after a conflict.
+  if (lock_level_ != SQLITE_LOCK_NONE) {
+    throw_if_aborted();
+    get_file().lock_root();
+    expects_integrity_check_ = false;
+  }
 }
 
 void DatabaseFile::throw_if_aborted() const {

@@ -42,6 +42,7 @@ class DatabaseFile : public File {
   void commit_transaction();
   int commit_in_phase_two();
   std::size_t read_without_lock(std::uint64_t offset, std::span<std::byte> buffer);
+  void prepare_integrity_check();
   void throw_if_aborted() const;
   bool should_restart_statement();
 
@@ -55,6 +56,7 @@ class DatabaseFile : public File {
   std::uint32_t change_counter_ = 0;   // As SQLite reads it.
   std::uint32_t written_counter_ = 0;  // As SQLite last wrote it.
   int restart_count_ = 0;
+  bool expects_integrity_check_ = false;
 };
 
 }  // namespace interlock::sqlite

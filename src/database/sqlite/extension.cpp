@@ -41,6 +41,13 @@ DatabaseOptions parse_options(const char* path, int flags) {
     throw storage::Error(storage::ErrorKind::unsupported,
                          "the URI needs socket=PATH, the socket of a node on this host");
   }
+  for (const char* const parameter : {"nolock", "immutable"}) {
+    if (sqlite3_uri_boolean(path, parameter, 0) != 0) {
+      throw storage::Error(
+          storage::ErrorKind::unsupported,
+          fmt::format("{}=1 is not supported, since every access needs locks", parameter));
+    }
+  }
   DatabaseOptions options{.name = get_database_name(path),
                           .socket_path = std::filesystem::absolute(socket_path),
                           .may_create = (flags & SQLITE_OPEN_CREATE) != 0};

@@ -82,7 +82,7 @@ bool Checkpointer::copy_to_homes(std::span<const Frame> frames) {
   for (const Frame& frame : frames) {
     requests.push_back({.name = std::to_string(frame.page) + "/home", .mode = Mode::EX});
   }
-  locks_.request_all(&transaction, requests, {.no_wait = true});
+  locks_.request_all(&transaction, requests, {.timeout = std::chrono::nanoseconds::zero()});
   std::vector<const Frame*> locked_frames;
   std::vector<const Frame*> blocked_frames;
   for (std::size_t index = 0; index < frames.size(); ++index) {

@@ -28,8 +28,8 @@ Transaction LockClient::begin_transaction(const TransactionOptions& options) {
 
 void LockClient::request_all(Transaction* transaction, std::span<LockRequest> requests,
                              const RequestOptions& options, const BusyHandler& busy_handler) {
-  wait_for_requests({}, {});  // A lock can have only one pending conversion.
   while (!requests.empty()) {
+    wait_for_conversions();  // A lock can have only one pending conversion.
     const std::span batch = requests.first(std::min(requests.size(), kMaxBatchSize));
     requests = requests.subspan(batch.size());
     for (LockRequest& request : batch) {
@@ -51,8 +51,8 @@ LockRequest LockClient::request_one(Transaction* transaction, LockRequest reques
   return request;
 }
 
-void LockClient::convert_down(LockId lock, Mode mode) {
-  throw_if_error(queue_.request_conversion(lock, mode, {}, nullptr));
+void LockClient::convert_down(LockId lock, Mode mode, const RequestOptions& options) {
+  throw_if_error(queue_.request_conversion(lock, mode, options, nullptr));
   ++pending_count_;
 }
 

@@ -37,8 +37,10 @@ class LockClient {
                    const RequestOptions& options, const BusyHandler& busy_handler = {});
   LockRequest request_one(Transaction* transaction, LockRequest request,
                           const RequestOptions& options, const BusyHandler& busy_handler = {});
+  // Waits until the conversions of convert_down() have ended.
+  void wait_for_conversions() { wait_for_requests({}, {}); }
   // These two do not wait.
-  void convert_down(LockId lock, Mode mode);
+  void convert_down(LockId lock, Mode mode, const RequestOptions& options);
   void release_lock(LockId lock) noexcept;
 
   ValueBlock get_value(LockId lock) { return get_or_throw(node_.get_value(lock)); }

@@ -34,9 +34,15 @@ void PageCache::load_pages(std::span<LockedPage* const> pages) {
   }
   const std::vector<LocatedFrame> found_frames = reader_.read_pages(missing_pages);
   auto next_found = found_frames.begin();
-  for (LocatedFrame& image : frames) {
-    if (image.frame.page == 0) {
-      image = *next_found++;
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    if (frames[index].frame.page != 0) {
+      continue;
+    }
+    // An older version than the value block's means that a log record is damaged.
+    const LocatedFrame& found = *next_found++;
+    const std::optional<PageVersion>& named = pages[index]->version;
+    if (!named || found.frame.version >= named->logged.version) {
+      frames[index] = found;
     }
   }
   store_pages(pages, frames);

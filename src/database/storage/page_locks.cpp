@@ -78,6 +78,13 @@ void PageLocks::unlock_page(PageId page) {
   held_pages_.erase(page);
 }
 
+std::optional<PageVersion> PageLocks::peek_version(PageId page) {
+  const LockRequest request =
+      client_.request_one(&transaction_, {.name = get_page_lock_name(page)}, {});
+  return request.is_granted() ? decode_value<PageVersion>(client_.get_value(request.lock))
+                              : std::nullopt;
+}
+
 void PageLocks::repair_values(std::span<LockedPage* const> pages) {
   std::vector<PageId> invalid_pages;
   for (const LockedPage* page : pages) {
@@ -86,15 +93,13 @@ void PageLocks::repair_values(std::span<LockedPage* const> pages) {
     }
   }
   raise_locks(invalid_pages, Mode::PW, {.timeout = 0ms});
-  std::vector<LockRequest> conversions;
   for (const PageId page : invalid_pages) {
     if (LockedPage& held = held_pages_.at(page); held.mode == Mode::PW) {
       client_.set_value(held.lock, held.version.value());
-      held.mode = Mode::CR;
-      conversions.push_back({.lock = held.lock, .mode = Mode::CR});
+      lower_lock(held, Mode::CR, {.acknowledge = true});
     }
   }
-  client_.request_all(nullptr, conversions, {.acknowledge = true});
+  client_.wait_for_conversions();
 }
 
 std::vector<LockedPage*> PageLocks::lock_for_write(std::span<const PageId> pages) {
@@ -130,20 +135,27 @@ void PageLocks::wait_for_readers(std::span<const PageId> pages) {
   }
 }
 
-void PageLocks::finish_writes(bool is_committed) {
+void PageLocks::cancel_writes() {
   for (const PageId page : std::exchange(write_pages_, {})) {
     if (LockedPage* const held = find_page(page)) {
-      if (is_committed && held->mode == Mode::EX) {
-        client_.set_value(held->lock, held->version.value());
-      }
       lower_lock(*held, Mode::CR);
     }
   }
-  if (is_committed) {
-    conflict_count_ = 0;
-    if (contended_pages_.size() > kMaxContendedPageCount) {
-      contended_pages_.clear();
+}
+
+void PageLocks::publish_writes(bool must_wait) {
+  for (const PageId page : std::exchange(write_pages_, {})) {
+    if (LockedPage& held = held_pages_.at(page); held.mode == Mode::EX) {
+      client_.set_value(held.lock, held.version.value());
+      lower_lock(held, Mode::CR, {.acknowledge = must_wait});
     }
+  }
+  if (must_wait) {
+    client_.wait_for_conversions();
+  }
+  conflict_count_ = 0;
+  if (contended_pages_.size() > kMaxContendedPageCount) {
+    contended_pages_.clear();
   }
 }
 
@@ -173,9 +185,9 @@ std::optional<PageLocks::Refusal> PageLocks::raise_locks(std::span<const PageId>
   return refusal;
 }
 
-void PageLocks::lower_lock(LockedPage& page, Mode mode) {
+void PageLocks::lower_lock(LockedPage& page, Mode mode, const RequestOptions& options) {
   if (page.mode > mode) {
-    client_.convert_down(page.lock, mode);
+    client_.convert_down(page.lock, mode, options);
     page.mode = mode;
   }
 }

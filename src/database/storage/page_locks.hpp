@@ -28,14 +28,18 @@ class PageLocks {
   // Returns those of `pages` that were not held, and could be locked without waiting.
   std::vector<LockedPage*> try_lock_for_read(std::span<const PageId> pages);
   void unlock_page(PageId page);
+  // Returns the latest published version of `page`, if it is known. Never waits for a commit.
+  std::optional<PageVersion> peek_version(PageId page);
   // Replaces each invalid value block by the page's version, unless that would have to wait.
   // Otherwise a page that is only read would miss every cache forever.
   void repair_values(std::span<LockedPage* const> pages);
 
-  // After ErrorKind::busy, call finish_writes() before anything else.
+  // After ErrorKind::busy, call cancel_writes() before anything else.
   std::vector<LockedPage*> lock_for_write(std::span<const PageId> pages);
-  // Converts every lock of lock_for_write() to CR. With `is_committed`, publishes the versions.
-  void finish_writes(bool is_committed);
+  // Both convert every lock of lock_for_write() to CR. The second publishes the pages' versions,
+  // and with `must_wait` returns only when every later peek_version() sees them.
+  void cancel_writes();
+  void publish_writes(bool must_wait);
 
  private:
   struct Refusal {
@@ -47,7 +51,7 @@ class PageLocks {
   std::optional<Refusal> raise_locks(std::span<const PageId> pages, Mode mode,
                                      const RequestOptions& options,
                                      const BusyHandler& busy_handler = {});
-  void lower_lock(LockedPage& page, Mode mode);
+  void lower_lock(LockedPage& page, Mode mode, const RequestOptions& options = {});
   void lock_contended_page(PageId page);
   void wait_for_readers(std::span<const PageId> pages);
   void record_grant(PageId page, const LockRequest& request);

@@ -79,6 +79,7 @@ void PageReader::replay_record(std::span<const IndexEntry> index, FrameNumber po
     return;
   }
   if (frames[0].page == kOverflowPage) {
+    overflow_segment_ = position / kSegmentSize;
     replay_overflow_record(position / kSegmentSize * kSegmentSize, frames[0], results);
     return;
   }

@@ -25,6 +25,10 @@ class PageReader {
   // Returns a durable version of each of the distinct `pages`. It is the current one if the caller
   // excludes commits of the page. Checkpoints may run at the same time.
   std::vector<LocatedFrame> read_pages(std::span<const PageId> pages);
+  // Returns the segment of an overflow record that a read has met since the previous call.
+  std::optional<std::uint32_t> take_overflow_segment() {
+    return std::exchange(overflow_segment_, {});
+  }
 
  private:
   using Results = std::unordered_map<PageId, LocatedFrame*>;
@@ -37,6 +41,7 @@ class PageReader {
   Disk& disk_;
   Catalog& catalog_;
   const Layout layout_;
+  std::optional<std::uint32_t> overflow_segment_;
 };
 
 }  // namespace interlock::storage

@@ -34,6 +34,7 @@ const Frame& PageStore::read_page(PageId page,
 }
 
 void PageStore::commit_pages(std::span<const PageId> pages, std::uint64_t stamp,
+                             bool has_peeked_page,
                              std::function<void(std::size_t, PageBytes&)> read_content) {
   const std::vector<LockedPage*> locked_pages = locks_.lock_for_write(pages);
   read_missing_versions(locked_pages);
@@ -41,17 +42,30 @@ void PageStore::commit_pages(std::span<const PageId> pages, std::uint64_t stamp,
   for (const LockedPage* locked : locked_pages) {
     commit.pages.push_back({.page = locked->page, .version = locked->version->logged.version + 1});
   }
-  log_.append_commit(commit);
-  for (std::size_t index = 0; index < pages.size(); ++index) {
-    locked_pages[index]->version = {commit.id, commit.pages[index]};
+  try {
+    log_.append_commit(commit);
+    publish_commit(commit, locked_pages, has_peeked_page);
+  } catch (const Error& error) {
+    if (commit.may_be_stored) {
+      throw Error(ErrorKind::io,
+                  std::string("the outcome of the commit is unknown: ") + error.what());
+    }
+    throw;
   }
-  locks_.finish_writes(/*is_committed=*/true);
+}
+
+void PageStore::publish_commit(const Commit& commit, std::span<LockedPage* const> pages,
+                               bool has_peeked_page) {
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    pages[index]->version = {commit.id, commit.pages[index]};
+  }
+  locks_.publish_writes(has_peeked_page);
   if (pages.size() <= kMinCacheSize) {
     std::vector<LocatedFrame> frames(pages.size());
     for (std::size_t index = 0; index < pages.size(); ++index) {
       frames[index] = {commit.pages[index].location, commit.make_frame(index, 0)};
     }
-    cache_.store_pages(locked_pages, frames);
+    cache_.store_pages(pages, frames);
   }
 }
 

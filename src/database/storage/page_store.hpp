@@ -32,11 +32,14 @@ class PageStore {
   const Frame& read_page(PageId page,
                          const std::function<std::vector<PageId>()>& list_read_ahead = {});
   // Commits the distinct `pages`, which stay locked in CR. read_content(index, bytes) supplies
-  // pages[index].
-  void commit_pages(std::span<const PageId> pages, std::uint64_t stamp,
+  // pages[index]. The outcome is unknown only after ErrorKind::io. `has_peeked_page` says that
+  // other sessions call peek_version() on one of the pages.
+  void commit_pages(std::span<const PageId> pages, std::uint64_t stamp, bool has_peeked_page,
                     std::function<void(std::size_t, PageBytes&)> read_content);
 
  private:
+  void publish_commit(const Commit& commit, std::span<LockedPage* const> pages,
+                      bool has_peeked_page);
   void read_missing_versions(std::vector<LockedPage*> pages);
 
   LockClient client_;

@@ -32,6 +32,7 @@ RedoLog::RedoLog(Disk& disk, LockClient& locks, Catalog& catalog, PageReader& re
     : disk_(disk),
       locks_(locks),
       catalog_(catalog),
+      reader_(reader),
       checkpointer_(disk, locks, catalog, reader),
       random_(make_random_generator()),
       null_locks_(layout.segment_count),
@@ -61,6 +62,7 @@ void RedoLog::append_commit(Commit& commit) {
       frames.push_back(commit.make_frame(index, record_size));
     }
   }
+  commit.may_be_stored = true;
   write_record(disk_, segment.first + position, frames);
   segment.used_size = position + record_size;
   is_checkpoint_due_ = segment.used_size + std::max(record_size, 4U) > kSegmentSize;
@@ -68,10 +70,14 @@ void RedoLog::append_commit(Commit& commit) {
 }
 
 void RedoLog::checkpoint_if_due() {
-  if (!std::exchange(is_checkpoint_due_, false)) {
+  std::optional<std::uint32_t> index = reader_.take_overflow_segment();
+  if (std::exchange(is_checkpoint_due_, false)) {
+    index = current_index_;
+  }
+  if (!index) {
     return;
   }
-  if (std::optional<LockedSegment> segment = lock_segment(current_index_, {.no_wait = true})) {
+  if (std::optional<LockedSegment> segment = lock_segment(*index, {.timeout = 0ms})) {
     checkpoint_segment(*segment);
     unlock_segment(*segment);
   }

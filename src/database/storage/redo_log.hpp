@@ -19,9 +19,10 @@ class RedoLog {
   ~RedoLog();
 
   // Commits atomically and durably, and sets commit.id and the pages' locations. The caller holds
-  // the pages in EX. After ErrorKind::io or disconnected, the outcome is unknown.
+  // the pages in EX.
   void append_commit(Commit& commit);
-  // Empties the segment of the latest commit if it is nearly full. Call it without page locks.
+  // Empties the segment of the latest commit if it is nearly full, or one whose overflow record has
+  // slowed a read. Call it without page locks.
   void checkpoint_if_due();
   // Empties every segment, and frees the extents of dead writers. Returns false if one was in use.
   bool checkpoint_all();
@@ -42,6 +43,7 @@ class RedoLog {
   Disk& disk_;
   LockClient& locks_;
   Catalog& catalog_;
+  PageReader& reader_;
   Checkpointer checkpointer_;
   std::mt19937_64 random_;
   std::vector<LockId> null_locks_;  // For each segment. They keep the value blocks.

@@ -28,19 +28,11 @@ SharedFile::SharedFile(PageStore& store, const std::string& name, bool may_creat
 void SharedFile::begin_transaction(bool may_write) {
   PageLocks& locks = store_.get_locks();
   locks.begin_transaction(may_write);
-  const bool keeps_root = !may_write || locks.is_contended(root_page_);
-  const Frame& frame = store_.read_page(root_page_);
-  if (frame.page != root_page_) {
-    throw Error(ErrorKind::corrupt, "the root page of the database has a wrong checksum");
-  }
-  root_ = load_value<Root>(frame.bytes);
-  if (root_.shrink_count != committed_root_.shrink_count) {
-    extents_ = {};
-  }
-  committed_root_ = root_;
-  root_version_ = frame.version;
   max_read_stamp_ = 0;
-  if (!keeps_root) {
+  if (!may_write || locks.is_contended(root_page_)) {
+    read_root();
+  } else if (!locks.try_lock_for_read({&root_page_, 1}).empty() || !is_root_copy_usable()) {
+    read_root();
     if (root_.size != 0) {
       read_page(0, 0, {});  // An engine starts at its header, which thus never has a conflict.
     }
@@ -86,9 +78,8 @@ void SharedFile::commit_writes() {
       write_commit();
       break;
     } catch (const Error& error) {
-      if (error.get_kind() == ErrorKind::busy || error.get_kind() == ErrorKind::conflict ||
-          error.get_kind() == ErrorKind::full) {
-        store_.get_locks().finish_writes(/*is_committed=*/false);
+      if (error.get_kind() != ErrorKind::io) {
+        store_.get_locks().cancel_writes();
       }
       if (error.get_kind() == ErrorKind::full) {
         reclaim_space();
@@ -107,6 +98,26 @@ void SharedFile::discard_writes() noexcept {
   root_ = committed_root_;
   written_pages_.clear();
   write_buffer_.truncate_bytes(0);
+}
+
+void SharedFile::read_root() {
+  const Frame& frame = store_.read_page(root_page_);
+  if (frame.page != root_page_) {
+    throw Error(ErrorKind::corrupt, "the root page of the database has a wrong checksum");
+  }
+  root_ = load_value<Root>(frame.bytes);
+  if (root_.shrink_count != committed_root_.shrink_count) {
+    extents_ = {};
+  }
+  committed_root_ = root_;
+  root_version_ = frame.version;
+}
+
+// While another session commits the root, a transaction can start as if it had come just before.
+bool SharedFile::is_root_copy_usable() {
+  const std::optional<PageVersion> version = store_.get_locks().peek_version(root_page_);
+  return version && version->logged.version == root_version_ && extents_.get_frame_count() != 0 &&
+         store_.read_page(get_page_id(0)).stamp <= root_version_;
 }
 
 PageId SharedFile::get_page_id(std::uint64_t index) {
@@ -193,7 +204,8 @@ void SharedFile::write_commit() {
         std::ranges::copy(get_bytes(root), bytes.begin());
       }
     };
-    store_.commit_pages(pages, changes_root ? root_version_ + 1 : max_read_stamp_, read_content);
+    store_.commit_pages(pages, changes_root ? root_version_ + 1 : max_read_stamp_, changes_root,
+                        read_content);
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::conflict) {
       pages.resize(std::ranges::lower_bound(indexes, old_count) - indexes.begin());
@@ -206,6 +218,7 @@ void SharedFile::write_commit() {
     max_read_stamp_ = ++root_version_;
   }
   committed_root_ = root;
+  extents_.truncate_frames(root.get_frame_count());
   discard_writes();
 }
 

@@ -58,6 +58,8 @@ class SharedFile {
     std::uint64_t get_frame_count() const { return round_up_to_extent(get_page_count()); }
   };
 
+  void read_root();
+  bool is_root_copy_usable();
   PageId get_page_id(std::uint64_t index);
   void read_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer);
   std::vector<PageId> list_read_ahead(std::uint64_t index);

@@ -74,6 +74,37 @@ TEST_F(SharedFileTest, StoppedCheckpointerBlocksNoCommit) {
   EXPECT_EQ(open_session()->read_content(), "zzzzzzzz");
 }
 
+TEST_F(SharedFileTest, FileRegrowsElsewhereAfterAnotherTookItsExtents) {
+  const auto session = open_session();
+  session->commit_content("", Content(100, 'a'));
+  EXPECT_EQ(session->read_content(), Content(100, 'a'));
+  session->commit_content("a", "a");
+  open_session("other")->commit_content("", Content(60, 'x'));
+  session->commit_content("", Content(100, 'b'));
+  EXPECT_EQ(session->read_content(), Content(100, 'b'));
+  EXPECT_EQ(open_session("other")->read_content(), Content(60, 'x'));
+}
+
+TEST_F(SharedFileTest, WriterDoesNotWaitForACommitOfTheRoot) {
+  const auto session = open_session();
+  session->commit_content("", "aa");
+  EXPECT_EQ(session->read_content(), "aa");
+  Lock root = acquire_lock(
+      0, "0/" + get_page_lock_name(session->store.get_catalog().open_file("file", false)));
+  session->commit_content("aa", "ab");
+  EXPECT_OK(root.release());
+  EXPECT_EQ(open_session()->read_content(), "ab");
+}
+
+TEST_F(SharedFileTest, ReaderFinishesAnAbandonedOverflowRecord) {
+  open_session()->commit_content("", Content(70, 'a'));
+  forget_lock_state();
+  const auto reader = open_session();
+  EXPECT_EQ(reader->read_content(), Content(70, 'a'));
+  reader->store.get_log().checkpoint_if_due();
+  EXPECT_THAT(read_index(fake_disk_, 0, 2 * kSegmentSize), testing::Each(IndexEntry{}));
+}
+
 TEST_F(SharedFileTest, ReportsADamagedPage) {
   const auto session = open_session();
   session->commit_content("", "ab");
