@@ -24,6 +24,8 @@ if(INTERLOCK_BUILD_PROGRAM)
           RUNTIME DESTINATION bin)
   set_target_properties(interlock-demo PROPERTIES INSTALL_RPATH $ORIGIN/../${CMAKE_INSTALL_LIBDIR})
   install(TARGETS interlock_disk_plugin LIBRARY DESTINATION lib/interlock)
+  install(TARGETS interlock_sqlite LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
+  set_target_properties(interlock_sqlite PROPERTIES INSTALL_RPATH $ORIGIN)
   install(FILES man/interlock.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
   file(GLOB systemd_units CONFIGURE_DEPENDS deploy/*.service deploy/*/*.service)
   install(FILES deploy/prometheus/alerts.yml deploy/grafana/dashboard.json
