@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import clients, programs
+from . import clients, programs, sqlite_commits
 from .figures import Figures
 
 TICKETING = "--workload ticketing"
@@ -247,12 +247,23 @@ def create_interface_cases() -> list[Case]:
     return cases
 
 
+def create_sqlite_cases() -> list[Case]:
+    cases = [Case("sqlite/disjoint/32-connections", sqlite_commits.measure_extension,
+                  ("disjoint", 8, 32))]
+    for workload in sqlite_commits.WORKLOADS:
+        cases += [Case(f"sqlite/{workload}/{count}-nodes", sqlite_commits.measure_extension,
+                       (workload, count, count)) for count in (1, 2, 4, 8)]
+        cases.append(Case(f"sqlite/{workload}/stock", sqlite_commits.measure_stock, (workload, 8)))
+    return cases
+
+
 def create_cases() -> list[Case]:
     operator_options = f"{TICKETING} --duration 5"
     return [
         *create_target_cases(), *create_fault_cases(), *create_load_cases(),
         *create_overload_cases(), *create_stall_cases(), *create_thrashing_cases(),
         *create_session_cases(), *create_mechanism_cases(), *create_interface_cases(),
+        *create_sqlite_cases(),
         *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
                (workload, f"--backend {backend}"))
           for workload in ("order-entry", "page-cache", "long-transactions", "tree-index")
