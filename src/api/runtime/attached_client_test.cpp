@@ -32,6 +32,30 @@ TEST_F(AttachedClientTest, LocksWaitsAndReachesDisk) {
   EXPECT_TRUE(buffer == text);
 }
 
+TEST_F(AttachedClientTest, KeepsConcurrentDiskBuffersApart) {
+  constexpr std::size_t kOperationCount = 100;  // More than the client has blocks for.
+  constexpr std::size_t kSize = 1000;
+  Node node = attach_to_node(nodes_[0]);
+  CompletionQueue queue = get_value(node.create_queue());
+  std::string expected;
+  for (std::size_t index = 0; index < kOperationCount; ++index) {
+    expected.append(kSize, static_cast<char>(index));
+  }
+  std::string actual(expected.size(), '?');
+  for (const bool is_write : {true, false}) {
+    const std::span bytes = std::as_writable_bytes(std::span(is_write ? expected : actual));
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kSize) {
+      const std::span part = bytes.subspan(offset, kSize);
+      EXPECT_OK(is_write ? queue.write_disk(offset, part, true, nullptr)
+                         : queue.read_disk(offset, part, nullptr));
+    }
+    for (std::size_t count = 0; count < kOperationCount; ++count) {
+      EXPECT_EQ(take_event(queue).status, StatusCode::ok);
+    }
+  }
+  EXPECT_TRUE(actual == expected);
+}
+
 TEST_F(AttachedClientTest, DetachEndsOnlyItsLocksAfterItsWrites) {
   const Lock anchor = acquire_lock(1, "@1/row", Mode::NL);
   Node other_client = attach_to_node(nodes_[0]);
