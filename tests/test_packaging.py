@@ -124,6 +124,15 @@ def test_moved_prefix_runs_the_recipes(tmp_path, create_cluster):
         "recovering node 1", "granted"]
 
 
+def test_moved_prefix_runs_the_sqlite_extension(tmp_path, cluster):
+    run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path / "original")
+    library = (tmp_path / "original").rename(tmp_path / "moved") / "lib/libinterlock_sqlite.so"
+    assert f"=> {library.parent}/libinterlock.so" in run_command("ldd", library)
+    assert run_command("sqlite3", "-bail", ":memory:", f".load {library}",
+                       f".open file:db?vfs=interlock&socket={cluster.get_socket_file(0)}",
+                       "CREATE TABLE t(x)", ".vfsname") == "interlock\n"
+
+
 def extract_debian_package(directory):
     """Builds the package, checks its metadata, and returns the prefix of its extracted files."""
     run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
@@ -139,7 +148,8 @@ def extract_debian_package(directory):
 
 def test_debian_package_serves_c_and_cpp_programs_and_the_demo(tmp_path, create_cluster):
     prefix = extract_debian_package(tmp_path / "package")
-    for path in ("share/man/man1/interlock.1", "share/man/man3/interlock.3"):
+    for path in ("share/man/man1/interlock.1", "share/man/man3/interlock.3",
+                 "lib/libinterlock_sqlite.so"):
         assert (prefix / path).is_file()
     assert ({path.name for path in prefix.glob("lib/systemd/system/*")}
             == {path.name for path in REPOSITORY.glob("deploy/**/*.service")})
