@@ -215,6 +215,9 @@ std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count
       for (OperationReader::Submission submission;
            count < max_count && client.reader.take_submission(submission); ++count) {
         context_.active_sessions.activate_session(*submission.session);
+        if (const std::string_view name = client.reader.peek_payload(); !name.empty()) {
+          context_.engine.prefetch_route(name);
+        }
         OperationExecutor(context_, client, submission.operation)
             .run_submitted(*submission.session, submission.payload);
         route_events();

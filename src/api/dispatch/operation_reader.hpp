@@ -51,6 +51,8 @@ class OperationReader {
   void begin_round();
   // Returns false at the end of the round.
   bool take_submission(Submission& submission);
+  // Returns the payload of the next operation, as an unvalidated hint. Empty if there is none.
+  std::string_view peek_payload() const;
 
   // By block index; null for a block that is not a known session.
   const std::vector<std::unique_ptr<SessionState>>& get_sessions() const { return sessions_; }

@@ -1,10 +1,12 @@
 // The operations of one session, from its thread to the engine's.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <string_view>
 
+#include "base/prefetch.hpp"
 #include "session/operation.hpp"
 #include "session/segment.hpp"
 
@@ -88,7 +90,7 @@ class SubmissionReader {
   bool peek_operation(Operation& operation) {
     while (position_ < end_position_) {
       const std::size_t offset = position_ % SubmissionRing::kCapacity;
-      __builtin_prefetch(&ring_.bytes[offset] + 4 * kCacheLineSize);
+      prefetch_records();
       std::memcpy(&operation, &ring_.bytes[offset], sizeof(operation));
       if (operation.payload_size > kMaxOperationPayloadSize) [[unlikely]] {
         throw SessionError("payload_size exceeds 255");
@@ -101,20 +103,38 @@ class SubmissionReader {
     return false;
   }
 
+  // Returns the payload of `operation`, which peek_operation() has copied. The client may still
+  // change these bytes, so they serve only as a hint.
+  std::string_view peek_payload(const Operation& operation) const {
+    return {&ring_.bytes[position_ % SubmissionRing::kCapacity + sizeof(Operation)],
+            operation.payload_size};
+  }
+
   // Consumes `operation`, which peek_operation() has copied, and returns its payload.
   std::string_view take_payload(const Operation& operation, PayloadBuffer& buffer) {
-    std::memcpy(buffer.data(),
-                &ring_.bytes[position_ % SubmissionRing::kCapacity + sizeof(Operation)],
-                operation.payload_size);
+    peek_payload(operation).copy(buffer.data(), buffer.size());
     position_ += SubmissionRing::get_record_size(operation.payload_size);
     ring_.read_position.store(position_, std::memory_order_release);
     return {buffer.data(), operation.payload_size};
   }
 
  private:
+  static constexpr std::size_t kPrefetchSize = 16 * kCacheLineSize;
+
+  // Each line comes from the client's core. One beyond end_position_ would be taken from its
+  // writer.
+  void prefetch_records() {
+    const std::uint64_t end = std::min(position_ + kPrefetchSize, end_position_);
+    for (prefetch_position_ = std::max(prefetch_position_, position_); prefetch_position_ < end;
+         prefetch_position_ += kCacheLineSize) {
+      prefetch_cache_line(&ring_.bytes[prefetch_position_ % SubmissionRing::kCapacity]);
+    }
+  }
+
   SubmissionRing& ring_;
   std::uint64_t position_ = 0;
   std::uint64_t end_position_ = 0;
+  std::uint64_t prefetch_position_ = 0;
 };
 
 }  // namespace interlock::detail

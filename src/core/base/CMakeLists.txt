@@ -1,3 +1,4 @@
-interlock_add_component(base SOURCES check.cpp name.cpp page_allocator.cpp text.cpp types.cpp
+interlock_add_component(base SOURCES check.cpp name.cpp page_allocator.cpp segmented_index.cpp
+                                     text.cpp types.cpp
                         LIBRARIES Boost::headers fmt::fmt PkgConfig::xxhash)
 interlock_add_test(base SOURCES base_test.cpp memory_test.cpp LIBRARIES interlock_base)

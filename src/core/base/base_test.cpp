@@ -79,6 +79,27 @@ TEST(PoolTest, UnmapsItsChunksWhenDestroyed) {
   EXPECT_FALSE(is_mapped(last_record));
 }
 
+// Few tags in one segment give long runs of slots, which also wrap around the segment's end.
+TEST(SegmentedIndexTest, AgreesWithMapUnderCollisions) {
+  SegmentedIndex index;
+  std::map<PoolIndex, std::uint64_t> hashes;
+  std::mt19937_64 random(1);
+  for (int step = 0; step < 5000; ++step) {
+    const PoolIndex record = 1 + random() % 100;
+    const std::uint64_t new_hash = ~(random() % 8 << 61);
+    if (const auto entry = hashes.extract(record)) {
+      ASSERT_TRUE(index.erase(entry.mapped(), record));
+      ASSERT_FALSE(index.erase(entry.mapped(), record));
+    } else {
+      index.insert(hashes[record] = new_hash, record);
+    }
+    for (const auto& entry : hashes) {
+      ASSERT_EQ(index.find(entry.second, [&](PoolIndex other) { return other == entry.first; }),
+                entry.first);
+    }
+  }
+}
+
 TEST(IndexListTest, KeepsOrderThroughErasure) {
   Pool<Record> pool;
   IndexList<Record> list;

@@ -33,6 +33,12 @@ class ByteQueue {
     commit(bytes.size());
   }
 
+  // Appends all bytes to `destination`, and empties this queue.
+  void move_bytes_to(ByteQueue& destination) {
+    destination.append(get_bytes());
+    clear();
+  }
+
   void consume(std::size_t size) {
     begin_ += size;
     if (is_empty()) {

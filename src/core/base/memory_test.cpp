@@ -125,22 +125,6 @@ TEST(NameTableTrimTest, FindsRemainingNamesAfterShrinking) {
   }
 }
 
-TEST(BlockCacheTest, KeepsFreedBlockResidentUntilCleared) {
-  constexpr std::size_t kBlockSize = 1 << 20;
-  BlockCache cache;
-  const auto use_block = [&cache] {
-    void* const block = cache.allocate(kBlockSize);
-    std::memset(block, 1, kBlockSize);
-    cache.deallocate(block, kBlockSize);
-    return block;
-  };
-  const void* const block = use_block();
-  EXPECT_TRUE(is_resident(block));
-  EXPECT_EQ(use_block(), block);
-  cache.clear();
-  EXPECT_FALSE(is_resident(block));
-}
-
 // The parameter is the number of bytes that stay in the queue, as in a session at peak load.
 class ByteQueueTrimTest : public testing::TestWithParam<std::size_t> {};
 

@@ -17,6 +17,14 @@ class NameTable {
         name.hash, [&](PoolIndex index) { return records_[index].name.get_view() == name.bytes; });
   }
 
+  // The two dependent cache misses of find(). prefetch_record() reads the slot.
+  void prefetch_slot(std::uint64_t hash) const { index_.prefetch_slot(hash); }
+  void prefetch_record(std::uint64_t hash) const {
+    if (const PoolIndex index = index_.find(hash, [](PoolIndex /*index*/) { return true; })) {
+      records_.prefetch_record(index);
+    }
+  }
+
   // `name` must not be in the table.
   PoolIndex insert(const HashedName& name) {
     const PoolIndex index = records_.allocate();
@@ -25,8 +33,10 @@ class NameTable {
     return index;
   }
 
-  void erase(PoolIndex index) {
-    index_.erase(HashedName(records_[index].name.get_view()).hash, index);
+  void erase(PoolIndex index) { erase(index, HashedName(records_[index].name.get_view())); }
+  // `name` is that of the record.
+  void erase(PoolIndex index, const HashedName& name) {
+    index_.erase(name.hash, index);
     names_.clear(records_[index].name);
     records_.free(index);
   }

@@ -11,6 +11,7 @@
 #include "base/check.hpp"
 #include "base/index_allocator.hpp"
 #include "base/page_buffer.hpp"
+#include "base/prefetch.hpp"
 #include "base/trim_budget.hpp"
 
 namespace interlock {
@@ -75,6 +76,12 @@ class Pool {
   // Accepts any index, so it can validate external input.
   bool contains(PoolIndex index) const { return index < end_ && indexes_.contains(index); }
   std::uint32_t get_size() const { return size_; }
+  // Starts to load the record's first cache line. Accepts any index.
+  void prefetch_record(PoolIndex index) const {
+    if (index != 0 && index < end_) {
+      prefetch_cache_line(get_slot(index));
+    }
+  }
 
   // Calls visit(index) for the records in `slot_count` slots from `cursor`. `visit` may allocate
   // and free records. Returns the next cursor, or nothing after the last slot.

@@ -36,6 +36,12 @@ class Directory {
     return shard_map_.get_directory_node(name) == context_.get_local_node();
   }
 
+  // Starts to load the cache lines that look_up(name) reads first.
+  void prefetch_entry(const HashedName& name) const {
+    prefetch_cache_line(&shards_[get_shard(name)]);
+    entries_.prefetch_slot(name.hash);
+  }
+
   // These need is_local(name).
   DirectoryAnswer look_up(const HashedName& name) const;
   // A master needs no witness for a name that `is_assigned` to it.

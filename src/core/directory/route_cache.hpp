@@ -8,6 +8,7 @@
 
 #include "base/member_id.hpp"
 #include "base/name.hpp"
+#include "base/prefetch.hpp"
 
 namespace interlock {
 
@@ -22,6 +23,12 @@ class RouteCache {
     const NodeId slot = slots_[get_index(name)];
     return slot / kMaxNodeCount == get_tag(name) ? std::optional(slot % kMaxNodeCount)
                                                  : std::nullopt;
+  }
+
+  void prefetch_slot(const HashedName& name) const {
+    if (!slots_.empty()) {
+      prefetch_cache_line(&slots_[get_index(name)]);
+    }
   }
 
   void insert(const HashedName& name, NodeId master) {

@@ -19,7 +19,11 @@ Status Engine::receive_messages(MemberId sender, std::string_view bytes) {
   Components& components = *components_;
   Status status;
   try {
-    components.dispatch_messages(sender, bytes);
+    while (!bytes.empty()) {
+      const std::size_t size = components.router.prefetch_resources(bytes);
+      components.dispatch_messages(sender, bytes.substr(0, size));
+      bytes.remove_prefix(size);
+    }
     if (components.context.view.contains(sender)) {
       components.membership.record_peer_activity(components.context.now, sender);
     }
@@ -29,6 +33,10 @@ Status Engine::receive_messages(MemberId sender, std::string_view bytes) {
   }
   components.process_local_messages();
   return status;
+}
+
+void Engine::prefetch_route(std::string_view name) const {
+  components_->router.prefetch_route(HashedName(name));
 }
 
 void Engine::receive_control_reply(const ControlReply& reply) {

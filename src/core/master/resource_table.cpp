@@ -7,6 +7,7 @@ namespace {
 
 // Expiry runs this much late, so that one wake-up serves many resources.
 constexpr int kExpirySlackDivisor = 512;
+constexpr std::size_t kExpiryPrefetchDistance = 3;
 
 }  // namespace
 
@@ -57,19 +58,21 @@ void ResourceTable::erase(PoolIndex index) {
       context_.outbox.send_held(*witness, WitnessRecordMessage{index, {.is_assignment = true}});
     }
   }
-  erase_unregistered(index);
+  erase_record(index, name);
 }
 
-void ResourceTable::erase_unregistered(PoolIndex index) {
+void ResourceTable::erase_unregistered(PoolIndex index) { erase_record(index, get_name(index)); }
+
+void ResourceTable::erase_record(PoolIndex index, const HashedName& name) {
   INTERLOCK_CHECK(
       LockQueues::is_empty(resources_[index].queues) && !resources_[index].is_restricted(),
       "resource={} is erased while in use", index);
   if (resources_[index].is_assigned) {
-    std::uint8_t& count = assigned_counts_[get_filter_index(get_name(index))];
+    std::uint8_t& count = assigned_counts_[get_filter_index(name)];
     count -= count != UINT8_MAX ? 1 : 0;
   }
   idle_count_ -= resources_[index].is_idle ? 1 : 0;
-  resources_.erase(index);
+  resources_.erase(index, name);
 }
 
 void ResourceTable::clear() {
@@ -115,7 +118,20 @@ bool ResourceTable::has_lost_shard(const Resource& resource) const {
              context_.get_local_node();
 }
 
+// The record of an entry is loaded first, and its slot in the index once the name is in the cache.
+void ResourceTable::prefetch_expiring_resources() const {
+  if (expiry_queue_.size() <= 2 * kExpiryPrefetchDistance) {
+    return;
+  }
+  get_records().prefetch_record(expiry_queue_[2 * kExpiryPrefetchDistance].index);
+  if (const PoolIndex index = expiry_queue_[kExpiryPrefetchDistance].index;
+      get_records().contains(index) && !resources_[index].was_used) {
+    prefetch_slot(get_name(index).hash);
+  }
+}
+
 void ResourceTable::check_oldest_entry() {
+  prefetch_expiring_resources();
   const ExpiryEntry entry = expiry_queue_.front();
   expiry_queue_.pop_front();
   if (!get_records().contains(entry.index) ||

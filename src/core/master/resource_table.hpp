@@ -49,6 +49,11 @@ class ResourceTable {
   bool may_be_assigned(const HashedName& name) const {
     return assigned_counts_[get_filter_index(name)] != 0;
   }
+  void prefetch_filter(const HashedName& name) const {
+    prefetch_cache_line(&assigned_counts_[get_filter_index(name)]);
+  }
+  void prefetch_slot(std::uint64_t hash) const { resources_.prefetch_slot(hash); }
+  void prefetch_record(std::uint64_t hash) const { resources_.prefetch_record(hash); }
   Resource& operator[](PoolIndex index) { return resources_[index]; }
   HashedName get_name(PoolIndex index) const {
     return HashedName(resources_[index].name.get_view());
@@ -96,6 +101,8 @@ class ResourceTable {
   }
   void schedule_expiry(PoolIndex index);
   bool has_lost_shard(const Resource& resource) const;
+  void erase_record(PoolIndex index, const HashedName& name);
+  void prefetch_expiring_resources() const;
   void check_oldest_entry();
 
   NodeContext& context_;

@@ -167,9 +167,14 @@ class Decoder {
     });
   }
 
+  // Out of line, so that its callers are small enough to be inlined.
+  [[noreturn, gnu::cold, gnu::noinline]] static void throw_error(const char* message) {
+    throw ProtocolError(message);
+  }
+
   std::string_view take_bytes(std::size_t size) {
     if (size > bytes_.size()) [[unlikely]] {
-      throw ProtocolError("a field extends past the end of its message");
+      throw_error("a field extends past the end of its message");
     }
     const std::string_view taken(bytes_.data(), size);
     bytes_.remove_prefix(size);
@@ -179,7 +184,7 @@ class Decoder {
   std::uint8_t read_byte_up_to(std::uint8_t maximum) {
     const auto byte = static_cast<std::uint8_t>(take_bytes(1)[0]);
     if (byte > maximum) [[unlikely]] {
-      throw ProtocolError("a boolean or mode field is out of range");
+      throw_error("a boolean or mode field is out of range");
     }
     return byte;
   }
@@ -193,7 +198,7 @@ class Decoder {
         return count;
       }
     }
-    throw ProtocolError("an element count is longer than 5 bytes");
+    throw_error("an element count is longer than 5 bytes");
   }
 
   std::string_view bytes_;
@@ -201,7 +206,7 @@ class Decoder {
 
 // Throws ProtocolError unless `bytes` is exactly one Type, or a message with appended fields.
 template <typename Type>
-Type decode(std::string_view bytes) {
+[[gnu::flatten]] Type decode(std::string_view bytes) {
   Decoder decoder(bytes);
   Type value{};
   decoder.read(value);
