@@ -88,21 +88,20 @@ def measure_with_operator(binary: Path, options: str, *command_lines: str) -> Fi
 
 
 def measure_history_size(binary: Path, options: str) -> Figures:
-    """Adds the size of the largest wait history, and that of all nodes' logs together."""
-    history_size = 0
-    with (tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as output,
-          tempfile.TemporaryFile() as log):
-        environment = os.environ | {"TMPDIR": directory, "INTERLOCK_LOG_LEVEL": "info"}
+    """Adds the sizes of the largest wait history and the largest log."""
+    sizes = {".waits": 0, ".log": 0}
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as output:
         with subprocess.Popen([binary, "bench", "--json", *options.split()], stdout=output,
-                              stderr=log, env=environment) as bench:
+                              env=os.environ | {"TMPDIR": directory}) as bench:
             while bench.poll() is None:
                 time.sleep(0.2)
                 with contextlib.suppress(FileNotFoundError):  # The benchmark removes its files.
-                    for path in Path(directory).glob("*/*.waits"):
-                        history_size = max(history_size, path.stat().st_size)
+                    for path in Path(directory).glob("*/*"):
+                        if path.suffix in sizes:
+                            sizes[path.suffix] = max(sizes[path.suffix], path.stat().st_size)
         output.seek(0)
         return select_figures(output.read(), "") | {
-            "history_bytes": history_size, "log_bytes": os.fstat(log.fileno()).st_size}
+            "history_bytes": sizes[".waits"], "log_bytes": sizes[".log"]}
 
 
 def measure_micro_benchmark(binary: Path, program: str, name_pattern: str) -> Figures:
