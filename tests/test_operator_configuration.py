@@ -6,7 +6,8 @@ import pytest
 
 from support.cluster import TOLERANT_TIMING, reserve_port, run_interlock
 from support.fault_cluster import FAULT_TIMING, create_fault_cluster, start_fault_cluster
-from support.operator_commands import get_report, wait_for_problems
+from support.operator_commands import get_report, run_operator, wait_for_problems
+from support.waiting import wait_until
 
 
 def list_drift(report):
@@ -22,6 +23,18 @@ def test_status_reports_a_wrong_address():
         assert problem["nodes"] == [1]
         assert f'"{wrong_address}" on node 1' in problem["message"]
         assert f"\"{address}\" on nodes 0, 2 and in this host's file" in problem["message"]
+
+
+def test_wrong_disk_key_is_named_within_a_short_timeout(create_cluster, tmp_path):
+    cluster = create_cluster(1)
+    cluster.start_disk()
+    config_file, key_file = tmp_path / "cluster.toml", tmp_path / "cluster.key"
+    config_file.write_text(cluster.config_file.read_text())
+    key_file.write_text(f"wrong:{'a' * 64}\n")
+    key_file.chmod(0o600)
+    wait_until(lambda: "refuses this host's key" in run_operator(
+        cluster, "events", status=1, timeout=0.5, config_file=config_file).stderr,
+        "a handshake fails before the timeout")
 
 
 def test_rolling_restart_changes_the_timing():

@@ -1,6 +1,8 @@
 // DiskControlClient: translates control requests into commands on the control export.
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <atomic>
 #include <system_error>
 
 #include "disk/client_thread.hpp"
@@ -71,7 +73,7 @@ void decode_value(std::uint64_t offset, std::string_view bytes, ControlReply& re
 
 }  // namespace
 
-// Every member except submit() is used on thread_ only.
+// Every member except the two public methods is used on thread_ only.
 class DiskControlClient::Implementation {
  public:
   Implementation(ClusterConfig config, ReplyCallback callback,
@@ -84,6 +86,8 @@ class DiskControlClient::Implementation {
   void submit(ControlRequest request) {
     thread_.post_task([this, request = std::move(request)] { start_request(request); });
   }
+
+  bool has_key_failure() const { return has_key_failure_; }
 
  private:
   std::vector<NbdChannel*> get_channels() {
@@ -98,6 +102,7 @@ class DiskControlClient::Implementation {
       channels.insert(channels.end(), {&connections.heartbeat_connection.channel,
                                        &connections.record_connection.channel});
     }
+    has_key_failure_ = std::ranges::any_of(channels, &NbdChannel::has_key_failure);
     return channels;
   }
 
@@ -189,6 +194,7 @@ class DiskControlClient::Implementation {
   std::shared_ptr<disk::PositionTracker> positions_;
   std::map<MemberId, IssuerConnections> connections_by_issuer_;
   MonotonicTime latest_request_time_;
+  std::atomic<bool> has_key_failure_ = false;
   disk::ClientThread thread_;  // Last, so that it stops before the other members are destroyed.
 };
 
@@ -198,6 +204,8 @@ DiskControlClient::DiskControlClient(const ClusterConfig& config, ReplyCallback 
           std::make_unique<Implementation>(config, std::move(callback), std::move(positions))) {}
 
 DiskControlClient::~DiskControlClient() = default;
+
+bool DiskControlClient::has_key_failure() const { return implementation_->has_key_failure(); }
 
 void DiskControlClient::submit(ControlRequest request) {
   implementation_->submit(std::move(request));

@@ -29,6 +29,8 @@ class DiskControlClient {
   // Heartbeat operations do not wait for a slow swap_record or fence. An `unavailable` reply gives
   // its cause in `bytes`; so does a request beyond 256 outstanding ones of its kind.
   void submit(ControlRequest request);
+  // Whether a request waits because of a failed TLS handshake. Its reply takes about a second.
+  bool has_key_failure() const;
 
  private:
   class Implementation;

@@ -65,6 +65,8 @@ class NbdChannel {
   std::uint64_t get_connection_count() const { return connection_count_; }
   // Explains the latest kDisconnectedError or kRefusedError.
   const std::string& get_failure_cause() const { return failure_cause_; }
+  // Whether a TLS handshake has failed for the commands that wait for a connection.
+  bool has_key_failure() const { return key_failure_count_ != 0; }
 
  private:
   void start_connection(MonotonicTime now);

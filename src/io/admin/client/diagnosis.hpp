@@ -9,7 +9,7 @@
 namespace interlock::admin {
 
 struct Finding {
-  std::string code;  // Stable; docs/guide/operations.md lists them.
+  std::string code;  // Stable; docs/reference/commands.md lists them.
   NodeMask nodes = 0;
   std::string message;  // Holds no unescaped bytes of a user.
 };

@@ -79,6 +79,9 @@ Result<ControlReply> RecordClient::run_request(ControlRequest request) {
   std::unique_lock lock(mutex_);
   if (!reply_arrived_.wait_for(lock, timeout_,
                                [this] { return newest_reply_.id == last_request_id_; })) {
+    if (client_.has_key_failure()) {
+      return make_error("the service refuses this host's key; compare the key files");
+    }
     return make_error(
         fmt::format("timed out after {} ms", timeout_ / std::chrono::milliseconds(1)));
   }
