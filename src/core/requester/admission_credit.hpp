@@ -7,10 +7,11 @@
 
 namespace interlock {
 
-// Each start takes a credit, and each end returns slightly more. Without thrashing, credit also
-// accrues in proportion to the running transactions, which paces a burst until its first conflicts
-// show. During thrashing only probes accrue, conflicts cost credit, and a transaction that has
-// waited returns none. journal/load-control.md explains the constants. Not thread-safe.
+// Each start takes a credit, and each end returns slightly more. Credit also accrues in proportion
+// to the admitted transactions, which paces a burst until its first conflicts show. With excess
+// waiters only probes accrue, and a transaction that has waited returns nothing. The others return
+// less than they took only while the excess is recent, so they regain their rate beside waiters
+// that no longer multiply. journal/load-control.md explains the constants. Not thread-safe.
 class AdmissionCredit {
  public:
   // `monitor` is null for transactions that take no part in the thrashing.
@@ -33,20 +34,13 @@ class AdmissionCredit {
     ++admitted_count_;
     add_credit(-1);
   }
-  // At kMaxConflictRatio, the bonuses equal the cost of the conflicts.
   void return_credit(bool has_waited) {
     --admitted_count_;
-    if (has_waited) {
-      return add_credit(is_thrashing() ? 0 : 1);
+    if (!has_excess_waiters()) {
+      add_credit(kIncreasingRefund);
+    } else if (!has_waited) {
+      add_credit(monitor_->has_excess_recent_waiters() ? kDecreasingRefund : kIncreasingRefund);
     }
-    const double repayment = std::min(debt_, ContentionMonitor::kMaxConflictRatio);
-    debt_ -= repayment;
-    add_credit(1 + ContentionMonitor::kMaxConflictRatio - repayment);
-  }
-  void charge_conflicts(double cost) {
-    const double payment = std::clamp(credit_ - kReservedCredit, 0.0, cost);
-    credit_ -= payment;
-    debt_ = std::min(debt_ + cost - payment, kReservedCredit);
   }
 
  private:
@@ -54,9 +48,10 @@ class AdmissionCredit {
 
   static constexpr double kMaxCredit = 128;
   static constexpr double kMaxLoan = 32;
-  // No conflict takes this credit, so transactions that never wait keep running.
-  static constexpr double kReservedCredit = 16;
-  // Without thrashing, the admitted transactions may grow by a factor of e in this time.
+  static constexpr double kMaxThrashingCredit = 16;
+  static constexpr double kIncreasingRefund = 1.1;
+  static constexpr double kDecreasingRefund = 0.75;
+  // Without excess waiters, the admitted transactions may grow by a factor of e in this time.
   static constexpr Seconds kGrowthTime = std::chrono::milliseconds(20);
   static constexpr std::uint32_t kMinGrowthBase = 32;
   // Each probe can add a blocked transaction, so probes become rarer in a stall that is longer than
@@ -64,17 +59,20 @@ class AdmissionCredit {
   static constexpr double kProbesPerSecond = 5;
   static constexpr Seconds kProbeBackoffTime = std::chrono::seconds(5);
 
-  bool is_thrashing() const { return monitor_ != nullptr && monitor_->is_thrashing(); }
+  bool has_excess_waiters() const { return monitor_ != nullptr && monitor_->has_excess_waiters(); }
   // Credits per second. Without a lease no transaction can finish.
   double get_accrual_rate() const {
-    if (is_thrashing()) {
+    if (has_excess_waiters()) {
       return kProbesPerSecond / std::max(1.0, monitor_->get_stall_time() / kProbeBackoffTime);
     }
     return context_.is_lease_valid()
                ? std::max(admitted_count_, kMinGrowthBase) / kGrowthTime.count()
                : kProbesPerSecond;
   }
-  void add_credit(double amount) { credit_ = std::clamp(credit_ + amount, -kMaxLoan, kMaxCredit); }
+  void add_credit(double amount) {
+    credit_ = std::clamp(credit_ + amount, -kMaxLoan,
+                         has_excess_waiters() ? kMaxThrashingCredit : kMaxCredit);
+  }
 
   const NodeContext& context_;
   const ContentionMonitor* monitor_;

@@ -5,24 +5,29 @@
 namespace interlock {
 namespace {
 
-// Thrashing begins only at kMinRowWaitCount waiting or delayed transactions, which a steady load
-// does not reach, and lasts at most kContentionTime beyond that.
-constexpr std::uint32_t kMinRowWaitCount = 160;
-constexpr Duration kContentionTime = std::chrono::seconds(2);
-// It needs kMinUnorderedCount unordered chains. Below kMaxUnorderedCount, they must also be one in
-// kMaxChainsPerUnordered, or a few sessions that deadlock would delay an ordered load beside them.
+// Thrashing begins only at kMinWaitCount waiting or delayed transactions, which a steady load does
+// not reach. Fewer suffice if no chain has ended for kMinStallTime.
+constexpr std::uint32_t kMinWaitCount = 160;
+constexpr std::uint32_t kMinStalledWaitCount = 48;
+constexpr Duration kMinStallTime = std::chrono::milliseconds(50);
+constexpr Duration kThrashingTime = std::chrono::seconds(2);
+// The limit on waiters during thrashing is a share of the running transactions, which are averaged
+// over kAveragingTime.
+constexpr double kMinWaitLimit = 12;
+constexpr double kWaitLimitShare = 0.5;
+constexpr std::chrono::duration<double> kAveragingTime = std::chrono::milliseconds(500);
+// Thrashing needs kMinUnorderedCount unordered chains. Below kMaxUnorderedCount, they must also be
+// one in kMaxChainsPerUnordered, or a few sessions that deadlock would delay an ordered load beside
+// them.
 constexpr std::uint32_t kMinUnorderedCount = 3;
 constexpr std::uint32_t kMaxUnorderedCount = 32;
 constexpr std::uint32_t kMaxChainsPerUnordered = 4;
 // A sampled request is compared with this many of its transaction's latest locks.
 constexpr int kSampledLockCount = 4;
-// The admissions that the conflict ratio averages.
-constexpr double kRatioWindow = 256;
-// The cost of a chained transaction, in units of an exclusive wait.
-constexpr double kChainCost = 3;
+constexpr Duration kSamplingInterval = std::chrono::microseconds(200);
 // The unrelated classes share this many blocked or delayed transactions. So names without a common
 // pattern, which have a class each, do not escape load control.
-constexpr std::uint32_t kMaxUnrelatedCount = 64;
+constexpr std::uint32_t kMaxUnrelatedCount = kMinStalledWaitCount;
 
 }  // namespace
 
@@ -31,9 +36,28 @@ bool ContentionMonitor::has_unordered_chains() const {
          std::clamp(chain_count_ / kMaxChainsPerUnordered, kMinUnorderedCount, kMaxUnorderedCount);
 }
 
-bool ContentionMonitor::is_thrashing() const {
-  return (row_wait_count_ >= kMinRowWaitCount || context_.now < contention_end_time_) &&
-         conflict_ratio_ > kMaxConflictRatio && has_unordered_chains();
+bool ContentionMonitor::has_many_waiters(std::size_t delayed_count) const {
+  const bool is_stalled = context_.now - progress_time_ >= kMinStallTime;
+  return row_wait_count_ + delayed_count >= (is_stalled ? kMinStalledWaitCount : kMinWaitCount);
+}
+
+void ContentionMonitor::update_state(std::size_t delayed_count) {
+  const double weight = (context_.now - std::exchange(update_time_, context_.now)) / kAveragingTime;
+  // A stall stops all transactions, and must not lower the limit.
+  if (!has_excess_waiters()) {
+    mean_running_count_ += (running_transactions_.get_count(context_.now) - mean_running_count_) *
+                           std::min(weight, 1.0);
+  }
+  if (has_unordered_chains() && has_many_waiters(delayed_count)) {
+    thrashing_end_time_ = context_.now + kThrashingTime;
+  } else if (delayed_count != 0 && context_.now < thrashing_end_time_) {
+    thrashing_end_time_ = std::max(thrashing_end_time_, unordered_chain_time_ + kThrashingTime);
+  }
+}
+
+bool ContentionMonitor::exceeds_wait_limit(std::uint32_t wait_count) const {
+  return context_.now < thrashing_end_time_ &&
+         wait_count > std::max(kMinWaitLimit, kWaitLimitShare * mean_running_count_);
 }
 
 TransactionLoad* ContentionMonitor::find_load(PoolIndex lock) {
@@ -47,29 +71,19 @@ void ContentionMonitor::sample_lock_order(PoolIndex lock) {
   PoolIndex held_lock = held_locks.get_back(locks_);
   for (int count = 0; count < kSampledLockCount && held_lock != 0; ++count) {
     if (locks_[held_lock].held_mode >= Mode::PR) {
+      next_sample_time_ = context_.now + kSamplingInterval;
       lock_order_.record_sample(locks_[held_lock].name.get_view(), locks_[lock].name.get_view());
     }
     held_lock = held_lock == held_locks.get_front() ? 0 : locks_[held_lock].links.previous;
   }
 }
 
-void ContentionMonitor::record_admission() {
-  // Arithmetic on a subnormal number is slow, so the decay ends at zero.
-  conflict_ratio_ = conflict_ratio_ > 1e-6 ? conflict_ratio_ * (1 - 1 / kRatioWindow) : 0;
-}
-
-void ContentionMonitor::record_backlog(std::size_t request_count) {
-  if (row_wait_count_ + request_count >= kMinRowWaitCount) {
-    contention_end_time_ = context_.now + kContentionTime;
+void ContentionMonitor::record_admission(TransactionLoad& load) {
+  if (load.kind != AdmissionKind::unrelated) {
+    running_transactions_.add_member(context_.now, load.running_period);
   }
 }
 
-void ContentionMonitor::record_conflict(double cost) {
-  conflict_ratio_ = std::min(conflict_ratio_ + cost / kRatioWindow, 1.0);
-  conflict_cost_ += is_thrashing() ? cost : 0;
-}
-
-// Waiters for PW and EX are served one at a time. Others are served together, and cost nothing.
 void ContentionMonitor::begin_wait(PoolIndex lock, const RequestRecord& request) {
   TransactionLoad* load = find_load(lock);
   if (load == nullptr) {
@@ -80,14 +94,15 @@ void ContentionMonitor::begin_wait(PoolIndex lock, const RequestRecord& request)
     return;
   }
   const Mode mode = request.request.mode;
-  load->has_waited = true;
+  running_transactions_.remove_member(load->running_period);
   load->has_shared_wait = mode < Mode::PW;
-  if (mode >= Mode::PR && !std::exchange(load->has_row_wait, true)) {
-    ++row_wait_count_;
+  if (mode >= Mode::PR) {
+    load->has_waited = true;
     add_to_class_counts(*load);
-  }
-  if (mode >= Mode::PW) {
-    record_conflict(1);
+    if (load->waiting_period == 0 && load->kind != AdmissionKind::unrelated) {
+      ++row_wait_count_;
+      recent_waiters_.add_member(context_.now, load->waiting_period);
+    }
   }
   begin_chain(*load, lock);
 }
@@ -97,8 +112,10 @@ void ContentionMonitor::end_wait(PoolIndex lock) {
   if (load == nullptr || --load->wait_count != 0) {
     return;
   }
-  if (std::exchange(load->has_row_wait, false) && row_wait_count_-- == kMinRowWaitCount) {
-    contention_end_time_ = context_.now + kContentionTime;
+  row_wait_count_ -= load->waiting_period != 0 ? 1 : 0;
+  recent_waiters_.remove_member(load->waiting_period);
+  if (load->state == AdmissionState::admitted) {
+    record_admission(*load);
   }
   if (const ChainKind kind = std::exchange(load->chain_kind, ChainKind::none);
       kind != ChainKind::none) {
@@ -131,10 +148,12 @@ void ContentionMonitor::begin_chain(TransactionLoad& load, PoolIndex waiting_loc
                                                  locks_[waiting_lock].name.get_view());
   load.chain_kind = is_ordered ? ChainKind::ordered : ChainKind::unordered;
   ++chain_count_;
-  if (!is_ordered && ++unordered_chain_count_ == kMinUnorderedCount) {
-    progress_time_ = context_.now;
+  if (!is_ordered) {
+    unordered_chain_time_ = context_.now;
+    if (++unordered_chain_count_ == kMinUnorderedCount) {
+      progress_time_ = context_.now;
+    }
   }
-  record_conflict(kChainCost);
 }
 
 // The name of an intention lock identifies a table, so its digits matter.
@@ -159,7 +178,8 @@ void ContentionMonitor::add_to_class_counts(TransactionLoad& load) {
   }
 }
 
-void ContentionMonitor::remove_from_class_counts(TransactionLoad& load) {
+void ContentionMonitor::record_end(TransactionLoad& load) {
+  running_transactions_.remove_member(load.running_period);
   if (!std::exchange(load.is_in_class_counts, false)) {
     return;
   }

@@ -17,42 +17,41 @@ namespace interlock {
 // journal/load-control.md explains the constants. LockTable keeps it current. Not thread-safe.
 class ContentionMonitor {
  public:
-  // The conflict cost per admission above which the node thrashes.
-  static constexpr double kMaxConflictRatio = 0.1;
-
   ContentionMonitor(const NodeContext& context, const Pool<LockRecord>& locks,
                     TransactionTable& transactions)
       : context_(context), locks_(locks), transactions_(transactions) {}
 
   // The lock is new, and belongs to a transaction.
   void record_request(PoolIndex lock, Mode mode) {
-    if (mode >= Mode::PR && ++row_request_count_ % kSamplingInterval == 0) [[unlikely]] {
+    if (mode >= Mode::PR && context_.now >= next_sample_time_) [[unlikely]] {
       sample_lock_order(lock);
     }
   }
   void begin_wait(PoolIndex lock, const RequestRecord& request);
   void end_wait(PoolIndex lock);
   void record_notice(PoolIndex lock);
-  void record_admission();
-  void record_backlog(std::size_t request_count);
-  // Returns the cost of the conflicts during thrashing since the previous call.
-  double take_conflict_cost() { return std::exchange(conflict_cost_, 0); }
+  void record_admission(TransactionLoad& load);
+  void record_end(TransactionLoad& load);
+  // Begins or extends a thrashing period. `delayed_count` requests wait for load control.
+  void update_state(std::size_t delayed_count);
 
-  bool is_thrashing() const;
-  // For how long no chain has ended during thrashing.
+  // Whether the waiters exceed their limit. There is none outside a thrashing period.
+  bool has_excess_waiters() const { return exceeds_wait_limit(row_wait_count_); }
+  bool has_excess_recent_waiters() const {
+    return exceeds_wait_limit(recent_waiters_.get_count(context_.now));
+  }
+  // For how long no chain has ended, while has_excess_waiters().
   Duration get_stall_time() const {
-    return is_thrashing() ? context_.now - progress_time_ : Duration();
+    return has_excess_waiters() ? context_.now - progress_time_ : Duration();
   }
 
   static TransactionClass classify_transaction(std::string_view name, const RequestRecord& request);
   void add_to_class_counts(TransactionLoad& load);
-  void remove_from_class_counts(TransactionLoad& load);
   bool has_frequent_class() const;
   bool is_unrelated(const TransactionClass& transaction_class) const;
 
  private:
   static constexpr std::size_t kClassCount = 4096;
-  static constexpr std::uint32_t kSamplingInterval = 17;
 
   struct ClassCounts {
     std::array<std::uint32_t, kClassCount> transaction_counts{};
@@ -63,20 +62,25 @@ class ContentionMonitor {
   TransactionLoad* find_load(PoolIndex lock);
   void sample_lock_order(PoolIndex lock);
   void begin_chain(TransactionLoad& load, PoolIndex waiting_lock);
-  void record_conflict(double cost);
+  bool exceeds_wait_limit(std::uint32_t wait_count) const;
+  bool has_many_waiters(std::size_t delayed_count) const;
   bool has_unordered_chains() const;
 
   const NodeContext& context_;
   const Pool<LockRecord>& locks_;
   TransactionTable& transactions_;
-  double conflict_ratio_ = 0;  // The moving average of the conflict cost per admission.
-  double conflict_cost_ = 0;
   LockOrderSampler lock_order_;
-  std::uint32_t row_request_count_ = 0;
+  MonotonicTime next_sample_time_;
   std::uint32_t chain_count_ = 0;
   std::uint32_t unordered_chain_count_ = 0;
-  std::uint32_t row_wait_count_ = 0;  // Transactions that wait for PR, PW or EX.
-  MonotonicTime contention_end_time_;
+  // Waiters are the transactions that wait for PR, PW or EX, except for unrelated ones.
+  std::uint32_t row_wait_count_ = 0;
+  RecentCount recent_waiters_;
+  RecentCount running_transactions_;  // Old ones may be idle, and would hide thrashing.
+  double mean_running_count_ = 0;
+  MonotonicTime update_time_;
+  MonotonicTime unordered_chain_time_;  // When the latest one began.
+  MonotonicTime thrashing_end_time_;
   MonotonicTime progress_time_;
   std::array<ClassCounts, std::tuple_size_v<TransactionClass>> class_counts_;
   std::uint32_t classified_count_ = 0;

@@ -24,25 +24,28 @@ bool LoadControl::needs_credit(PoolIndex lock) const {
   return load.state == AdmissionState::delayed && load.needs_credit;
 }
 
-std::uint8_t LoadControl::select_backlog(PoolIndex lock, BacklogIndex default_index) const {
+Duration LoadControl::get_max_delay(const Backlog& backlog, PoolIndex lock) const {
+  return backlog.has_row_conflict && table_.get_request(lock).request.mode >= Mode::PR
+             ? kMaxThrottleTime
+             : kMaxDelay;
+}
+
+AdmissionKind LoadControl::select_kind(PoolIndex lock, AdmissionKind default_kind) const {
   if (entry_count_ != 0) {
     const std::uint64_t name_hash = HashedName(table_[lock].name.get_view()).hash;
     for (std::size_t index = 0; index < backlogs_.size(); ++index) {
       if (backlogs_[index].throttled_counts.contains(name_hash)) {
-        return index;
+        return static_cast<AdmissionKind>(index);
       }
     }
   }
   const bool is_unrelated = monitor_.has_frequent_class() &&
                             monitor_.is_unrelated(get_transaction(lock).load.transaction_class);
-  return is_unrelated ? kUnrelatedIndex : default_index;
+  return is_unrelated ? AdmissionKind::unrelated : default_kind;
 }
 
 void LoadControl::update_backlog(Backlog& backlog) {
-  if (const double cost = monitor_.take_conflict_cost(); cost != 0) {
-    backlogs_[kNewIndex].credit.charge_conflicts(cost);
-    backlogs_[kResumedIndex].credit.charge_conflicts(cost);
-  }
+  monitor_.update_state(entry_count_);
   backlog.credit.accrue_credit();
   backlog.has_row_conflict = backlog.has_row_conflict && !backlog.entries.empty();
   if (monitor_.get_stall_time() >= kMinStallTime || !context_.is_lease_valid() ||
@@ -59,8 +62,8 @@ bool LoadControl::begin_admission(PoolIndex lock, bool can_refuse) {
   load = {.transaction_class = is_new ? ContentionMonitor::classify_transaction(
                                             table_[lock].name.get_view(), table_.get_request(lock))
                                       : load.transaction_class};
-  load.backlog_index = select_backlog(lock, is_new ? kNewIndex : kResumedIndex);
-  Backlog& backlog = backlogs_[load.backlog_index];
+  load.kind = select_kind(lock, is_new ? AdmissionKind::starting : AdmissionKind::resumed);
+  Backlog& backlog = get_backlog(load);
   update_backlog(backlog);
   if (can_refuse && !backlog.entries.empty() &&
       backlog.overload.try_refuse_transaction(context_.now, backlog.entries.front().time)) {
@@ -89,7 +92,7 @@ bool LoadControl::throttle_request(PoolIndex lock) {
       transaction.throttled_count + 1 < transaction.request_count) {
     urgent_locks_.push_back(table_.get_lock_id(lock));  // Some of its requests are withheld.
   }
-  Backlog& backlog = backlogs_[transaction.load.backlog_index];
+  Backlog& backlog = get_backlog(transaction.load);
   backlog.entries.push_back(
       {context_.now, table_.get_lock_id(lock), HashedName(table_[lock].name.get_view()).hash});
   ++backlog.throttled_counts[backlog.entries.back().name_hash];
@@ -100,18 +103,16 @@ bool LoadControl::throttle_request(PoolIndex lock) {
 void LoadControl::admit_transaction(TransactionLoad& load) {
   if (load.state == AdmissionState::delayed) {
     load.state = AdmissionState::admitted;
-    backlogs_[load.backlog_index].credit.take_credit();
-    if (load.backlog_index != kUnrelatedIndex) {
-      monitor_.record_admission();
-    }
+    get_backlog(load).credit.take_credit();
+    monitor_.record_admission(load);
   }
 }
 
 void LoadControl::end_admission(TransactionLoad& load) {
   if (std::exchange(load.state, AdmissionState::created) == AdmissionState::admitted) {
-    backlogs_[load.backlog_index].credit.return_credit(load.has_waited);
+    get_backlog(load).credit.return_credit(load.has_waited);
   }
-  monitor_.remove_from_class_counts(load);
+  monitor_.record_end(load);
 }
 
 // DDL notifies all holders of a table at once, so only the notice of a row lock ends a delay.
@@ -137,8 +138,8 @@ MonotonicTime LoadControl::get_next_deadline() const {
     if (lock == 0 || !needs_credit(lock)) {
       return context_.now;
     }
-    deadline = std::min(
-        {deadline, backlog.credit.get_credit_time(), backlog.entries.front().time + kMaxDelay});
+    deadline = std::min({deadline, backlog.credit.get_credit_time(),
+                         backlog.entries.front().time + get_max_delay(backlog, lock)});
     if (backlog.sent_count < backlog.entries.size()) {
       deadline = std::min(deadline, backlog.entries[backlog.sent_count].time + kMaxThrottleTime);
     }
@@ -147,7 +148,6 @@ MonotonicTime LoadControl::get_next_deadline() const {
 }
 
 void LoadControl::resume_requests(const ActionHandler& handle_action) {
-  monitor_.record_backlog(entry_count_);
   for (Backlog& backlog : backlogs_) {
     update_backlog(backlog);
   }
@@ -181,7 +181,7 @@ bool LoadControl::resume_oldest_request(Backlog& backlog, const ActionHandler& h
   }
   const PoolIndex lock = find_delayed_lock(backlog.entries.front().lock);
   const bool must_wait = lock != 0 && needs_credit(lock) && !backlog.credit.has_credit();
-  if (must_wait && context_.now - backlog.entries.front().time < kMaxDelay) {
+  if (must_wait && context_.now - backlog.entries.front().time < get_max_delay(backlog, lock)) {
     return false;
   }
   if (backlog.sent_count == 0) {
@@ -206,13 +206,12 @@ bool LoadControl::send_overdue_request(Backlog& backlog, const ActionHandler& ha
   if (lock == 0) {
     return true;
   }
-  RequestRecord& request = table_.get_request(lock);
   if (!needs_credit(lock) || monitor_.is_unrelated(get_transaction(lock).load.transaction_class)) {
     resume_request(lock, handle_action);
-  } else if (backlog.has_row_conflict && request.request.mode >= Mode::PR) {
+  } else if (get_max_delay(backlog, lock) == kMaxThrottleTime) {
     handle_action(lock, FlowAction::refuse);
   } else {
-    request.is_withheld = true;
+    table_.get_request(lock).is_withheld = true;
     handle_action(lock, FlowAction::dispatch);
   }
   return true;
@@ -225,7 +224,7 @@ std::size_t LoadControl::resume_urgent_transaction(const ActionHandler& handle_a
     return 0;
   }
   const TransactionRecord& transaction = get_transaction(urgent_lock);
-  Backlog& backlog = backlogs_[transaction.load.backlog_index];
+  Backlog& backlog = get_backlog(transaction.load);
   const bool is_refused =
       needs_credit(urgent_lock) && !table_[urgent_lock].held_mode && !backlog.credit.can_borrow();
   if (is_refused && table_.get_request(urgent_lock).request.mode >= Mode::PR) {

@@ -50,9 +50,6 @@ class LoadControl {
   void resume_requests(const ActionHandler& handle_action);
 
  private:
-  // Each has a backlog and credit of its own, so that none waits for another.
-  enum BacklogIndex : std::uint8_t { kNewIndex, kResumedIndex, kUnrelatedIndex };
-
   struct Entry {
     MonotonicTime time;
     LockId lock = LockId::none;
@@ -64,7 +61,7 @@ class LoadControl {
     std::deque<Entry> entries;
     std::size_t sent_count = 0;  // The entries at the front that are no longer throttled.
     // A withheld row lock has been refused since the backlog was last empty. More of them would
-    // block the running transactions, so they are refused before they are sent.
+    // block the running transactions, so they are all refused at kMaxThrottleTime.
     bool has_row_conflict = false;
     boost::unordered_flat_map<std::uint64_t, std::uint32_t> throttled_counts;  // By name_hash.
   };
@@ -75,7 +72,11 @@ class LoadControl {
   // Returns 0 unless the lock's request is throttled or withheld.
   PoolIndex find_delayed_lock(LockId id) const;
   bool needs_credit(PoolIndex lock) const;
-  std::uint8_t select_backlog(PoolIndex lock, BacklogIndex default_index) const;
+  Duration get_max_delay(const Backlog& backlog, PoolIndex lock) const;
+  AdmissionKind select_kind(PoolIndex lock, AdmissionKind default_kind) const;
+  Backlog& get_backlog(const TransactionLoad& load) {
+    return backlogs_[static_cast<int>(load.kind)];
+  }
   void update_backlog(Backlog& backlog);
   void admit_transaction(TransactionLoad& load);
   void resume_request(PoolIndex lock, const ActionHandler& handle_action);
@@ -90,6 +91,7 @@ class LoadControl {
   const NodeContext& context_;
   LockTable& table_;
   ContentionMonitor& monitor_ = table_.get_contention_monitor();
+  // By AdmissionKind.
   std::array<Backlog, 3> backlogs_{
       {{{context_, &monitor_}}, {{context_, &monitor_}}, {{context_, nullptr}}}};
   std::size_t entry_count_ = 0;

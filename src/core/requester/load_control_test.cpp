@@ -29,6 +29,13 @@ class ThrashingRecoveryTest : public testing::Test {
     application_.start_sessions(rows_, kSessionCount, kMaxThinkTime);
     application_.run_for(500ms);
   }
+  void add_table_lock() {
+    rows_.make_steps = [make_row_steps = rows_.make_steps] {
+      Steps steps = make_row_steps();
+      steps.emplace(steps.begin(), "@3/table", Mode::CW);
+      return steps;
+    };
+  }
   void verify_recovery() {
     application_.run_for(1s);
     const int retryable_count = rows_.retryable_count;
@@ -74,17 +81,76 @@ TEST_F(ThrashingRecoveryTest, RecoversFromDiskOutage) {
 }
 
 TEST_F(ThrashingRecoveryTest, RecoversFromDdl) {
-  rows_.make_steps = [make_row_steps = rows_.make_steps] {
-    auto steps = make_row_steps();
-    steps.emplace(steps.begin(), "table", Mode::CW);
-    return steps;
-  };
+  add_table_lock();
   start_load();
-  const LockId table = application_.request_exclusive_lock("table");
-  application_.run_for(2s);
-  application_.release_lock(table);
+  application_.hold_locks({"@3/table"}, 2s);
   verify_recovery();
   EXPECT_EQ(rows_.retryable_count, 0);
+}
+
+TEST_F(ThrashingRecoveryTest, RecoversWithZipfRows) {
+  rows_ = application_.make_row_group({.row_count = 400'000, .zipf_exponent = 0.7});
+  rows_.max_step_time = 1ms;
+  start_load();
+  application_.hold_locks({"row/0"}, 2s);
+  verify_recovery();
+}
+
+TEST_F(ThrashingRecoveryTest, RecoversWithBinaryNamesAndOneQueuePerSession) {
+  rows_ = application_.make_row_group(
+      {.row_count = 20'000, .rows_per_transaction = 5, .is_hashed = true});
+  rows_.queue_count = kSessionCount / kNodeCount;
+  start_load();
+  application_.hold_locks({"row/0", "row/1"}, 2s);
+  verify_recovery();
+}
+
+TEST_F(ThrashingRecoveryTest, DoesNotDelayRowsThatAreLockedInOrder) {
+  rows_ = application_.make_row_group({.row_count = kRowCount, .is_sorted = true});
+  start_load();
+  const LockId row = application_.request_exclusive_lock(fmt::format("row/{}", kRowCount - 1));
+  EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
+  application_.release_lock(row);
+  verify_recovery();
+  EXPECT_EQ(rows_.retryable_count, 0);
+  EXPECT_LT(rows_.max_first_answer_delay, 5ms);
+}
+
+// The first lock of each transaction is on a table, so no withheld grant blocks a request.
+class WithheldGrantTest : public ThrashingRecoveryTest {
+ protected:
+  void SetUp() override {
+    add_table_lock();
+    start_load();
+    row_ = application_.request_exclusive_lock("row/0");
+    EXPECT_LT(application_.measure_commit_rate(rows_, 1s), 0.1 * kOfferedRate);
+  }
+
+  LockId row_ = LockId::none;
+};
+
+TEST_F(WithheldGrantTest, IsDeliveredAfterStall) {
+  application_.release_lock(row_);
+  verify_recovery();
+  EXPECT_EQ(rows_.retryable_count, 0);
+  EXPECT_GT(rows_.max_first_answer_delay, 1s);
+}
+
+TEST_F(WithheldGrantTest, SurvivesCrashOfMaster) {
+  application_.crash_node(3);
+  application_.run_for(1s);
+  application_.release_lock(row_);
+  EXPECT_GT(application_.measure_commit_rate(rows_, 1s), 0.9 * kOfferedRate * 3 / kNodeCount);
+  EXPECT_EQ(rows_.retryable_count, 0);
+}
+
+TEST_F(WithheldGrantTest, DoesNotBlockLaterDdl) {
+  SessionGroup ddl{[] { return Steps{{"@3/table", Mode::EX}}; }, 24h};
+  application_.start_sessions(ddl, 1, 0ms);
+  application_.run_for(100ms);
+  application_.release_lock(row_);
+  verify_recovery();
+  EXPECT_EQ(ddl.commit_count, 1);
 }
 
 // Runs sessions on names of their own, and compares their rate with that before the blockage.
@@ -164,6 +230,96 @@ TEST_F(UnrelatedWorkTest, StartsBesideThrottledSessions) {
   application_.start_sessions(late_group, kNodeCount, 1ms);
   EXPECT_GT(application_.measure_commit_rate(late_group, 0s), 0.9 * initial_rate_);
   EXPECT_LT(late_group.max_first_answer_delay, 5ms);
+}
+
+TEST_F(UnrelatedWorkTest, ContinuesWithLongThinkTimes) {
+  SessionGroup slow_group{unrelated_.make_steps};
+  application_.start_sessions(slow_group, 2000, 1s);
+  start_load();
+  application_.hold_locks({"row/0"}, 3s);
+  verify_recovery();
+  EXPECT_LT(slow_group.max_first_answer_delay, 5ms);
+  EXPECT_EQ(slow_group.retryable_count, 0);
+}
+
+// Requests locks on one node, all at one instant.
+class BurstTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kMaxUnansweredCount = 10'000;
+
+  void SetUp() override {
+    cluster_.start_cluster();
+    cluster_.take_events(0);
+  }
+
+  TransactionHandle begin_transaction() {
+    return cluster_.call_engine(0, [](Engine& engine) { return engine.begin_transaction({}); })
+        ->handle;
+  }
+  Result<LockId> request_lock(TransactionHandle transaction, std::string_view name,
+                              Mode mode = Mode::PR) {
+    return cluster_.call_engine(0, [&](Engine& engine) {
+      return engine.request_lock(
+          {.transaction = transaction, .name = name, .mode = mode, .target = {.queue = 1}});
+    });
+  }
+  std::vector<LockId> collect_answered_locks(Duration duration) {
+    cluster_.get_scheduler().run_for(duration);
+    std::vector<LockId> locks;
+    for (const EngineEvent& event : cluster_.take_events(0)) {
+      if (event.event.type != EventType::failed) {
+        locks.push_back(event.event.lock);
+      }
+    }
+    return locks;
+  }
+
+  SimulatedCluster cluster_{
+      {.node_count = 1,
+       .engine = {.limits = {.max_unanswered_request_count = kMaxUnansweredCount}}}};
+};
+
+TEST_F(BurstTest, PacesTransactionsWithSeveralRequests) {
+  constexpr int kTransactionCount = 2000;
+  constexpr int kLargeRequestCount = 2000;
+  for (int index = 0; index <= kTransactionCount; ++index) {
+    const TransactionHandle transaction = begin_transaction();
+    for (int row = 0; row < (index < kTransactionCount ? 2 : kLargeRequestCount); ++row) {
+      ASSERT_TRUE(request_lock(transaction, fmt::format("row/{}/{}", index, row)).is_ok());
+    }
+  }
+  const std::size_t early_count = collect_answered_locks(5ms).size();
+  EXPECT_LT(early_count, 500);
+  EXPECT_EQ(early_count % 2, 0);
+  EXPECT_EQ(early_count + collect_answered_locks(100ms).size(),
+            2 * kTransactionCount + kLargeRequestCount);
+}
+
+TEST_F(BurstTest, KeepsOrderOfInterleavedRequests) {
+  for (int count = 0; count < 128; ++count) {  // These take all credit.
+    ASSERT_TRUE(request_lock(begin_transaction(), "first").is_ok());
+  }
+  collect_answered_locks(0ms);
+  std::vector<TransactionHandle> transactions(2000);
+  std::ranges::generate(transactions, [this] { return begin_transaction(); });
+  std::vector<LockId> expected_locks;
+  for (const std::string_view name : {"first", "second"}) {
+    for (const TransactionHandle transaction : transactions) {
+      const Mode mode = expected_locks.size() % 500 == 0 ? Mode::PW : Mode::EX;
+      expected_locks.push_back(*request_lock(transaction, name, mode));
+    }
+    std::ranges::reverse(transactions);
+  }
+  EXPECT_EQ(collect_answered_locks(100ms), expected_locks);
+}
+
+TEST_F(BurstTest, CountsThrottledRequestsAsUnanswered) {
+  std::uint32_t accepted_count = 0;
+  for (std::uint32_t count = 0; count < 2 * kMaxUnansweredCount; ++count) {
+    accepted_count +=
+        request_lock(begin_transaction(), fmt::format("row/{}", count)).is_ok() ? 1 : 0;
+  }
+  EXPECT_EQ(accepted_count - cluster_.take_events(0).size(), kMaxUnansweredCount);
 }
 
 }  // namespace

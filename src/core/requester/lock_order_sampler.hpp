@@ -9,12 +9,15 @@
 
 namespace interlock {
 
-// Equal for names that differ only in their digits.
+// Equal for names that differ only in their digits, and for binary names of one size.
 inline std::uint64_t compute_pattern_hash(std::string_view name) {
   constexpr std::size_t kMaxPatternSize = 32;
   std::uint64_t hash = 0;
   std::size_t size = 0;
   for (const char byte : name) {
+    if (byte < ' ' || byte > '~') {
+      return name.size();
+    }
     if (byte < '0' || byte > '9') {
       hash = hash * 31 + static_cast<unsigned char>(byte);
       if (++size == kMaxPatternSize) {

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <interlock/types.hpp>
 
+#include "requester/recent_count.hpp"
+
 namespace interlock {
 
 // Hashes of what a first request shows of its transaction's kind. See ContentionMonitor.
@@ -15,19 +17,27 @@ enum class ChainKind : std::uint8_t { none, ordered, unordered };
 
 enum class AdmissionState : std::uint8_t { created, delayed, admitted };
 
+// Each kind has a backlog and credit of its own, so that none waits for another.
+enum class AdmissionKind : std::uint8_t {
+  starting,
+  resumed,    // It continues after a wait in a shared mode.
+  unrelated,  // See ContentionMonitor.
+};
+
 struct TransactionLoad {
   // LoadControl writes these.
   TransactionClass transaction_class{};
   AdmissionState state = AdmissionState::created;
-  std::uint8_t backlog_index = 0;
+  AdmissionKind kind = AdmissionKind::starting;
   bool needs_credit = true;
 
   // ContentionMonitor writes these.
   ChainKind chain_kind = ChainKind::none;
   bool is_in_class_counts = false;
-  bool has_row_wait = false;
   bool has_shared_wait = false;  // Its latest wait was for a mode that many get at once.
   bool has_waited = false;
+  RecentCount::PeriodNumber running_period = 0;
+  RecentCount::PeriodNumber waiting_period = 0;
   std::uint32_t wait_count = 0;
   LockId blocking_lock = LockId::none;  // The latest one in PR, PW or EX that had a notice.
 };
