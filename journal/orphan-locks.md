@@ -17,7 +17,7 @@ an orphan by the same request.
 
 ## Cost
 
-With N members, a persistent grant takes 3(N − 1) more messages: the change, and a barrier that concurrent grants share. A release takes
+With N members, a persistent grant takes 3(N − 1) more messages: the change, and a barrier. A release takes
 N − 1 more, and a barrier if it is acknowledged. Other locks pay one byte in `Acquire`.
 
 ## Order of the steps

@@ -11,4 +11,4 @@ and each owner describes its own to the origin: 3 messages, and 2 for each owner
 
 - A lock that is leaving its delegation is in neither the delegation's list nor the master's queues. The owner tracks such locks.
 - One of 1,500 seeds got a stale answer from a master that did not know of its demotion. So a query ends with a barrier among the serving
-  members, and restarts in a new epoch. That does cost 2(N − 1) small messages, which concurrent queries share.
+  members, and restarts in a new epoch. That does cost 2(N − 1) small messages.
