@@ -34,14 +34,15 @@ class MessageForger {
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
-      InvalidationMarkMessage, ValueHandoverMessage, RetainedLockQuery, RetainedLockReport,
-      RetainedLockConflict, PersistentLockChange, PersistentLockSnapshot, PersistentLockEnd,
-      BarrierRequest, BarrierReply, ResourceQuery, OwnerQuery, LockQueryReport,
-      deadlock::ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
-      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
-      deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
-      deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
-      deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;
+      RestoreDemandMessage, RestoreDemandDoneMessage, DepartedRecordMessage,
+      DepartedRecordsCompleteMessage, InvalidationMarkMessage, ValueHandoverMessage,
+      LateWriteMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
+      PersistentLockChange, PersistentLockSnapshot, PersistentLockEnd, BarrierRequest, BarrierReply,
+      ResourceQuery, OwnerQuery, LockQueryReport, deadlock::ConversionAlert, deadlock::RoundRequest,
+      deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
+      deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
+      deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
+      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)

@@ -1,6 +1,21 @@
 #include "directory/directory.hpp"
 
+#include <algorithm>
+
 namespace interlock {
+namespace {
+
+// `shard` is absent for the resources that `node` mastered outside its own shards.
+Coverage make_coverage(const View& previous_view, const WitnessedMasters& masters, NodeId node,
+                       std::optional<ShardId> shard) {
+  const auto frozen_shards = masters.frozen_shards.find(node);
+  const bool covers_departures =
+      frozen_shards != masters.frozen_shards.end() &&
+      !(shard && std::ranges::binary_search(frozen_shards->second, *shard));
+  return {previous_view.members[node], covers_departures ? previous_view.epoch : 0};
+}
+
+}  // namespace
 
 DirectoryAnswer Directory::look_up(const HashedName& name) const {
   using Kind = DirectoryAnswer::Kind;
@@ -16,17 +31,15 @@ DirectoryAnswer Directory::look_up(const HashedName& name) const {
     return {Kind::unknown};
   }
   if (!has_orphaned_entry) {
-    return {shard.state == ShardState::ready ? Kind::free : Kind::orphaned, 0,
-            shard.witnessed_master};
+    return {shard.state == ShardState::ready ? Kind::free : Kind::orphaned, 0, shard.coverage};
   }
-  return {
-      Kind::orphaned, 0,
-      shard.state == ShardState::ready ? get_witnessed_master(entries_[index]) : MemberId::none};
+  return {Kind::orphaned, 0,
+          shard.state == ShardState::ready ? get_coverage(entries_[index]) : Coverage()};
 }
 
-MemberId Directory::get_witnessed_master(const Entry& entry) const {
-  const auto master = witnessed_masters_.find(entry.master_id);
-  return master != witnessed_masters_.end() && !entry.is_assigned ? master->second : MemberId::none;
+Coverage Directory::get_coverage(const Entry& entry) const {
+  const auto master = coverages_.find(entry.master_id);
+  return master != coverages_.end() && !entry.is_assigned ? master->second : Coverage();
 }
 
 void Directory::record_master(const HashedName& name, NodeId master, bool is_assigned) {
@@ -46,12 +59,13 @@ void Directory::remove_master(const HashedName& name, NodeId master) {
   }
 }
 
-std::vector<ShardId> Directory::install_view(const View& previous_view, NodeMask witnessed_nodes) {
+std::vector<ShardId> Directory::install_view(const View& previous_view,
+                                             const WitnessedMasters& masters) {
   if (context_.get_changed_masters(previous_view) != 0) {
-    reassign_shards(previous_view, witnessed_nodes);
-    visit_nodes(witnessed_nodes, [&](NodeId node) {
-      witnessed_masters_.emplace(make_member_id(node, previous_view.role_epochs[node]),
-                                 previous_view.members[node]);
+    reassign_shards(previous_view, masters);
+    visit_nodes(masters.nodes, [&](NodeId node) {
+      coverages_.emplace(make_member_id(node, previous_view.role_epochs[node]),
+                         make_coverage(previous_view, masters, node, std::nullopt));
     });
     may_have_orphaned_entries_ = true;
     is_registration_finished_ = false;
@@ -67,7 +81,7 @@ std::vector<ShardId> Directory::install_view(const View& previous_view, NodeMask
   return unregistered_shards;
 }
 
-void Directory::reassign_shards(const View& previous_view, NodeMask witnessed_nodes) {
+void Directory::reassign_shards(const View& previous_view, const WitnessedMasters& masters) {
   const NodeId local_node = context_.get_local_node();
   if ((context_.get_changed_masters(previous_view) & get_node_bit(local_node)) != 0) {
     shards_ = {};
@@ -85,10 +99,11 @@ void Directory::reassign_shards(const View& previous_view, NodeMask witnessed_no
     } else if (shard.state == ShardState::foreign || shard.state == ShardState::registering) {
       const NodeId previous_owner = previous_map.get_owner(id);
       const bool is_witnessed = is_only_loss &&
-                                (witnessed_nodes & get_node_bit(previous_owner)) != 0 &&
+                                (masters.nodes & get_node_bit(previous_owner)) != 0 &&
                                 previous_map.find_witness(id, previous_owner) == local_node;
-      shard = {ShardState::registering, context_.view.epoch,
-               is_witnessed ? previous_view.members[previous_owner] : MemberId::none};
+      shard = {
+          ShardState::registering, context_.view.epoch,
+          is_witnessed ? make_coverage(previous_view, masters, previous_owner, id) : Coverage()};
     }
   }
 }
@@ -102,36 +117,36 @@ void Directory::finish_registration() {
   }
 }
 
-void Directory::resume_lookups(const std::function<bool(MemberId)>& is_restored) {
+void Directory::resume_lookups(const std::function<bool(Coverage)>& is_restored) {
   if (!may_have_orphaned_entries_) {
     return;
   }
   for (Shard& shard : shards_) {
-    if (shard.state == ShardState::registered && is_restored(shard.witnessed_master)) {
+    if (shard.state == ShardState::registered && is_restored(shard.coverage)) {
       shard.state = ShardState::ready;
     }
   }
-  if (is_registration_finished_ && is_restored(MemberId::none)) {
+  if (is_registration_finished_ && is_restored({})) {
     may_have_orphaned_entries_ = false;
-    witnessed_masters_.clear();
+    coverages_.clear();
     sweep_cursor_ = 0;
   }
 }
 
-void Directory::visit_orphaned_shards(const std::function<void(ShardId, MemberId)>& visit) const {
+void Directory::visit_orphaned_shards(const std::function<void(ShardId, Coverage)>& visit) const {
   for (std::size_t id = 0; id < kShardCount; ++id) {
     if (shards_[id].state == ShardState::registering ||
         shards_[id].state == ShardState::registered) {
-      visit(id, shards_[id].witnessed_master);
+      visit(id, shards_[id].coverage);
     }
   }
 }
 
 void Directory::visit_orphaned_entries(
-    const std::function<void(const HashedName&, MemberId)>& visit) const {
+    const std::function<void(const HashedName&, Coverage)>& visit) const {
   entries_.get_records().visit_all([&](PoolIndex index) {
     if (const Entry& entry = entries_[index]; !context_.is_serving(entry.master_id)) {
-      visit(HashedName(entry.name.get_view()), get_witnessed_master(entry));
+      visit(HashedName(entry.name.get_view()), get_coverage(entry));
     }
   });
 }

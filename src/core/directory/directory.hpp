@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/name_table.hpp"
+#include "directory/report_table.hpp"
 #include "directory/shard_map.hpp"
 #include "protocol/node_context.hpp"
 
@@ -21,8 +22,14 @@ struct DirectoryAnswer {
   };
   Kind kind = Kind::free;
   NodeId master = 0;
-  // For an orphaned name: its former master, if this node has witnessed that one's own locks.
-  MemberId witnessed_master = MemberId::none;
+  Coverage coverage;  // Of an orphaned name.
+};
+
+// The masters of which a witness has complete records.
+struct WitnessedMasters {
+  NodeMask nodes = 0;
+  // For each whose records also cover the departures: the shards in which they do not, ascending.
+  std::map<NodeId, std::vector<ShardId>> frozen_shards;
 };
 
 // A name that this node masters itself has no entry: the caller looks in the master's table first.
@@ -49,18 +56,18 @@ class Directory {
   // Does nothing unless the entry names `master`.
   void remove_master(const HashedName& name, NodeId master);
 
-  // The steps of a rebuild. install_view() returns the shards that need registrations. This node
-  // has complete witness records of the masters on `witnessed_nodes`, which have just ended.
-  std::vector<ShardId> install_view(const View& previous_view, NodeMask witnessed_nodes);
+  // The steps of a rebuild. install_view() returns the shards that need registrations. `masters`
+  // have just ended.
+  std::vector<ShardId> install_view(const View& previous_view, const WitnessedMasters& masters);
   void finish_registration();
   bool is_registration_finished() const { return is_registration_finished_; }
-  // Frees the names of each orphaned shard for which is_restored(witnessed_master) holds.
-  void resume_lookups(const std::function<bool(MemberId)>& is_restored);
+  // Frees the names of each orphaned shard for which is_restored(coverage) holds.
+  void resume_lookups(const std::function<bool(Coverage)>& is_restored);
 
-  // Call visit(shard, witnessed_master) for each shard that is not restored, and
-  // visit(name, witnessed_master) for each entry of a former master.
-  void visit_orphaned_shards(const std::function<void(ShardId, MemberId)>& visit) const;
-  void visit_orphaned_entries(const std::function<void(const HashedName&, MemberId)>& visit) const;
+  // Call visit(shard, coverage) for each shard that is not restored, and
+  // visit(name, coverage) for each entry of a former master.
+  void visit_orphaned_shards(const std::function<void(ShardId, Coverage)>& visit) const;
+  void visit_orphaned_entries(const std::function<void(const HashedName&, Coverage)>& visit) const;
 
   bool has_background_work() const { return sweep_cursor_.has_value(); }
   void run_slice();
@@ -74,7 +81,7 @@ class Directory {
   struct Shard {
     ShardState state = ShardState::foreign;
     std::uint32_t owned_since_epoch = 0;
-    MemberId witnessed_master = MemberId::none;
+    Coverage coverage;
   };
   struct Entry {
     StoredName name;
@@ -86,8 +93,8 @@ class Directory {
   static bool is_current(const Entry& entry, const Shard& shard) {
     return shard.state != ShardState::foreign && entry.epoch >= shard.owned_since_epoch;
   }
-  void reassign_shards(const View& previous_view, NodeMask witnessed_nodes);
-  MemberId get_witnessed_master(const Entry& entry) const;
+  void reassign_shards(const View& previous_view, const WitnessedMasters& masters);
+  Coverage get_coverage(const Entry& entry) const;
 
   NodeContext& context_;
   ShardMap shard_map_;
@@ -95,8 +102,8 @@ class Directory {
   NameTable<Entry> entries_;
   bool is_registration_finished_ = false;
   bool may_have_orphaned_entries_ = true;
-  // The members behind the master IDs of orphaned entries that this node has witnessed.
-  std::map<MemberId, MemberId> witnessed_masters_;
+  // By the master ID of an orphaned entry.
+  std::map<MemberId, Coverage> coverages_;
   ScanCursor sweep_cursor_;
 };
 

@@ -49,12 +49,12 @@ class DirectoryTest : public testing::Test {
       view_.members[node] = make_member_id(node, 1);
       view_.role_epochs[node] = 1;
     }
-    directory_.install_view(previous_view, witnessed_nodes);
+    directory_.install_view(previous_view, {witnessed_nodes});
   }
 
   void complete_rebuild() {
     directory_.finish_registration();
-    directory_.resume_lookups([](MemberId) { return true; });
+    directory_.resume_lookups([](Coverage) { return true; });
   }
 
   View view_;
@@ -101,8 +101,8 @@ TEST_F(DirectoryTest, WitnessesRegisteredNameUnlessAssigned) {
 
   install_view({0}, get_node_bit(1));
   directory_.finish_registration();
-  EXPECT_EQ(directory_.look_up(name_).witnessed_master, make_member_id(1, 1));
-  EXPECT_EQ(directory_.look_up(assigned_name).witnessed_master, MemberId::none);
+  EXPECT_EQ(directory_.look_up(name_).coverage.master, make_member_id(1, 1));
+  EXPECT_EQ(directory_.look_up(assigned_name).coverage.master, MemberId::none);
 }
 
 }  // namespace

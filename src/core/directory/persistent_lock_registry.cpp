@@ -81,9 +81,6 @@ void PersistentLockRegistry::install_view(const View& previous_view) {
   std::erase_if(copies_, [&](const auto& entry) { return !is_unrecovered(entry.first); });
   std::erase_if(incomplete_snapshots_,
                 [&](const auto& entry) { return !view.contains(entry.first); });
-  if (view.departures.empty()) {
-    last_epoch_without_departure_ = view.epoch;
-  }
   NodeMask joined_nodes = 0;
   visit_nodes(get_peers(), [&](NodeId node) {
     joined_nodes |= previous_view.contains(view.members[node]) ? 0 : get_node_bit(node);
@@ -92,18 +89,8 @@ void PersistentLockRegistry::install_view(const View& previous_view) {
 }
 
 void PersistentLockRegistry::send_departed_locks() const {
-  const View& view = context_.view;
-  NodeMask nodes = 0;
-  visit_nodes(get_peers(), [&](NodeId node) {
-    const bool may_recover =
-        view.members[node] == view.get_oldest_member(view.nodes) ||
-        view.members[node] == view.get_oldest_member(view.nodes_with_recovery_handler);
-    nodes |= may_recover || view.role_epochs[node] > last_epoch_without_departure_
-                 ? get_node_bit(node)
-                 : 0;
-  });
-  for (const Departure& departure : view.departures) {
-    send_snapshot(nodes, departure.member);
+  for (const Departure& departure : context_.view.departures) {
+    send_snapshot(get_peers(), departure.member);
   }
 }
 

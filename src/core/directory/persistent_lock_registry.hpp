@@ -27,7 +27,7 @@ class PersistentLockRegistry {
 
   // Forgets recovered owners, and sends this node's locks to the members that have joined.
   void install_view(const View& previous_view);
-  // Sends the locks of departed owners to the members that may recover them or lack them. Precedes
+  // Sends the locks of departed owners to all members, since any may recover them. Precedes
   // RestorationDoneMessage, so a recovery starts with the best copy of all serving members.
   void send_departed_locks() const;
 
@@ -61,7 +61,6 @@ class PersistentLockRegistry {
   NodeContext& context_;
   std::map<MemberId, Copy> copies_;
   std::map<MemberId, Locks> incomplete_snapshots_;  // By sender.
-  std::uint32_t last_epoch_without_departure_ = 0;
 };
 
 }  // namespace interlock

@@ -15,6 +15,7 @@ void ReportTable::install_view(bool has_master_change) {
   visit_nodes(view.nodes, [&](NodeId node) { add_entry(view.members[node]); });
   for (const Departure& departure : view.departures) {
     add_entry(departure.member);
+    entries.back().departure_epoch = std::min(entries.back().departure_epoch, view.epoch);
   }
   entries_ = std::move(entries);
   if (std::exchange(epoch_, view.epoch) != view.epoch) {
@@ -68,9 +69,14 @@ bool ReportTable::has_reported(MemberId member, RestorationStage stage) const {
   return entry == nullptr || has_reported(*entry, stage);
 }
 
-bool ReportTable::have_all_reported(RestorationStage stage, MemberId exempt_member) const {
+bool ReportTable::is_covered(MemberId member, Coverage coverage) const {
+  const Entry* entry = find_entry(member);
+  return entry != nullptr && entry->is_covered(coverage);
+}
+
+bool ReportTable::have_all_reported(RestorationStage stage, Coverage coverage) const {
   return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-    return has_reported(entry, stage) || entry.member == exempt_member;
+    return has_reported(entry, stage) || entry.is_covered(coverage);
   });
 }
 
@@ -80,12 +86,21 @@ bool ReportTable::have_all_reported_or_expired(RestorationStage stage) const {
   });
 }
 
-bool ReportTable::have_serving_members_reported() const {
-  return std::all_of(entries_.begin(), entries_.end(), [this](const Entry& entry) {
-    return has_reported(entry, RestorationStage::blocking_locks) ||
-           !context_.view.contains(entry.member) ||
-           context_.view.is_demoted(get_node(entry.member));
+bool ReportTable::have_non_serving_reported(Coverage coverage) const {
+  return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return has_reported(entry, RestorationStage::blocking_locks) || entry.is_covered(coverage) ||
+           is_serving(entry);
   });
+}
+
+NodeMask ReportTable::get_unreported_serving_nodes() const {
+  NodeMask nodes = 0;
+  for (const Entry& entry : entries_) {
+    if (!has_reported(entry, RestorationStage::blocking_locks) && is_serving(entry)) {
+      nodes |= get_node_bit(get_node(entry.member));
+    }
+  }
+  return nodes;
 }
 
 }  // namespace interlock

@@ -10,6 +10,12 @@ namespace interlock {
 // A requester restores the locks that can block a request first, and its NL locks afterwards.
 enum class RestorationStage : std::uint8_t { blocking_locks, all_locks };
 
+// The incarnations whose locks on a resource this node knows from witness records.
+struct Coverage {
+  MemberId master = MemberId::none;   // The resource's former master.
+  std::uint32_t departure_epoch = 0;  // Also each incarnation that had departed by this epoch.
+};
+
 // An incarnation has reported once it has finished a restoration in the epoch of the latest change
 // of masters, or in a later one. One that joined since then has nothing to report. A departed one
 // stays in the table until it is recovered. So an epoch that changes no master undoes no report.
@@ -41,10 +47,15 @@ class ReportTable {
   // These two are also true for a recovered incarnation.
   bool is_expired(MemberId member) const;
   bool has_reported(MemberId member, RestorationStage stage) const;
-  bool have_all_reported(RestorationStage stage, MemberId exempt_member = MemberId::none) const;
+  bool is_covered(MemberId member, Coverage coverage) const;
+  // Ignores the incarnations in `coverage`.
+  bool have_all_reported(RestorationStage stage, Coverage coverage = {}) const;
+  // The same for blocking locks, but it also ignores the serving members.
+  bool have_non_serving_reported(Coverage coverage) const;
   bool have_all_reported_or_expired(RestorationStage stage) const;
-  // Whether the serving members have reported their blocking locks.
-  bool have_serving_members_reported() const;
+  // The serving members that have not reported their blocking locks.
+  NodeMask get_unreported_serving_nodes() const;
+  bool have_serving_members_reported() const { return get_unreported_serving_nodes() == 0; }
   // The members that have finished the restoration of the current epoch.
   NodeMask get_restored_nodes() const { return restored_nodes_; }
 
@@ -53,9 +64,18 @@ class ReportTable {
     MemberId member = MemberId::none;
     std::array<std::uint32_t, 2> report_epochs{};  // By RestorationStage.
     bool is_expired = false;
+    std::uint32_t departure_epoch = UINT32_MAX;  // The first in which this node saw it departed.
+
+    bool is_covered(Coverage coverage) const {
+      return member == coverage.master || departure_epoch <= coverage.departure_epoch;
+    }
   };
 
   const Entry* find_entry(MemberId member) const;
+  bool is_serving(const Entry& entry) const {
+    return context_.view.contains(entry.member) &&
+           !context_.view.is_demoted(get_node(entry.member));
+  }
   bool has_reported(const Entry& entry, RestorationStage stage) const {
     return entry.report_epochs[static_cast<std::size_t>(stage)] >= master_change_epoch_;
   }

@@ -85,6 +85,10 @@ void Engine::Components::dispatch_message(MemberId sender, MessageType type,
     detector.receive_message(context.now, get_node(sender), type, payload);
   } else if (!is_outdated(sender, type)) {
     dispatch_lock_message(sender, type, payload);
+  } else {
+    dispatch_to(master.get_value_handover(), sender, {type, payload},
+                &ValueHandover::forward_late_write<UpdateMessage>,
+                &ValueHandover::forward_late_write<ReleaseMessage>);
   }
 }
 
@@ -110,8 +114,8 @@ bool Engine::Components::is_outdated(MemberId sender, MessageType type) const {
   if (is_one_of<UpdateMessage, ReleaseMessage, SplitMessage, PrepareReleaseMessage>(type)) {
     return has_ended(context.get_local_node());
   }
-  if (is_one_of<WitnessRecordMessage, WitnessAcknowledgementMessage, WitnessCompleteMessage>(
-          type)) {
+  if (is_one_of<WitnessRecordMessage, WitnessAcknowledgementMessage, WitnessCompleteMessage,
+                DepartedRecordMessage, DepartedRecordsCompleteMessage>(type)) {
     return epoch != context.view.epoch;
   }
   return type == AssignMessage::kType &&
@@ -131,17 +135,20 @@ void Engine::Components::dispatch_lock_message(MemberId sender, MessageType type
                   &AnswerHandler::handle_blocking, &AnswerHandler::handle_released,
                   &AnswerHandler::handle_recall, &AnswerHandler::handle_release_prepared,
                   &AnswerHandler::handle_retained_conflict) ||
-      dispatch_to(requester.get_restorer(), sender, {type, payload}, &Restorer::handle_unbind) ||
+      dispatch_to(requester.get_restorer(), sender, {type, payload}, &Restorer::handle_unbind,
+                  &Restorer::handle_demand) ||
       dispatch_to(locator, sender, {type, payload}, &Locator::handle_located) ||
       dispatch_to(retained_lock_client, sender, {type, payload},
                   &RetainedLockClient::handle_report) ||
       dispatch_to(serving.retained_lock_service, sender, {type, payload},
                   &RetainedLockService::handle_query) ||
-      dispatch_to<WitnessRecordMessage, WitnessCompleteMessage>(serving.witness, sender, type,
-                                                                payload) ||
+      dispatch_to<RestoreDemandDoneMessage>(serving.takeover, sender, type, payload) ||
+      dispatch_to<WitnessRecordMessage, WitnessCompleteMessage, DepartedRecordMessage,
+                  DepartedRecordsCompleteMessage>(serving.witness, sender, type, payload) ||
       dispatch_to<WitnessAcknowledgementMessage>(master.get_witness_link(), sender, type,
                                                  payload) ||
-      dispatch_to<ValueHandoverMessage>(master.get_value_handover(), sender, type, payload) ||
+      dispatch_to<ValueHandoverMessage, LateWriteMessage>(master.get_value_handover(), sender, type,
+                                                          payload) ||
       dispatch_to<PersistentLockChange, PersistentLockSnapshot>(registry, sender, type, payload) ||
       dispatch_to(orphans, sender, {type, payload}, &OrphanLocks::handle_end) ||
       dispatch_to<BarrierRequest, BarrierReply>(barrier, sender, type, payload) ||
@@ -274,8 +281,6 @@ void Engine::Components::handle_view_change(const View& previous_view) {
   }
   context.observer->revoke_all_delegations();
   context.fencing_clock.begin_epoch(context.view.epoch);
-  master.get_value_handover().set_drained(
-      (membership.get_record().drained_nodes & get_node_bit(config.membership.node)) != 0);
   registry.install_view(previous_view);
   rebuild.install_view(previous_view);
   if (previous_view.epoch != context.view.epoch) {

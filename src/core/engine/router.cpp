@@ -193,7 +193,7 @@ void Router::handle_mastered(PoolIndex /*resource*/, const HashedName& /*name*/,
 
 PoolIndex Router::create_resource(const DirectoryAnswer& answer, const HashedName& name) {
   return answer.kind == DirectoryAnswer::Kind::orphaned
-             ? serving_.takeover.create_resource(name, answer.witnessed_master)
+             ? serving_.takeover.create_resource(name, answer.coverage)
              : master_.get_resources().create(name);
 }
 

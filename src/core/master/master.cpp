@@ -16,7 +16,12 @@ Master::Master(NodeContext& context, const LockPolicy& policy, const ShardMap& s
       reports_(reports),
       marks_(marks),
       resources_(context, policy, shard_map),
-      value_handover_(context, shard_map, resources_, values_),
+      value_handover_(context, shard_map, resources_, values_, queues_,
+                      [this](Resource& resource) {
+                        if (!resource.is_recalling && queues_.has_revocable_lock(resource.queues)) {
+                          start_recall(resource);
+                        }
+                      }),
       witness_link_(context, shard_map, resources_, queues_),
       notices_(context, witness_link_) {}
 
@@ -199,6 +204,7 @@ bool Master::admit_request(Resource& resource, PoolIndex lock, ModeRequest reque
     fail_fast_locks_.push_back(lock);
   }
   if (resource.is_frozen) [[unlikely]] {
+    requested_frozen_resources_.push_back(queues_.get_lock(lock).resource);
     queues_.defer_or_enqueue_request(resource.queues, lock, request);
     return queues_.is_queued(lock);
   }

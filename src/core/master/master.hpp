@@ -73,6 +73,8 @@ class Master final : private QueueListener {
   // The locks whose requests with kFailIfRetained have arrived during a departure. The caller
   // clears it.
   std::vector<PoolIndex>& get_fail_fast_locks() { return fail_fast_locks_; }
+  // The frozen resources that have got a request. The caller clears it.
+  std::vector<PoolIndex>& get_requested_frozen_resources() { return requested_frozen_resources_; }
   // Answers with `conflict`, and destroys the lock unless it holds a mode.
   void refuse_request(PoolIndex lock, ModeRequest request);
   // Grants what a change has made grantable, and admits deferred requests if their wait is over.
@@ -127,6 +129,7 @@ class Master final : private QueueListener {
   std::deque<PoolIndex> serving_resources_;
   SlicePacer serving_pacer_;
   std::vector<PoolIndex> fail_fast_locks_;
+  std::vector<PoolIndex> requested_frozen_resources_;
   std::vector<DeferredAcknowledgement> deferred_acknowledgements_;
 };
 

@@ -10,7 +10,25 @@ void ValueHandover::send_value(PoolIndex resource, const ShardMap& successors,
   if (value && held_modes != 0 && (held_modes & kWriterModes) == 0 && !record.is_restricted()) {
     const HashedName name = resources_.get_name(resource);
     context_.outbox.send(successors.get_directory_node(name),
-                         ValueHandoverMessage{epoch, name.bytes, *value});
+                         ValueHandoverMessage{epoch, name.bytes, value});
+  }
+}
+
+// The flush marker of another demoted member, and so its late write, may follow this node's report.
+void ValueHandover::send_writer_value(PoolIndex resource, std::uint32_t epoch) const {
+  const Resource& record = resources_[resource];
+  const MasterLock* writer = nullptr;
+  int writer_count = 0;
+  queues_.visit_holders(record.queues, kWriterModes, [&](PoolIndex lock) {
+    writer = &queues_.get_locks()[lock];
+    ++writer_count;
+  });
+  if (writer_count == 1 && !record.is_restricted() && context_.view.contains(writer->owner) &&
+      (writer->owner == context_.self || !context_.view.is_demoted(get_node(writer->owner)))) {
+    const HashedName name = resources_.get_name(resource);
+    context_.outbox.send(shard_map_.get_directory_node(name),
+                         ValueHandoverMessage{epoch, name.bytes, values_.get_field(record.value),
+                                              false, LockReference{writer->owner, writer->id}});
   }
 }
 
@@ -29,17 +47,16 @@ void ValueHandover::handle_master_change(const View& previous_view) {
     return;
   }
   resources_.get_records().visit_all([&](PoolIndex resource) {
-    if (is_drained_ || has_bytes(resources_[resource].value)) {
-      send_value(resource, shard_map_, previous_view.epoch);
-    }
+    send_value(resource, shard_map_, previous_view.epoch);
+    send_writer_value(resource, previous_view.epoch);
   });
 }
 
 void ValueHandover::handle_message(MemberId sender, const ValueHandoverMessage& message) {
   if (message.name.empty() || message.name.size() > kMaxNameSize ||
-      message.value.size() > kMaxValueSize) {
+      message.value.value_or("").size() > kMaxValueSize) {
     throw ProtocolError(fmt::format("a value handover has name_size={} value_size={}",
-                                    message.name.size(), message.value.size()));
+                                    message.name.size(), message.value.value_or("").size()));
   }
   const HashedName name(message.name);
   if (message.epoch != context_.view.epoch &&
@@ -47,7 +64,12 @@ void ValueHandover::handle_message(MemberId sender, const ValueHandoverMessage& 
     return;
   }
   const PoolIndex existing_copy = copies_.find(name);
-  Copy& copy = copies_[existing_copy != 0 ? existing_copy : copies_.insert(name)];
+  const PoolIndex index = existing_copy != 0 ? existing_copy : copies_.insert(name);
+  if (message.writer) {
+    copies_by_writer_[{message.writer->owner, message.writer->lock}] = index;
+  }
+  Copy& copy = copies_[index];
+  copy.has_writer = message.writer.has_value();
   copy.sender = get_node(sender);
   copy.epoch = message.epoch;
   copy.is_relinquished = message.is_relinquished;
@@ -63,14 +85,24 @@ void ValueHandover::handle_message(MemberId sender, const ValueHandoverMessage& 
   }
 }
 
+void ValueHandover::handle_message(MemberId sender, const LateWriteMessage& message) {
+  const auto entry = copies_by_writer_.find({message.writer.owner, message.writer.lock});
+  if (entry != copies_by_writer_.end() && has_ended(get_node(sender), message.epoch)) {
+    copied_values_.assign(copies_[entry->second].value, message.value);
+  }
+}
+
 // An assigned resource comes from another successor, which may have written it.
 bool ValueHandover::try_apply_copy(PoolIndex resource, const HashedName& name) {
   const PoolIndex copy = copies_.find(name);
-  if (copy == 0 ||
+  if (copy == 0 || copies_[copy].has_writer ||
       !(copies_[copy].is_relinquished ? copies_[copy].epoch >= master_change_epoch_
                                       : has_ended(copies_[copy].sender, copies_[copy].epoch)) ||
       resources_[resource].is_assigned) {
     return false;
+  }
+  if (resources_[resource].value == StoredValue::invalid) {
+    recall_copies_(resources_[resource]);
   }
   values_.assign(resources_[resource].value, copied_values_.get_field(copies_[copy].value));
   if (!resources_[resource].has_restored_lock) {
@@ -88,10 +120,25 @@ void ValueHandover::update_copy(PoolIndex resource) {
   }
 }
 
-void ValueHandover::discard_values() { clear_copies(context_.view.epoch); }
+void ValueHandover::finish_handover() {
+  if (!copies_by_writer_.empty() && context_.view.epoch == sender_epoch_ + 1) {
+    copies_.get_records().visit_all([this](PoolIndex copy) {
+      if (!std::exchange(copies_[copy].has_writer, false)) {
+        return;
+      }
+      const HashedName name(copies_[copy].name.get_view());
+      if (const PoolIndex resource = resources_.find(name);
+          resource != 0 && !resources_[resource].is_idle && !written_names_.contains(name.hash)) {
+        try_apply_copy(resource, name);
+      }
+    });
+  }
+  clear_copies(context_.view.epoch);
+}
 
 void ValueHandover::clear_copies(std::uint32_t epoch) {
   senders_ = 0;
+  copies_by_writer_ = decltype(copies_by_writer_)();
   is_active_ = false;
   written_names_ = PageHashSet<std::uint64_t>();
   if (latest_copy_epoch_ != epoch) {

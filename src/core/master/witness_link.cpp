@@ -35,6 +35,20 @@ void WitnessLink::send_record(PoolIndex lock, LockBound bound, bool acknowledge)
                                               : resources_[record.resource].name.get_view()});
 }
 
+void WitnessLink::report_retained_lock(PoolIndex lock) {
+  MasterLock& record = queues_.get_lock(lock);
+  record.is_witnessed = true;
+  send_departed_record(record.owner, lock, resources_.get_name(record.resource), get_bound(lock));
+}
+
+void WitnessLink::send_departed_record(MemberId owner, MasterHandle handle, const HashedName& name,
+                                       LockBound bound) {
+  if (const auto witness = shard_map_.find_witness(get_shard(name), context_.get_local_node());
+      witness && context_.view.has_departure(owner)) {
+    context_.outbox.send(*witness, DepartedRecordMessage{owner, handle, bound, name.bytes});
+  }
+}
+
 void WitnessLink::assign_resource(PoolIndex resource, const HashedName& name) {
   if (is_active_ && !resources_[resource].is_assigned && find_witness(resource)) {
     resources_.mark_assigned(resource, name);

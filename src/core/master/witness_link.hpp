@@ -51,10 +51,17 @@ class WitnessLink {
     }
   }
   void report_release(PoolIndex lock) {
-    if (queues_.get_lock(lock).is_witnessed) {
-      send_record(lock, {}, false);
+    const MasterLock& record = queues_.get_lock(lock);
+    if (record.is_witnessed) {
+      record.owner == context_.self
+          ? send_record(lock, {}, false)
+          : send_departed_record(record.owner, lock, resources_.get_name(record.resource), {});
     }
   }
+  // The witness then also learns of the end of this lock of a departed owner.
+  void report_retained_lock(PoolIndex lock);
+  void send_departed_record(MemberId owner, MasterHandle handle, const HashedName& name,
+                            LockBound bound);
 
   // Assigns an idle resource of this node's shards to this node, if its locks would need a witness.
   void assign_resource(PoolIndex resource, const HashedName& name);

@@ -1,5 +1,7 @@
 #include "master/witness_table.hpp"
 
+#include <algorithm>
+
 namespace interlock {
 namespace {
 
@@ -15,6 +17,10 @@ ModeMask get_modes_excluded_by(LockBound bound) {
 }  // namespace
 
 void BoundSet::apply_record(const WitnessRecordMessage& message) {
+  if (message.name.size() > kMaxNameSize || (message.name.empty() && !message.bound.is_empty())) {
+    throw ProtocolError(
+        fmt::format("a witness record has a name of invalid size={}", message.name.size()));
+  }
   const std::uint32_t key = message.handle << 1 | (message.bound.is_assignment ? 1 : 0);
   if (const auto entry = indexes_.find(key); entry != indexes_.end()) {
     names_.clear(records_[entry->second].name);
@@ -78,10 +84,6 @@ BoundSet& WitnessTable::get_bounds(MemberId master) {
 }
 
 void WitnessTable::handle_message(MemberId sender, const WitnessRecordMessage& message) {
-  if (message.name.size() > kMaxNameSize || (message.name.empty() && !message.bound.is_empty())) {
-    throw ProtocolError(
-        fmt::format("a witness record has a name of invalid size={}", message.name.size()));
-  }
   get_bounds(sender).apply_record(message);
   if (message.acknowledge) {
     ++unacknowledged_counts_[get_node(sender)];
@@ -91,22 +93,63 @@ void WitnessTable::handle_message(MemberId sender, const WitnessRecordMessage& m
 
 void WitnessTable::handle_message(MemberId sender, const WitnessCompleteMessage& /*message*/) {
   get_bounds(sender);
-  complete_nodes_ |= get_node_bit(get_node(sender));
+  complete_masters_.nodes |= get_node_bit(get_node(sender));
+}
+
+void WitnessTable::handle_message(MemberId sender, const DepartedRecordMessage& message) {
+  if (!context_.view.has_departure(message.owner)) {
+    return;
+  }
+  std::unique_ptr<BoundSet>& bounds = departed_bounds_[{get_node(sender), message.owner}];
+  if (!bounds) {
+    bounds = std::make_unique<BoundSet>(message.owner, /*is_exact=*/true);
+  }
+  bounds->apply_record({message.handle, message.bound, false, message.name});
+}
+
+void WitnessTable::handle_message(MemberId sender, const DepartedRecordsCompleteMessage& message) {
+  if (!std::ranges::is_sorted(message.frozen_shards)) {
+    throw ProtocolError("frozen_shards is not in ascending order");
+  }
+  complete_masters_.frozen_shards[get_node(sender)] = message.frozen_shards;
+}
+
+void WitnessTable::finish_departures() {
+  std::erase_if(departed_bounds_, [this](const auto& entry) {
+    return !context_.view.has_departure(entry.second->get_owner());
+  });
+}
+
+NodeMask WitnessTable::get_replicated_nodes() const {
+  NodeMask nodes = 0;
+  for (const auto& [node, shards] : complete_masters_.frozen_shards) {
+    nodes |= get_node_bit(node);
+  }
+  return nodes;
 }
 
 // In an epoch that this node has skipped, a master may have granted itself locks without it.
-std::vector<std::unique_ptr<BoundSet>> WitnessTable::install_view(const View& previous_view) {
-  std::vector<std::unique_ptr<BoundSet>> final_bounds;
+FinalRecords WitnessTable::install_view(const View& previous_view) {
+  FinalRecords records;
   if (context_.view.epoch == previous_view.epoch + 1 && !context_.is_demoted()) {
-    visit_nodes(complete_nodes_ & context_.get_changed_masters(previous_view), [&](NodeId node) {
-      bounds_[node]->index_by_name();
-      final_bounds.push_back(std::move(bounds_[node]));
-    });
+    records.masters = std::move(complete_masters_);
+    records.masters.nodes &= context_.get_changed_masters(previous_view);
   }
+  const auto take_bounds = [&](NodeId master, std::unique_ptr<BoundSet>& bounds) {
+    if ((records.masters.nodes & get_node_bit(master)) != 0) {
+      records.bounds.emplace_back(std::move(bounds))->index_by_name();
+    }
+  };
+  visit_nodes(previous_view.nodes, [&](NodeId node) { take_bounds(node, bounds_[node]); });
+  for (auto& [key, bounds] : departed_bounds_) {
+    take_bounds(key.first, bounds);
+  }
+  departed_bounds_.clear();
   bounds_ = {};
   unacknowledged_counts_ = {};
-  complete_nodes_ = unacknowledged_nodes_ = 0;
-  return final_bounds;
+  complete_masters_ = {};
+  unacknowledged_nodes_ = 0;
+  return records;
 }
 
 std::uint32_t WitnessTable::get_record_count() const {

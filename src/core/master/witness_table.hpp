@@ -2,24 +2,29 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "base/name.hpp"
 #include "base/name_store.hpp"
 #include "base/page_containers.hpp"
+#include "directory/directory.hpp"
 #include "protocol/node_context.hpp"
 #include "protocol/takeover_messages.hpp"
 
 namespace interlock {
 
-// The bounds of one master.
+// The bounds on the locks of one owner at one master.
 class BoundSet {
  public:
-  explicit BoundSet(MemberId master) : master_(master) {}
+  explicit BoundSet(MemberId owner, bool is_exact = false) : owner_(owner), is_exact_(is_exact) {}
 
-  MemberId get_master() const { return master_; }
+  MemberId get_owner() const { return owner_; }
+  // Whether the bounds were already retained locks.
+  bool is_exact() const { return is_exact_; }
   std::uint32_t get_size() const { return records_.get_size(); }
+  // Throws ProtocolError.
   void apply_record(const WitnessRecordMessage& message);
 
   // Prepares the calls below. No record may follow.
@@ -40,13 +45,19 @@ class BoundSet {
     LockBound bound;
   };
 
-  MemberId master_;
+  MemberId owner_;
+  bool is_exact_;
   Pool<Record> records_;
   NameStore names_;
   PageHashMap<std::uint32_t, PoolIndex> indexes_;  // By handle, and its kind in the lowest bit.
   PageHashSet<std::uint64_t> assigned_names_;      // By hash.
   PageHashMap<std::uint64_t, ModeMask> excluded_modes_;  // By name hash.
   ScanCursor cursor_ = 0;
+};
+
+struct FinalRecords {
+  WitnessedMasters masters;
+  std::vector<std::unique_ptr<BoundSet>> bounds;
 };
 
 class WitnessTable {
@@ -56,6 +67,8 @@ class WitnessTable {
   // These take only messages of the current epoch. They throw ProtocolError.
   void handle_message(MemberId sender, const WitnessRecordMessage& message);
   void handle_message(MemberId sender, const WitnessCompleteMessage& message);
+  void handle_message(MemberId sender, const DepartedRecordMessage& message);
+  void handle_message(MemberId sender, const DepartedRecordsCompleteMessage& message);
   // Ends each batch of messages, so that one acknowledgement serves all its records.
   void send_acknowledgements() {
     visit_nodes(std::exchange(unacknowledged_nodes_, 0), [this](NodeId node) {
@@ -64,9 +77,13 @@ class WitnessTable {
     });
   }
 
-  // Empties the table. Returns the bounds of each master that has ended since `previous_view`, if
+  // Empties the table. Returns the records of each master that has ended since `previous_view`, if
   // they are certain to be complete.
-  std::vector<std::unique_ptr<BoundSet>> install_view(const View& previous_view);
+  FinalRecords install_view(const View& previous_view);
+  // Erases the records of recovered owners.
+  void finish_departures();
+  // The masters whose records also cover the departures.
+  NodeMask get_replicated_nodes() const;
 
   std::uint32_t get_record_count() const;
   void trim_memory(TrimBudget& budget);
@@ -76,7 +93,9 @@ class WitnessTable {
 
   NodeContext& context_;
   std::array<std::unique_ptr<BoundSet>, kMaxNodeCount> bounds_;
-  NodeMask complete_nodes_ = 0;
+  std::map<std::pair<NodeId, MemberId>, std::unique_ptr<BoundSet>>
+      departed_bounds_;  // By master and owner.
+  WitnessedMasters complete_masters_;
   std::array<std::uint32_t, kMaxNodeCount> unacknowledged_counts_{};
   NodeMask unacknowledged_nodes_ = 0;
 };

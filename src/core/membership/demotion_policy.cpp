@@ -27,6 +27,9 @@ bool permits_demotion(const MembershipRecord& record, DemotionCause cause) {
 }  // namespace
 
 void DemotionPolicy::install_view(MonotonicTime now, const View& previous_view) {
+  if (view_.epoch != previous_view.epoch) {
+    replicated_nodes_ = 0;
+  }
   visit_nodes(view_.nodes, [&](NodeId node) {
     if (view_.members[node] != previous_view.members[node]) {
       reports_[node] = {};
@@ -63,13 +66,15 @@ void DemotionPolicy::update_reports(MonotonicTime now) {
 }
 
 std::optional<Demotion> DemotionPolicy::decide_demotion(const MembershipRecord& record) const {
-  if (view_.is_demoted(config_.node) || is_takeover_pending(record)) {
+  if (view_.is_demoted(config_.node) || has_silent_demoted_member()) {
     return std::nullopt;
   }
-  std::optional<Demotion> demotion =
-      find_demotion(responses_.get_overdue_nodes(), kLate, DemotionCause::unresponsive);
+  const NodeMask candidates = record.needs_recovery() ? replicated_nodes_ : view_.nodes;
+  std::optional<Demotion> demotion = find_demotion(candidates & responses_.get_overdue_nodes(),
+                                                   kLate, DemotionCause::unresponsive);
   if (!demotion) {
-    demotion = find_demotion(responses_.get_currently_slow_nodes(), kSlow, DemotionCause::slow);
+    demotion = find_demotion(candidates & responses_.get_currently_slow_nodes(), kSlow,
+                             DemotionCause::slow);
   }
   return demotion && permits_demotion(record, demotion->evidence.cause) ? demotion : std::nullopt;
 }
@@ -77,7 +82,7 @@ std::optional<Demotion> DemotionPolicy::decide_demotion(const MembershipRecord& 
 NodeMask DemotionPolicy::decide_promotions(MonotonicTime now,
                                            const MembershipRecord& record) const {
   NodeMask nodes = 0;
-  if (!view_.is_demoted(config_.node) && !is_takeover_pending(record)) {
+  if (!view_.is_demoted(config_.node) && !has_silent_demoted_member() && !record.needs_recovery()) {
     visit_nodes(view_.demoted_nodes & ~record.drained_nodes, [&](NodeId node) {
       nodes |= is_promotion_due(now, record, node) ? get_node_bit(node) : 0;
     });
@@ -86,8 +91,8 @@ NodeMask DemotionPolicy::decide_promotions(MonotonicTime now,
 }
 
 // Shards that move while a node cannot report its locks stay frozen until it does, or is recovered.
-bool DemotionPolicy::is_takeover_pending(const MembershipRecord& record) const {
-  return record.needs_recovery() || (responses_.get_silent_nodes() & view_.demoted_nodes) != 0;
+bool DemotionPolicy::has_silent_demoted_member() const {
+  return (responses_.get_silent_nodes() & view_.demoted_nodes) != 0;
 }
 
 NodeMask DemotionPolicy::get_reporters(NodeId node, ReportField field) const {

@@ -31,6 +31,10 @@ class DemotionPolicy {
   // Sends this node's report if it has changed, and tracks the health of the demoted members.
   void update_reports(MonotonicTime now);
 
+  // The masters whose retained locks have a witness in this epoch. Only these are demoted while a
+  // recovery is pending.
+  void set_replicated_nodes(NodeMask nodes) { replicated_nodes_ = nodes; }
+
   // `record` must be that of the view.
   std::optional<Demotion> decide_demotion(const MembershipRecord& record) const;
   NodeMask decide_promotions(MonotonicTime now, const MembershipRecord& record) const;
@@ -39,7 +43,7 @@ class DemotionPolicy {
   using ReportField = NodeMask ResponseReportMessage::*;
 
   NodeMask get_voters(NodeId node) const { return view_.get_serving_nodes() & ~get_node_bit(node); }
-  bool is_takeover_pending(const MembershipRecord& record) const;
+  bool has_silent_demoted_member() const;
   // The voters whose report lists `node` in `field`.
   NodeMask get_reporters(NodeId node, ReportField field) const;
   bool has_majority(NodeId node, ReportField field) const;
@@ -54,6 +58,7 @@ class DemotionPolicy {
   Outbox& outbox_;
   std::array<ResponseReportMessage, kMaxNodeCount> reports_;  // This node's included.
   std::array<MonotonicTime, kMaxNodeCount> healthy_since_times_;
+  NodeMask replicated_nodes_ = 0;
 };
 
 }  // namespace interlock

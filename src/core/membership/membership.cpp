@@ -181,13 +181,20 @@ void MembershipAgent::fail(std::string reason) {
 }
 
 void MembershipAgent::finish_departure(MonotonicTime now, MemberId member) {
-  if (is_stopped() || !is_departure(member) ||
+  if (is_stopped() || !view_.has_departure(member) ||
       std::count(finished_departures_.begin(), finished_departures_.end(), member) != 0) {
     return;
   }
   finished_departures_.push_back(member);
   // One swap then carries every departure that the caller finishes at this time.
   next_deadline_ = std::min(next_deadline_, now);
+}
+
+void MembershipAgent::claim_recovery(MonotonicTime now, MemberId member) {
+  if (!is_stopped() && std::ranges::count(claimed_departures_, member) == 0) {
+    claimed_departures_.push_back(member);
+    next_deadline_ = std::min(next_deadline_, now);
+  }
 }
 
 bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
@@ -393,7 +400,9 @@ void MembershipAgent::install_view(MonotonicTime now) {
   }
   fencer_.set_departures(now, get_record());
   host_fencer_.install_record(now, get_record(), self_);
-  std::erase_if(finished_departures_, [&](MemberId member) { return !is_departure(member); });
+  claimed_departures_.clear();
+  std::erase_if(finished_departures_,
+                [&](MemberId member) { return !view_.has_departure(member); });
   if (view_.epoch != previous_view.epoch) {
     eviction_time_ = kNever;
     plan_evictions(now);
@@ -471,10 +480,15 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   const bool is_epoch_obsolete =
       get_record().epoch == obsolete_epoch_ && has_spare_epoch(get_record());
   if (!is_leaving && !is_epoch_obsolete && !is_eviction_due && !is_role_change_due &&
-      finished_departures_.empty()) {
+      finished_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
+  for (Departure& departure : proposal.departures) {
+    if (std::ranges::count(claimed_departures_, departure.member) != 0) {
+      departure.recoverer = self_;
+    }
+  }
   for (const MemberId member : finished_departures_) {
     remove_departure(proposal, member, self_, fencer_.get_phases(now, member));
   }
@@ -490,11 +504,6 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
     ++proposal.epoch;
   }
   return proposal;
-}
-
-bool MembershipAgent::is_departure(MemberId member) const {
-  return std::any_of(view_.departures.begin(), view_.departures.end(),
-                     [member](const Departure& departure) { return departure.member == member; });
 }
 
 }  // namespace interlock

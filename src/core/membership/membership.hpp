@@ -108,6 +108,11 @@ class MembershipAgent {
   void fail(std::string reason);
   // Removes the departure of `member` from the record, retrying until it is gone. Idempotent.
   void finish_departure(MonotonicTime now, MemberId member);
+  // Proposes this node as the recoverer of `member`. Any other change of the record drops the
+  // claim.
+  void claim_recovery(MonotonicTime now, MemberId member);
+  // See DemotionPolicy::set_replicated_nodes().
+  void set_replicated_nodes(NodeMask nodes) { demotion_policy_.set_replicated_nodes(nodes); }
   // Makes the next tick end the current epoch, even if no member or role changes.
   void request_new_epoch() { obsolete_epoch_ = view_.epoch; }
 
@@ -164,7 +169,7 @@ class MembershipAgent {
   void propose_change(MonotonicTime now);
   std::optional<MembershipRecord> propose_join(MonotonicTime now);
   std::optional<MembershipRecord> propose_member_change(MonotonicTime now) const;
-  bool is_departure(MemberId member) const;
+
   WallTime get_wall_time(MonotonicTime now) const {
     return WallTime(now.time_since_epoch() + config_.wall_clock_offset);
   }
@@ -196,6 +201,7 @@ class MembershipAgent {
 
   EvictionPlan eviction_plan_;
   MonotonicTime eviction_time_ = kNever;  // When this node's turn to propose the plan comes.
+  std::vector<MemberId> claimed_departures_;
   std::vector<MemberId> finished_departures_;
   std::uint32_t obsolete_epoch_ = 0;
   bool leave_needs_recovery_ = false;

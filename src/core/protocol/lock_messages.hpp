@@ -217,6 +217,7 @@ struct UnbindMessage {
   std::uint8_t write_count = 0;
   ValueField value;
   bool is_value_lost = false;  // It is lost or handed over, so an NL lock has nothing to carry.
+  std::uint32_t epoch = 0;     // In which the directory node got a copy of the value, if any.
 };
 
 // Asks the master to make a held lock revocable, so that its release needs no acknowledgement.

@@ -40,11 +40,43 @@ struct WitnessCompleteMessage {
   std::uint32_t epoch = 0;
 };
 
+// A record of a retained lock of the departed `owner`. An assignment stands for a frozen name.
+struct DepartedRecordMessage {
+  static constexpr MessageType kType = 45;
+  MemberId owner = MemberId::none;
+  MasterHandle handle = 0;
+  LockBound bound;
+  std::string_view name;
+};
+
+// Outside `frozen_shards`, the receiver's records also cover every departure of the current epoch.
+struct DepartedRecordsCompleteMessage {
+  static constexpr MessageType kType = 46;
+  std::vector<std::uint16_t> frozen_shards;
+};
+
+inline constexpr std::uint32_t kMaxDemandedNameCount = 1024;
+
+// Requests wait for these names, so the receiver restores its locks on them first.
+struct RestoreDemandMessage {
+  static constexpr MessageType kType = 43;
+  std::uint32_t epoch = 0;
+  std::vector<std::uint64_t> name_hashes;
+};
+
+// Like BlockingLocksRestoredMessage, for the names of the receiver's oldest unanswered demand.
+struct RestoreDemandDoneMessage {
+  static constexpr MessageType kType = 44;
+  std::uint32_t epoch = 0;
+  bool has_lost_value = false;
+};
+
 // Like RestorationDoneMessage, except for NL locks without a request. Sent only if some of those
 // remain.
 struct BlockingLocksRestoredMessage {
   static constexpr MessageType kType = 35;
   std::uint32_t epoch = 0;
+  bool has_lost_value = false;  // One of them may keep a value of which no master has a copy.
 };
 
 // Adds or removes a mark that keeps a value block invalid while its resource has no lock.
@@ -61,8 +93,17 @@ struct ValueHandoverMessage {
   static constexpr MessageType kType = 37;
   std::uint32_t epoch = 0;
   std::string_view name;
-  std::string_view value;
-  bool is_relinquished = false;  // Instead, the sender has given the resource up in `epoch`.
+  ValueField value;
+  bool is_relinquished = false;         // Instead, the sender has given the resource up in `epoch`.
+  std::optional<LockReference> writer;  // It may have written a later value.
+};
+
+// A write that reached the sender only after its demotion, which ended `epoch`.
+struct LateWriteMessage {
+  static constexpr MessageType kType = 47;
+  std::uint32_t epoch = 0;
+  LockReference writer;
+  ValueField value;
 };
 
 }  // namespace interlock

@@ -1,6 +1,7 @@
 // The membership as the lock protocol sees it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <vector>
@@ -18,6 +19,7 @@ struct Departure {
   bool needs_recovery = false;        // It may have left writes unfinished.
   bool had_recovery_handler = false;  // Only a member with a handler may recover it.
   Duration lease_period{};
+  MemberId recoverer = MemberId::none;  // The incarnation that last claimed its recovery.
   UnknownFields unknown_fields;
 };
 
@@ -47,6 +49,10 @@ struct View {
     return member != MemberId::none && members[get_node(member)] == member;
   }
 
+  bool has_departure(MemberId member) const {
+    return std::ranges::find(departures, member, &Departure::member) != departures.end();
+  }
+
   // Returns the member of `candidates` that joined first, or MemberId::none. A join never changes
   // the result once there is one.
   MemberId get_oldest_member(NodeMask candidates) const {
@@ -57,6 +63,15 @@ struct View {
       }
     });
     return oldest;
+  }
+
+  // Returns the member of `candidates` that has claimed a recovery, or else the oldest one.
+  MemberId select_recoverer(NodeMask candidates) const {
+    NodeMask claimants = 0;
+    for (const Departure& departure : departures) {
+      claimants |= contains(departure.recoverer) ? get_node_bit(get_node(departure.recoverer)) : 0;
+    }
+    return get_oldest_member((claimants & candidates) != 0 ? claimants & candidates : candidates);
   }
 };
 

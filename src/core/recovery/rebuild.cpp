@@ -54,7 +54,9 @@ void Rebuild::handle_message(MemberId sender, const RegistrationDoneMessage& mes
 
 void Rebuild::handle_message(MemberId sender, const BlockingLocksRestoredMessage& message) {
   reports_.record_report(sender, RestorationStage::blocking_locks, message.epoch);
-  roles_.serving.takeover.expect_null_locks();
+  if (message.has_lost_value) {
+    roles_.serving.takeover.expect_null_locks();
+  }
 }
 
 void Rebuild::handle_message(MemberId sender, const RestorationDoneMessage& message) {
@@ -97,6 +99,10 @@ void Rebuild::update_phase() {
   }
   while (!is_complete() && is_phase_finished()) {
     enter_phase(static_cast<RebuildPhase>(static_cast<int>(phase_) + 1));
+  }
+  if (phase_ == RebuildPhase::recovering && !roles_.serving.has_background_work()) {
+    roles_.serving.replicator.begin_replication();
+    membership_.set_replicated_nodes(roles_.serving.witness.get_replicated_nodes());
   }
   if (phase_ >= RebuildPhase::fencing) {
     start_recoveries();
@@ -154,11 +160,16 @@ void Rebuild::report_local_progress() {
         view.nodes, RegistrationDoneMessage{view.epoch, context_.fencing_clock.get_last_token()});
   }
   // Until every registration is in, a master may still unbind locks.
+  if (phase_ == RebuildPhase::restoring) {
+    restorer_.answer_demands();
+  }
   if (next_report_ == Report::blocking_locks && phase_ == RebuildPhase::restoring &&
       restorer_.is_blocking_restoration_done()) {
     next_report_ = Report::all_locks;
+    restorer_.discard_demands();
     if (!restorer_.is_restoration_done()) {
-      context_.outbox.broadcast(view.nodes, BlockingLocksRestoredMessage{view.epoch});
+      context_.outbox.broadcast(
+          view.nodes, BlockingLocksRestoredMessage{view.epoch, restorer_.has_lost_value()});
     }
     if (!context_.is_demoted()) {
       roles_.serving.master.get_witness_link().begin_synchronization();
@@ -208,21 +219,33 @@ bool Rebuild::needs_recovery_handler(const Departure& departure) const {
          (departure.had_recovery_handler || context_.view.nodes_with_recovery_handler != 0);
 }
 
-// The oldest candidate is elected, so only its own departure elects another, and that one starts
-// only after the lease of the first has expired. Younger departures delay nothing, so a crash loop
-// cannot starve a recovery.
-bool Rebuild::can_start_recovery(const Departure& departure) const {
+// A silent demoted member is passed over. can_start_recovery() still respects its claims.
+MemberId Rebuild::select_recoverer(const Departure& departure) const {
   const View& view = context_.view;
-  const NodeMask candidates =
-      needs_recovery_handler(departure) ? view.nodes_with_recovery_handler : view.nodes;
-  return view.get_oldest_member(candidates) == context_.self &&
-         std::count(started_recoveries_.begin(), started_recoveries_.end(), departure.member) ==
-             0 &&
+  const NodeMask silent_nodes =
+      view.demoted_nodes == 0
+          ? 0
+          : view.demoted_nodes &
+                membership_.get_silent_nodes(
+                    context_.now, membership_.get_record().timing.get_pause_threshold() * 3 / 2);
+  return view.select_recoverer(
+      (needs_recovery_handler(departure) ? view.nodes_with_recovery_handler : view.nodes) &
+      ~silent_nodes);
+}
+
+// Recoveries run on one member at a time, so another claimant's lease must have expired. An older
+// departure may have run one under a version without claims. Other departures delay nothing, so a
+// crash loop cannot starve a recovery.
+bool Rebuild::can_start_recovery(const Departure& departure) const {
+  const auto permits_start = [&](const Departure& other) {
+    return (other.member > context_.self || reports_.is_expired(other.member)) &&
+           (!departure.needs_recovery || other.recoverer == context_.self ||
+            reports_.is_expired(other.recoverer));
+  };
+  return std::ranges::count(started_recoveries_, departure.member) == 0 &&
          reports_.is_expired(departure.member) &&
-         std::all_of(view.departures.begin(), view.departures.end(),
-                     [this](const Departure& other) {
-                       return other.member > context_.self || reports_.is_expired(other.member);
-                     });
+         std::ranges::all_of(context_.view.departures, permits_start) &&
+         (departure.recoverer == context_.self || select_recoverer(departure) == context_.self);
 }
 
 void Rebuild::start_recoveries() {
@@ -230,8 +253,14 @@ void Rebuild::start_recoveries() {
     if (!can_start_recovery(departure)) {
       continue;
     }
+    if (departure.needs_recovery && departure.recoverer != context_.self) {
+      membership_.claim_recovery(context_.now, departure.member);
+      continue;
+    }
     started_recoveries_.push_back(departure.member);
-    if (needs_recovery_handler(departure)) {
+    // A member with a handler may have joined after a member without one made its claim.
+    if (needs_recovery_handler(departure) && (context_.view.nodes_with_recovery_handler &
+                                              get_node_bit(context_.get_local_node())) != 0) {
       context_.emit_node_event(EventType::recovery_requested, departure.member);
     } else {
       completed_recoveries_.push_back(departure.member);

@@ -61,6 +61,7 @@ class Rebuild {
   void register_resources();
   void expire_departures();
   bool needs_recovery_handler(const Departure& departure) const;
+  MemberId select_recoverer(const Departure& departure) const;
   bool can_start_recovery(const Departure& departure) const;
   void start_recoveries();
   void finish_recoveries();

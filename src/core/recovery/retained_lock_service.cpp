@@ -20,7 +20,7 @@ bool RetainedLockService::can_answer_query() const {
 bool RetainedLockService::has_background_work() const {
   return (can_answer_query() || request_cursor_ || !master_.get_fail_fast_locks().empty() ||
           (!context_.view.departures.empty() && checked_version_ != reports_.get_version())) &&
-         !takeover_.has_background_work() && !retained_locks_.has_background_work() &&
+         !takeover_.needs_pass() && !retained_locks_.has_background_work() &&
          reports_.have_serving_members_reported();
 }
 

@@ -106,6 +106,12 @@ void RetainedLocks::retain_bound(PoolIndex resource, MemberId owner, LockBound b
   master_.finish_operation(resource);
 }
 
+void RetainedLocks::restore_retained_lock(PoolIndex resource, MemberId owner, LockBound bound) {
+  const PoolIndex lock = master_.create_lock(resource, owner, LockId::none, bound.is_persistent);
+  queues_.force_held_mode(resources_[resource].queues, lock, bound.mode);
+  queues_.get_lock(lock).has_invalidated_value = true;
+}
+
 bool RetainedLocks::decide_adoption(PoolIndex resource_index, const AcquireMessage& message) {
   Resource& resource = resources_[resource_index];
   const ModeRequest request = message.request;

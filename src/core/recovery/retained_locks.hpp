@@ -30,6 +30,8 @@ class RetainedLocks {
 
   // Records as much of a witnessed bound of `owner` as the members' locks leave possible.
   void retain_bound(PoolIndex resource, MemberId owner, LockBound bound);
+  // Records a lock that a former master had retained. An adopter may hold the resource too.
+  void restore_retained_lock(PoolIndex resource, MemberId owner, LockBound bound);
 
   bool has_member_holder(const Resource& resource, ModeMask modes) const;
   // Whether a member's lock rules out the restored lock. A persistent one may be an orphan, which

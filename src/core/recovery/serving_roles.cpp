@@ -15,13 +15,10 @@ std::vector<ShardId> ServingRoles::install_view(const View& previous_view) {
   master.get_resources().set_erasure_allowed(false);
   master.get_queues().reserve_sequences(std::uint64_t{context.view.epoch} << kSequenceEpochShift);
 
-  std::vector<std::unique_ptr<BoundSet>> bounds = witness.install_view(previous_view);
-  NodeMask witnessed_nodes = 0;
-  for (const std::unique_ptr<BoundSet>& bound_set : bounds) {
-    witnessed_nodes |= get_node_bit(get_node(bound_set->get_master()));
-  }
+  replicator.install_view();
+  FinalRecords records = witness.install_view(previous_view);
   const ShardMap previous_map = directory.get_shard_map();
-  std::vector<ShardId> unregistered_shards = directory.install_view(previous_view, witnessed_nodes);
+  std::vector<ShardId> unregistered_shards = directory.install_view(previous_view, records.masters);
   if (changed_masters != 0) {
     master.get_value_handover().handle_master_change(previous_view);
   }
@@ -31,7 +28,7 @@ std::vector<ShardId> ServingRoles::install_view(const View& previous_view) {
   }
   reports.install_view(changed_masters != 0 || !unregistered_shards.empty());
   marks.send_marks(previous_view, previous_map, directory.get_shard_map());
-  takeover.install_view(previous_view, std::move(bounds));
+  takeover.install_view(previous_view, std::move(records.bounds));
 
   bool has_departure_change = !previous_view.departures.empty();
   visit_nodes(previous_view.nodes, [&](NodeId node) {
@@ -45,6 +42,7 @@ std::vector<ShardId> ServingRoles::install_view(const View& previous_view) {
 
 void ServingRoles::finish_departures() {
   reports.install_view(false);
+  witness.finish_departures();
   retained_locks.begin_scan();
 }
 
@@ -55,7 +53,7 @@ void ServingRoles::expire_departure(MemberId member) {
 
 bool ServingRoles::has_background_work() const {
   return takeover.has_background_work() || retained_locks.has_background_work() ||
-         retained_lock_service.has_background_work() ||
+         retained_lock_service.has_background_work() || replicator.has_background_work() ||
          master.get_witness_link().has_background_work() || directory.has_background_work();
 }
 
@@ -64,6 +62,7 @@ void ServingRoles::run_slice() {
   retained_locks.run_slice();
   retained_lock_service.run_slice();
   master.get_witness_link().run_slice();
+  replicator.run_slice();
   directory.run_slice();
 }
 

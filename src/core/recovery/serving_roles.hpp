@@ -1,6 +1,7 @@
 // The roles of a member that is not demoted: directory node, master and witness.
 #pragma once
 
+#include "recovery/retained_lock_replicator.hpp"
 #include "recovery/retained_lock_service.hpp"
 
 namespace interlock {
@@ -27,6 +28,7 @@ struct ServingRoles {
   WitnessTable witness{context};
   RetainedLocks retained_locks{context, master, reports};
   Takeover takeover{context, directory, master, reports, marks, retained_locks};
+  RetainedLockReplicator replicator{context, directory, master, reports};
   RetainedLockService retained_lock_service{context, master, reports, retained_locks, takeover};
 };
 

@@ -9,8 +9,8 @@ constexpr std::size_t kMaxMovedLockCount = 16;
 
 }  // namespace
 
-bool Takeover::must_freeze(MemberId witnessed_master) const {
-  return !reports_.have_all_reported(RestorationStage::blocking_locks, witnessed_master);
+bool Takeover::must_freeze(Coverage coverage) const {
+  return !reports_.have_all_reported(RestorationStage::blocking_locks, coverage);
 }
 
 ModeMask Takeover::get_excluded_modes(const HashedName& name) const {
@@ -21,17 +21,20 @@ ModeMask Takeover::get_excluded_modes(const HashedName& name) const {
   return modes;
 }
 
-PoolIndex Takeover::create_resource(const HashedName& name, MemberId witnessed_master) {
+PoolIndex Takeover::create_resource(const HashedName& name, Coverage coverage) {
   if (std::any_of(bounds_.begin(), bounds_.end(),
                   [&](const auto& bounds) { return bounds->is_assigned(name); })) {
-    witnessed_master = MemberId::none;
+    coverage = {};
   }
   const PoolIndex index = resources_.create(name);
   Resource& resource = resources_[index];
-  resource.is_frozen = must_freeze(witnessed_master);
+  resource.is_frozen = must_freeze(coverage);
   resource.excluded_modes = get_excluded_modes(name);
   if (resource.is_restricted()) {
-    restricted_resources_.push_back({index, witnessed_master});
+    restricted_resources_.push_back(index);
+  }
+  if (resource.is_frozen) {
+    frozen_resources_[index] = {coverage};
   }
   return index;
 }
@@ -75,6 +78,9 @@ void Takeover::restore_lock(PoolIndex resource_index, const RestoreMessage& mess
   }
   if (has_position) {
     queues_.restore_request(resource.queues, lock, *message.request, message.sequence);
+    if (resource.is_frozen) {
+      master_.get_requested_frozen_resources().push_back(resource_index);
+    }
   } else if (message.request && !master_.admit_request(resource, lock, *message.request)) {
     master_.serve_requests(resource_index);
   }
@@ -133,15 +139,15 @@ bool Takeover::relinquish_resource(PoolIndex resource_index) {
       resource.value == StoredValue::empty &&
       LockQueues::get_held_modes(resource.queues) == get_mode_bit(Mode::NL) &&
       context_.get_master_id(successor) != context_.view.members[successor];
-  if (is_value_sent) {
-    context_.outbox.send(successor,
-                         ValueHandoverMessage{context_.view.epoch, name.bytes, "", true});
+  if (is_value_sent || is_value_lost) {
+    context_.outbox.send(successor, ValueHandoverMessage{context_.view.epoch, name.bytes,
+                                                         values.get_field(resource.value), true});
   }
   for (const PoolIndex lock : locks) {
     const MasterLock& record = queues_.get_lock(lock);
     context_.send(record.owner,
                   UnbindMessage{record.id, record.write_count, values.get_field(resource.value),
-                                is_value_lost || is_value_sent});
+                                is_value_lost || is_value_sent, context_.view.epoch});
     master_.destroy_lock(lock);
   }
   values.clear(resource.value);
@@ -152,11 +158,14 @@ bool Takeover::relinquish_resource(PoolIndex resource_index) {
 void Takeover::clear() {
   bounds_.clear();
   restricted_resources_.clear();
+  frozen_resources_.clear();
+  demands_.clear();
   unvisited_count_ = 0;
 }
 
 void Takeover::install_view(const View& previous_view,
                             std::vector<std::unique_ptr<BoundSet>> bounds) {
+  demands_.install_view();
   std::move(bounds.begin(), bounds.end(), std::back_inserter(bounds_));
   if ((context_.get_changed_masters(previous_view) & previous_view.get_serving_nodes()) != 0) {
     expect_null_locks();
@@ -173,19 +182,20 @@ void Takeover::install_view(const View& previous_view,
 
 // Marks each name on which `departed` may have been a writer that no serving master knows.
 void Takeover::mark_possible_writes(MemberId departed) {
-  directory_.visit_orphaned_shards([&](ShardId shard, MemberId witnessed_master) {
-    if (witnessed_master != departed) {
+  directory_.visit_orphaned_shards([&](ShardId shard, Coverage coverage) {
+    if (!reports_.is_covered(departed, coverage)) {
       marks_.mark_shard(shard);
     }
   });
-  directory_.visit_orphaned_entries([&](const HashedName& name, MemberId witnessed_master) {
-    if (witnessed_master != departed) {
+  directory_.visit_orphaned_entries([&](const HashedName& name, Coverage coverage) {
+    if (!reports_.is_covered(departed, coverage)) {
       marks_.mark_name(name);
     }
   });
   for (const std::unique_ptr<BoundSet>& bounds : bounds_) {
     bounds->visit_all_bounds([&](const HashedName& name, LockBound bound) {
-      if (bounds->get_master() == departed && can_write_value(bound.mode)) {
+      if (bounds->get_owner() == departed && can_write_value(bound.mode) &&
+          (!bounds->is_exact() || bound.is_assignment)) {
         marks_.mark_name(name);
       }
     });
@@ -196,6 +206,37 @@ void Takeover::run_slice() {
   if (!has_background_work()) {
     return;
   }
+  update_demands();
+  if (needs_pass()) {
+    run_pass_slice();
+  }
+}
+
+void Takeover::handle_message(MemberId sender, const RestoreDemandDoneMessage& message) {
+  demands_.handle_message(sender, message);
+  if (message.has_lost_value) {
+    expect_null_locks();
+  }
+}
+
+void Takeover::update_demands() {
+  for (const PoolIndex index : std::exchange(master_.get_requested_frozen_resources(), {})) {
+    const auto frozen = frozen_resources_.find(index);
+    if (frozen != frozen_resources_.end() && !std::exchange(frozen->second.is_demanded, true)) {
+      demands_.add_resource({index, resources_.get_name(index).hash});
+    }
+  }
+  demands_.send_batch();
+  for (const auto& [index, name_hash] : demands_.take_answered_resources()) {
+    const auto frozen = frozen_resources_.find(index);
+    if (frozen != frozen_resources_.end() && resources_.get_name(index).hash == name_hash &&
+        reports_.have_non_serving_reported(frozen->second.coverage)) {
+      update_restriction(index, /*is_frozen=*/false);
+    }
+  }
+}
+
+void Takeover::run_pass_slice() {
   if (unvisited_count_ == 0) {
     if (convert_expired_bounds()) {
       return;
@@ -203,13 +244,22 @@ void Takeover::run_slice() {
     begin_pass();
   }
   for (std::uint32_t count = 0; count < context_.slice_size && unvisited_count_ != 0; ++count) {
-    const RestrictedResource restricted = restricted_resources_.front();
+    const PoolIndex index = restricted_resources_.front();
     restricted_resources_.pop_front();
     --unvisited_count_;
-    update_restriction(restricted);
+    if (is_restricted(index)) {
+      update_restriction(
+          index, resources_[index].is_frozen && must_freeze(frozen_resources_.at(index).coverage));
+      if (is_restricted(index)) {
+        restricted_resources_.push_back(index);
+      }
+    }
   }
   if (unvisited_count_ == 0) {
     applied_version_ = pass_version_;
+    if (frozen_resources_.empty()) {
+      frozen_resources_.rehash(0);
+    }
     master_.send_deferred_acknowledgements();
   }
 }
@@ -217,13 +267,13 @@ void Takeover::run_slice() {
 // The serving members' locks come first, since they show which bounds are outdated.
 bool Takeover::convert_expired_bounds() {
   const auto bounds = std::find_if(bounds_.begin(), bounds_.end(), [this](const auto& candidate) {
-    return reports_.is_expired(candidate->get_master());
+    return reports_.is_expired(candidate->get_owner());
   });
   if (bounds == bounds_.end() || !reports_.have_serving_members_reported()) {
     return false;
   }
   const auto retain = [&](const HashedName& name, LockBound bound) {
-    retain_bound((*bounds)->get_master(), name, bound);
+    retain_bound(**bounds, name, bound);
   };
   if (!(*bounds)->visit_next_bounds(context_.slice_size, retain)) {
     bounds_.erase(bounds);
@@ -231,7 +281,8 @@ bool Takeover::convert_expired_bounds() {
   return true;
 }
 
-void Takeover::retain_bound(MemberId owner, const HashedName& name, LockBound bound) {
+void Takeover::retain_bound(const BoundSet& bounds, const HashedName& name, LockBound bound) {
+  const MemberId owner = bounds.get_owner();
   if (!is_retained(bound.mode, bound.is_persistent) || reports_.is_recovered(owner)) {
     return;
   }
@@ -242,50 +293,51 @@ void Takeover::retain_bound(MemberId owner, const HashedName& name, LockBound bo
     if (answer.kind != DirectoryAnswer::Kind::orphaned) {
       return;  // The bound is outdated, or the shard has moved to a node that keeps it frozen.
     }
-    resource = create_resource(name, answer.witnessed_master);
+    resource = create_resource(name, answer.coverage);
   }
   // An assignment only needs its frozen resource, which outlasts the bounds.
   initialize_value(resource, name);
-  retained_locks_.retain_bound(resource, owner, bound.is_assignment ? LockBound() : bound);
+  if (bounds.is_exact() && !bound.is_assignment) {
+    retained_locks_.restore_retained_lock(resource, owner, bound);
+  } else {
+    retained_locks_.retain_bound(resource, owner, bound.is_assignment ? LockBound() : bound);
+  }
 }
 
 void Takeover::begin_pass() {
   pass_version_ = reports_.get_version();
   unvisited_count_ = restricted_resources_.size();
   std::erase_if(bounds_, [this](const std::unique_ptr<BoundSet>& bounds) {
-    return reports_.has_reported(bounds->get_master(), RestorationStage::blocking_locks);
+    return reports_.has_reported(bounds->get_owner(), RestorationStage::blocking_locks);
   });
   if (bounds_.empty() && reports_.have_all_reported_or_expired(RestorationStage::all_locks)) {
     are_values_unknown_ = false;
-    master_.get_value_handover().discard_values();
-    directory_.resume_lookups([this](MemberId witnessed_master) {
-      return reports_.have_all_reported(RestorationStage::all_locks, witnessed_master);
+    master_.get_value_handover().finish_handover();
+    directory_.resume_lookups([this](Coverage coverage) {
+      return reports_.have_all_reported(RestorationStage::all_locks, coverage);
     });
   }
 }
 
 // A restriction only ever weakens: this node is the master now, so a later failure loses no lock.
-void Takeover::update_restriction(const RestrictedResource& restricted) {
-  Resource& resource = resources_[restricted.index];
-  const bool is_frozen = resource.is_frozen && must_freeze(restricted.witnessed_master);
+void Takeover::update_restriction(PoolIndex index, bool is_frozen) {
+  Resource& resource = resources_[index];
   const ModeMask excluded_modes =
       resource.excluded_modes != 0
-          ? resource.excluded_modes & get_excluded_modes(resources_.get_name(restricted.index))
+          ? resource.excluded_modes & get_excluded_modes(resources_.get_name(index))
           : 0;
   const bool has_changed =
       is_frozen != resource.is_frozen || excluded_modes != resource.excluded_modes;
   if (is_frozen != resource.is_frozen && !resource.has_restored_lock) {
-    invalidate_unknown_value(restricted.index, resources_.get_name(restricted.index));
+    invalidate_unknown_value(index, resources_.get_name(index));
   }
   resource.is_frozen = is_frozen;
   resource.excluded_modes = excluded_modes;
-  if (resource.is_restricted()) {
-    restricted_resources_.push_back(restricted);
-  }
   if (has_changed && !is_frozen) {
+    frozen_resources_.erase(index);
     queues_.resume_granting(resource.queues, excluded_modes);
-    master_.serve_requests(restricted.index);
-    master_.finish_operation(restricted.index);
+    master_.serve_requests(index);
+    master_.finish_operation(index);
   }
 }
 

@@ -8,13 +8,15 @@
 #include "directory/directory.hpp"
 #include "master/master.hpp"
 #include "master/witness_table.hpp"
+#include "recovery/restore_demands.hpp"
 #include "recovery/retained_locks.hpp"
 
 namespace interlock {
 
-// An orphaned resource is frozen while any incarnation has not reported, other than a former master
-// whose locks this node has witnessed. That one's bounds then exclude only the modes that conflict
-// with them. They end with its report, or become retained locks once its lease has expired.
+// An orphaned resource is frozen while any incarnation outside its Coverage has neither reported
+// nor answered a demand for it. The bounds of the covered ones exclude only the modes that conflict
+// with them. They end with their owner's report, or become retained locks once its lease has
+// expired.
 class Takeover {
  public:
   Takeover(NodeContext& context, Directory& directory, Master& master, const ReportTable& reports,
@@ -26,8 +28,8 @@ class Takeover {
         marks_(marks),
         retained_locks_(retained_locks) {}
 
-  // Creates the resource of an orphaned name. See DirectoryAnswer::witnessed_master.
-  PoolIndex create_resource(const HashedName& name, MemberId witnessed_master);
+  // Creates the resource of an orphaned name. See DirectoryAnswer::coverage.
+  PoolIndex create_resource(const HashedName& name, Coverage coverage);
   // Precedes each new lock. A resource without locks has no value of its own.
   void initialize_value(PoolIndex resource, const HashedName& name) {
     if (master_.get_value_handover().try_initialize_value(resource, name)) [[unlikely]] {
@@ -56,20 +58,28 @@ class Takeover {
         are_values_unknown_ || !reports_.have_all_reported_or_expired(RestorationStage::all_locks);
   }
   // Whether the report table has changed since the last completed pass over the resources.
-  bool has_background_work() const { return applied_version_ != reports_.get_version(); }
+  bool needs_pass() const { return applied_version_ != reports_.get_version(); }
+  bool has_background_work() const {
+    return needs_pass() || demands_.has_background_work() ||
+           !master_.get_requested_frozen_resources().empty();
+  }
+  void handle_message(MemberId sender, const RestoreDemandDoneMessage& message);
   void run_slice();
   std::uint64_t get_applied_version() const { return applied_version_; }
 
  private:
-  struct RestrictedResource {
-    PoolIndex index = 0;
-    MemberId witnessed_master = MemberId::none;
+  struct FrozenResource {
+    Coverage coverage;
+    bool is_demanded = false;
   };
 
   bool is_failure_free() const {
     return context_.view.departures.empty() && context_.view.demoted_nodes == 0;
   }
-  bool must_freeze(MemberId witnessed_master) const;
+  bool is_restricted(PoolIndex index) const {
+    return resources_.get_records().contains(index) && resources_[index].is_restricted();
+  }
+  bool must_freeze(Coverage coverage) const;
   ModeMask get_excluded_modes(const HashedName& name) const;
   void invalidate_unknown_value(PoolIndex resource, const HashedName& name);
   void mark_possible_writes(MemberId departed);
@@ -77,9 +87,11 @@ class Takeover {
 
   // Runs one slice of it, and returns false if there is nothing to convert.
   bool convert_expired_bounds();
-  void retain_bound(MemberId owner, const HashedName& name, LockBound bound);
+  void retain_bound(const BoundSet& bounds, const HashedName& name, LockBound bound);
   void begin_pass();
-  void update_restriction(const RestrictedResource& restricted);
+  void run_pass_slice();
+  void update_demands();
+  void update_restriction(PoolIndex index, bool is_frozen);
 
   NodeContext& context_;
   Directory& directory_;
@@ -91,7 +103,10 @@ class Takeover {
   RetainedLocks& retained_locks_;
 
   std::vector<std::unique_ptr<BoundSet>> bounds_;
-  std::deque<RestrictedResource> restricted_resources_;
+  // Contains each restricted resource, and possibly resources that no longer are or exist.
+  std::deque<PoolIndex> restricted_resources_;
+  PageHashMap<PoolIndex, FrozenResource> frozen_resources_;
+  RestoreDemands demands_{context_, reports_};
   // An unreported NL lock may keep a value block in existence that no master has any more.
   bool are_values_unknown_ = false;
   std::size_t unvisited_count_ = 0;  // Of the current pass, at the front of restricted_resources_.

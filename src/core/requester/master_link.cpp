@@ -288,11 +288,10 @@ void MasterLink::resend_lock(PoolIndex lock) {
   const LockRecord& record = table_[lock];
   if (record.owner == LockOwner::none) {
     record_lost_release(lock);
-    table_.take_unsent_value(lock);
     // A demoted master may still record the lock, even one whose grant never arrived. So only its
-    // successor can confirm the release. An unbound lock may have the only copy of the value.
+    // successor can confirm the release. The lock may also have the only copy of the value.
     const bool needs_master = (record.acknowledgement != 0 && context_.view.demoted_nodes != 0) ||
-                              record.binding.has_latest_value;
+                              record.binding.has_latest_value || record.has_unsent_value;
     return needs_master ? send_restore(lock) : forget_master(lock);
   }
   // The grants of the lost master are void, so a request with a position waits again.

@@ -19,11 +19,28 @@ bool is_idle_null_lock(const LockRecord& record) {
 
 }  // namespace
 
+void Restorer::install_view() {
+  if (stage_ == Stage::done && !has_unbound_lock_) {
+    oldest_unbind_epoch_ = UINT32_MAX;
+  }
+  stage_ = Stage::flushing;
+  discard_demands();
+  accepts_demands_ = true;
+}
+
+void Restorer::discard_demands() {
+  accepts_demands_ = false;
+  index_ = LostLockIndex();
+  new_demands_.clear();
+  started_demands_.clear();
+}
+
 void Restorer::begin_restoration() {
+  index_ = LostLockIndex();
   link_.allow_resends();
   stage_ = Stage::requests;
   cursor_ = 0;
-  has_skipped_lock_ = has_unbound_lock_ = false;
+  has_skipped_lock_ = has_unbound_lock_ = has_lost_value_ = false;
 }
 
 void Restorer::handle_unbind(MemberId sender, const UnbindMessage& message) {
@@ -41,6 +58,7 @@ void Restorer::handle_unbind(MemberId sender, const UnbindMessage& message) {
   }
   link_.unbind_lock(lock, message);
   has_unbound_lock_ = true;
+  oldest_unbind_epoch_ = std::min(oldest_unbind_epoch_, message.epoch);
 }
 
 void Restorer::restore_unbound_locks() {
@@ -49,12 +67,50 @@ void Restorer::restore_unbound_locks() {
   }
 }
 
+void Restorer::handle_demand(MemberId sender, const RestoreDemandMessage& message) {
+  if (message.epoch == context_.view.epoch && accepts_demands_) {
+    new_demands_.emplace_back(sender, message);
+  }
+}
+
+void Restorer::answer_demands() {
+  if (stage_ <= Stage::indexing) {
+    return;
+  }
+  for (const auto& [sender, message] : std::exchange(new_demands_, {})) {
+    StartedDemand& demand = started_demands_.emplace_back(StartedDemand{sender});
+    for (const std::uint64_t name_hash : message.name_hashes) {
+      index_.visit_locks(name_hash, [&](PoolIndex lock) {
+        resend_if_lost(lock);
+        demand.awaited_locks.push_back(lock);
+      });
+    }
+  }
+  while (!started_demands_.empty()) {
+    StartedDemand& demand = started_demands_.front();
+    if (demand.awaited_locks.empty()) {
+      context_.send(demand.sender, RestoreDemandDoneMessage{context_.view.epoch, has_lost_value_});
+      started_demands_.pop_front();
+    } else if (is_restoring(demand.awaited_locks.back())) {
+      return;
+    } else {
+      demand.awaited_locks.pop_back();
+    }
+  }
+}
+
+bool Restorer::is_restoring(PoolIndex lock) const {
+  return table_.get_locks().contains(lock) &&
+         table_[lock].binding.get_state() == Binding::restoring;
+}
+
 bool Restorer::can_restore_more() const {
   const std::uint32_t window =
       stage_ == Stage::blocking_answers ? 1 : kRestorationWindow * context_.slice_size;
   // No master answers before it has every request, so those need no window.
-  return stage_ == Stage::requests || (stage_ != Stage::flushing && stage_ != Stage::done &&
-                                       link_.get_restoring_count() < window);
+  return stage_ == Stage::requests || stage_ == Stage::indexing ||
+         (stage_ != Stage::flushing && stage_ != Stage::done &&
+          link_.get_restoring_count() < window);
 }
 
 void Restorer::run_restoration_slice() {
@@ -62,7 +118,16 @@ void Restorer::run_restoration_slice() {
     stage_ = has_skipped_lock_ ? Stage::null_locks : Stage::done;
     return;
   }
-  stage_ <= Stage::holds_of_waiters ? restore_requests() : restore_locks();
+  if (stage_ <= Stage::holds_of_waiters) {
+    restore_requests();
+  } else if (stage_ == Stage::blocking_locks) {
+    restore_indexed_locks();
+  } else {
+    cursor_ =
+        run_sparse_scan(table_.get_locks(), cursor_, context_.slice_size, [this](PoolIndex lock) {
+          return stage_ == Stage::indexing ? index_lock(lock) : resend_if_lost(lock);
+        });
+  }
   if (!cursor_) {
     stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
     cursor_ = 0;
@@ -75,27 +140,42 @@ void Restorer::restore_requests() {
        ++count) {
     cursor_ = table_.get_requests().scan(*cursor_, 1, [this](PoolIndex request) {
       const PoolIndex lock = table_.get_requests()[request].lock;
-      stage_ == Stage::requests ? resend_if_lost(lock) : resend_transaction_holds(lock);
+      if (stage_ == Stage::requests) {
+        resend_if_lost(lock);
+      } else {
+        resend_transaction_holds(lock);
+      }
     });
   }
 }
 
-void Restorer::restore_locks() {
-  cursor_ =
-      run_sparse_scan(table_.get_locks(), cursor_, context_.slice_size, [this](PoolIndex lock) {
-        if (!link_.is_lost(lock)) {
-          if (!context_.is_demoted() || table_[lock].revocable_grant == 0) {
-            return false;
-          }
-          link_.revoke_grant(lock);  // A recall from this node could be slow.
-        } else if (stage_ == Stage::blocking_locks && is_idle_null_lock(table_[lock])) {
-          has_skipped_lock_ = true;
-          return false;
-        } else {
-          resend_if_lost(lock);
-        }
-        return true;
-      });
+bool Restorer::index_lock(PoolIndex lock) {
+  const bool is_lost = link_.is_lost(lock);
+  if (is_lost && is_idle_null_lock(table_[lock])) {
+    has_skipped_lock_ = true;
+    has_lost_value_ = has_lost_value_ || table_[lock].binding.get_state() != Binding::unbound ||
+                      oldest_unbind_epoch_ != context_.view.epoch;
+    return false;
+  }
+  if (is_lost || table_[lock].binding.get_state() == Binding::restoring) {
+    index_.add_lock(HashedName(table_[lock].name.get_view()).hash, lock);
+    return true;
+  }
+  if (context_.is_demoted() && table_[lock].revocable_grant != 0) {
+    link_.revoke_grant(lock);  // A recall from this node could be slow.
+    return true;
+  }
+  return false;
+}
+
+void Restorer::restore_indexed_locks() {
+  for (std::uint32_t count = 0; count < context_.slice_size && cursor_; ++count) {
+    if (const PoolIndex lock = index_.take_next_lock()) {
+      resend_if_lost(lock);
+    } else {
+      cursor_.reset();
+    }
+  }
 }
 
 // A deadlock consists of pending requests and of the locks of their transactions. Once those are
@@ -109,15 +189,16 @@ void Restorer::resend_transaction_holds(PoolIndex lock) {
 }
 
 // A delegation ends with its master, and each lock that it covered is restored by itself.
-void Restorer::resend_if_lost(PoolIndex lock) {
-  if (!link_.is_lost(lock)) {
-    return;
+bool Restorer::resend_if_lost(PoolIndex lock) {
+  if (!table_.get_locks().contains(lock) || !link_.is_lost(lock)) {
+    return false;
   }
   if (table_[lock].binding.get_state() == Binding::covered) {
     notifier_.notify_covered_lock(lock);
     link_.split_lock(lock);
   }
   link_.resend_lock(lock);
+  return true;
 }
 
 void Restorer::fail_unqueued_requests(MonotonicTime start_time) {

@@ -1,12 +1,17 @@
 // The requester's part of a rebuild: it reports the locks that have lost their master.
 #pragma once
 
+#include <deque>
+#include <vector>
+
+#include "protocol/takeover_messages.hpp"
+#include "requester/lost_lock_index.hpp"
 #include "requester/request_completer.hpp"
 
 namespace interlock {
 
 // Works in slices. Pending requests come first, then the other locks that can block a request, and
-// NL locks once all of those have a master.
+// NL locks once all of those have a master. A master may demand some names ahead of the rest.
 class Restorer {
  public:
   Restorer(const NodeContext& context, const LockTable& table, Acknowledgements& acknowledgements,
@@ -18,12 +23,18 @@ class Restorer {
         notifier_(notifier),
         completer_(completer) {}
 
-  void install_view() { stage_ = Stage::flushing; }
+  void install_view();
   // Needs every flush marker of the epoch.
   void begin_restoration();
   void handle_unbind(MemberId sender, const UnbindMessage& message);
   // Begins the restoration again if a master has unbound a lock meanwhile.
   void restore_unbound_locks();
+  void handle_demand(MemberId sender, const RestoreDemandMessage& message);
+  // Restores the demanded names, and answers the demands that are met. Needs
+  // restore_unbound_locks() to have been called in this epoch.
+  void answer_demands();
+  // Accompanies the report of all blocking locks, which answers every demand of the epoch.
+  void discard_demands();
   bool can_restore_more() const;
   void run_restoration_slice();
   bool have_requests_been_resent() const { return stage_ > Stage::requests; }
@@ -36,6 +47,8 @@ class Restorer {
     return (stage_ == Stage::done || (stage_ == Stage::blocking_answers && !has_skipped_lock_)) &&
            link_.get_restoring_count() == 0;
   }
+  // See BlockingLocksRestoredMessage.
+  bool has_lost_value() const { return has_lost_value_; }
   void allow_adoptions() { link_.allow_adoptions(); }
   // Fails, as retryable, what began by `start_time` and has no position at a reachable master.
   void fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes);
@@ -47,16 +60,26 @@ class Restorer {
     flushing,
     requests,
     holds_of_waiters,
+    indexing,
     blocking_locks,
     blocking_answers,
     null_locks,
     done
   };
 
+  struct StartedDemand {
+    MemberId sender = MemberId::none;
+    std::vector<PoolIndex> awaited_locks;
+  };
+
   void restore_requests();
-  void restore_locks();
+  // Returns whether the lock needed work.
+  bool index_lock(PoolIndex lock);
+  void restore_indexed_locks();
+  bool is_restoring(PoolIndex lock) const;
   void resend_transaction_holds(PoolIndex lock);
-  void resend_if_lost(PoolIndex lock);
+  // Returns whether `lock` was lost. It may be a free slot.
+  bool resend_if_lost(PoolIndex lock);
 
   const NodeContext& context_;
   const LockTable& table_;
@@ -66,8 +89,14 @@ class Restorer {
   RequestCompleter& completer_;
   Stage stage_ = Stage::flushing;
   ScanCursor cursor_;
-  bool has_skipped_lock_ = false;  // In Stage::blocking_locks.
+  LostLockIndex index_;
+  std::vector<std::pair<MemberId, RestoreDemandMessage>> new_demands_;
+  std::deque<StartedDemand> started_demands_;
+  bool has_skipped_lock_ = false;  // In Stage::indexing.
   bool has_unbound_lock_ = false;
+  bool has_lost_value_ = false;
+  bool accepts_demands_ = false;
+  std::uint32_t oldest_unbind_epoch_ = UINT32_MAX;  // Of the locks that may still be unbound.
 };
 
 }  // namespace interlock

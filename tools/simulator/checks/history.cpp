@@ -228,7 +228,7 @@ void History::record_role(MemberId id, std::uint32_t epoch, bool is_demoted) {
       lock.request->grantor = nullptr;
     }
   });
-  record_departure();
+  record_master_end();
 }
 
 void History::record_eviction(MemberId id) {
@@ -324,13 +324,16 @@ void History::check_deadlines(bool is_converged) {
   begin_step();
   model_.faults.record_convergence(model_.now.time, is_converged);
   if (has_recent_failure_ && model_.faults.get_stable_since()) {
-    has_recent_failure_ = has_recent_fence_ = false;
+    has_recent_departure_ = has_recent_failure_ = has_recent_fence_ = false;
     visit_locks([this](Lock& lock) {
       if (lock.owner->has_exited) {
         end_departed_lock(lock, false);
         finish_change(*lock.resource);
       }
     });
+  }
+  if (model_.faults.get_stable_since()) {
+    stable_epoch_ = model_.epoch;
   }
   notify_checkers(&Checker::check_deadlines);
 }
@@ -339,6 +342,9 @@ void History::begin_step() {
   model_.now = {model_.now.step + 1, scheduler_.get_time()};
   if (has_recent_failure_) {
     model_.last_failure_step = model_.now.step;
+    if (has_recent_departure_ || model_.epoch > stable_epoch_ + 1) {
+      model_.last_loss_step = model_.now.step;
+    }
   }
   if (has_recent_fence_) {
     model_.last_retention_step = model_.now.step;
@@ -436,6 +442,11 @@ void History::finish_change(Resource& resource) {
 }
 
 void History::record_departure() {
+  has_recent_departure_ = true;
+  record_master_end();
+}
+
+void History::record_master_end() {
   has_recent_failure_ = true;
   begin_step();
   model_.faults.record_convergence(model_.now.time, false);

@@ -80,6 +80,7 @@ class History {
   void end_departed_lock(Lock& lock, bool is_adopted);
   void finish_change(Resource& resource);
   void record_departure();
+  void record_master_end();
   // The visitor may change the lock.
   void visit_locks(const std::function<void(Lock&)>& visit);
 
@@ -88,6 +89,8 @@ class History {
   std::map<std::string, Resource*, std::less<>> resources_by_name_;
   std::vector<std::unique_ptr<Checker>> checkers_;
   TransactionNumber transaction_count_ = 0;
+  std::uint32_t stable_epoch_ = 0;  // When the cluster was last stable.
+  bool has_recent_departure_ = false;
   bool has_recent_failure_ = false;
   bool has_recent_fence_ = false;
 };

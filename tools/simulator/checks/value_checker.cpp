@@ -25,6 +25,8 @@ struct ValueState {
   // The value need not outlive the last lock that a live member holds.
   Step last_unheld_step = 0;
   bool is_held = false;
+  // A new master cannot tell a name without locks from one whose locks it does not know yet.
+  Step last_unheld_failure_step = 0;
 };
 
 class ValueChecker : public Checker {
@@ -81,6 +83,9 @@ class ValueChecker : public Checker {
     });
     if (!was_held || !state.is_held) {
       state.last_unheld_step = model_.now.step;
+      if (model_.last_failure_step == model_.now.step && !resource.requesters.empty()) {
+        state.last_unheld_failure_step = model_.now.step;
+      }
     }
   }
 
@@ -116,9 +121,10 @@ class ValueChecker : public Checker {
     const auto match = std::find_if(oldest, state.versions.end(),
                                     [&](const Version& version) { return version.bytes == bytes; });
     const bool may_be_reset = !state.is_held || state.last_unheld_step >= oldest->written_step;
-    // An invalidation mark may be outdated, and after a failure it may cover a whole shard.
+    // An invalidation mark may be outdated, and after a departure it may cover a whole shard.
     const bool may_be_marked =
-        model_.last_failure_step != 0 ||
+        std::ranges::any_of(model_.members,
+                            [](const auto& entry) { return !entry.second.is_live(); }) ||
         std::any_of(state.versions.begin(), state.versions.end(),
                     [](const Version& version) { return version.invalidation_epoch.has_value(); });
     // A copy that was taken while the value was lost stays invalid after the value has returned.
@@ -126,11 +132,18 @@ class ValueChecker : public Checker {
         std::find_if(std::make_reverse_iterator(std::next(oldest)), state.versions.rend(),
                      [](const Version& version) { return !version.is_read; });
     const bool may_be_lost =
-        model_.last_failure_step > write->written_step || (may_be_reset && may_be_marked);
+        std::max(model_.last_loss_step, state.last_unheld_failure_step) > write->written_step ||
+        model_.last_failure_step >= request.submitted.step ||
+        invalid_copies_.contains(lock.index) || (may_be_reset && may_be_marked);
     const bool may_be_empty = may_be_reset && !must_remain_invalid(state, request);
     if (match == state.versions.end() && !(bytes ? bytes->empty() && may_be_empty : may_be_lost)) {
       throw Violation("value", "{} read {}, expected {} or later", format_lock(lock),
                       format_value(bytes), format_value(oldest->bytes));
+    }
+    if (!bytes && match == state.versions.end()) {
+      invalid_copies_.insert(lock.index);
+    } else {
+      invalid_copies_.erase(lock.index);
     }
     if (request.kind == RequestKind::down_conversion) {
       return;  // It may have read its own write, which the master has not seen yet.
@@ -156,6 +169,7 @@ class ValueChecker : public Checker {
 
   std::vector<ValueState> states_;  // By resource.
   std::set<std::size_t> lost_locks_;
+  std::set<std::size_t> invalid_copies_;  // The locks whose latest read found the value lost.
 };
 
 }  // namespace

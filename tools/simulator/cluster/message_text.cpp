@@ -72,13 +72,14 @@ std::string format_message(std::string_view bytes) {
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
       WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
-      InvalidationMarkMessage, ValueHandoverMessage, RetainedLockQuery, RetainedLockReport,
-      RetainedLockConflict, PersistentLockChange, PersistentLockSnapshot, PersistentLockEnd,
-      BarrierRequest, BarrierReply, ResourceQuery, OwnerQuery, LockQueryReport, ConversionAlert,
-      RoundRequest, WaitQuery, WaitReport, HoldQuery, HoldReport, ConfirmationQuery,
-      ConfirmationReport, CancelCommand, CancelReport, OmittedWaitQuery, TermNotice, ResolverProbe,
-      ResolverProbeReply, VoteRequest, Vote>(static_cast<MessageType>(bytes.front()),
-                                             bytes.substr(kMessageHeaderSize));
+      RestoreDemandMessage, RestoreDemandDoneMessage, DepartedRecordMessage,
+      DepartedRecordsCompleteMessage, InvalidationMarkMessage, ValueHandoverMessage,
+      LateWriteMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
+      PersistentLockChange, PersistentLockSnapshot, PersistentLockEnd, BarrierRequest, BarrierReply,
+      ResourceQuery, OwnerQuery, LockQueryReport, ConversionAlert, RoundRequest, WaitQuery,
+      WaitReport, HoldQuery, HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand,
+      CancelReport, OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest,
+      Vote>(static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
 }
 
 std::string format_view(const View& view) {

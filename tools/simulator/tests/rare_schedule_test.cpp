@@ -1,6 +1,7 @@
 // Schedules that the protocol guards against, and that random seeds seldom reach.
 #include <gtest/gtest.h>
 
+#include "deadlock/messages.hpp"
 #include "directory/shard_map.hpp"
 #include "simulator/scenario/scripted_cluster.hpp"
 
@@ -99,6 +100,28 @@ TEST(RareScheduleTest, CancelsNothingForWaitsThatNeverCoexisted) {
   cluster.run_for(3s);
 
   EXPECT_TRUE(converter.is_pending() && waiter.is_pending());
+}
+
+TEST(RareScheduleTest, CancelsNoLaterRequestOfTheVictimsLock) {
+  ScriptedCluster cluster(
+      {.node_count = 3, .engine = {.policy = {.placement = Placement::directory_node}}});
+  ClientLock& first = cluster.acquire_lock(cluster.begin_transaction(1), "@2/row", Mode::PR);
+  ClientLock& second = cluster.acquire_lock(cluster.begin_transaction(1), "@2/row", Mode::PR);
+  cluster.get_injector().cut_links(get_node_bit(0), get_node_bit(1), false, 20ms);
+  cluster.queue_conversion(first, Mode::EX);
+  cluster.queue_conversion(second, Mode::EX);
+  while (cluster.get_network().get_delivered_count(deadlock::ConfirmationReport::kType) == 0) {
+    cluster.get_network().deliver_next_message(0, 1);
+    cluster.run_for(1ms);
+  }
+  ASSERT_TRUE(second.is_pending());
+  cluster.get_client().cancel_request(first);
+  cluster.get_client().cancel_request(second);
+  cluster.queue_conversion(second, Mode::EX);
+  cluster.run_for(100ms);
+
+  EXPECT_EQ(cluster.get_network().get_delivered_count(deadlock::CancelCommand::kType), 1U);
+  EXPECT_TRUE(second.is_pending());
 }
 
 }  // namespace

@@ -1,120 +1,11 @@
 // A failed or demoted master's resources are served again at once, and no promise is lost.
-#include <gtest/gtest.h>
-
 #include <set>
 
-#include "directory/shard_map.hpp"
-#include "simulator/scenario/scripted_cluster.hpp"
+#include "protocol/takeover_messages.hpp"
+#include "simulator/tests/takeover_fixture.hpp"
 
 namespace interlock::simulator {
 namespace {
-
-constexpr NodeId kNodeCount = 4;
-constexpr NodeId kFailingNode = 3;
-
-class TakeoverTest : public testing::Test {
- protected:
-  static ClusterOptions make_options() {
-    ClusterOptions options{.node_count = kNodeCount};
-    options.engine.membership.has_recovery_handler = true;
-    options.engine.membership.demotes_automatically = false;
-    options.engine.slice_size = 32;
-    options.engine.policy.placement = Placement::directory_node;
-    return options;
-  }
-  explicit TakeoverTest(const ClusterOptions& options = make_options()) : cluster_(options) {}
-
-  // Returns a new name that `master` masters, and that `witness` would take over.
-  std::string make_name(NodeId master = kFailingNode, NodeId witness = 0) {
-    ShardMap map;
-    map.assign_shards(injector_.get_all_nodes());
-    while (true) {
-      std::string name = fmt::format("row/{}", name_count_++);
-      const ShardId shard = get_shard(HashedName(name));
-      if (map.get_owner(shard) == master && map.find_witness(shard, master) == witness) {
-        return name;
-      }
-    }
-  }
-
-  ClientLock& acquire_lock(NodeId node, std::string_view name, Mode mode) {
-    return cluster_.acquire_lock(cluster_.begin_transaction(node), name, mode);
-  }
-  ClientLock& request_lock(NodeId node, std::string_view name, Mode mode,
-                           const RequestOptions& options = {}) {
-    return cluster_.request_lock(cluster_.begin_transaction(node), name, mode, options);
-  }
-  ClientLock& queue_lock(NodeId node, std::string_view name, Mode mode) {
-    return cluster_.queue_lock(cluster_.begin_transaction(node), name, mode);
-  }
-  bool is_granted_at_once(NodeId node, std::string_view name, Mode mode) {
-    ClientLock& lock = request_lock(node, name, mode);
-    cluster_.run_for(5ms);
-    const bool is_granted = lock.outcome == StatusCode::ok;
-    client_.release_lock(lock);
-    return is_granted;
-  }
-  std::optional<std::string> read_value(NodeId node, std::string_view name) {
-    ClientLock& lock = acquire_lock(node, name, Mode::CR);
-    const ValueBlock value = *cluster_.read_value(node, lock.id);
-    client_.release_lock(lock);
-    return value.is_valid ? std::optional(std::string(value.get_bytes())) : std::nullopt;
-  }
-  void write_value(NodeId node, std::string_view name, std::string_view bytes) {
-    ClientLock& lock = acquire_lock(node, name, Mode::PW);
-    client_.set_value(lock, bytes);
-    client_.release_lock(lock, {.acknowledge = true});
-    cluster_.run_for(5ms);
-  }
-  void obtain_delegation(NodeId node, std::string_view name, Mode mode) {
-    while (cluster_.get_engine(node).get_statistics().delegation_count == 0) {
-      client_.release_lock(acquire_lock(node, name, mode));
-    }
-    cluster_.run_for(5ms);
-  }
-
-  void expire_resources() {
-    cluster_.run_for(9s);
-    EXPECT_EQ(cluster_.get_engine(0).get_statistics().idle_resource_count, 0U);
-  }
-
-  const View& get_view() const { return cluster_.get_engine(0).get_membership().get_view(); }
-  void demote_node() {
-    injector_.demote_node(kFailingNode);
-    cluster_.wait_until([this] { return get_view().is_demoted(kFailingNode); });
-    cluster_.run_for(5ms);
-  }
-  void pause_and_demote_node(Duration duration) {
-    injector_.pause_node(kFailingNode, duration);
-    demote_node();
-  }
-  // For 200 ms the node keeps its lease and sends, but receives nothing.
-  void demote_node_unnoticed() {
-    injector_.disconnect_from_disk(kFailingNode, 200ms);
-    injector_.cut_links(0b0111, get_node_bit(kFailingNode), false, 200ms);
-    demote_node();
-  }
-  // Returns when the recovery handler may start.
-  MemberId crash_node(NodeId node = kFailingNode) {
-    const MemberId member = cluster_.get_member(node);
-    injector_.crash_node(node, true);
-    cluster_.wait_until([this] {
-      return cluster_.get_engine(0).get_rebuild_progress().phase == RebuildPhase::recovering;
-    });
-    cluster_.run_for(20ms);
-    return member;
-  }
-  void recover_member(MemberId member) {
-    client_.complete_recovery(0, member);
-    cluster_.wait_until_stable();
-  }
-
-  ScriptedCluster cluster_;
-  Client& client_ = cluster_.get_client();
-  FaultInjector& injector_ = cluster_.get_injector();
-  std::uint32_t name_count_ = 0;
-  const std::string name_ = make_name();
-};
 
 TEST_F(TakeoverTest, DelaysOnlyConflictsWithPausedMaster) {
   ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::PR);
@@ -367,14 +258,7 @@ TEST_F(TakeoverTest, ReadsNoEmptyValueBeforeNullLockIsRestored) {
 TEST_F(TakeoverTest, GrantsBeforeNullLocksHaveMoved) {
   constexpr std::uint64_t kLockCount = 1000;
   for (std::uint64_t index = 0; index < kLockCount; ++index) {
-    const std::string name = make_name();
-    ASSERT_TRUE(cluster_
-                    .call_engine(1,
-                                 [&](Engine& engine) {
-                                   return engine.request_lock({.name = name, .mode = Mode::NL});
-                                 })
-                    .is_ok());
-    cluster_.run_for(10us);
+    request_unchecked_lock(1, make_name(), Mode::NL);
   }
   for (const NodeId master : {NodeId{0}, kFailingNode}) {
     cluster_.wait_until_stable();
@@ -385,6 +269,78 @@ TEST_F(TakeoverTest, GrantsBeforeNullLocksHaveMoved) {
     EXPECT_EQ(cluster_.get_master(acquire_lock(0, make_name(), Mode::EX)), master);
     EXPECT_LT(cluster_.get_engine(master).get_statistics().mastered_lock_count, kLockCount * 3 / 4);
   }
+}
+
+TEST_F(TakeoverTest, RestoresRequestedNamesBeforeOtherBlockingLocks) {
+  constexpr std::uint64_t kLockCount = 4000;
+  for (std::uint64_t index = 0; index < kLockCount; ++index) {
+    request_unchecked_lock(1, make_name(), Mode::EX);
+  }
+  acquire_lock(2, name_, Mode::NL);
+  write_value(1, name_, "sold");
+  acquire_lock(1, name_, Mode::PR);
+  injector_.pause_node(kFailingNode, 600ms);
+  injector_.demote_node(kFailingNode);
+  cluster_.wait_until([this] { return get_view().is_demoted(kFailingNode); });
+
+  EXPECT_EQ(cluster_.try_lock(2, make_name(), Mode::EX), StatusCode::ok);
+  EXPECT_EQ(cluster_.try_lock(2, name_, Mode::EX), StatusCode::conflict);
+  EXPECT_EQ(read_value(2, name_), "sold");
+  EXPECT_LT(cluster_.get_engine(0).get_statistics().mastered_lock_count, kLockCount / 2);
+}
+
+TEST_F(TakeoverTest, KeepsLostValueInvalidWhileItsNullLockMovesToJoiner) {
+  for (int count = 0; count < 1000; ++count) {
+    request_unchecked_lock(1, make_name(), Mode::EX);
+  }
+  acquire_lock(1, name_, Mode::NL);
+  write_value(1, name_, "sold");
+  recover_member(crash_node());
+  injector_.start_node(kFailingNode);
+  cluster_.wait_until([this] {
+    return cluster_.get_engine(0).get_rebuild_progress().phase == RebuildPhase::restoring;
+  });
+
+  EXPECT_EQ(read_value(2, name_), std::nullopt);
+  EXPECT_EQ(read_value(2, make_name()), "");
+}
+
+TEST_F(TakeoverTest, IgnoresReportThatPrecedesTheDemotion) {
+  acquire_lock(2, name_, Mode::EX);
+  const ClientLock& waiter = queue_lock(0, name_, Mode::EX);
+  injector_.cut_links(get_node_bit(2), get_node_bit(0), false, 400ms);
+  injector_.leave_cluster(1);
+  step_link(2, 0, [this] {
+    return cluster_.get_engine(0).get_rebuild_progress().phase == RebuildPhase::restoring;
+  });
+  demote_node();
+  step_link(2, 0, [] { return false; });
+
+  EXPECT_TRUE(waiter.is_pending());
+}
+
+TEST_F(TakeoverTest, EndsDelegationWithItsMaster) {
+  obtain_delegation(1, name_, Mode::PR);
+  injector_.cut_links(get_node_bit(2), get_node_bit(1), false, 200ms);
+  demote_node();
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::PR));
+}
+
+TEST_F(TakeoverTest, GrantsNothingLocallyWithoutLease) {
+  obtain_delegation(1, name_, Mode::PR);
+  for (bool is_local = false; !is_local;) {
+    ClientLock& lock = acquire_lock(1, make_name(), Mode::PR);
+    client_.request_conversion(lock, Mode::EX);
+    is_local = !lock.is_pending();
+  }
+  ClientLock& upgradable = acquire_lock(1, make_name(), Mode::PR);
+  injector_.stop_disk(1s, false);
+  cluster_.run_for(400ms);
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::PR));
+  client_.request_conversion(upgradable, Mode::EX);
+  EXPECT_TRUE(upgradable.is_pending());
 }
 
 TEST_F(TakeoverTest, KeepsValueThroughDemotionAndPromotionUnlessOverwritten) {
@@ -406,7 +362,37 @@ TEST_F(TakeoverTest, KeepsValueThroughDemotionAndPromotionUnlessOverwritten) {
 
   EXPECT_EQ(read_value(1, name_), "old");
   EXPECT_EQ(read_value(1, overwritten), std::nullopt);
-  EXPECT_EQ(read_value(1, written_in_flight), std::nullopt);
+  EXPECT_EQ(read_value(1, written_in_flight), "new");
+}
+
+TEST_F(TakeoverTest, KeepsValuesOfWritersThatPausedMasterLeftUndecided) {
+  const std::string written_in_rebuild = make_name();
+  for (const std::string& name : {name_, written_in_rebuild}) {
+    acquire_lock(2, name, Mode::NL);
+    write_value(1, name, "old");
+  }
+  ClientLock& writer = acquire_lock(1, written_in_rebuild, Mode::EX);
+  client_.set_value(writer, "new");
+  injector_.cut_links(get_node_bit(2) | get_node_bit(kFailingNode), get_node_bit(1), false, 200ms);
+  ClientLock& undelivered_writer = request_lock(1, name_, Mode::EX);
+  cluster_.run_for(5ms);
+  pause_and_demote_node(300ms);
+  client_.release_lock(writer);
+  client_.release_lock(undelivered_writer);
+  cluster_.wait_until_stable();
+
+  EXPECT_EQ(read_value(1, name_), "old");
+  EXPECT_EQ(read_value(1, written_in_rebuild), "new");
+}
+
+TEST_F(TakeoverTest, RecallsDelegationThatCopiedLostValue) {
+  acquire_lock(2, name_, Mode::NL);
+  pause_and_demote_node(300ms);
+  obtain_delegation(1, name_, Mode::CR);
+  ASSERT_EQ(read_value(1, name_), std::nullopt);
+  cluster_.wait_until_stable();
+
+  EXPECT_EQ(read_value(1, name_), "");
 }
 
 TEST_F(TakeoverTest, ReportsNoConflictForOutdatedBound) {
@@ -473,6 +459,35 @@ TEST_F(TakeoverTest, TrustsNoWitnessThatLacksRecords) {
   injector_.start_node(2);
   cluster_.wait_until([this] { return get_view().is_demoted(2); });
   demote_node();
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::EX));
+}
+
+TEST_F(TakeoverTest, TrustsNoWitnessThatHasOnlySomeRecords) {
+  acquire_lock(kFailingNode, make_name(), Mode::EX);
+  acquire_lock(kFailingNode, name_, Mode::EX);
+  const auto count_records = [this] {
+    return cluster_.get_network().get_delivered_count(WitnessRecordMessage::kType);
+  };
+  const std::uint64_t record_count = count_records();
+  injector_.cut_links(get_node_bit(kFailingNode), get_node_bit(0), false, 400ms);
+  injector_.leave_cluster(2);
+  step_link(kFailingNode, 0, [&] { return count_records() != record_count; });
+  demote_node();
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::EX));
+}
+
+TEST_F(TakeoverTest, TrustsNoRecordsFromBeforeSkippedEpoch) {
+  injector_.demote_node(2);
+  cluster_.wait_until_stable();
+  injector_.disconnect_from_disk(0, 150ms);
+  injector_.cut_links(0b1110, get_node_bit(0), false, 300ms);
+  injector_.promote_node(2);
+  cluster_.run_for(80ms);
+  acquire_lock(kFailingNode, name_, Mode::EX);
+  pause_and_demote_node(600ms);
+  cluster_.run_for(200ms);
 
   EXPECT_FALSE(is_granted_at_once(1, name_, Mode::EX));
 }

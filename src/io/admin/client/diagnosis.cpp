@@ -289,7 +289,7 @@ class Diagnoser {
 
   void check_departures() {
     const View view = record_.make_view();
-    const MemberId handler = view.get_oldest_member(view.nodes_with_recovery_handler);
+    const MemberId handler = view.select_recoverer(view.nodes_with_recovery_handler);
     for (const Departure& departure : record_.departures) {
       std::string awaited = "the rebuild is complete";
       if (departure.needs_recovery && handler != MemberId::none) {
