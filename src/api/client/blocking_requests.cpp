@@ -39,7 +39,7 @@ Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType ty
                                 const LockSpecification& specification) {
   INTERLOCK_RETURN_IF_ERROR(request.client.check_running());
   ClientSession& session = *request.client.get_session();
-  const MonotonicTime deadline = get_request_deadline(request.options);
+  const RequestLimit limit = get_request_limit(request.client, request.options);
   const Operation operation = begin_call(session, request, type);
   const Result<SubmittedRequest> submitted = [&]() -> Result<SubmittedRequest> {
     RequestSubmitter submitter(session, request.transaction, operation, true);
@@ -59,7 +59,7 @@ Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType ty
     return status;
   }
   const UndeliveredGrant grant(request.client, submitted->hold.lock, session.get_event().mode,
-                               !submitted->hold.prior_mode, deadline, request.options.adopt_orphan);
+                               !submitted->hold.prior_mode, limit, request.options.adopt_orphan);
   INTERLOCK_RETURN_IF_ERROR(grant.wait_for_lease(session));
   return submitted->hold;
 }
@@ -69,7 +69,7 @@ Status acquire_all_locks(const BlockingRequest& request,
                          std::span<LockId> locks) {
   INTERLOCK_RETURN_IF_ERROR(prepare_lock_ids(specifications.size(), locks));
   ClientSession& session = *request.client.get_session();
-  const MonotonicTime deadline = get_request_deadline(request.options);
+  const RequestLimit limit = get_request_limit(request.client, request.options);
   const Client::FailureGuard failure_guard(request.client);
   const Result<std::size_t> pending_count =
       submit_requests(session, request, specifications, locks);
@@ -79,8 +79,8 @@ Status acquire_all_locks(const BlockingRequest& request,
     status = session.wait_for_outcome();
   }
   for (std::size_t index = 0; status.is_ok() && index < locks.size(); ++index) {
-    status = UndeliveredGrant(request.client, locks[index], specifications[index].mode, true,
-                              deadline, request.options.adopt_orphan)
+    status = UndeliveredGrant(request.client, locks[index], specifications[index].mode, true, limit,
+                              request.options.adopt_orphan)
                  .wait_for_lease(session);
   }
   Operation release;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/status_macros.hpp"
+#include "client/cancel_log.hpp"
 #include "client/client_session.hpp"
 #include "client/disk_block_pool.hpp"
 #include "client/handle_table.hpp"
@@ -68,6 +69,7 @@ class Client : public std::enable_shared_from_this<Client> {
   ClientHeader& get_header() { return header_; }
   Segment& get_segment() { return channel_->segment; }
   HandleTable& get_handles() { return handles_; }
+  CancelLog& get_cancels() { return cancels_; }
   ValueCache& get_values() { return values_; }
   bool is_attached() const { return socket_.is_open(); }
   // Hangs up when the node's process dies. -1 in the embedding process.
@@ -145,6 +147,7 @@ class Client : public std::enable_shared_from_this<Client> {
   ClientHeader& header_ = channel_->header;
   mutable std::atomic<NodeState> local_state_ = NodeState::member;
   HandleTable handles_;
+  CancelLog cancels_;
   ValueCache values_;
   ReusableList<ClientSession> sessions_;
   ReusableList<std::uint32_t> queue_blocks_;

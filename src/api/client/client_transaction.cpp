@@ -85,6 +85,7 @@ Status ClientTransaction::submit_operation(Operation operation, std::string_view
 
 Result<bool> ClientTransaction::cancel_requests() {
   INTERLOCK_RETURN_IF_ERROR(check_running());
+  get_client().get_cancels().record_cancel(handle_);
   return get_client().get_session()->query_engine<bool>(
       {.type = OperationType::cancel_requests, .transaction = handle_});
 }

@@ -43,6 +43,16 @@ void end_record(HandleRecord& record) {
 
 }  // namespace
 
+std::optional<Handle> find_lock_transaction(Client& client, LockId lock) {
+  const std::optional<HandleRecord> record = find_lock(client, static_cast<Handle>(lock));
+  if (!record) {
+    return std::nullopt;
+  }
+  return record->state == HandleState::fast_lock
+             ? FastSlotReference(client, record->owner).get_slot().get_transaction()
+             : Handle{record->owner};
+}
+
 Result<HandleRecord> prepare_lock_operation(ClientSession& session, LockId lock) {
   const auto handle = static_cast<Handle>(lock);
   const std::optional<HandleRecord> record = find_lock(session.get_client(), handle);

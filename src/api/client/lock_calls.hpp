@@ -5,6 +5,9 @@
 
 namespace interlock::detail {
 
+// Returns a handle with the index of the transaction of `lock`, 0 if the client knows of none, or
+// nothing if the lock has ended.
+std::optional<Handle> find_lock_transaction(Client& client, LockId lock);
 // Precedes an operation of `session` on `lock`: fails if there is no such lock, and otherwise makes
 // sure that the engine will know it.
 Result<HandleRecord> prepare_lock_operation(ClientSession& session, LockId lock);

@@ -48,7 +48,7 @@ Event PendingOperations::translate_event(Event event) {
     event = {EventType::failed, operation.failure, operation.mode, event.lock, event.context};
   } else if (event.type == EventType::granted) {
     grants_.emplace_back(client_, event.lock, event.mode,
-                         operation.type == OperationType::request_lock, operation.deadline,
+                         operation.type == OperationType::request_lock, operation.limit,
                          operation.adopts_orphan);
   }
   if (event.type == EventType::failed && operation.type == OperationType::request_lock) {
@@ -102,7 +102,7 @@ MonotonicTime PendingOperations::expire_grants(EventBuffer& buffer) {
 }
 
 std::optional<Event> PendingOperations::resolve_grant(const UndeliveredGrant& grant, Event event) {
-  event.status = grant.get_outcome();
+  event.status = grant.get_outcome(client_);
   if (event.status == StatusCode::ok) {
     return event;
   }
@@ -115,7 +115,7 @@ std::optional<Event> PendingOperations::resolve_grant(const UndeliveredGrant& gr
   Operation operation = grant.make_reverse_conversion(client_);
   operation.port = port_;
   operation.context =
-      add_operation({operation.type, event.mode, event.lock, event.context, kNever, event.status});
+      add_operation({operation.type, event.mode, event.lock, event.context, {}, event.status});
   session.submit_operation(operation);
   return std::nullopt;
 }

@@ -15,7 +15,7 @@ struct PendingOperation {
   Mode mode = Mode::NL;
   LockId lock = LockId::none;
   void* context = nullptr;
-  MonotonicTime deadline = kNever;
+  RequestLimit limit;
   // Not ok if the operation undoes a conversion, whose request then fails with it.
   StatusCode failure = StatusCode::ok;
   bool adopts_orphan = false;

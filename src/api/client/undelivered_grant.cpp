@@ -12,30 +12,43 @@ constexpr Duration kMaxLeaseLapse = std::chrono::milliseconds(7500);
 }  // namespace
 
 UndeliveredGrant::UndeliveredGrant(Client& client, LockId lock, Mode mode, bool is_new_lock,
-                                   MonotonicTime request_deadline, bool adopts_orphan)
-    : lock_(lock), request_deadline_(request_deadline), mode_(mode), adopts_orphan_(adopts_orphan) {
+                                   RequestLimit limit, bool adopts_orphan)
+    : lock_(lock), limit_(limit), mode_(mode), adopts_orphan_(adopts_orphan) {
   const Mode prior_mode = client.get_handles().replace_held_mode(static_cast<Handle>(lock), mode);
   if (!is_new_lock) {
     prior_mode_ = prior_mode;
   }
 }
 
-MonotonicTime UndeliveredGrant::get_deadline(const Client& client) const {
+bool UndeliveredGrant::is_cancelled(Client& client) const {
+  CancelLog& cancels = client.get_cancels();
+  // A release of the lock and the end of its transaction also cancel the request.
+  const std::optional<Handle> transaction = find_lock_transaction(client, lock_);
+  return !transaction || cancels.is_cancelled_since(*transaction, limit_.cancel_count) ||
+         cancels.is_cancelled_since(static_cast<Handle>(lock_), limit_.cancel_count);
+}
+
+MonotonicTime UndeliveredGrant::get_deadline(Client& client) const {
   // A conversion between CW and PR cannot be undone.
   if (prior_mode_ && !is_at_least(*prior_mode_, mode_) && !is_at_least(mode_, *prior_mode_)) {
     return kNever;
   }
+  if (is_cancelled(client)) {
+    return {};
+  }
   // The expiry is zero while the node stops, which ends the wait by itself.
   const MonotonicTime expiry = client.get_page().lease_expiry;
-  return std::min(request_deadline_, expiry != MonotonicTime() ? expiry + kMaxLeaseLapse : kNever);
+  return std::min(limit_.deadline, expiry != MonotonicTime() ? expiry + kMaxLeaseLapse : kNever);
 }
 
-StatusCode UndeliveredGrant::get_outcome() const {
+StatusCode UndeliveredGrant::get_outcome(Client& client) const {
   if (prior_mode_ && is_at_least(*prior_mode_, mode_)) {
     return StatusCode::ok;
   }
-  return posix::read_boot_clock() >= request_deadline_ ? StatusCode::timeout
-                                                       : StatusCode::retryable;
+  if (is_cancelled(client)) {
+    return StatusCode::cancelled;
+  }
+  return posix::read_boot_clock() >= limit_.deadline ? StatusCode::timeout : StatusCode::retryable;
 }
 
 void UndeliveredGrant::undo_new_lock(ClientSession& session) const {
@@ -64,7 +77,7 @@ Status UndeliveredGrant::wait_for_lease(ClientSession& session) const {
   if (lease != LeaseState::lapsed) [[likely]] {
     return lease == LeaseState::valid ? Status() : client.make_stopped_error();
   }
-  const StatusCode outcome = get_outcome();
+  const StatusCode outcome = get_outcome(client);
   if (outcome == StatusCode::ok) {
     return {};
   }

@@ -16,6 +16,11 @@ constexpr std::uint32_t kCleanupSliceSize = 256;
 // A client that has been idle for this long rings its doorbell.
 constexpr Duration kMaxPolledIdleTime = std::chrono::microseconds(500);
 
+bool may_cancel_request(OperationType type) {
+  return type == OperationType::cancel || type == OperationType::cancel_requests ||
+         type == OperationType::release || type == OperationType::end_transaction;
+}
+
 // Registers a descriptor while it exists.
 class PollRegistration final : private transport::PollHandler {
  public:
@@ -220,6 +225,9 @@ std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count
         }
         OperationExecutor(context_, client, submission.operation)
             .run_submitted(*submission.session, submission.payload);
+        if (may_cancel_request(submission.operation.type)) {
+          context_.ports.record_cancel();
+        }
         route_events();
       }
       client.issue_indexes();

@@ -52,6 +52,7 @@ class Port {
   ClientState& owner;
   std::span<char> reply_buffer;      // Of a session.
   posix::FileDescriptor descriptor;  // The eventfd of a queue.
+  std::uint64_t cancel_count = 0;    // That of its PortTable at its latest CompletionKind::lease.
   bool needs_publication = false;
   bool needs_wake = false;
 

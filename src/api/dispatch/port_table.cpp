@@ -27,8 +27,20 @@ void PortTable::refill_ring(Port& port) {
 }
 
 void PortTable::add_lease_waiter(EventTarget target, MonotonicTime deadline) {
+  Port* const port = find_port(target.queue);
+  if (port != nullptr && std::exchange(port->cancel_count, cancel_count_) != cancel_count_) {
+    lease_waiters_.erase(target.queue);
+    return push_completion(target.queue, {{.context = target.context}, CompletionKind::lease});
+  }
   lease_waiters_[target.queue] = {target.context, deadline};
   next_deadline_ = std::min(next_deadline_, deadline);
+}
+
+void PortTable::record_cancel() {
+  ++cancel_count_;
+  if (!lease_waiters_.empty()) {
+    next_deadline_ = {};
+  }
 }
 
 void PortTable::notify_lease_waiters(MonotonicTime now, bool is_lease_valid) {

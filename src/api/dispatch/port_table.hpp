@@ -42,6 +42,8 @@ class PortTable {
 
   // `target` gets CompletionKind::lease once the lease is valid or `deadline` has come.
   void add_lease_waiter(EventTarget target, MonotonicTime deadline);
+  // Also ends each port's current or next wait for the lease, since its grant may be cancelled.
+  void record_cancel();
   void notify_lease_waiters(MonotonicTime now, bool is_lease_valid);
   MonotonicTime get_next_deadline() const { return next_deadline_; }
 
@@ -58,6 +60,7 @@ class PortTable {
   std::vector<Port*> unpublished_ports_;
   std::vector<Port*> unwoken_ports_;
   std::map<PortId, std::pair<void*, MonotonicTime>> lease_waiters_;
+  std::uint64_t cancel_count_ = 0;
   MonotonicTime next_deadline_ = kNever;
 };
 

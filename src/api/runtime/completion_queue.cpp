@@ -45,7 +45,7 @@ Status submit_requests(EventQueue& queue, const Transaction* transaction, Operat
   for (std::size_t index = 0; index < specifications.size(); ++index) {
     const PoolIndex pending_index = pending.add_operation(
         {OperationType::request_lock, specifications[index].mode, LockId::none, context,
-         detail::get_request_deadline(options), StatusCode::ok, options.adopt_orphan});
+         detail::get_request_limit(client, options), StatusCode::ok, options.adopt_orphan});
     const auto request = submitter.submit_request(specifications[index], pending_index);
     if (!request.is_ok()) {
       pending.remove_operation(pending_index);
@@ -187,7 +187,7 @@ Status CompletionQueue::request_conversion(LockId lock, Mode mode, const Request
   INTERLOCK_RETURN_IF_ERROR(record.get_status());
   const detail::Client::FailureGuard failure_guard(client);
   const PoolIndex index = submission.get_pending().add_operation(
-      {OperationType::convert, mode, lock, context, detail::get_request_deadline(options)});
+      {OperationType::convert, mode, lock, context, detail::get_request_limit(client, options)});
   Operation operation{.type = OperationType::convert,
                       .mode = mode,
                       .port = queue_->get_port(),

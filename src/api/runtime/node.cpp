@@ -175,10 +175,10 @@ Status Node::convert(LockId lock, Mode mode, const RequestOptions& options) {
         INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, options));
         operation.mode = mode;
         operation.set_options(options);
-        const MonotonicTime deadline = detail::get_request_deadline(options);
+        const detail::RequestLimit limit = detail::get_request_limit(*client_, options);
         const Status status = session.run_call(operation);
         detail::invalidate_cached_value(*client_, lock);
-        return status.is_ok() ? detail::UndeliveredGrant(*client_, lock, mode, false, deadline)
+        return status.is_ok() ? detail::UndeliveredGrant(*client_, lock, mode, false, limit)
                                     .wait_for_lease(session)
                               : status;
       });
@@ -211,6 +211,7 @@ Status Node::prefetch_release(LockId lock) {
 Result<bool> Node::cancel(LockId lock) {
   return call_with_lock(*client_, OperationType::cancel, lock,
                         [](ClientSession& session, const Operation& operation) {
+                          session.get_client().get_cancels().record_cancel(operation.lock);
                           return session.query_engine<bool>(operation);
                         });
 }

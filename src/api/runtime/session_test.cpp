@@ -188,6 +188,48 @@ TEST_F(SessionTest, UnpolledGrantsEndAtTheirTimeoutsWhileLeaseHasLapsed) {
   EXPECT_FALSE(is_free(1, "raised"));
 }
 
+TEST_F(SessionTest, UnpolledGrantsEndAtTheirCancelsWhileLeaseHasLapsed) {
+  const Lock raised = acquire_lock(0, "raised", Mode::CR);
+  CompletionQueue queue = create_queue(0);
+  Transaction transaction = begin_transaction(0);
+  Transaction kept_transaction = begin_transaction(0);
+  Transaction ended_transaction = begin_transaction(0);
+  const auto request_lock = [&](Transaction* owner, std::string_view name) {
+    return get_value(queue.request_lock(owner, name, Mode::EX, {}, nullptr));
+  };
+  EXPECT_OK(kept_transaction.cancel_requests());
+  const LockId kept = request_lock(&kept_transaction, "kept");
+  const LockId early = request_lock(nullptr, "early");
+  const LockId owned = request_lock(&transaction, "owned");
+  const LockId ended = request_lock(&ended_transaction, "ended");
+  EXPECT_OK(queue.request_conversion(raised.get_id(), Mode::EX, {}, nullptr));
+  ASSERT_TRUE(wait_until([this] { return nodes_[0].get_statistics().pending_request_count == 0; }));
+  EXPECT_OK(nodes_[0].cancel(early));
+  disk_.value().send_signal(SIGSTOP);
+  std::this_thread::sleep_for(config_.timing.lease_period);  // Outlasts a renewal in flight.
+  ASSERT_TRUE(wait_until([this] { return !nodes_[0].is_lease_valid(); }));
+  const auto expect_cancelled = [&](LockId lock) {
+    // The second reply follows the end of the engine's iteration with the cancel.
+    nodes_[0].get_statistics();
+    nodes_[0].get_statistics();
+    EXPECT_TRUE(is_readable(queue.get_file_descriptor()));
+    const Event event = take_event(queue);
+    EXPECT_EQ(std::pair(event.lock, event.status), std::pair(lock, StatusCode::cancelled));
+  };
+  expect_cancelled(early);
+  EXPECT_OK(nodes_[0].cancel(raised.get_id()));
+  expect_cancelled(raised.get_id());
+  EXPECT_OK(transaction.cancel_requests());
+  expect_cancelled(owned);
+  EXPECT_OK(ended_transaction.end());
+  expect_cancelled(ended);
+  disk_.value().send_signal(SIGCONT);
+  EXPECT_EQ(skip_to_event(queue, EventType::granted).lock, kept);
+  acquire_lock(1, "early");
+  acquire_lock(1, "owned");
+  acquire_lock(1, "raised", Mode::PW);
+}
+
 TEST_F(SessionTest, AcquireAllExceedsBothRings) {
   std::vector<std::string> names(5000);
   std::vector<LockSpecification> specifications;
