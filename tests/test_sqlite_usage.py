@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import random
 import re
 import signal
 import sqlite3
@@ -90,6 +91,44 @@ def test_open_transaction_does_not_block_other_pages_or_growth(connect, begin):
     assert_intact(first)
 
 
+@pytest.mark.parametrize("page_size", [4096, 65536])
+def test_open_transactions_append_pages_without_a_conflict(connect, page_size):
+    connections = [connect(node_id) for node_id in range(3)]
+    expected = sqlite3.connect(":memory:", isolation_level=None)
+    generator = random.Random(1)
+    for database in (connections[0], expected):
+        database.execute(f"PRAGMA page_size={page_size}")
+        for index in range(3):
+            database.execute(f"CREATE TABLE t{index}(id INTEGER PRIMARY KEY, value UNIQUE)")
+    for _ in range(3):
+        for index, connection in enumerate(connections):
+            rows = [(generator.getrandbits(64) - 2**63,
+                     generator.randbytes(8 + int(generator.random()**3 * 3 * page_size)))
+                    for _ in range(2**19 // page_size)]
+            connection.execute("BEGIN")
+            for database in (connection, expected):
+                database.executemany(f"INSERT INTO t{index} VALUES (?, ?)", rows)
+        for connection in connections:
+            connection.execute("COMMIT")
+    assert_intact(connections[2])
+    assert list(connections[1].iterdump()) == list(expected.iterdump())
+
+
+def test_pages_are_not_renumbered_under_an_open_cursor(connect):
+    first, second = connect(0), connect(1)
+    insert_rows(first, "a", 5, 1)
+    insert_rows(first, "b", 1, 1)
+    first.execute("BEGIN")
+    insert_rows(first, "a", 1, 10000)
+    cursor = first.execute("SELECT * FROM a")
+    insert_rows(second, "b", 1, 10000)
+    with expect_code(sqlite3.SQLITE_BUSY):
+        first.execute("COMMIT")
+    cursor.close()
+    first.execute("ROLLBACK")
+    assert_intact(first)
+
+
 @pytest.mark.parametrize("query", ["SELECT count(*) FROM b", "PRAGMA integrity_check"])
 def test_read_of_pages_allocated_after_begin_is_busy(connect, query):
     first, second = connect(0), connect(1)
@@ -150,7 +189,8 @@ def test_commit_waits_for_a_reader_within_the_busy_timeout(cluster, connect):
 def test_autocommit_statement_is_restarted_after_a_conflict(connect):
     first, second = connect(0), connect(1)
     insert_rows(first, "a", 1, 1)
-    insert_rows(first, "b", 1, 1)
+    insert_rows(first, "b", 1, 50000)
+    first.execute("DELETE FROM b")  # Both writers need the free list.
     calls = []
 
     def allocate_pages_once():

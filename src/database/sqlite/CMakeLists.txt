@@ -2,7 +2,8 @@
 find_package(SQLite3 3.39 REQUIRED)
 
 add_library(interlock_sqlite_objects OBJECT backup_tracker.cpp connection.cpp database_file.cpp
-            database_image.cpp errors.cpp extension.cpp file_methods.cpp pragmas.cpp)
+            database_image.cpp errors.cpp extension.cpp file_methods.cpp page_renumbering.cpp
+            pragmas.cpp)
 target_include_directories(interlock_sqlite_objects PRIVATE ${SQLite3_INCLUDE_DIRS})
 target_link_libraries(interlock_sqlite_objects PUBLIC interlock_storage)
 

@@ -1,5 +1,7 @@
 #include "sqlite/connection.hpp"
 
+#include <algorithm>
+
 namespace interlock::sqlite {
 
 void Connection::set_busy_handler(void* argument) {
@@ -19,22 +21,26 @@ Connection::Activity Connection::get_activity() const {
   if (sqlite3_get_autocommit(*handle_) == 0) {
     return Activity::transaction;
   }
-  int running_count = 0;
-  sqlite3_stmt* writer = nullptr;
+  const std::vector<sqlite3_stmt*> statements = list_running_statements();
+  if (std::ranges::all_of(statements, sqlite3_stmt_readonly)) {
+    return statements.empty() ? Activity::no_statement : Activity::query;
+  }
+  // The statement of a blob handle has no SQL.
+  return statements.size() == 1 && sqlite3_column_count(statements[0]) == 0 &&
+                 sqlite3_sql(statements[0]) != nullptr
+             ? Activity::update
+             : Activity::transaction;
+}
+
+std::vector<sqlite3_stmt*> Connection::list_running_statements() const {
+  std::vector<sqlite3_stmt*> statements;
   for (sqlite3_stmt* statement = sqlite3_next_stmt(*handle_, nullptr); statement != nullptr;
        statement = sqlite3_next_stmt(*handle_, statement)) {
     if (sqlite3_stmt_busy(statement) != 0) {
-      ++running_count;
-      writer = sqlite3_stmt_readonly(statement) != 0 ? writer : statement;
+      statements.push_back(statement);
     }
   }
-  if (writer == nullptr) {
-    return running_count == 0 ? Activity::no_statement : Activity::query;
-  }
-  // The statement of a blob handle has no SQL.
-  return running_count == 1 && sqlite3_column_count(writer) == 0 && sqlite3_sql(writer) != nullptr
-             ? Activity::update
-             : Activity::transaction;
+  return statements;
 }
 
 int Connection::count_changed_databases() const {

@@ -1,6 +1,8 @@
 // What a database file can learn about the SQLite connection that uses it.
 #pragma once
 
+#include <vector>
+
 #include "sqlite/api.hpp"
 
 namespace interlock::sqlite {
@@ -22,6 +24,7 @@ class Connection {
   // Returns whether to keep waiting. The handler of busy_timeout sleeps first.
   bool invoke_busy_handler() const;
   Activity get_activity() const;
+  std::vector<sqlite3_stmt*> list_running_statements() const;
   // The number of database files that the transaction has changed, without temporary ones.
   int count_changed_databases() const;
 

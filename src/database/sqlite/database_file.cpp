@@ -60,6 +60,7 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> 
 }
 
 void DatabaseFile::write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) {
+  has_uncommitted_writes_ = true;
   if (offset == 0) {
     written_counter_ = get_change_counter(bytes);
   }
@@ -98,6 +99,7 @@ void DatabaseFile::lower_lock(int level) {
     return;
   }
   lock_level_ = level;
+  has_uncommitted_writes_ = false;
   get_file().discard_writes();
   if (level == SQLITE_LOCK_NONE) {
     end_transaction();
@@ -139,8 +141,10 @@ int DatabaseFile::handle_exception(int io_code) noexcept {
   // a timeout only in its commit.
   const bool can_continue = kind == ErrorKind::busy &&
                             (lock_level_ == SQLITE_LOCK_SHARED || io_code == SQLITE_IOERR_FSYNC);
-  if (!can_continue && !abort_cause_) {
+  if (!can_continue || abort_cause_) {
     get_file().end_transaction();
+  }
+  if (!can_continue && !abort_cause_) {
     abort_cause_ = std::current_exception();
     if (kind == ErrorKind::conflict && should_restart_statement()) {
       return SQLITE_SCHEMA;  // sqlite3_step() rolls back, and runs the statement again.
@@ -205,14 +209,24 @@ void DatabaseFile::commit_transaction() {
                 "a transaction that also changes another database file cannot commit atomically; "
                 "change each in a transaction of its own");
   }
-  commit_image(get_file());
+  // An open cursor would continue on SQLite's copies of the pages.
+  std::function<void()> report_move;
+  if (connection_.list_running_statements().size() <= 1) {
+    report_move = [this] {
+      abort_cause_ = std::make_exception_ptr(
+          Error(ErrorKind::conflict, "the commit has renumbered the transaction's pages"));
+    };
+  }
+  commit_image(get_file(), report_move);
+  has_uncommitted_writes_ = false;
   change_counter_ = written_counter_;
+  restart_count_ = 0;
 }
 
 // SQLite increments the change counter once per transaction. If ROLLBACK TO undoes that between
 // two attempts to commit, the second attempt is recognized only here.
 int DatabaseFile::commit_in_phase_two() try {
-  if (abort_cause_ || get_file().has_writes()) {
+  if (has_uncommitted_writes_) {
     commit_transaction();
   }
   return SQLITE_OK;

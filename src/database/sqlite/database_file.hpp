@@ -51,11 +51,12 @@ class DatabaseFile : public File {
   std::unique_ptr<Attachment> attachment_;
   BackupTracker backup_tracker_;
   int lock_level_ = SQLITE_LOCK_NONE;
-  // Why the transaction has lost its locks. It can then only roll back.
+  // Why the transaction can neither read nor commit any more.
   std::exception_ptr abort_cause_;
   std::uint32_t change_counter_ = 0;   // As SQLite reads it.
   std::uint32_t written_counter_ = 0;  // As SQLite last wrote it.
   int restart_count_ = 0;
+  bool has_uncommitted_writes_ = false;
   bool expects_integrity_check_ = false;
 };
 

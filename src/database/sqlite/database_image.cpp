@@ -1,6 +1,7 @@
 #include "sqlite/database_image.hpp"
 
-#include <endian.h>
+#include "sqlite/big_endian.hpp"
+#include "sqlite/page_renumbering.hpp"
 
 namespace interlock::sqlite {
 namespace {
@@ -9,35 +10,75 @@ namespace {
 constexpr std::size_t kPageSizeOffset = 16;
 constexpr std::size_t kWriteVersionOffset = 18;
 constexpr std::size_t kReadVersionOffset = 19;
+constexpr std::size_t kReservedSizeOffset = 20;
 constexpr std::size_t kChangeCounterOffset = 24;
 constexpr std::size_t kAllocationOffset = 28;  // Page count, first trunk page, free page count.
 constexpr std::size_t kAllocationSize = 12;
+constexpr std::size_t kAutoVacuumOffset = 52;
 constexpr std::size_t kValidForOffset = 92;  // A copy of the change counter.
 constexpr std::byte kRollbackVersion{1};
 constexpr std::byte kWalVersion{2};
 
-std::uint32_t load_big_endian(std::span<const std::byte> bytes, std::size_t offset) {
-  return be32toh(storage::load_value<std::uint32_t>(bytes.subspan(offset)));
-}
+constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite leaves the page at this offset unused.
+
+using Header = std::array<std::byte, kHeaderSize>;
 
 std::uint64_t get_page_count(const storage::SharedFile& file) {
   return load_big_endian(file.get_allocation_state(), 0);
 }
 
-std::uint64_t get_first_trunk_page(const storage::SharedFile& file) {
-  return load_big_endian(file.get_allocation_state(), 4);
+std::uint64_t get_first_trunk_page(const storage::AllocationState& state) {
+  return load_big_endian(state, 4);
 }
 
-std::uint64_t read_page_size(storage::SharedFile& file) {
-  std::uint16_t field = 0;
-  file.read_bytes(kPageSizeOffset, storage::get_writable_bytes(field));
-  return be16toh(field) == 1 ? 65536 : be16toh(field);
+Header read_header(storage::SharedFile& file) {
+  Header header;
+  file.read_bytes(0, header);
+  return header;
+}
+
+std::uint64_t get_page_size(const Header& header) {
+  const std::uint32_t field = load_big_endian(header, kPageSizeOffset, 2);
+  return field == 1 ? 65536 : field;
+}
+
+// Then every written page is a b-tree or overflow page, and only those refer to the new pages. A
+// new table's root page is named in the schema, whose cookie is in page 1.
+bool can_renumber_pages(storage::SharedFile& file) {
+  const Header header = read_header(file);
+  return get_first_trunk_page(file.get_committed_allocation_state()) == 0 &&
+         get_first_trunk_page(file.get_allocation_state()) == 0 &&
+         load_big_endian(header, kAutoVacuumOffset) == 0 &&
+         get_page_size(header) >= storage::kPageSize &&
+         !std::ranges::binary_search(file.list_written_offsets(), 0U);
+}
+
+// A storage::MoveHandler.
+void renumber_pages(storage::SharedFile& file, std::uint64_t old_size, std::uint64_t distance) {
+  const Header header = read_header(file);
+  std::vector<std::byte> page(get_page_size(header));
+  if ((old_size <= kLockPageOffset && file.get_size() > kLockPageOffset) ||
+      file.get_size() / page.size() >= kMaxRenumberedPageCount) {
+    throw storage::Error(storage::ErrorKind::conflict, "another transaction has appended pages");
+  }
+  for (const std::uint64_t offset : file.list_written_offsets()) {
+    if (offset % page.size() == 0) {
+      file.read_bytes(offset, page);
+      renumber_references(
+          std::span(page).first(page.size() - load_big_endian(header, kReservedSizeOffset, 1)),
+          old_size / page.size(), distance / page.size());
+      file.write_bytes(offset, page);
+    }
+  }
+  storage::AllocationState state = file.get_allocation_state();
+  store_big_endian(state, 0, file.get_size() / page.size());
+  file.set_allocation_state(state);
 }
 
 void set_changing_fields(std::span<std::byte> header, std::uint32_t change_counter,
                          const storage::AllocationState& state) {
   for (const std::size_t offset : {kChangeCounterOffset, kValidForOffset}) {
-    std::ranges::copy(storage::get_bytes(htobe32(change_counter)), &header[offset]);
+    store_big_endian(header, offset, change_counter);
   }
   std::copy_n(state.begin(), kAllocationSize, &header[kAllocationOffset]);
 }
@@ -50,13 +91,13 @@ void read_image(storage::SharedFile& file, std::uint32_t change_counter, std::ui
     return;
   }
   // Any use of the free list starts at its first trunk page.
-  if (offset >= kHeaderSize && offset / buffer.size() + 1 == get_first_trunk_page(file)) {
+  if (offset >= kHeaderSize &&
+      offset / buffer.size() + 1 == get_first_trunk_page(file.get_committed_allocation_state())) {
     file.lock_root();
   }
   file.read_bytes(offset, buffer);
   if (offset < kHeaderSize) {
-    std::array<std::byte, kHeaderSize> header;
-    file.read_bytes(0, header);
+    Header header = read_header(file);
     set_changing_fields(header, change_counter, file.get_allocation_state());
     std::copy_n(&header[offset], std::min(buffer.size(), kHeaderSize - offset), buffer.begin());
   }
@@ -83,11 +124,18 @@ void write_image(storage::SharedFile& file, std::uint64_t offset,
   }
 }
 
-void commit_image(storage::SharedFile& file) {
+void commit_image(storage::SharedFile& file, const std::function<void()>& report_move) {
+  storage::MoveHandler move_handler;
+  if (report_move && can_renumber_pages(file)) {
+    move_handler = [&](std::uint64_t offset, std::uint64_t distance) {
+      report_move();
+      renumber_pages(file, offset, distance);
+    };
+  }
   const std::uint64_t written_size = file.get_size();
-  file.set_size(std::min(written_size, get_page_count(file) * read_page_size(file)));
+  file.set_size(std::min(written_size, get_page_count(file) * get_page_size(read_header(file))));
   try {
-    file.commit_writes();
+    file.commit_writes(move_handler);
   } catch (const storage::Error&) {
     file.set_size(written_size);  // The transaction may continue.
     throw;

@@ -17,7 +17,9 @@ void read_image(storage::SharedFile& file, std::uint32_t change_counter, std::ui
 // `bytes` is a whole page.
 void write_image(storage::SharedFile& file, std::uint64_t offset, std::span<const std::byte> bytes);
 // Commits with the size that the header states. SQLite itself truncates only after the commit.
-void commit_image(storage::SharedFile& file);
+// With `report_move`, the commit may renumber the transaction's new pages instead of having a
+// conflict. It calls that function first, since SQLite's own copies of the pages become wrong.
+void commit_image(storage::SharedFile& file, const std::function<void()>& report_move);
 
 std::uint32_t get_change_counter(std::span<const std::byte> header);
 

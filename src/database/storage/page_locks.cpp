@@ -102,12 +102,27 @@ void PageLocks::repair_values(std::span<LockedPage* const> pages) {
   client_.wait_for_conversions();
 }
 
+void PageLocks::announce_writes(std::span<const PageId> pages) {
+  write_pages_.insert(write_pages_.end(), pages.begin(), pages.end());
+  if (raise_locks(pages, Mode::PW, {.no_wait = true})) {
+    throw Error(ErrorKind::conflict, "another transaction is writing one of the same pages");
+  }
+}
+
+void PageLocks::wait_for_writers(std::span<const PageId> pages) {
+  write_pages_.insert(write_pages_.end(), pages.begin(), pages.end());
+  if (const auto refusal = raise_locks(pages, Mode::PW, {}, busy_handler_)) {
+    throw_if_error(refusal->status, "the wait for the writer of a page");
+  }
+}
+
 std::vector<LockedPage*> PageLocks::lock_for_write(std::span<const PageId> pages) {
   write_pages_.insert(write_pages_.end(), pages.begin(), pages.end());
   if (raise_locks(pages, Mode::EX, {.no_wait = true})) {
-    if (raise_locks(pages, Mode::PW, {.no_wait = true})) {
-      throw Error(ErrorKind::conflict, "another transaction is writing one of the same pages");
-    }
+    std::vector<PageId> read_pages(pages.begin(), pages.end());
+    std::erase_if(read_pages, [this](PageId page) { return find_page(page) == nullptr; });
+    announce_writes(read_pages);
+    wait_for_writers(pages);
     wait_for_readers(pages);
   }
   std::vector<LockedPage*> locked_pages(pages.size());

@@ -34,7 +34,11 @@ class PageLocks {
   // Otherwise a page that is only read would miss every cache forever.
   void repair_values(std::span<LockedPage* const> pages);
 
-  // After ErrorKind::busy, call cancel_writes() before anything else.
+  // Raises `pages` to PW. It is a conflict if another transaction has announced one of them.
+  void announce_writes(std::span<const PageId> pages);
+  // The same for pages that the transaction has not read, so that it can wait instead.
+  void wait_for_writers(std::span<const PageId> pages);
+  // After ErrorKind::busy from any of the three, call cancel_writes() before anything else.
   std::vector<LockedPage*> lock_for_write(std::span<const PageId> pages);
   // Both convert every lock of lock_for_write() to CR. The second publishes the pages' versions,
   // and with `must_wait` returns only when every later peek_version() sees them.

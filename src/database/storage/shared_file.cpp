@@ -68,23 +68,39 @@ void SharedFile::write_bytes(std::uint64_t offset, std::span<const std::byte> by
   root_.size = std::max(root_.size, offset + bytes.size());
 }
 
-void SharedFile::commit_writes() {
-  if (!has_writes()) {
-    return;
+std::vector<std::uint64_t> SharedFile::list_written_offsets() const {
+  std::vector<std::uint64_t> offsets;
+  for (const auto& [index, buffer_offset] : written_pages_) {
+    if (index < root_.get_page_count()) {
+      offsets.push_back(index * kPageSize);
+    }
   }
+  return offsets;
+}
+
+void SharedFile::commit_writes(const MoveHandler& move_handler) {
+  PageLocks& locks = store_.get_locks();
   const bool is_shrinking = root_.get_frame_count() < committed_root_.get_frame_count();
-  for (bool has_reclaimed = false;; has_reclaimed = true) {
+  for (bool has_reclaimed = false; has_writes(); has_reclaimed = true) {
     try {
-      write_commit();
-      break;
-    } catch (const Error& error) {
-      if (error.get_kind() != ErrorKind::io) {
-        store_.get_locks().cancel_writes();
+      if (move_handler && is_append_movable()) {
+        move_appended_pages(move_handler);
       }
-      if (error.get_kind() == ErrorKind::full) {
+      write_commit();
+    } catch (const Error& error) {
+      const ErrorKind kind = error.get_kind();
+      if (kind != ErrorKind::io) {
+        locks.cancel_writes();
+      }
+      if (kind == ErrorKind::conflict) {
+        locks.record_conflict(list_page_ids(list_overwritten_indexes()));
+        if (root_ != committed_root_ && locks.find_page(root_page_) != nullptr) {
+          locks.record_conflict({&root_page_, 1});
+        }
+      } else if (kind == ErrorKind::full) {
         reclaim_space();
       }
-      if (error.get_kind() != ErrorKind::full || has_reclaimed) {
+      if (kind != ErrorKind::full || has_reclaimed) {
         throw;
       }
     }
@@ -168,52 +184,81 @@ std::vector<PageId> SharedFile::list_read_ahead(std::uint64_t index) {
   return pages;
 }
 
-void SharedFile::write_commit() {
-  // Every new page is written, so that a page without a frame is always damage.
-  const std::uint64_t old_count =
-      std::min(committed_root_.get_page_count(), root_.get_page_count());
+std::vector<std::uint64_t> SharedFile::list_overwritten_indexes() const {
   std::vector<std::uint64_t> indexes;
-  std::vector<PageId> pages;
-  for (const auto& [index, offset] : written_pages_) {
-    if (index < old_count) {
-      pages.push_back(get_page_id(indexes.emplace_back(index)));
+  for (const std::uint64_t offset : list_written_offsets()) {
+    if (offset < committed_root_.size) {
+      indexes.push_back(offset / kPageSize);
     }
   }
+  return indexes;
+}
+
+std::vector<PageId> SharedFile::list_page_ids(std::span<const std::uint64_t> indexes) {
+  std::vector<PageId> pages(indexes.size());
+  std::ranges::transform(indexes, pages.begin(), std::bind_front(&SharedFile::get_page_id, this));
+  return pages;
+}
+
+bool SharedFile::is_append_movable() const {
+  return root_.size > committed_root_.size && committed_root_.size != 0 &&
+         committed_root_.size % kPageSize == 0;
+}
+
+void SharedFile::move_appended_pages(const MoveHandler& move_handler) {
+  // Every wait that may time out comes before the move.
+  std::vector<PageId> pages = list_page_ids(list_overwritten_indexes());
+  store_.get_locks().announce_writes(pages);
+  store_.get_locks().wait_for_writers({&root_page_, 1});
+  pages.push_back(root_page_);
+  store_.get_locks().lock_for_write(pages);
+  if (store_.read_page(root_page_).version == root_version_) {
+    return;
+  }
+  const std::uint64_t offset = committed_root_.size;
+  const std::uint64_t appended_size = root_.size - offset;
+  read_root();
+  if (root_.size < offset || root_.size % kPageSize != 0) {
+    throw_root_conflict();
+  }
+  const std::uint64_t distance = root_.size - offset;
+  root_.size += appended_size;
+  for (const auto& [index, buffer_offset] : std::exchange(written_pages_, {})) {
+    written_pages_[index + (index * kPageSize < offset ? 0 : distance / kPageSize)] = buffer_offset;
+  }
+  move_handler(offset, distance);
+}
+
+void SharedFile::write_commit() {
+  std::vector<std::uint64_t> indexes = list_overwritten_indexes();
+  std::vector<PageId> pages = list_page_ids(indexes);
   Root root = root_;
   const bool changes_root = root != committed_root_;
-  try {
-    if (changes_root) {
-      lock_root();
-      root.shrink_count += root.get_frame_count() < committed_root_.get_frame_count() ? 1 : 0;
-      std::optional<ExtentMap> extents;
-      if (root.get_frame_count() > committed_root_.get_frame_count()) {
-        store_.get_locks().lock_for_write({&root_page_, 1});
-        extents = store_.get_catalog().grow_extents(root_page_, root.get_frame_count());
-      }
-      for (std::uint64_t index = old_count; index < root.get_page_count(); ++index) {
-        indexes.push_back(index);
-        pages.push_back(extents ? extents->get_frame(index) : get_page_id(index));
-      }
-      pages.push_back(root_page_);
+  if (changes_root) {
+    lock_root();
+    root.shrink_count += root.get_frame_count() < committed_root_.get_frame_count() ? 1 : 0;
+    std::optional<ExtentMap> extents;
+    if (root.get_frame_count() > committed_root_.get_frame_count()) {
+      store_.get_locks().lock_for_write({&root_page_, 1});
+      extents = store_.get_catalog().grow_extents(root_page_, root.get_frame_count());
     }
-    const auto read_content = [&](std::size_t position, PageBytes& bytes) {
-      if (position < indexes.size()) {
-        read_page(indexes[position], 0, bytes);
-      } else {
-        bytes = {};
-        std::ranges::copy(get_bytes(root), bytes.begin());
-      }
-    };
-    store_.commit_pages(pages, changes_root ? root_version_ + 1 : max_read_stamp_, changes_root,
-                        read_content);
-  } catch (const Error& error) {
-    if (error.get_kind() == ErrorKind::conflict) {
-      pages.resize(std::ranges::lower_bound(indexes, old_count) - indexes.begin());
-      pages.insert(pages.end(), changes_root ? 1 : 0, root_page_);
-      store_.get_locks().record_conflict(pages);
+    // Every new page is written, so that a page without a frame is always damage.
+    for (auto index = committed_root_.get_page_count(); index < root.get_page_count(); ++index) {
+      indexes.push_back(index);
+      pages.push_back(extents ? extents->get_frame(index) : get_page_id(index));
     }
-    throw;
+    pages.push_back(root_page_);
   }
+  const auto read_content = [&](std::size_t position, PageBytes& bytes) {
+    if (position < indexes.size()) {
+      read_page(indexes[position], 0, bytes);
+    } else {
+      bytes = {};
+      std::ranges::copy(get_bytes(root), bytes.begin());
+    }
+  };
+  store_.commit_pages(pages, changes_root ? root_version_ + 1 : max_read_stamp_, changes_root,
+                      read_content);
   if (changes_root) {
     max_read_stamp_ = ++root_version_;
   }

@@ -11,6 +11,11 @@ namespace interlock::storage {
 // The engine's record of which parts of the file are in use, such as the head of a free list.
 using AllocationState = std::array<std::byte, 32>;
 
+// Called in a commit if the root has changed since the transaction began. The bytes that it
+// appended at `offset` have moved by `distance`, and the allocation state is now the committed one.
+// The handler updates that state, and the references in the written pages.
+using MoveHandler = std::function<void(std::uint64_t offset, std::uint64_t distance)>;
+
 // The file's size and allocation state are in its root page, which every transaction reads. If each
 // kept that lock, the file could grow only while no other transaction runs. So a transaction may
 // release it, and continue with its copy. Each page is stamped with the version of the root that
@@ -33,6 +38,9 @@ class SharedFile {
 
   std::uint64_t get_size() const { return root_.size; }
   const AllocationState& get_allocation_state() const { return root_.allocation_state; }
+  const AllocationState& get_committed_allocation_state() const {
+    return committed_root_.allocation_state;
+  }
   // The range must end at or before get_size().
   void read_bytes(std::uint64_t offset, std::span<std::byte> buffer);
 
@@ -42,9 +50,13 @@ class SharedFile {
   void set_allocation_state(const AllocationState& state) { root_.allocation_state = state; }
   bool has_writes() const { return !written_pages_.empty() || root_ != committed_root_; }
 
-  // After both, the transaction continues with its read locks. After ErrorKind::busy, nothing has
-  // changed, and the commit may be repeated.
-  void commit_writes();
+  // Returns the offset of each written page, in ascending order.
+  std::vector<std::uint64_t> list_written_offsets() const;
+
+  // After both, the transaction continues with its read locks. After ErrorKind::busy, the commit
+  // may be repeated. With `move_handler`, appending whole pages does not conflict with other
+  // commits.
+  void commit_writes(const MoveHandler& move_handler = {});
   void discard_writes() noexcept;
 
  private:
@@ -63,6 +75,10 @@ class SharedFile {
   PageId get_page_id(std::uint64_t index);
   void read_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer);
   std::vector<PageId> list_read_ahead(std::uint64_t index);
+  std::vector<std::uint64_t> list_overwritten_indexes() const;
+  std::vector<PageId> list_page_ids(std::span<const std::uint64_t> indexes);
+  bool is_append_movable() const;
+  void move_appended_pages(const MoveHandler& move_handler);
   void write_commit();
   void reclaim_space();
   [[noreturn]] void throw_root_conflict();

@@ -1,0 +1,88 @@
+#include "sqlite/page_renumbering.hpp"
+
+#include <vector>
+
+#include "sqlite/big_endian.hpp"
+
+namespace interlock::sqlite {
+namespace {
+
+enum class PageType : std::uint8_t {
+  interior_index = 2,
+  interior_table = 5,
+  leaf_index = 10,
+  leaf_table = 13,
+};
+
+constexpr std::size_t kCellCountOffset = 3;
+constexpr std::size_t kRightChildOffset = 8;
+constexpr std::size_t kLeafHeaderSize = 8;
+constexpr std::size_t kPageNumberSize = 4;
+
+// Advances `offset` past the integer.
+std::uint64_t read_varint(std::span<const std::byte> page, std::size_t& offset) {
+  std::uint64_t value = 0;
+  for (int count = 0; count < 8; ++count) {
+    const std::uint32_t byte = load_big_endian(page, offset++, 1);
+    value = value << 7 | (byte & 0x7F);
+    if (byte < 0x80) {
+      return value;
+    }
+  }
+  return value << 8 | load_big_endian(page, offset++, 1);
+}
+
+// `offset` is that of a cell's payload size. Returns the offset of its overflow page number.
+std::optional<std::size_t> find_overflow_reference(std::span<const std::byte> page, PageType type,
+                                                   std::size_t offset) {
+  const std::uint64_t payload_size = read_varint(page, offset);
+  const bool is_table = type == PageType::leaf_table;
+  if (is_table) {
+    read_varint(page, offset);  // The rowid.
+  }
+  const std::size_t max_local_size =
+      is_table ? page.size() - 35 : (page.size() - 12) * 64 / 255 - 23;
+  if (payload_size <= max_local_size) {
+    return std::nullopt;
+  }
+  const std::size_t min_local_size = (page.size() - 12) * 32 / 255 - 23;
+  const std::size_t local_size =
+      min_local_size + (payload_size - min_local_size) % (page.size() - kPageNumberSize);
+  return offset + (local_size <= max_local_size ? local_size : min_local_size);
+}
+
+// Returns the offsets of the page numbers in `page`.
+std::vector<std::size_t> list_references(std::span<const std::byte> page) {
+  const auto type = static_cast<PageType>(page[0]);
+  const bool is_interior = type == PageType::interior_index || type == PageType::interior_table;
+  if (!is_interior && type != PageType::leaf_index && type != PageType::leaf_table) {
+    return {0};  // An overflow page starts with the number of the next one.
+  }
+  const std::size_t child_size = is_interior ? kPageNumberSize : 0;
+  std::vector<std::size_t> offsets(is_interior ? 1 : 0, kRightChildOffset);
+  for (std::size_t index = 0; index < load_big_endian(page, kCellCountOffset, 2); ++index) {
+    const std::size_t cell = load_big_endian(page, kLeafHeaderSize + child_size + 2 * index, 2);
+    if (is_interior) {
+      offsets.push_back(cell);
+    }
+    if (type != PageType::interior_table) {
+      if (const auto offset = find_overflow_reference(page, type, cell + child_size)) {
+        offsets.push_back(*offset);
+      }
+    }
+  }
+  return offsets;
+}
+
+}  // namespace
+
+void renumber_references(std::span<std::byte> page, std::uint32_t last_fixed_page,
+                         std::uint32_t distance) {
+  for (const std::size_t offset : list_references(page)) {
+    if (const std::uint32_t number = load_big_endian(page, offset); number > last_fixed_page) {
+      store_big_endian(page, offset, number + distance);
+    }
+  }
+}
+
+}  // namespace interlock::sqlite
