@@ -12,3 +12,4 @@ interlock_add_test(flow_control
   SOURCES release_delay_test.cpp request_window_test.cpp transaction_gate_test.cpp
   LIBRARIES interlock_requester)
 interlock_add_test(load_control SHARDS 6 SOURCES load_control_test.cpp LIBRARIES interlock_simulator)
+interlock_add_test(slicing SOURCES slicing_test.cpp LIBRARIES interlock_simulator)

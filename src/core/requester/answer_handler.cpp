@@ -21,6 +21,7 @@ bool AnswerHandler::accept_answer(PoolIndex lock, MemberId sender, std::uint32_t
   // The answer to a reservation serves the request that has claimed it.
   if (!(table_.has_request(lock, RequestState::admitted) ||
         table_.has_request(lock, RequestState::queued)) ||
+      table_.is_cancelled(lock) ||
       (table_.get_request(lock).request.attempt != attempt && !grants_[lock].is_acquired())) {
     return false;
   }

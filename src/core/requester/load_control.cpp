@@ -231,9 +231,8 @@ std::size_t LoadControl::resume_urgent_transaction(const ActionHandler& handle_a
     backlog.has_row_conflict = true;
   }
   std::vector<LockId> locks;
-  for (PoolIndex lock = transaction.active_locks.get_front();
-       lock != 0 && locks.size() < context_.slice_size;
-       lock = transaction.active_locks.get_next(table_.get_locks(), lock)) {
+  for (const PoolIndex lock : table_.get_transactions().list_active_locks(
+           table_[urgent_lock].transaction, context_.slice_size)) {
     locks.push_back(table_.get_lock_id(lock));
   }
   locks.push_back(table_.get_lock_id(urgent_lock));

@@ -36,6 +36,9 @@ void LockTable::assign_lock(PoolIndex lock, const LockRequest& request, PoolInde
 }
 
 void LockTable::set_attachment(PoolIndex lock, PoolIndex transaction) {
+  if (locks_[lock].request != 0) {
+    get_request(lock).number_ = is_cancelled(lock) ? 0 : ++last_request_number_;
+  }
   wait_index_.remove_lock(lock);
   transactions_.remove_lock(lock);
   ++locks_[lock].version;
@@ -111,6 +114,7 @@ RequestRecord& LockTable::begin_request(PoolIndex lock, Mode mode, const Request
                           (options.persistent ? kPersistent : 0) |
                           (options.fail_if_retained ? kFailIfRetained : 0);
   request.lock = lock;
+  request.number_ = ++last_request_number_;
   request.target = target;
   request.start_time = context_.now;
   if (has_zero_timeout && !options.no_wait) {
@@ -196,6 +200,22 @@ void LockTable::end_request(PoolIndex lock, bool is_granted) {
   wait_index_.record_hold_change(lock);
 }
 
+bool LockTable::is_cancelled(PoolIndex lock) const {
+  const LockRecord& record = locks_[lock];
+  if (record.request == 0) {
+    return false;
+  }
+  if (record.held_mode == get_request(lock).request.mode) {
+    return !is_owned(lock);  // Only a release ends the wait for an acknowledgement.
+  }
+  if (record.transaction == 0) {
+    return get_request(lock).number_ == 0;
+  }
+  const TransactionRecord& transaction = transactions_[record.transaction];
+  return get_request(lock).number_ <= transaction.last_cancelled_number ||
+         (transaction.is_ending && !record.is_attached);
+}
+
 void LockTable::stage_value(PoolIndex lock, const ValueField& field) {
   values_.assign(locks_[lock].staged_value, field);
   locks_[lock].has_staged_value = true;
@@ -226,8 +246,8 @@ PoolIndex LockTable::find_lock(LockId id) const {
 
 bool LockTable::is_owned(PoolIndex lock) const {
   const LockRecord& record = locks_[lock];
-  return record.owner == LockOwner::application &&
-         (record.transaction == 0 || !transactions_[record.transaction].is_ended);
+  return record.owner == LockOwner::application && (record.transaction == 0 || record.is_attached ||
+                                                    !transactions_[record.transaction].is_ended);
 }
 
 TransactionSummary LockTable::summarize_transaction(PoolIndex lock) const {

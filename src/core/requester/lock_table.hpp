@@ -50,6 +50,12 @@ class LockTable {
   void set_request_state(PoolIndex lock, RequestState state);
   // With `is_granted`, the lock then holds the requested mode.
   void end_request(PoolIndex lock, bool is_granted);
+  void mark_requests_cancelled(PoolIndex transaction) {
+    transactions_[transaction].last_cancelled_number = last_request_number_;
+  }
+  // Whether the lock has a request that its transaction has cancelled, and that waits for its
+  // slice. It must not be granted meanwhile.
+  bool is_cancelled(PoolIndex lock) const;
   MonotonicTime get_next_timeout() const {
     return timeouts_.empty() ? kNever : timeouts_.begin()->deadline_;
   }
@@ -122,6 +128,7 @@ class LockTable {
   WaitIndex wait_index_{locks_, requests_, transactions_};
   IndexList<RequestRecord> unqueued_requests_;
   ContentionMonitor contention_monitor_{context_, locks_, transactions_};
+  std::uint64_t last_request_number_ = 0;
   std::uint32_t throttled_count_ = 0;
   std::uint32_t last_generation_;
 };

@@ -114,6 +114,7 @@ class RequestRecord : public TimeoutHook {
 
   RequestState state_ = RequestState::created;
   bool was_queued_ = false;
+  std::uint64_t number_ = 0;  // See TransactionRecord::last_cancelled_number.
   MonotonicTime deadline_ = kNever;
   MonotonicTime queued_deadline_ = kNever;  // Replaces deadline_ once the request is queued.
 };
@@ -123,8 +124,9 @@ struct TransactionRecord {
   std::string label;
   EventTarget notice_target;
   MonotonicTime first_request_time = kNever;
-  // Locks that are attached or have a request. An end deals with these at once, and with the
-  // others in slices.
+  // Its requests up to this number are cancelled. See LockTable::is_cancelled().
+  std::uint64_t last_cancelled_number = 0;
+  // Locks that are attached or have a request.
   IndexList<LockRecord> active_locks;
   IndexList<LockRecord> granted_locks;
   std::uint32_t generation = 0;
@@ -135,7 +137,7 @@ struct TransactionRecord {
   TransactionLoad load;
   bool has_remote_answer = false;  // Another node has granted or queued one of its requests.
   bool is_stalled = false;         // A rebuild delayed its latest grant. See TransactionGate.
-  bool is_ending = false;          // See Engine::prepare_end().
+  bool is_ending = false;          // Ended, or see Engine::prepare_end().
   bool is_ended = false;
   bool is_joined = false;
   bool is_indexed = false;  // Its locks are in the name index.

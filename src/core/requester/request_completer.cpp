@@ -38,7 +38,7 @@ void RequestCompleter::deliver_grants() {
     undelivered_grants_.pop_front();
     // The grant of a lost master is void, and the restoration sends its request again.
     if (lock != 0 && table_.has_request(lock, RequestState::undelivered) &&
-        context_.is_serving(table_[lock].binding.get_master()) &&
+        !table_.is_cancelled(lock) && context_.is_serving(table_[lock].binding.get_master()) &&
         link_.get_publisher().can_deliver_grant(lock)) {
       deliver_grant(lock);
     }

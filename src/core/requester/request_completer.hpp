@@ -42,6 +42,10 @@ class RequestCompleter {
   void report_failure(PoolIndex lock, StatusCode status);
   // Returns whether the lock had a request that can be cancelled.
   bool cancel_request(PoolIndex lock);
+  // Ends the lock's request if LockTable::is_cancelled(), and returns whether it did.
+  bool finish_cancellation(PoolIndex lock) {
+    return table_.is_cancelled(lock) && cancel_request(lock);
+  }
   void release_lock(PoolIndex lock, bool invalidate_value, PoolIndex acknowledgement);
 
   bool can_deliver_grants() const {

@@ -90,6 +90,9 @@ Status Requester::dispatch_request(PoolIndex lock, const HashedName& name) {
 }
 
 void Requester::resume_request(PoolIndex lock, FlowAction action) {
+  if (completer_.finish_cancellation(lock)) {
+    return;
+  }
   if (action == FlowAction::dispatch) {
     const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
     INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}", status.get_message());
@@ -138,7 +141,10 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   if (request.options.adopt_orphan) {
     return make_adoption_error();
   }
-  const PoolIndex lock = table_.get_transactions().find_strongest_lock(transaction, request.name);
+  PoolIndex lock = 0;
+  do {
+    lock = table_.get_transactions().find_strongest_lock(transaction, request.name);
+  } while (lock != 0 && completer_.finish_cancellation(lock));
   if (lock == 0) {
     const Result<LockId> id = request_lock(request);
     return id.is_ok() ? Result(HoldResult{.lock = *id}) : id.get_status();
@@ -172,7 +178,8 @@ Status Requester::request_conversion(LockId id, Mode mode, const RequestOptions&
   if (options.adopt_orphan) {
     return make_adoption_error();
   }
-  if (table_[lock].request != 0) {
+  if (table_[lock].request != 0 &&
+      !(table_[lock].held_mode && completer_.finish_cancellation(lock))) {
     return make_lock_error(id, "already has a pending request");
   }
   if (const Mode held_mode = table_[lock].held_mode.value_or(Mode::NL);
@@ -356,7 +363,7 @@ Status Requester::prefetch_release(LockId id) {
 }
 
 MonotonicTime Requester::get_next_deadline() const {
-  if (transactions_.has_ending_transaction() || notifier_.has_pending_notices() ||
+  if (transactions_.has_background_work() || notifier_.has_pending_notices() ||
       completer_.can_deliver_grants()) {
     return context_.now;
   }
@@ -375,7 +382,9 @@ void Requester::run_timers() {
   }
   flow_control_.visit_due_requests(
       [this](PoolIndex lock, FlowAction action) { resume_request(lock, action); });
-  transactions_.continue_ending();
+  if (transactions_.has_background_work()) {
+    transactions_.run_slice();
+  }
   for (std::uint32_t count = 0;
        count < context_.slice_size && grants_.get_next_deadline() <= context_.now; ++count) {
     if (const PoolIndex lock = grants_.take_expired()) {

@@ -42,10 +42,13 @@ std::uint32_t RequesterWaitSource::get_leaf_wait_count() const {
 
 std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
   const PoolIndex lock = table_.find_lock(id);
-  if (lock == 0 || !table_.has_request(lock, RequestState::queued)) {
+  if (lock == 0 || !table_.has_request(lock, RequestState::queued) || table_.is_cancelled(lock)) {
     return std::nullopt;
   }
   const LockRecord& record = table_[lock];
+  if (record.is_attached && table_.get_transactions()[record.transaction].is_ending) {
+    return std::nullopt;  // A later slice detaches it.
+  }
   const RequestRecord& request = table_.get_request(lock);
   return WaitRecord{.lock = {id, record.version},
                     .transaction = table_.summarize_transaction(lock),

@@ -1,8 +1,17 @@
 #include "requester/transaction_operations.hpp"
 
+#include <algorithm>
+
+#include "base/sparse_scan.hpp"
 #include "requester/errors.hpp"
 
 namespace interlock {
+namespace {
+
+// A transaction with at most this many active locks has their events before its call returns.
+constexpr std::size_t kActiveLockSliceSize = 1024;
+
+}  // namespace
 
 Result<StartedTransaction> TransactionOperations::begin_transaction(
     const TransactionRequest& request) {
@@ -52,7 +61,12 @@ Status TransactionOperations::prepare_end(TransactionHandle handle) {
     return make_unknown_transaction_error();
   }
   transactions_[transaction].is_ending = true;
-  for (const PoolIndex lock : list_active_locks(transaction)) {
+  const std::vector<PoolIndex> locks =
+      transactions_.list_active_locks(transaction, kActiveLockSliceSize);
+  if (locks.size() == kActiveLockSliceSize) {
+    preparing_transactions_.push_back(handle);
+  }
+  for (const PoolIndex lock : locks) {
     if (table_[lock].is_attached) {
       table_.set_attachment(lock, 0);
     } else {
@@ -62,13 +76,6 @@ Status TransactionOperations::prepare_end(TransactionHandle handle) {
   return {};
 }
 
-std::vector<PoolIndex> TransactionOperations::list_active_locks(PoolIndex transaction) const {
-  std::vector<PoolIndex> active_locks;
-  transactions_[transaction].active_locks.visit_all(
-      table_.get_locks(), [&](PoolIndex lock) { active_locks.push_back(lock); });
-  return active_locks;
-}
-
 Status TransactionOperations::end_transaction(TransactionHandle handle,
                                               const ReleaseOptions& options, EventTarget target) {
   const PoolIndex index = transactions_.find_transaction(handle);
@@ -76,31 +83,45 @@ Status TransactionOperations::end_transaction(TransactionHandle handle,
     return make_unknown_transaction_error();
   }
   const PoolIndex acknowledgement = acknowledgements_.create_record(options, target, LockId::none);
-  transactions_[index].is_ended = true;
-  while (const PoolIndex lock = transactions_[index].active_locks.get_front()) {
-    if (table_[lock].is_attached) {
-      table_.set_attachment(lock, 0);
-    } else {
-      completer_.release_lock(lock, options.invalidate_value, acknowledgement);
-    }
-  }
+  transactions_[index].is_ending = transactions_[index].is_ended = true;
   release_slice({index, acknowledgement, options.invalidate_value});
   return {};
 }
 
-void TransactionOperations::continue_ending() {
-  if (has_ending_transaction()) {
+void TransactionOperations::run_slice() {
+  if (!cancellation_cursor_ && std::exchange(needs_cancellation_scan_, false)) {
+    cancellation_cursor_ = 0;
+  }
+  cancellation_cursor_ = run_sparse_scan(
+      table_.get_requests(), cancellation_cursor_, context_.slice_size, [this](PoolIndex request) {
+        return completer_.finish_cancellation(table_.get_requests()[request].lock);
+      });
+  if (!preparing_transactions_.empty()) {
+    static_cast<void>(prepare_end(preparing_transactions_.front()));  // It may have ended since.
+    preparing_transactions_.pop_front();
+  }
+  if (!ending_transactions_.empty()) {
     release_slice(ending_transactions_.front());
     ending_transactions_.pop_front();
   }
 }
 
 void TransactionOperations::release_slice(EndingTransaction ending) {
-  const IndexList<LockRecord>& locks = transactions_[ending.transaction].granted_locks;
-  for (std::uint32_t count = 0; count < context_.slice_size && !locks.is_empty(); ++count) {
-    completer_.release_lock(locks.get_front(), ending.invalidate_value, ending.acknowledgement);
+  const TransactionRecord& transaction = transactions_[ending.transaction];
+  const auto get_slice_size = [&] {
+    return transaction.active_locks.is_empty() ? context_.slice_size : kActiveLockSliceSize;
+  };
+  for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {
+    const PoolIndex lock = transaction.active_locks.is_empty()
+                               ? transaction.granted_locks.get_front()
+                               : transaction.active_locks.get_front();
+    if (table_[lock].is_attached) {
+      table_.set_attachment(lock, 0);
+    } else {
+      completer_.release_lock(lock, ending.invalidate_value, ending.acknowledgement);
+    }
   }
-  if (locks.is_empty()) {
+  if (transaction.lock_count == 0) {
     load_control_.end_admission(transactions_[ending.transaction].load);
     table_.destroy_transaction(ending.transaction);
     acknowledgements_.finish_part(ending.acknowledgement);
@@ -115,7 +136,8 @@ Status TransactionOperations::attach_lock(TransactionHandle handle, LockId id) {
   if (transaction == 0 || lock == 0) {
     return transaction == 0 ? make_unknown_transaction_error() : make_unknown_lock_error(id);
   }
-  if (table_[lock].transaction != 0) {
+  if (const PoolIndex owner = table_[lock].transaction;
+      owner != 0 && !(table_[lock].is_attached && transactions_[owner].is_ending)) {
     return make_lock_error(id, "already belongs to a transaction");
   }
   table_.set_attachment(lock, transaction);
@@ -140,9 +162,15 @@ Result<bool> TransactionOperations::cancel_requests(TransactionHandle handle) {
   if (transaction == 0) {
     return make_unknown_transaction_error();
   }
-  const std::vector<PoolIndex> locks = list_active_locks(transaction);
-  return std::count_if(locks.begin(), locks.end(),
-                       [this](PoolIndex lock) { return completer_.cancel_request(lock); }) != 0;
+  const std::vector<PoolIndex> locks =
+      transactions_.list_active_locks(transaction, kActiveLockSliceSize);
+  table_.mark_requests_cancelled(transaction);
+  const auto cancelled_count = std::ranges::count_if(
+      locks, [this](PoolIndex lock) { return completer_.finish_cancellation(lock); });
+  const bool has_more_requests =
+      locks.size() == kActiveLockSliceSize && transactions_[transaction].request_count != 0;
+  needs_cancellation_scan_ = needs_cancellation_scan_ || has_more_requests;
+  return cancelled_count != 0 || has_more_requests;
 }
 
 std::size_t TransactionOperations::abort_transaction(TransactionId id) {

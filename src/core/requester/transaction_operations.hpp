@@ -36,9 +36,12 @@ class TransactionOperations {
   Result<bool> cancel_requests(TransactionHandle handle);
   std::size_t abort_transaction(TransactionId id);
 
-  // A large transaction releases its locks in slices.
-  bool has_ending_transaction() const { return !ending_transactions_.empty(); }
-  void continue_ending();
+  // A large transaction cancels, detaches and releases in slices.
+  bool has_background_work() const {
+    return !ending_transactions_.empty() || !preparing_transactions_.empty() ||
+           cancellation_cursor_ || needs_cancellation_scan_;
+  }
+  void run_slice();
 
  private:
   struct EndingTransaction {
@@ -47,7 +50,6 @@ class TransactionOperations {
     bool invalidate_value = false;
   };
 
-  std::vector<PoolIndex> list_active_locks(PoolIndex transaction) const;
   void release_slice(EndingTransaction ending);
 
   NodeContext& context_;
@@ -58,6 +60,9 @@ class TransactionOperations {
   LoadControl& load_control_;
   RequestCompleter& completer_;
   std::deque<EndingTransaction> ending_transactions_;
+  std::deque<TransactionHandle> preparing_transactions_;
+  ScanCursor cancellation_cursor_;  // In the pool of requests.
+  bool needs_cancellation_scan_ = false;
 };
 
 }  // namespace interlock

@@ -53,6 +53,17 @@ PoolIndex TransactionTable::find_strongest_lock(PoolIndex transaction,
   return strongest;
 }
 
+std::vector<PoolIndex> TransactionTable::list_active_locks(PoolIndex transaction,
+                                                           std::size_t max_count) const {
+  const IndexList<LockRecord>& active_locks = records_[transaction].active_locks;
+  std::vector<PoolIndex> locks;
+  for (PoolIndex lock = active_locks.get_front(); lock != 0 && locks.size() < max_count;
+       lock = active_locks.get_next(locks_, lock)) {
+    locks.push_back(lock);
+  }
+  return locks;
+}
+
 TransactionId TransactionTable::get_transaction_id(PoolIndex lock) const {
   const PoolIndex transaction = locks_[lock].transaction;
   return transaction != 0 ? records_[transaction].id

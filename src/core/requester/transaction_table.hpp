@@ -1,6 +1,8 @@
 // This node's transactions, and the locks of each.
 #pragma once
 
+#include <vector>
+
 #include "base/name.hpp"
 #include "base/segmented_index.hpp"
 #include "deadlock/wait_source.hpp"
@@ -33,6 +35,8 @@ class TransactionTable {
   }
   // Returns the transaction's lock on `name` with the strongest held mode, or 0.
   PoolIndex find_strongest_lock(PoolIndex transaction, std::string_view name) const;
+  // Returns the first `max_count` of its active_locks.
+  std::vector<PoolIndex> list_active_locks(PoolIndex transaction, std::size_t max_count) const;
 
   // A lock outside any transaction has a transaction ID of its own, which contains its lock ID.
   TransactionId get_transaction_id(PoolIndex lock) const;
