@@ -16,6 +16,8 @@ std::unique_ptr<HistoryFindings> check_run_history(const Plan& plan, MonotonicTi
     }
     if (sample.name == kHotTableName && sample.mode == Mode::EX && !sample.is_conversion) {
       findings->ddl_grant_delay.record_duration(sample.delay);
+    } else if (sample.name == kHotTableName && sample.mode == Mode::CW) {
+      findings->waiter_grant_delay.record_duration(sample.delay);
     }
   };
   const auto record_deadlock = [&](const checker::DeadlockSample& sample) {

@@ -16,6 +16,7 @@ struct HistoryFindings {
   Histogram handoff;
   Histogram deadlock_resolution;
   Histogram ddl_grant_delay;
+  Histogram waiter_grant_delay;  // Of the requests behind DDL.
   Histogram upgrade_resolution;
   Histogram cycle_resolution;
 };

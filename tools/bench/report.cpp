@@ -243,6 +243,7 @@ json describe_hot_table(const Plan& plan, const Results& results, const HistoryF
       {"ticketing_victim_count", results.get_category(Category::main).deadlock_count},
       {"upgrade_resolution_ms", summarize_histogram(findings.upgrade_resolution, 1ms)},
       {"ddl_grant_delay_ms", summarize_histogram(findings.ddl_grant_delay, 1ms)},
+      {"waiter_grant_delay_ms", summarize_histogram(findings.waiter_grant_delay, 1ms)},
       {"ddl_lock_time_ms", summarize_histogram(ddl.lock_time, 1ms)},
       {"holder_lock_time_ms", summarize_histogram(holders.lock_time, 1ms)},
   };

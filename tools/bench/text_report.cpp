@@ -38,6 +38,7 @@ constexpr std::array kLoadRows{
     Row{"/hot_table/other_victim_count", "victims among holders and DDL"},
     Row{"/hot_table/upgrade_resolution_ms", "upgrade resolution (ms)"},
     Row{"/hot_table/ddl_grant_delay_ms", "DDL grant after release (ms)"},
+    Row{"/hot_table/waiter_grant_delay_ms", "waiter grant after DDL (ms)"},
     Row{"/hot_table/ddl_lock_time_ms", "DDL lock time (ms)"},
     Row{"/deadlocks/cycle_count", "cycles"},
     Row{"/deadlocks/cycles_with_one_victim", "cycles with exactly one victim"},
