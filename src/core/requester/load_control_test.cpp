@@ -123,7 +123,7 @@ class WithheldGrantTest : public ThrashingRecoveryTest {
     add_table_lock();
     start_load();
     row_ = application_.request_exclusive_lock("row/0");
-    EXPECT_LT(application_.measure_commit_rate(rows_, 1s), 0.1 * kOfferedRate);
+    EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
   }
 
   LockId row_ = LockId::none;
