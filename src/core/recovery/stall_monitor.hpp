@@ -15,37 +15,49 @@ class StallMonitor {
                Roles roles)
       : context_(context), membership_(membership), rebuild_(rebuild), roles_(roles) {}
 
-  MonotonicTime get_next_deadline() const { return next_check_time_; }
+  MonotonicTime get_next_deadline() const {
+    return has_unqueued_slice_ || stalled_cursor_ ? context_.now : next_check_time_;
+  }
 
   void run_timers() {
-    if (context_.now < next_check_time_) {
-      return;
+    if (context_.now >= next_check_time_) {
+      check_for_stall();
     }
-    next_check_time_ = context_.now + kCheckInterval;
     Restorer& restorer = roles_.requester.get_restorer();
-    restorer.fail_unqueued_requests(context_.now - kAnswerTimeout);
+    if (has_unqueued_slice_) {
+      has_unqueued_slice_ = restorer.fail_unqueued_requests(context_.now - kAnswerTimeout);
+    }
+    if (stalled_cursor_) {
+      stalled_cursor_ = restorer.fail_stalled_requests(*stalled_cursor_, context_.now - kMinimumAge,
+                                                       unusable_masters_);
+    }
+  }
+
+ private:
+  void check_for_stall() {
+    next_check_time_ = context_.now + kCheckInterval;
+    has_unqueued_slice_ = true;
     roles_.query_client.fail_older(context_.now - kAnswerTimeout, StatusCode::retryable);
     // Longer than two intervals between peer heartbeats.
     const Duration silence_threshold =
         membership_.get_record().timing.get_peer_heartbeat_interval() * 12 / 5;
     // Without a lease no master can serve this node, and any holder may be an undelivered grant.
     const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, silence_threshold);
-    const NodeMask unusable_masters =
-        context_.is_lease_valid() ? silent_nodes : context_.view.nodes;
-    if (unusable_masters == 0 && rebuild_.is_complete()) {
+    unusable_masters_ = context_.is_lease_valid() ? silent_nodes : context_.view.nodes;
+    if (unusable_masters_ == 0 && rebuild_.is_complete()) {
       degraded_since_ = kNever;
+      stalled_cursor_.reset();
       return;
     }
     degraded_since_ = std::min(degraded_since_, context_.now);
     if (context_.now - degraded_since_ >= kStallTimeout) {
-      restorer.fail_stalled_requests(context_.now - kMinimumAge, unusable_masters);
+      stalled_cursor_ = stalled_cursor_.value_or(0);
       roles_.retained_lock_client.fail_older(context_.now - kStallTimeout, StatusCode::retryable);
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
       roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
     }
   }
 
- private:
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
   static constexpr Duration kStallTimeout = std::chrono::milliseconds(7500);
   // For a request that no master has queued, whatever the cause, such as a flapping node.
@@ -59,6 +71,10 @@ class StallMonitor {
   Roles roles_;
   MonotonicTime next_check_time_;
   MonotonicTime degraded_since_ = kNever;
+  NodeMask unusable_masters_ = 0;
+  // The requests fail in slices.
+  bool has_unqueued_slice_ = false;
+  ScanCursor stalled_cursor_;
 };
 
 }  // namespace interlock

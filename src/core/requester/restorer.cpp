@@ -201,18 +201,23 @@ bool Restorer::resend_if_lost(PoolIndex lock) {
   return true;
 }
 
-void Restorer::fail_unqueued_requests(MonotonicTime start_time) {
-  while (const PoolIndex index = table_.get_unqueued_requests().get_front()) {
-    const RequestRecord& request = table_.get_requests()[index];
-    if (request.start_time > start_time) {
-      break;
+bool Restorer::fail_unqueued_requests(MonotonicTime start_time) {
+  for (std::uint32_t count = 0; count < context_.slice_size; ++count) {
+    const PoolIndex index = table_.get_unqueued_requests().get_front();
+    if (index == 0 || table_.get_requests()[index].start_time > start_time) {
+      return false;
     }
-    completer_.fail_request(request.lock, StatusCode::retryable);
+    completer_.fail_request(table_.get_requests()[index].lock, StatusCode::retryable);
   }
+  return true;
 }
 
-void Restorer::fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes) {
-  table_.get_requests().visit_all([&](PoolIndex index) {
+ScanCursor Restorer::fail_stalled_requests(std::uint32_t cursor, MonotonicTime start_time,
+                                           NodeMask silent_nodes) {
+  if (cursor == 0) {
+    acknowledgements_.fail_older(start_time, StatusCode::retryable);
+  }
+  return table_.get_requests().scan(cursor, context_.slice_size, [&](PoolIndex index) {
     const RequestRecord& request = table_.get_requests()[index];
     const MemberId master = table_[request.lock].binding.get_master();
     const bool is_served = request.get_state() == RequestState::queued &&
@@ -222,7 +227,6 @@ void Restorer::fail_stalled_requests(MonotonicTime start_time, NodeMask silent_n
       completer_.fail_request(request.lock, StatusCode::retryable);
     }
   });
-  acknowledgements_.fail_older(start_time, StatusCode::retryable);
 }
 
 }  // namespace interlock

@@ -51,9 +51,12 @@ class Restorer {
   bool has_lost_value() const { return has_lost_value_; }
   void allow_adoptions() { link_.allow_adoptions(); }
   // Fails, as retryable, what began by `start_time` and has no position at a reachable master.
-  void fail_stalled_requests(MonotonicTime start_time, NodeMask silent_nodes);
+  // Runs one slice from `cursor`, which starts at 0, and returns the next cursor.
+  ScanCursor fail_stalled_requests(std::uint32_t cursor, MonotonicTime start_time,
+                                   NodeMask silent_nodes);
   // The same for those that no master has ever queued.
-  void fail_unqueued_requests(MonotonicTime start_time);
+  // Runs one slice, and returns whether more may be left.
+  bool fail_unqueued_requests(MonotonicTime start_time);
 
  private:
   enum class Stage : std::uint8_t {
