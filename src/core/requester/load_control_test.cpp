@@ -108,9 +108,14 @@ TEST_F(ThrashingRecoveryTest, RecoversWithBinaryNamesAndOneQueuePerSession) {
 TEST_F(ThrashingRecoveryTest, DoesNotDelayRowsThatAreLockedInOrder) {
   rows_ = application_.make_row_group({.row_count = kRowCount, .is_sorted = true});
   start_load();
-  const LockId row = application_.request_exclusive_lock(fmt::format("row/{}", kRowCount - 1));
+  std::vector<LockId> locks;
+  for (int row = kRowCount - 100; row < kRowCount; ++row) {
+    locks.push_back(application_.request_exclusive_lock(fmt::format("row/{}", row)));
+  }
   EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
-  application_.release_lock(row);
+  for (const LockId lock : locks) {
+    application_.release_lock(lock);
+  }
   verify_recovery();
   EXPECT_EQ(rows_.retryable_count, 0);
   EXPECT_LT(rows_.max_first_answer_delay, 5ms);
