@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 
 constexpr NodeId kNodeCount = 4;
 constexpr int kSessionCount = 8000;
+constexpr int kUnrelatedSessionCount = 16;
 constexpr int kRowCount = 6000;
 constexpr Duration kMaxThinkTime = 1s;
 constexpr double kOfferedRate = 2.0 * kSessionCount;  // Transactions per second.
@@ -162,7 +163,7 @@ TEST_F(WithheldGrantTest, DoesNotBlockLaterDdl) {
 class UnrelatedWorkTest : public ThrashingRecoveryTest {
  protected:
   void SetUp() override {
-    application_.start_sessions(unrelated_, kNodeCount, 1ms);
+    application_.start_sessions(unrelated_, kUnrelatedSessionCount, 1ms);
     initial_rate_ = application_.measure_commit_rate(unrelated_, 0s);
   }
 
@@ -232,7 +233,7 @@ TEST_F(UnrelatedWorkTest, StartsBesideThrottledSessions) {
   start_load();
   EXPECT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
   SessionGroup late_group{unrelated_.make_steps, unrelated_.max_think_time};
-  application_.start_sessions(late_group, kNodeCount, 1ms);
+  application_.start_sessions(late_group, kUnrelatedSessionCount, 1ms);
   EXPECT_GT(application_.measure_commit_rate(late_group, 0s), 0.9 * initial_rate_);
   EXPECT_LT(late_group.max_first_answer_delay, 5ms);
 }
