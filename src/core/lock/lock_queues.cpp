@@ -139,10 +139,12 @@ bool LockQueues::has_revocable_lock(const QueueHeads& heads) const {
 
 void LockQueues::grant_request(QueueHeads& heads, PoolIndex lock, ModeRequest request) {
   // PR and CW are incomparable, and the converter holds the old one until its grant arrives. PW
-  // covers both meanwhile, and is grantable in the same cases.
+  // covers both meanwhile. After an adoption, a retained lock or an orphan may conflict with the
+  // old one.
   const Mode old_mode = locks_[lock].held_mode.value_or(Mode::NL);
   if (!is_at_least(request.mode, old_mode) && !is_at_least(old_mode, request.mode)) {
-    set_held_mode(heads, lock, Mode::PW, true);
+    set_held_mode(heads, lock, request.mode);
+    force_held_mode(heads, lock, Mode::PW, true);
     listener_.handle_grant(lock, request, 0);
     return;
   }

@@ -16,8 +16,8 @@ std::string describe_notices(QueueTestDriver& driver) {
   return fmt::format("notices=[{}]", fmt::join(notices, " "));
 }
 
-// Commands: request|try N MODE, cancel|release N, restore N HELD REQUESTED SEQUENCE ("-" for no
-// mode), resume. A line that starts with "granted=" or "notices=" is an expectation.
+// Commands: request|try|force N MODE, cancel|release N, restore N HELD REQUESTED SEQUENCE ("-" for
+// no mode), resume. A line that starts with "granted=" or "notices=" is an expectation.
 void verify_queue_script(QueueTestDriver& driver, const std::string& script) {
   std::istringstream lines(script);
   for (std::string line; std::getline(lines, line);) {
@@ -30,6 +30,8 @@ void verify_queue_script(QueueTestDriver& driver, const std::string& script) {
     std::istringstream(line) >> command >> number >> first_mode >> second_mode >> sequence;
     if (command == "request" || command == "try") {
       driver.request_mode(number, parse_mode(first_mode).value(), command == "try");
+    } else if (command == "force") {
+      driver.force_held_mode(number, parse_mode(first_mode).value());
     } else if (command == "cancel") {
       driver.cancel_request(number);
     } else if (command == "release") {
@@ -86,6 +88,16 @@ TEST(LockQueuesTest, QueuesCompatibleConversionBehindConversion) {
     granted=[2:PR] converting=[1:PR->EX 3:NL->CR] waiting=[]
     cancel 1
     granted=[1:PR 2:PR 3:CR] converting=[] waiting=[]
+  )");
+}
+
+// A recovery handler may adopt CW beside an orphan in PR whose release reached no survivor.
+TEST(LockQueuesTest, ConvertsBesideHolderThatConflictsWithOldMode) {
+  verify_queue_script(R"(
+    request 1 CW
+    force 2 PR
+    request 1 PR
+    granted=[1:PR 2:PR] converting=[] waiting=[]
   )");
 }
 

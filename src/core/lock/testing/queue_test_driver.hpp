@@ -53,6 +53,10 @@ class QueueTestDriver final : private QueueListener {
     }
   }
 
+  void force_held_mode(int number, Mode mode) {
+    queues_.force_held_mode(heads_, get_or_create_lock(number), mode);
+  }
+
   void resume_granting() {
     queues_.resume_granting(heads_);
     serve_queues();
