@@ -10,6 +10,7 @@ import interlock
 import interlock.aio
 from interlock import Mode
 from support.cluster import TOLERANT_TIMING, run_interlock
+from support.operator_commands import connect_session, get_report
 from support.resp import get_error_code
 from support.waiting import TIMEOUT, wait_until
 
@@ -100,6 +101,30 @@ def test_asyncio_client_has_the_same_calls(cluster, name):
             assert len(await client.purge_orphans(name)) == 1
 
     asyncio.run(asyncio.wait_for(run_calls(), TIMEOUT))
+
+
+def test_large_transaction_is_orphaned_and_purged_by_prefix(cluster, name):
+    client, other = cluster.connect(0), cluster.connect(1)
+    client.run_pipeline([("LOCK", f"{name}/{index}", "EX", "PERSISTENT") for index in range(2500)])
+    client.close()
+    wait_until(lambda: cluster.get_info(0)["orphan_count"] == 2500, "every lock is an orphan")
+    wait_for_orphans(other, 2500)
+    assert len(other.run_command("ORPHAN.PURGE", "PREFIX", f"{name}/1")) == 1111
+    assert other.can_lock(f"{name}/1999") and not other.can_lock(f"{name}/2")
+    assert get_report(cluster, "purge", "--prefix", name)["purged_count"] == 2500 - 1111
+
+
+def test_operator_lists_and_purges_orphans_of_terminated_session(cluster, name):
+    session, waiter = connect_session(cluster, 0, "prepared"), cluster.connect(1, 3)
+    session.acquire_lock(name, "EX", "PERSISTENT")
+    lock_id = waiter.queue_lock(name, "EX")
+    get_report(cluster, "terminate", session.transaction)
+    wait_for_orphans(waiter, 1)
+    [orphan] = get_report(cluster, "locks", "--orphans")["locks"]
+    assert (orphan["state"], orphan["label"]) == ("orphan", "prepared")
+    assert get_report(cluster, "purge", "--txn", session.transaction)["purged_count"] == 1
+    assert waiter.read_push() == ("granted", lock_id, "EX")
+    assert get_report(cluster, "purge", "--name", name, status=1)["purged_count"] == 0
 
 
 def test_orphan_and_token_order_outlast_node_crash(create_cluster):

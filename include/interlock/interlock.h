@@ -144,6 +144,7 @@ typedef struct interlock_orphan_filter {
   const char* name;
   size_t name_size;
   const interlock_transaction_id* transaction;
+  bool is_prefix; /* `name` matches each name that starts with it. */
 } interlock_orphan_filter;
 
 typedef struct interlock_release_options {

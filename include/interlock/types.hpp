@@ -176,6 +176,7 @@ struct LockDetails {
 struct OrphanFilter {
   std::string_view name;
   std::optional<TransactionId> transaction;
+  bool is_prefix = false;  // `name` matches each name that starts with it.
 };
 
 // Names a point in the requests of one Transaction.

@@ -70,14 +70,16 @@ class Client:
         return self._connection.create_handle(call, Lock._get_handle)
 
     def list_orphans(self, name: str | bytes | None = None, *,
-                     transaction_id: str | None = None) -> list[LockDetails]:
-        call = query_calls.query_orphans("ORPHAN.LIST", name, transaction_id)
+                     transaction_id: str | None = None,
+                     is_prefix: bool = False) -> list[LockDetails]:
+        call = query_calls.query_orphans("ORPHAN.LIST", name, transaction_id, is_prefix)
         return self._connection.run_call(call)
 
     def purge_orphans(self, name: str | bytes | None = None, *,
-                      transaction_id: str | None = None) -> list[LockDetails]:
+                      transaction_id: str | None = None,
+                      is_prefix: bool = False) -> list[LockDetails]:
         """Releases the matching orphans, and returns them. Needs one of the two arguments."""
-        call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id)
+        call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id, is_prefix)
         return self._connection.run_call(call)
 
     def query_resource(self, name: str | bytes) -> list[LockDetails]:

@@ -231,6 +231,8 @@ def create_mechanism_cases() -> list[Case]:
 def create_interface_cases() -> list[Case]:
     cases = [Case("interfaces/calls", programs.measure_micro_benchmark, ("call_benchmark", ".")),
              Case("interfaces/python", clients.measure_python_client, ()),
+             *(Case(f"interfaces/python-features-{count}", clients.measure_python_features,
+                    (count,)) for count in (1, 10_000)),
              Case("interfaces/python-valkey", clients.measure_python_valkey, ()),
              Case("socket/one-connection/valkey", clients.measure_valkey_socket, (64, 1)),
              Case("socket/one-connection/8-nodes-wait", clients.measure_node_socket,

@@ -95,6 +95,35 @@ def measure_python_client(binary: Path) -> Figures:
             return time_calls(lambda index: client.acquire(f"k:{index}", "EX").release(), 5000)
 
 
+def measure_python_features(binary: Path, lock_count: int) -> Figures:
+    """One call of each kind of transaction support, with `lock_count` locks, on 8 nodes."""
+    figures: Figures = {}
+
+    def time_call(name: str, call: Callable[[], object]) -> None:
+        start_s = time.perf_counter()
+        call()
+        figures[f"{name}_us"] = (time.perf_counter() - start_s) * 1e6
+
+    rows = [f"row/{index}" for index in range(lock_count)]
+    with start_cluster(binary, 8) as directory:
+        with interlock.Client(directory / "node-0.sock") as client:
+            transaction = client.begin_transaction()
+            time_call("token", transaction.acquire("writer", "EX").get_fencing_token)
+            savepoint = transaction.create_savepoint()
+            time_call("acquire", lambda: [transaction.acquire("shared", "NL") for _ in rows])
+            time_call("query", lambda: client.query_resource("shared"))
+            time_call("rollback", lambda: transaction.roll_back_to(savepoint))
+            time_call("persist",
+                      lambda: [transaction.acquire(row, "PR", persistent=True) for row in rows])
+            time_call("orphan", lambda: transaction.end(orphan=True))
+            time_call("list", client.list_orphans)
+            transaction = client.begin_transaction()
+            time_call("adopt", lambda: [transaction.adopt_orphan(row, "PR") for row in rows])
+            transaction.end(orphan=True)
+            time_call("purge", lambda: client.purge_orphans(transaction_id=transaction.id))
+    return figures
+
+
 def measure_python_valkey(_binary: Path) -> Figures:
     """The same with redis-py on one Valkey instance."""
     redis = importlib.import_module("redis")  # No other case needs it.

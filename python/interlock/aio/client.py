@@ -62,13 +62,15 @@ class Client:
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def list_orphans(self, name: str | bytes | None = None, *,
-                           transaction_id: str | None = None) -> list[LockDetails]:
-        call = query_calls.query_orphans("ORPHAN.LIST", name, transaction_id)
+                           transaction_id: str | None = None,
+                           is_prefix: bool = False) -> list[LockDetails]:
+        call = query_calls.query_orphans("ORPHAN.LIST", name, transaction_id, is_prefix)
         return await self._connection.run_call(call)
 
     async def purge_orphans(self, name: str | bytes | None = None, *,
-                            transaction_id: str | None = None) -> list[LockDetails]:
-        call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id)
+                            transaction_id: str | None = None,
+                            is_prefix: bool = False) -> list[LockDetails]:
+        call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id, is_prefix)
         return await self._connection.run_call(call)
 
     async def query_resource(self, name: str | bytes) -> list[LockDetails]:

@@ -30,8 +30,8 @@ def query_resource(name: str | bytes) -> Call[list[LockDetails]]:
 
 
 def query_orphans(command: str, name: str | bytes | None,
-                  transaction_id: str | None) -> Call[list[LockDetails]]:
-    arguments: list[Argument] = [] if name is None else ["NAME", name]
+                  transaction_id: str | None, is_prefix: bool) -> Call[list[LockDetails]]:
+    arguments: list[Argument] = [] if name is None else ["PREFIX" if is_prefix else "NAME", name]
     arguments += [] if transaction_id is None else ["TXN", transaction_id]
     return run_query(_parse_locks, command, *arguments)
 

@@ -334,7 +334,7 @@ static void test_savepoints_and_orphans(void) {
   EXPECT(tokens[1] > tokens[0]);
   EXPECT_OK(interlock_lock_release(adopted, &release_options));
   interlock_lock_destroy(adopted);
-  const interlock_orphan_filter filter = {sizeof filter, NAME("kept"), NULL};
+  const interlock_orphan_filter filter = {sizeof filter, NAME("kep"), NULL, true};
   size_t purged_count = 0;
   EXPECT_INVALID(interlock_node_purge_orphans(nodes[1], NULL, &purged_count), "needs a name");
   EXPECT_OK(interlock_node_purge_orphans(nodes[1], &filter, &purged_count));

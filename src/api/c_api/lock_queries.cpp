@@ -12,7 +12,8 @@ interlock_mode convert_optional_mode(std::optional<Mode> mode) {
 
 OrphanFilter convert_filter(const interlock_orphan_filter* filter) {
   const interlock_orphan_filter source = read_struct(filter);
-  OrphanFilter target{make_text(source.name, source.name_size, "name")};
+  OrphanFilter target{.name = make_text(source.name, source.name_size, "name"),
+                      .is_prefix = source.is_prefix};
   if (source.transaction != nullptr) {
     target.transaction = {source.transaction->origin, source.transaction->sequence};
   }

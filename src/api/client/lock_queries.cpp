@@ -12,6 +12,7 @@ Operation make_query_operation(const LockQuery& query, std::uint64_t key) {
                       .argument = static_cast<std::uint64_t>(query.type),
                       .size = key};
   operation.set_flag(kTransactionFilterFlag, query.filter.transaction.has_value());
+  operation.notice_context = query.filter.is_prefix ? 1 : 0;
   return operation;
 }
 

@@ -501,6 +501,7 @@ Status OperationExecutor::query_locks() {
     throw SessionError("a lock query has an unknown type");
   }
   LockQuery query{static_cast<LockQueryType>(operation_.argument), {payload_}};
+  query.filter.is_prefix = operation_.notice_context != 0;
   if (operation_.has_flag(kTransactionFilterFlag)) {
     query.filter.transaction = {operation_.lock, operation_.transaction};
   }

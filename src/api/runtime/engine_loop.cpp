@@ -9,6 +9,8 @@
 namespace interlock::detail {
 namespace {
 
+// How long a leave waits for a rebuild, during which this node cannot hand over every value block.
+constexpr Duration kRebuildTimeout = std::chrono::seconds(1);
 // How long a leave waits for the outstanding disk operations.
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 // A yield takes longer than a poll, and input that arrives meanwhile waits for it.
@@ -95,6 +97,11 @@ void EngineLoop::handle_request() {
   }
   context_.disk.refuse_new_operations();
   drain_deadline_ = std::min(drain_deadline_, context_.now + kDrainTimeout);
+  if (engine_.is_active() && engine_.get_rebuild_progress().phase != RebuildPhase::complete &&
+      context_.now < engine_.get_rebuild_progress().start_time + kRebuildTimeout &&
+      context_.now < drain_deadline_) {
+    return;
+  }
   // A graceful departure is not fenced, so none may reach the disk while a write can still land.
   if (context_.disk.is_empty()) {
     is_leaving_ = true;

@@ -76,9 +76,10 @@ enum class OperationType : std::uint8_t {
   list_retained_locks,  // argument (MemberId).
   take_retained_locks,  // -> RetainedLocksReply, from the session's latest list.
   release_retained_lock,  // argument (MemberId), payload (name).
-  query_locks,        // argument (LockQueryType), lock and transaction (TransactionId), size (key),
-                      // payload (name).
-  take_query_result,  // argument (port), size (key) -> QueryResultReply.
+  query_locks,  // argument (LockQueryType), lock and transaction (TransactionId), size (key),
+  // notice_context (is_prefix),
+  // payload (name).
+  take_query_result,     // argument (port), size (key) -> QueryResultReply.
   discard_query_result,  // argument (port), size (key).
   prepare_rollback,      // lock, mode -> bool. See Engine::prepare_rollback().
   get_membership,        // -> MembershipReply.

@@ -8,19 +8,45 @@ namespace {
 // With the longest names and labels, a part stays below kMaxPayloadSize.
 constexpr std::size_t kMaxSnapshotPartSize = 256;
 
-void apply_change(PersistentLockRegistry::Locks& locks, const PersistentLock& lock) {
+}  // namespace
+
+void PersistentLockRegistry::Copy::apply_change(const PersistentLock& lock) {
   if (lock.name.empty() || lock.name.size() > kMaxNameSize || lock.label.size() > kMaxLabelSize) {
     throw ProtocolError(fmt::format("a persistent lock has name_size={} label_size={}",
                                     lock.name.size(), lock.label.size()));
   }
-  if (lock.mode == Mode::NL) {
-    locks.erase({lock.name, lock.lock});
-  } else {
-    locks.insert_or_assign({lock.name, lock.lock}, lock);
+  const Locks::key_type key(lock.name, lock.lock);
+  if (const auto previous = locks.extract(key); previous && previous.mapped().is_orphan) {
+    orphans.erase({previous.mapped().transaction, key});
+  }
+  if (lock.mode != Mode::NL) {
+    locks.emplace(key, lock);
+    if (lock.is_orphan) {
+      orphans.emplace(lock.transaction, key);
+    }
   }
 }
 
-}  // namespace
+void PersistentLockRegistry::visit_orphans(
+    const OrphanFilter& filter,
+    const std::function<void(MemberId, const PersistentLock&)>& visit) const {
+  if (!filter.transaction) {
+    return visit_locks(filter, [&](MemberId owner, const PersistentLock& lock) {
+      if (lock.is_orphan) {
+        visit(owner, lock);
+      }
+    });
+  }
+  for (const auto& [owner, copy] : copies_) {
+    for (auto entry = copy.orphans.lower_bound({*filter.transaction, {}});
+         entry != copy.orphans.end() && entry->first == filter.transaction; ++entry) {
+      if (const PersistentLock& lock = copy.locks.at(entry->second);
+          matches_name(filter, lock.name)) {
+        visit(owner, lock);
+      }
+    }
+  }
+}
 
 void PersistentLockRegistry::publish_change(PersistentLock lock) {
   const PersistentLockChange change{copies_[context_.self].version + 1, std::move(lock)};
@@ -36,22 +62,23 @@ void PersistentLockRegistry::publish_end(const PersistentLockEnd& end) {
 
 void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLockChange& change) {
   Copy& copy = copies_[sender];
-  apply_change(copy.locks, change.lock);
+  copy.apply_change(change.lock);
   copy.version = change.version;
 }
 
 void PersistentLockRegistry::handle_message(MemberId sender,
                                             const PersistentLockSnapshot& snapshot) {
-  Locks& locks = incomplete_snapshots_[sender];
+  Copy& copy = incomplete_snapshots_[sender];
+  copy.version = snapshot.version;
   for (const PersistentLock& lock : snapshot.locks) {
-    apply_change(locks, lock);
+    copy.apply_change(lock);
   }
   if (!snapshot.is_last) {
     return;
   }
   if (snapshot.owner != context_.self && is_unrecovered(snapshot.owner) &&
       snapshot.version > copies_[snapshot.owner].version) {
-    copies_[snapshot.owner] = {snapshot.version, std::move(locks)};
+    copies_[snapshot.owner] = std::move(copy);
   }
   incomplete_snapshots_.erase(sender);
 }
@@ -67,7 +94,7 @@ void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLoc
 
 void PersistentLockRegistry::erase_lock(const PersistentLockEnd& end) {
   if (const auto copy = copies_.find(end.lock.owner); copy != copies_.end()) {
-    copy->second.locks.erase({end.name, end.lock.lock});
+    copy->second.apply_change({end.name, end.lock.lock});
   }
 }
 

@@ -1,8 +1,11 @@
 // This member's copy of every incarnation's persistent locks.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 
+#include "protocol/lock_query.hpp"
 #include "protocol/node_context.hpp"
 #include "protocol/persistent_lock_messages.hpp"
 
@@ -34,21 +37,27 @@ class PersistentLockRegistry {
   const Locks& get_locks(MemberId owner) const;
   // Returns null if there is none.
   const PersistentLock* find_lock(LockReference reference, std::string_view name) const;
-  // Calls visit(owner, lock) for the locks on `name`, or for all locks if it is empty.
+  // Calls visit(owner, lock) for the locks whose name `filter` matches.
   template <typename Visitor>
-  void visit_locks(std::string_view name, Visitor&& visit) const {
+  void visit_locks(const OrphanFilter& filter, Visitor&& visit) const {
     for (const auto& [owner, copy] : copies_) {
-      for (auto entry = copy.locks.lower_bound({std::string(name), LockId::none});
-           entry != copy.locks.end() && (name.empty() || entry->second.name == name); ++entry) {
+      for (auto entry = copy.locks.lower_bound({std::string(filter.name), LockId::none});
+           entry != copy.locks.end() && matches_name(filter, entry->second.name); ++entry) {
         visit(owner, entry->second);
       }
     }
   }
+  // The same for the orphans that `filter` selects.
+  void visit_orphans(const OrphanFilter& filter,
+                     const std::function<void(MemberId, const PersistentLock&)>& visit) const;
 
  private:
   struct Copy {
+    void apply_change(const PersistentLock& lock);
+
     std::uint64_t version = 0;
     Locks locks;
+    std::set<std::pair<TransactionId, Locks::key_type>> orphans;
   };
 
   bool is_unrecovered(MemberId owner) const;
@@ -60,7 +69,7 @@ class PersistentLockRegistry {
 
   NodeContext& context_;
   std::map<MemberId, Copy> copies_;
-  std::map<MemberId, Locks> incomplete_snapshots_;  // By sender.
+  std::map<MemberId, Copy> incomplete_snapshots_;  // By sender.
 };
 
 }  // namespace interlock

@@ -86,8 +86,9 @@ Status Engine::set_victim_cost(TransactionHandle transaction, std::uint32_t cost
 
 Status Engine::end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
                                EventTarget target) {
-  if (options.orphan && is_active()) [[unlikely]] {
-    components_->orphans.orphan_transaction_locks(transaction);
+  if (options.orphan) [[unlikely]] {
+    return components_->run_operation(
+        [&] { return components_->orphans.end_transaction(transaction, options, target); });
   }
   return components_->run_request(&TransactionOperations::end_transaction, transaction, options,
                                   target);
@@ -186,20 +187,6 @@ Status Engine::query_locks(const LockQuery& query, std::shared_ptr<std::vector<L
                            EventTarget target) {
   return components_->run_operation(
       [&] { return components_->query_client.start_query(query, std::move(locks), target); });
-}
-
-std::size_t Engine::purge_own_orphans(const OrphanFilter& filter) {
-  std::vector<LockId> locks;
-  components_->orphans.visit_orphans(filter, [&](MemberId owner, const PersistentLock& entry) {
-    if (owner == components_->context.self && is_active()) {
-      locks.push_back(entry.lock);
-    }
-  });
-  for (const LockId lock : locks) {
-    components_->orphans.release_orphan(lock, /*is_purge=*/true);
-  }
-  components_->process_local_messages();
-  return locks.size();
 }
 
 Status Engine::complete_recovery(MemberId member) {

@@ -127,8 +127,6 @@ class Engine {
   // Cancels the pending requests of the local parts of `id`, and emits abort_requested for each
   // part. Returns the number of parts.
   std::size_t abort_transaction(TransactionId id);
-  // Purges the selected orphans that this node keeps, and returns their number.
-  std::size_t purge_own_orphans(const OrphanFilter& filter);
   // Visits the locks in up to `slot_count` slots from `cursor`, which starts at 0. Returns the next
   // cursor, or nothing at the end.
   std::optional<std::uint32_t> scan_locks(

@@ -246,6 +246,9 @@ void Engine::Components::run_timers() {
       stop_after_contradiction(error);
       return process_local_messages();
     }
+    if (orphans.has_ending_transaction()) [[unlikely]] {
+      orphans.continue_ending();
+    }
     master.continue_serving();
     master.get_resources().expire_idle_resources();
     stall_monitor.run_timers();
@@ -260,7 +263,7 @@ MonotonicTime Engine::Components::get_next_deadline() const {
   if (!is_active_) {
     return std::min(membership.get_next_deadline(), graceful_leave.get_next_deadline());
   }
-  if (has_rebuild_work() || master.has_serving_resource()) {
+  if (has_rebuild_work() || master.has_serving_resource() || orphans.has_ending_transaction()) {
     return context.now;
   }
   return std::min({membership.get_next_deadline(), requester.get_next_deadline(),

@@ -12,6 +12,11 @@ struct LockQuery {
   OrphanFilter filter;  // For LockQueryType::resource, only its name counts.
 };
 
+inline bool matches_name(const OrphanFilter& filter, std::string_view name) {
+  return filter.is_prefix || filter.name.empty() ? name.starts_with(filter.name)
+                                                 : name == filter.name;
+}
+
 inline Status validate_query(const LockQuery& query) {
   if (query.type == LockQueryType::resource || !query.filter.name.empty()) {
     return validate_name(query.filter.name);

@@ -7,6 +7,9 @@
 
 namespace interlock {
 
+// With the longest names and labels, a report stays below kMaxPayloadSize.
+inline constexpr std::ptrdiff_t kMaxLocksPerMessage = 256;
+
 struct BarrierRequest {
   static constexpr MessageType kType = 51;
   std::uint64_t number = 0;

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "base/status_macros.hpp"
-#include "recovery/lock_query_service.hpp"
 
 namespace interlock {
 namespace {
@@ -31,6 +30,7 @@ Status LockQueryClient::start_query(const LockQuery& query, Output output, Event
   queries_[id] = {query.type,
                   std::string(query.filter.name),
                   query.filter.transaction,
+                  query.filter.is_prefix,
                   std::move(output),
                   target,
                   context_.now};
@@ -56,32 +56,45 @@ void LockQueryClient::select_orphans(std::uint64_t id) {
   }
   Query& query = entry->second;
   const bool is_first_selection = query.locks.empty();
-  std::map<MemberId, std::vector<LockId>> locks_by_owner;
+  query.unpurged_locks.clear();
   bool has_retained_orphan = false;
-  orphans_.visit_orphans({query.name, query.transaction},
-                         [&](MemberId owner, const PersistentLock& lock) {
-                           const bool is_retained = !context_.view.contains(owner);
-                           has_retained_orphan = has_retained_orphan || is_retained;
-                           locks_by_owner[owner].push_back(lock.lock);
-                           if (is_first_selection) {
-                             query.locks.push_back({{.name = lock.name,
-                                                     .owner = get_incarnation(owner),
-                                                     .transaction = lock.transaction,
-                                                     .label = lock.label,
-                                                     .held_mode = lock.mode,
-                                                     .is_persistent = true,
-                                                     .is_orphan = true,
-                                                     .is_retained = is_retained}});
-                           }
-                         });
-  if (query.type != LockQueryType::purge_orphans || locks_by_owner.empty()) {
+  orphans_.get_registry().visit_orphans({query.name, query.transaction, query.is_prefix},
+                                        [&](MemberId owner, const PersistentLock& lock) {
+                                          const bool is_retained = !context_.view.contains(owner);
+                                          has_retained_orphan = has_retained_orphan || is_retained;
+                                          query.unpurged_locks.push_back({owner, lock.lock});
+                                          if (is_first_selection) {
+                                            query.locks.push_back({{.name = lock.name,
+                                                                    .owner = get_incarnation(owner),
+                                                                    .transaction = lock.transaction,
+                                                                    .label = lock.label,
+                                                                    .held_mode = lock.mode,
+                                                                    .is_persistent = true,
+                                                                    .is_orphan = true,
+                                                                    .is_retained = is_retained}});
+                                          }
+                                        });
+  if (query.type != LockQueryType::purge_orphans || query.unpurged_locks.empty()) {
     finish_query(id, StatusCode::ok);
   } else if (has_retained_orphan) {
     finish_query(id, StatusCode::retryable);
   } else {
-    query.part_count = send_owner_queries(
-        context_, {.origin = context_.self, .query = id, .is_purge = true}, locks_by_owner);
+    send_next_purge(id, query);
   }
+}
+
+// One part at a time, so that a large purge stalls no node.
+void LockQueryClient::send_next_purge(std::uint64_t id, Query& query) {
+  std::vector<LockReference>& locks = query.unpurged_locks;
+  const MemberId owner = locks.back().owner;
+  OwnerQuery part{.origin = context_.self, .query = id, .is_purge = true};
+  for (; !locks.empty() && locks.back().owner == owner &&
+         std::ssize(part.locks) < kMaxLocksPerMessage;
+       locks.pop_back()) {
+    part.locks.push_back(locks.back().lock);
+  }
+  ++query.part_count;
+  context_.send(owner, part);
 }
 
 void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& report) {
@@ -97,6 +110,9 @@ void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& 
   }
   query.locks.insert(query.locks.end(), report.locks.begin(), report.locks.end());
   query.part_count += report.part_count;
+  if (!query.unpurged_locks.empty()) {
+    send_next_purge(report.query, query);
+  }
   if (report.ends_part && ++query.finished_part_count == query.part_count) {
     // The master may not know of its demotion. A serving member then announces the new epoch first.
     barrier_.start_barrier([this, id = report.query] {

@@ -34,16 +34,19 @@ class LockQueryClient {
     LockQueryType type = LockQueryType::resource;
     std::string name;
     std::optional<TransactionId> transaction;
+    bool is_prefix = false;
     Output output;
     EventTarget target;
     MonotonicTime start_time;
     std::vector<ReportedLock> locks;
-    std::uint32_t part_count = 0;  // 0 while it is unknown.
+    std::vector<LockReference> unpurged_locks;  // Grouped by owner.
+    std::uint32_t part_count = 0;               // 0 while it is unknown.
     std::uint32_t finished_part_count = 0;
   };
 
   void send_query(std::uint64_t id, const Query& query);
   void select_orphans(std::uint64_t id);
+  void send_next_purge(std::uint64_t id, Query& query);
   void finish_query(std::uint64_t id, StatusCode status);
 
   NodeContext& context_;

@@ -1,13 +1,11 @@
 #include "recovery/lock_query_service.hpp"
 
+#include <map>
+
 namespace interlock {
 namespace {
 
-// With the longest names and labels, a report stays below kMaxPayloadSize.
-constexpr std::ptrdiff_t kMaxLocksPerMessage = 256;
-
-}  // namespace
-
+// Sends `query` to each owner, with its locks, in parts. Returns their number.
 std::uint32_t send_owner_queries(const NodeContext& context, OwnerQuery query,
                                  const std::map<MemberId, std::vector<LockId>>& locks_by_owner) {
   std::uint32_t part_count = 0;
@@ -22,6 +20,8 @@ std::uint32_t send_owner_queries(const NodeContext& context, OwnerQuery query,
   }
   return part_count;
 }
+
+}  // namespace
 
 void LockQueryService::append_lock(MemberId origin, LockQueryReport& report,
                                    ReportedLock lock) const {

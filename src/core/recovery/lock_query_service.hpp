@@ -1,16 +1,10 @@
 // Answers the queries of any node's LockQueryClient.
 #pragma once
 
-#include <map>
-
 #include "recovery/orphan_locks.hpp"
 #include "recovery/serving_roles.hpp"
 
 namespace interlock {
-
-// Sends `query` to each owner, with its locks, in parts of a bounded size. Returns their number.
-std::uint32_t send_owner_queries(const NodeContext& context, OwnerQuery query,
-                                 const std::map<MemberId, std::vector<LockId>>& locks_by_owner);
 
 // The master knows which locks a resource has. Only their owners know the transactions, the actual
 // modes of revocable grants, and the locks under a delegation. Neither scans its other locks.

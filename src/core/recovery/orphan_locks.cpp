@@ -17,11 +17,30 @@ bool OrphanLocks::orphan_lock(LockId id) {
   return true;
 }
 
-void OrphanLocks::orphan_transaction_locks(TransactionHandle handle) {
-  const PoolIndex transaction = table_.get_transactions().find_transaction(handle);
-  if (transaction == 0) {
-    return;
+Status OrphanLocks::end_transaction(TransactionHandle handle, const ReleaseOptions& options,
+                                    EventTarget target) {
+  INTERLOCK_RETURN_IF_ERROR(requester_.get_transactions().prepare_end(handle));
+  ending_transactions_.push_back(
+      {handle, options, target,
+       list_persistent_locks(table_.get_transactions().find_transaction(handle))});
+  continue_ending();
+  return {};
+}
+
+void OrphanLocks::continue_ending() {
+  EndingTransaction& ending = ending_transactions_.back();
+  for (std::uint32_t count = 0; count < context_.slice_size && !ending.locks.empty(); ++count) {
+    orphan_lock(ending.locks.back());
+    ending.locks.pop_back();
   }
+  if (ending.locks.empty()) {
+    static_cast<void>(requester_.get_transactions().end_transaction(ending.handle, ending.options,
+                                                                    ending.target));
+    ending_transactions_.pop_back();
+  }
+}
+
+std::vector<LockId> OrphanLocks::list_persistent_locks(PoolIndex transaction) const {
   std::vector<LockId> locks;
   const auto select_lock = [&](PoolIndex lock) {
     if (table_[lock].is_persistent && table_[lock].transaction == transaction &&
@@ -40,9 +59,7 @@ void OrphanLocks::orphan_transaction_locks(TransactionHandle handle) {
     record.active_locks.visit_all(table_.get_locks(), select_lock);
     record.granted_locks.visit_all(table_.get_locks(), select_lock);
   }
-  for (const LockId id : locks) {
-    orphan_lock(id);
-  }
+  return locks;
 }
 
 // It bypasses flow control and max_lock_count, since waiters behind its predecessor may fill both.
@@ -70,7 +87,7 @@ Result<LockId> OrphanLocks::request_adoption(const LockRequest& request) {
     return id;
   }
   std::optional<Predecessor> predecessor;
-  registry_.visit_locks(request.name, [&](MemberId owner, const PersistentLock& entry) {
+  registry_.visit_locks({request.name}, [&](MemberId owner, const PersistentLock& entry) {
     if (!context_.view.contains(owner) && !entry.is_orphan &&
         is_at_least(request.mode, entry.mode) && !publisher_.is_claimed({owner, entry.lock})) {
       predecessor = {Predecessor::Kind::retained, owner, entry};
@@ -94,13 +111,14 @@ void OrphanLocks::select_orphan(LockId id) {
     return std::pair(entry.transaction == transaction, context_.view.contains(owner));
   };
   std::optional<Predecessor> best;
-  visit_orphans({table_[lock].name.get_view()}, [&](MemberId owner, const PersistentLock& entry) {
-    if (entry.mode == table_.get_request(lock).request.mode &&
-        !publisher_.is_claimed({owner, entry.lock}) &&
-        (!best || get_rank(owner, entry) > get_rank(best->owner, best->entry))) {
-      best = {Predecessor::Kind::orphan, owner, entry};
-    }
-  });
+  registry_.visit_orphans(
+      {table_[lock].name.get_view()}, [&](MemberId owner, const PersistentLock& entry) {
+        if (entry.mode == table_.get_request(lock).request.mode &&
+            !publisher_.is_claimed({owner, entry.lock}) &&
+            (!best || get_rank(owner, entry) > get_rank(best->owner, best->entry))) {
+          best = {Predecessor::Kind::orphan, owner, entry};
+        }
+      });
   if (best && context_.view.contains(best->owner)) {
     send_adoption(lock, *std::move(best));
   } else {
@@ -139,7 +157,7 @@ LockDescription OrphanLocks::describe_lock(PoolIndex lock) const {
 bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view name) {
   bool has_orphan = false;
   std::vector<LockId> locks;
-  registry_.visit_locks(name, [&](MemberId owner, const PersistentLock& entry) {
+  registry_.visit_locks({name}, [&](MemberId owner, const PersistentLock& entry) {
     has_orphan = has_orphan || (owner == departed && entry.is_orphan);
     if (owner == departed && !entry.is_orphan) {
       locks.push_back(entry.lock);
@@ -155,7 +173,7 @@ bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view nam
 bool OrphanLocks::has_equal_orphan(const PersistentLock& entry) const {
   bool has_match = false;
   if (can_write_value(entry.mode)) {
-    visit_orphans(
+    registry_.visit_orphans(
         {entry.name, entry.transaction}, [&](MemberId owner, const PersistentLock& other) {
           has_match = has_match || (other.mode == entry.mode && context_.view.contains(owner) &&
                                     !context_.view.is_demoted(get_node(owner)));

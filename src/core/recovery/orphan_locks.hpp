@@ -17,22 +17,19 @@ class OrphanLocks {
 
   // Returns false, and changes nothing, unless `id` is a persistent lock above NL.
   bool orphan_lock(LockId id);
-  void orphan_transaction_locks(TransactionHandle handle);
+  // Orphans the transaction's persistent locks, in slices, and then ends it.
+  Status end_transaction(TransactionHandle handle, const ReleaseOptions& options,
+                         EventTarget target);
+  bool has_ending_transaction() const { return !ending_transactions_.empty(); }
+  // Needs has_ending_transaction().
+  void continue_ending();
 
   // Takes a request with is_adoption or RequestOptions::adopt_orphan.
   Result<LockId> request_adoption(const LockRequest& request);
   // Releases `id` if it is an orphan. A purge leaves the value block of a writer invalid.
   void release_orphan(LockId id, bool is_purge);
   void handle_end(MemberId sender, const PersistentLockEnd& end);
-  // Calls visit(owner, lock) for each orphan in the cluster that `filter` selects.
-  template <typename Visitor>
-  void visit_orphans(const OrphanFilter& filter, Visitor&& visit) const {
-    registry_.visit_locks(filter.name, [&](MemberId owner, const PersistentLock& lock) {
-      if (lock.is_orphan && (!filter.transaction || lock.transaction == filter.transaction)) {
-        visit(owner, lock);
-      }
-    });
-  }
+  const PersistentLockRegistry& get_registry() const { return registry_; }
   // As LockTable::describe_lock(), with the original transaction and label of an orphan.
   LockDescription describe_lock(PoolIndex lock) const;
 
@@ -44,6 +41,14 @@ class OrphanLocks {
   bool inherit_locks(MemberId departed);
 
  private:
+  struct EndingTransaction {
+    TransactionHandle handle = TransactionHandle::none;
+    ReleaseOptions options;
+    EventTarget target;
+    std::vector<LockId> locks;
+  };
+
+  std::vector<LockId> list_persistent_locks(PoolIndex transaction) const;
   PoolIndex create_unsent_lock(LockRequest request);
   void send_adoption(PoolIndex lock, Predecessor predecessor);
   void select_orphan(LockId id);
@@ -54,6 +59,7 @@ class OrphanLocks {
   LockTable& table_ = requester_.get_table();
   PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
   PersistentLockRegistry& registry_ = publisher_.get_registry();
+  std::vector<EndingTransaction> ending_transactions_;  // The latest goes first.
 };
 
 }  // namespace interlock

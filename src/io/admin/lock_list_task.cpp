@@ -50,7 +50,8 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const Loc
   const auto matches = [query](const LockDescription& lock) {
     return (query.is_whole_name ? lock.name == query.prefix
                                 : lock.name.starts_with(query.prefix)) &&
-           (!query.transaction || lock.transaction == *query.transaction);
+           (!query.transaction || lock.transaction == *query.transaction) &&
+           (!query.selects_orphans_only || lock.is_orphan);
   };
   return std::make_unique<LockListTask>(
       inspector, LockSelection{query.selects_pending_only, matches, precedes_by_name,

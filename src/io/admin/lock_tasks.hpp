@@ -7,6 +7,7 @@ namespace interlock::admin {
 
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const LocksQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const WaitsQuery& query);
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const PurgeQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const TerminateQuery& query);
 // These throw ProtocolError for a query that is out of range.
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector,

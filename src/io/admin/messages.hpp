@@ -37,7 +37,8 @@ enum class QueryType : std::uint8_t {
   abort,
   terminate,
   queue_heads,
-  history
+  history,
+  purge
 };
 
 // Precedes each query.
@@ -63,6 +64,7 @@ struct LockEntry {
   Duration wait_age{};
   std::string host;
   std::uint32_t process_id = 0;
+  bool is_orphan = false;
   UnknownFields unknown_fields;
 };
 
@@ -140,6 +142,7 @@ struct LocksQuery {
   std::optional<TransactionId> transaction;
   bool selects_pending_only = false;
   std::uint32_t limit = 0;
+  bool selects_orphans_only = false;
 };
 
 // The queued requests, and those that no master has answered for `unanswered_age`. Oldest first.
@@ -263,6 +266,15 @@ struct HistoryQuery {
   std::string prefix;
   bool is_whole_name = false;
   std::string label_part;  // Escaped.
+};
+
+// Purges the orphans that the node keeps.
+struct PurgeQuery {
+  static constexpr QueryType kType = QueryType::purge;
+  using Report = std::uint64_t;  // Their number.
+  std::string prefix;
+  bool is_whole_name = false;
+  std::optional<TransactionId> transaction;
 };
 
 // Keeps the `limit` resources with the highest request rates, and the `limit` others with the most

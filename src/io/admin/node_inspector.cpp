@@ -93,7 +93,8 @@ LockEntry NodeInspector::make_entry(const LockDescription& lock) const {
           .hold_age = lock.hold_age,
           .wait_age = lock.wait_age,
           .host = config.find_node(node)->address.host,
-          .process_id = owner.process_id};
+          .process_id = lock.is_orphan ? 0 : owner.process_id,
+          .is_orphan = lock.is_orphan};
 }
 
 }  // namespace interlock::admin

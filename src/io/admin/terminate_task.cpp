@@ -23,7 +23,7 @@ class TerminateTask final : public QueryTask {
   void terminate_owners(const Engine& engine) {
     std::vector<LockId> locks;
     cursor_ = engine.scan_locks(cursor_.value_or(0), kSliceSize, [&](const LockDescription& lock) {
-      if (lock.transaction != transaction_) {
+      if (lock.transaction != transaction_ || lock.is_orphan) {
         return;
       }
       SessionDescription owner = inspector_.describe_owner(lock.lock);

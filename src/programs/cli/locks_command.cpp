@@ -74,6 +74,8 @@ CommandRunner define_locks_command(CLI::App& command) {
                          "Only the locks of this transaction");
   command.add_flag("--pending", options->query.selects_pending_only,
                    "Only the locks that have a pending request");
+  command.add_flag("--orphans", options->query.selects_orphans_only,
+                   "Only the persistent locks that have lost their process");
   add_limit_option(command, options->query.limit, kMaxEntryCount, "The most locks to list");
   return runner;
 }

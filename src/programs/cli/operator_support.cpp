@@ -31,6 +31,14 @@ CLI::Option* add_name_option(CLI::App& command, std::string& prefix, bool& selec
                     : "Only the resources whose names start with this");
 }
 
+std::uint64_t count_locks(admin::ClusterClient& client, const admin::LocksQuery& query) {
+  std::uint64_t lock_count = 0;
+  for (const auto& [node, list] : client.query_nodes(query)) {
+    lock_count += list.match_count;
+  }
+  return lock_count;
+}
+
 }  // namespace
 
 CommandRunner define_operator_command(CLI::App& command, OperatorOptions& options,
@@ -146,13 +154,13 @@ Json get_node_host(const admin::Survey& survey, NodeId node) {
   return entry == survey.nodes.end() ? Json() : Json(escape_bytes(entry->second.address.host));
 }
 
+std::uint64_t count_transaction_orphans(admin::ClusterClient& client, TransactionId transaction) {
+  return count_locks(client, {.transaction = transaction, .selects_orphans_only = true});
+}
+
 std::uint64_t count_transaction_locks(admin::ClusterClient& client, TransactionId transaction) {
-  std::uint64_t lock_count = 0;
-  for (const auto& [node, list] :
-       client.query_nodes(admin::LocksQuery{.transaction = transaction})) {
-    lock_count += list.match_count;
-  }
-  return lock_count;
+  const std::uint64_t orphan_count = count_transaction_orphans(client, transaction);
+  return std::max(count_locks(client, {.transaction = transaction}), orphan_count) - orphan_count;
 }
 
 Result<MembershipRecord> change_node(

@@ -59,6 +59,8 @@ int get_coverage_exit_status(const admin::Survey& survey);
 
 // Returns null for a node that `survey` does not have.
 Json get_node_host(const admin::Survey& survey, NodeId node);
+std::uint64_t count_transaction_orphans(admin::ClusterClient& client, TransactionId transaction);
+// Leaves its orphans out.
 std::uint64_t count_transaction_locks(admin::ClusterClient& client, TransactionId transaction);
 
 // Runs RecordClient::update_record(), but returns invalid_argument for a `node` that neither the

@@ -42,6 +42,10 @@ std::string format_termination(const Json& report) {
     text += format_session(session);
   }
   const std::uint64_t lock_count = report["remaining_lock_count"];
+  if (const std::uint64_t count = report["orphan_count"]; count != 0) {
+    text += fmt::format("It leaves {} until an adoption or `interlock purge`.\n",
+                        format_count(count, "orphan lock"));
+  }
   if (lock_count == 0) {
     return text + "The transaction has no lock left.\n";
   }
@@ -83,13 +87,15 @@ int terminate_transaction(const OperatorOptions& options, TransactionId transact
   const bool is_terminated = !sessions.empty() && !has_embedded_session;
   const std::uint64_t lock_count =
       wait_for_release(client, transaction, is_terminated ? kReleaseTimeout : Duration::zero());
-  const int exit_status = print_node_report(options, client.get_survey(),
-                                            {{"transaction", format_transaction_id(transaction)},
-                                             {"is_found", !sessions.empty()},
-                                             {"is_terminated", is_terminated},
-                                             {"sessions", sessions},
-                                             {"remaining_lock_count", lock_count}},
-                                            format_termination);
+  const int exit_status =
+      print_node_report(options, client.get_survey(),
+                        {{"transaction", format_transaction_id(transaction)},
+                         {"is_found", !sessions.empty()},
+                         {"is_terminated", is_terminated},
+                         {"sessions", sessions},
+                         {"remaining_lock_count", lock_count},
+                         {"orphan_count", count_transaction_orphans(client, transaction)}},
+                        format_termination);
   return is_terminated && lock_count == 0 ? exit_status : kExitFailure;
 }
 

@@ -9,7 +9,10 @@ namespace {
 Result<OrphanFilter> parse_filter(Arguments arguments) {
   OrphanFilter filter;
   for (; !arguments.empty(); arguments = arguments.subspan(2)) {
-    if (arguments.size() >= 2 && matches_keyword(arguments[0], "NAME") && filter.name.empty()) {
+    const bool is_prefix = matches_keyword(arguments[0], "PREFIX");
+    if (arguments.size() >= 2 && (is_prefix || matches_keyword(arguments[0], "NAME")) &&
+        filter.name.empty()) {
+      filter.is_prefix = is_prefix;
       filter.name = arguments[1];
       if (Status status = validate_name(filter.name); !status.is_ok()) {
         return status;
@@ -23,7 +26,7 @@ Result<OrphanFilter> parse_filter(Arguments arguments) {
       filter.transaction = *id;
     } else {
       return make_argument_error(
-          "unknown, repeated or incomplete option {}: expected NAME name or TXN id",
+          "unknown, repeated or incomplete option {}: expected NAME name, PREFIX prefix or TXN id",
           quote_argument(arguments[0]));
     }
   }

@@ -1,5 +1,6 @@
 // A booking increments a counter on the disk in two writes, the primary and then its mirror, and
 // copies the count to the value block. A word holds count * 2^32 + the writer's incarnation number.
+#include <algorithm>
 #include <csignal>
 #include <future>
 
@@ -117,6 +118,19 @@ Task release_retained_locks(Driver& driver, interlock::Incarnation departed) {
   driver.check_status(result.get(), "release_retained_lock");
 }
 
+// Nobody adopts the persistent pages of a failed incarnation. After a failure of this call, the
+// next recovery purges them.
+Task purge_orphaned_pages(Driver& driver, interlock::Incarnation departed) {
+  while (std::ranges::count(driver.node.get_membership().unrecovered, departed) != 0) {
+    co_await driver.sleep_for(100 * kMillisecond);
+  }
+  auto result = std::async(std::launch::async, [&driver] {
+    return driver.node.purge_orphans({.name = "page/", .is_prefix = true}).is_ok();
+  });
+  co_await driver.wait_until(
+      [&] { return result.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+}
+
 // Completes the half-written bookings of `departed`: some at once, and the others under an adopted
 // lock after complete_recovery(). The adopter first signs the primary, in case it fails too.
 Task recover_incarnation(Driver& driver, const Workload& workload,
@@ -158,6 +172,7 @@ Task recover_incarnation(Driver& driver, const Workload& workload,
   co_await complete_operation(driver,
                               driver.write_word(kRecoveryMarkIndex + departed.number, mark));
   driver.check_status(driver.node.complete_recovery(departed), "complete_recovery");
+  driver.start_task(purge_orphaned_pages(driver, departed));
   for (const std::uint64_t index : adopted_indexes) {
     co_await driver.sleep_for(5 * kMillisecond);
     co_await complete_operation(driver, driver.write_word(kMirrorIndex + index, primaries[index]));

@@ -116,6 +116,60 @@ void measure_c_queue(benchmark::State& state, NodeId home_node) {
   interlock_queue_destroy(queue);
 }
 
+// Reports the time of each call of transaction support, with state.range(0) locks, in microseconds.
+void measure_features(benchmark::State& state, bool is_attached) {
+  std::optional<Node> attached_node;
+  if (is_attached) {
+    attached_node = *Node::attach(get_cluster().directory.get_path() / "node-1.sock");
+  }
+  Node& node = is_attached ? *attached_node : get_cluster().requester;
+  const auto time_call = [&state](const char* counter, auto&& call) {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (!call().is_ok()) {
+      state.SkipWithError(counter);
+    }
+    const std::chrono::duration<double, std::micro> duration =
+        std::chrono::steady_clock::now() - start_time;
+    state.counters[counter] = {state.counters[counter].value + duration.count(),
+                               benchmark::Counter::kAvgIterations};
+  };
+  std::vector<std::string> names(state.range(0));
+  std::vector<LockSpecification> rows;
+  rows.reserve(names.size());
+  for (std::string& name : names) {
+    rows.push_back({name = fmt::format("row/{}", rows.size()), Mode::PR});
+  }
+  const std::vector<LockSpecification> readers(rows.size(), {"@0/shared", Mode::NL});
+  std::vector<LockId> locks(rows.size());
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    Transaction transaction = *node.begin_transaction();
+    const LockId writer = *transaction.acquire("@0/writer", Mode::EX);
+    time_call("token", [&] { return node.get_fencing_token(writer); });
+    const Savepoint savepoint = *transaction.create_savepoint();
+    time_call("acquire", [&] { return transaction.acquire_all(readers, locks); });
+    time_call("query", [&] { return node.query_resource("@0/shared"); });
+    time_call("rollback",
+              [&] { return transaction.roll_back_to(savepoint, {.acknowledge = true}); });
+    time_call("persist",
+              [&] { return transaction.acquire_all(rows, locks, {.persistent = true}); });
+    time_call("orphan", [&] { return transaction.end({.acknowledge = true, .orphan = true}); });
+    time_call("list", [&] { return node.list_orphans(); });
+    transaction = *node.begin_transaction();
+    time_call("adopt",
+              [&] { return transaction.acquire_all(rows, locks, {.adopt_orphan = true}); });
+    const OrphanFilter filter{.transaction = transaction.get_id()};
+    static_cast<void>(transaction.end({.acknowledge = true, .orphan = true}));
+    time_call("purge", [&] { return node.purge_orphans(filter); });
+  }
+}
+
+BENCHMARK_CAPTURE(measure_features, embedded, false)
+    ->UseRealTime()
+    ->Arg(1)
+    ->Arg(1000)
+    ->Arg(100'000);
+BENCHMARK_CAPTURE(measure_features, attached, true)->UseRealTime()->Arg(1)->Arg(1000)->Arg(100'000);
 BENCHMARK_CAPTURE(measure_delegated_lock, lock, false)->UseRealTime()->Threads(1)->Threads(8);
 BENCHMARK_CAPTURE(measure_delegated_lock, transaction, true)->UseRealTime()->Threads(1)->Threads(8);
 BENCHMARK_CAPTURE(measure_blocking_call, local, 1)->UseRealTime()->Threads(1)->Threads(4);

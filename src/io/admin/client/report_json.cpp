@@ -12,7 +12,7 @@ Json make_duration_json(Duration duration) {
 Json make_mode_json(std::optional<Mode> mode) { return mode ? Json(get_mode_name(*mode)) : Json(); }
 
 Json make_lock_json(const LockEntry& lock) {
-  const char* state = "granted";
+  const char* state = lock.is_orphan ? "orphan" : "granted";
   if (lock.requested_mode) {
     state = lock.sequence == 0 ? "requested" : lock.held_mode ? "converting" : "waiting";
   }

@@ -1,0 +1,47 @@
+// `interlock purge`: releases orphan locks.
+#include <fmt/core.h>
+
+#include "cli/operator_support.hpp"
+
+namespace interlock::cli {
+namespace {
+
+using namespace admin;
+
+struct PurgeOptions : OperatorOptions {
+  PurgeQuery query;
+};
+
+std::string format_purge(const Json& report) {
+  return fmt::format("Purged {}.\n", format_count(report["purged_count"], "orphan lock"));
+}
+
+int purge_orphans(const PurgeOptions& options, ClusterClient& client) {
+  if (options.query.prefix.empty() && !options.query.transaction) {
+    return report_status(
+        {StatusCode::invalid_argument, "purge needs --name, --prefix or --transaction"});
+  }
+  client.survey_cluster();
+  std::uint64_t purged_count = 0;
+  for (const auto& [node, count] : client.query_nodes(options.query)) {
+    purged_count += count;
+  }
+  const int exit_status = print_node_report(options, client.get_survey(),
+                                            {{"purged_count", purged_count}}, format_purge);
+  return purged_count != 0 ? exit_status : kExitFailure;
+}
+
+CommandRunner define_purge_command(CLI::App& command) {
+  auto options = std::make_shared<PurgeOptions>();
+  add_name_options(command, options->query.prefix, options->query.is_whole_name);
+  add_transaction_option(command, "--transaction,--txn", options->query.transaction,
+                         "Only the orphans of this transaction");
+  return define_operator_command(command, *options, [options](ClusterClient& client) {
+    return purge_orphans(*options, client);
+  });
+}
+
+const CommandRegistration kRegistration("purge", "Release orphan locks", define_purge_command);
+
+}  // namespace
+}  // namespace interlock::cli
