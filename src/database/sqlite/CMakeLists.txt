@@ -11,6 +11,13 @@ add_library(interlock_sqlite MODULE)
 target_link_libraries(interlock_sqlite PRIVATE interlock_sqlite_objects)
 target_link_options(interlock_sqlite PRIVATE LINKER:--as-needed)
 
+interlock_add_test(sqlite SOURCES extension_test.cpp
+                   LIBRARIES interlock::interlock interlock_cluster SQLite::SQLite3)
+if(INTERLOCK_BUILD_TESTS)
+  target_include_directories(sqlite_test PRIVATE ${PROJECT_SOURCE_DIR}/src/api)
+  add_dependencies(sqlite_test interlock_cli interlock_sqlite)
+endif()
+
 # A mutant that ignores the redo log when a value block is lost. Fault tests must fail with it.
 if(INTERLOCK_BUILD_TESTS)
   set(original_file ${PROJECT_SOURCE_DIR}/src/database/storage/page_reader.cpp)

@@ -1,0 +1,78 @@
+// Runs the extension inside an instrumented program, which the sanitizers need.
+// tests/test_sqlite_usage.py covers its behavior in detail.
+#include <sqlite3.h>
+
+#include "runtime/testing/cluster_fixture.hpp"
+
+namespace interlock::sqlite {
+namespace {
+
+class Database {
+ public:
+  explicit Database(const std::string& uri) {
+    sqlite3* handle = nullptr;
+    EXPECT_EQ(
+        sqlite3_open_v2(uri.c_str(), &handle,
+                        SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI, nullptr),
+        SQLITE_OK);
+    handle_.reset(handle);
+    sqlite3_busy_timeout(handle, std::chrono::milliseconds(kTestTimeout).count());
+    sqlite3_enable_load_extension(handle, 1);
+  }
+
+  // Returns the first column of the last row, or the error message.
+  std::string run_script(const std::string& script) {
+    std::string result;
+    const auto store_row = [](void* output, int, char** values, char**) {
+      *static_cast<std::string*>(output) = values[0] != nullptr ? values[0] : "";
+      return 0;
+    };
+    const int code = sqlite3_exec(handle_.get(), script.c_str(), store_row, &result, nullptr);
+    return code == SQLITE_OK ? result : sqlite3_errmsg(handle_.get());
+  }
+
+ private:
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_{nullptr, sqlite3_close};
+};
+
+class ExtensionTest : public JoinedClusterFixture {
+ protected:
+  ExtensionTest() {
+    const auto library = get_interlock_program().parent_path() / "../lib/libinterlock_sqlite.so";
+    EXPECT_EQ(Database(":memory:").run_script("SELECT load_extension('" + library.string() + "')"),
+              "");
+  }
+
+  Database open_database(NodeId node) {
+    return Database("file:test?vfs=interlock&cache_pages=128&socket=" +
+                    config_.nodes[node].socket_file.string());
+  }
+};
+
+TEST_F(ExtensionTest, CommitsInterleavedTransactionsAndReportsAConflict) {
+  Database first = open_database(0);
+  Database second = open_database(1);
+  EXPECT_EQ(first.run_script("CREATE TABLE a(x UNIQUE); CREATE TABLE b(x UNIQUE);"
+                             "BEGIN; INSERT INTO a VALUES (randomblob(400000))"),
+            "");
+  EXPECT_EQ(second.run_script("INSERT INTO b VALUES (randomblob(9000))"), "");
+  EXPECT_EQ(first.run_script("COMMIT; BEGIN; SELECT count(*) FROM a"), "1");
+  EXPECT_EQ(second.run_script("INSERT INTO b VALUES (randomblob(9000))"), "");
+  EXPECT_EQ(first.run_script("DELETE FROM b"), "database is locked");
+  EXPECT_EQ(first.run_script("ROLLBACK; DELETE FROM a; PRAGMA page_size=512; VACUUM"), "");
+  EXPECT_EQ(second.run_script("SELECT sum(length(x)) FROM b"), "18000");
+  EXPECT_EQ(second.run_script("PRAGMA integrity_check"), "ok");
+}
+
+TEST_F(ExtensionTest, AttachesAgainAfterItsNodeRestarts) {
+  Database database = open_database(2);
+  EXPECT_EQ(database.run_script("CREATE TABLE a AS SELECT 1 AS x; BEGIN; UPDATE a SET x = 2"), "");
+  nodes_.pop_back();
+  EXPECT_EQ(database.run_script("COMMIT"), "disk I/O error");
+  EXPECT_EQ(database.run_script("SELECT x FROM a"), "disk I/O error");
+  nodes_.push_back(get_value(Node::open(config_file_, 2)));
+  EXPECT_EQ(database.run_script("SELECT x FROM a"), "1");
+}
+
+}  // namespace
+}  // namespace interlock::sqlite
