@@ -117,6 +117,8 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
       return receive_query<ConfirmationQuery>(now, sender, payload);
     case ConfirmationReport::kType:
       return receive_report<ConfirmationReport>(now, sender, payload);
+    case EarlyConfirmation::kType:
+      return receive_report<EarlyConfirmation>(now, sender, payload);
     case CancelCommand::kType:
       return receive_query<CancelCommand>(now, sender, payload);
     case CancelReport::kType:

@@ -389,6 +389,8 @@ TEST(DeadlockPropertyTest, ConcurrentTermsCancelOnlyRequestsOnCyclesAndLeaveNoCy
   check_property([](const Scenario& scenario) {
     CheckedCluster cluster;
     cluster.job_duration = generate_integer(0, 2) * 5ms;
+    cluster.set_node_delay(generate_integer(0, kScenarioNodeCount - 1),
+                           generate_integer(0, 3) == 0 ? 60ms : 0ms);
     cluster.add_scenario(scenario);
     for (int step = 0; step < 3; ++step) {
       const NodeId node = generate_integer(0, kScenarioNodeCount - 1);

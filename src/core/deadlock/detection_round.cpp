@@ -111,8 +111,7 @@ Task DetectionRound::run_job(void (RoundAnalysis::*job)()) {
 }
 
 Task DetectionRound::run_round(WaitQuery query) {
-  send_query<WaitReport>(participants_, query);
-  co_await wait_for_reports();
+  co_await collect_waits(query);
   if (filter_.get_omitted_count() != 0) {
     co_await collect_omitted_waits();
   }
@@ -125,6 +124,24 @@ Task DetectionRound::run_round(WaitQuery query) {
     co_await run_job(&RoundAnalysis::select_victims);
     co_await cancel_victims();
   }
+}
+
+Task DetectionRound::collect_waits(WaitQuery query) {
+  const NodeMask slow_nodes = context_.slow_nodes & participants_;
+  const NodeMask last_nodes = std::has_single_bit(slow_nodes) ? slow_nodes : 0;
+  query.participants = participants_;
+  query.unfiltered_nodes = last_nodes != 0 ? participants_ : slow_nodes;
+  send_query<WaitReport>(~last_nodes, query);
+  co_await wait_for_reports();
+  query.is_final = has_all_locks(~last_nodes);
+  final_nodes_ = query.is_final ? last_nodes : 0;
+  query_time_ = progress_time_;
+  send_query<WaitReport>(last_nodes, query);
+  co_await wait_for_reports();
+}
+
+bool DetectionRound::has_all_locks(NodeMask nodes) const {
+  return (nodes & participants_ & (nodes_with_omitted_waits_ | ~nodes_with_reported_holds_)) == 0;
 }
 
 Task DetectionRound::collect_omitted_waits() {
@@ -159,7 +176,7 @@ void DetectionRound::receive_report(MonotonicTime now, NodeId sender, WaitReport
     if ((answering_nodes_ & node) == 0) {
       answering_nodes_ |= node;
       context_.slow_nodes &= ~node;
-      context_.slow_nodes |= now - start_time_ >= kMinSlowRoundTrip ? node : 0;
+      context_.slow_nodes |= now - query_time_ >= kMinSlowRoundTrip ? node : 0;
     }
     nodes_with_omitted_waits_ |= report.omitted_count != 0 ? node : 0;
     nodes_with_reported_holds_ |= report.has_all_holds ? node : 0;
@@ -224,7 +241,20 @@ void DetectionRound::send_confirmation_query(NodeId node, LockSpan locks) {
   for (const std::uint32_t index : locks) {
     query.checks.push_back(analysis_->make_check(index));
   }
-  send_query<ConfirmationReport>(get_node_bit(node), query);
+  if (early_confirmed_nodes_ == get_node_bit(node)) {
+    analysis_->add_confirmation(node, early_confirmations_.answer_query(query));
+  } else {
+    send_query<ConfirmationReport>(get_node_bit(node), query);
+  }
+}
+
+void DetectionRound::receive_report(MonotonicTime now, NodeId sender,
+                                    const EarlyConfirmation& report) {
+  if (final_nodes_ == get_node_bit(sender) &&
+      accept_report(now, sender, WaitReport::kType, false)) {
+    early_confirmed_nodes_ = final_nodes_;
+    early_confirmations_.add_confirmations(report);
+  }
 }
 
 void DetectionRound::receive_report(MonotonicTime now, NodeId sender, ConfirmationReport report) {

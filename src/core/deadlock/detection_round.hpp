@@ -2,12 +2,14 @@
 //
 // Every report precedes every confirmation. So all locks that are confirmed unchanged existed
 // together when the first confirmation was sent, and each cycle among them is real.
+// A single slow member reports last and confirms at once, which keeps that order without a query.
 // A round has no timeout: it waits for its participants until they depart or the term ends.
 #pragma once
 
 #include <array>
 #include <deque>
 
+#include "deadlock/confirmation_cache.hpp"
 #include "deadlock/detector_config.hpp"
 #include "deadlock/omitted_wait_filter.hpp"
 #include "deadlock/round_pacer.hpp"
@@ -43,6 +45,7 @@ class DetectionRound {
   void receive_report(MonotonicTime now, NodeId sender, HoldReport report);
   void receive_report(MonotonicTime now, NodeId sender, ConfirmationReport report);
   void receive_report(MonotonicTime now, NodeId sender, const CancelReport& report);
+  void receive_report(MonotonicTime now, NodeId sender, const EarlyConfirmation& report);
   void remove_participants(NodeMask nodes);
 
   // When run_slice() is next due. kNever while the round waits for reports.
@@ -74,6 +77,9 @@ class DetectionRound {
 
   bool is_blocked() const { return is_waiting_ && awaited_nodes_ != 0; }
   Task run_round(WaitQuery query);
+  Task collect_waits(WaitQuery query);
+  // Whether the round will ask none of `nodes` for more locks.
+  bool has_all_locks(NodeMask nodes) const;
   Task collect_omitted_waits();
   Task query_omitted_waits(OmittedWaitQuery query);
   Task collect_holds();
@@ -96,8 +102,12 @@ class DetectionRound {
   NodeMask answering_nodes_ = 0;  // Those that have begun to answer the WaitQuery.
   NodeMask nodes_with_omitted_waits_ = 0;
   NodeMask nodes_with_reported_holds_ = 0;
+  NodeMask final_nodes_ = 0;  // The recipient of the final WaitQuery, if any.
+  NodeMask early_confirmed_nodes_ = 0;
+  ConfirmationCache early_confirmations_;
   const MonotonicTime start_time_;
-  MonotonicTime progress_time_;  // When the round last ran or received a report.
+  MonotonicTime query_time_ = start_time_;  // Of the latest WaitQuery.
+  MonotonicTime progress_time_;             // When the round last ran or received a report.
   MonotonicTime run_time_ = MonotonicTime::min();
   bool is_waiting_ = false;
   MonotonicTime wait_start_time_;

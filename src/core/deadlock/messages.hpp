@@ -77,8 +77,11 @@ struct WaitQuery {
   bool is_complete = false;               // The round covers every wait of every member.
   std::uint32_t oldest_round_number = 0;  // All earlier rounds have ended.
   NodeMask nodes_in_term = 0;             // The members that are known to follow the term.
-  NodeMask slow_nodes = 0;  // These report many more locks unasked, to save round trips.
-  bool is_paced = false;    // See RoundPacer.
+  NodeMask participants = 0;
+  NodeMask unfiltered_nodes = 0;  // These report many more locks unasked, to save round trips.
+  bool is_paced = false;          // See RoundPacer.
+  // Every other member has reported all its locks, so the recipient may confirm its own at once.
+  bool is_final = false;
 };
 
 struct WaitReport {
@@ -151,6 +154,14 @@ struct ConfirmationReport {
   RoundId round;
   std::vector<LockConfirmation> entries;  // One per check.
   std::string text;                       // The name and the label of each unchanged lock.
+};
+
+// Precedes the last answer to a final WaitQuery, if the answers omit no wait and no hold.
+struct EarlyConfirmation {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 16;
+  RoundId round;
+  std::vector<LockCheck> checks;
+  ConfirmationReport report;
 };
 
 struct CancelCommand {

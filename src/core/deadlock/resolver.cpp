@@ -105,12 +105,12 @@ NodeMask Resolver::select_participants(MonotonicTime now, const Schedule& schedu
 
 void Resolver::start_round(MonotonicTime now, Schedule& schedule, NodeMask participants) {
   const std::uint32_t oldest_round_number = get_oldest_round_number();
-  const WaitQuery query{{term_, ++context_.latest_round_number, schedule.is_conversion_only},
-                        participants == members_ && !schedule.is_conversion_only,
-                        oldest_round_number,
-                        context_.nodes_in_term,
-                        context_.slow_nodes,
-                        !schedule.is_conversion_only && schedule.pause_shift == 0};
+  const WaitQuery query{
+      .round = {term_, ++context_.latest_round_number, schedule.is_conversion_only},
+      .is_complete = participants == members_ && !schedule.is_conversion_only,
+      .oldest_round_number = oldest_round_number,
+      .nodes_in_term = context_.nodes_in_term,
+      .is_paced = !schedule.is_conversion_only && schedule.pause_shift == 0};
   schedule.rounds.push_back({std::make_unique<DetectionRound>(context_, now, query, participants)});
 }
 

@@ -53,9 +53,9 @@ TEST(ResolverElectionTest, MeetsTheBoundBesideOneSlowNode) {
 }
 
 // The cycles are on nodes 1 and 2, and their victims on node 2.
-TEST(SlowMemberTest, ResolvesItsCyclesInThreeRoundTrips) {
+TEST(SlowMemberTest, ResolvesItsCyclesInTwoRoundTrips) {
   for (const NodeId node : {1, 2}) {
-    for (const Duration round_trip : {400ms, 600ms}) {
+    for (const Duration round_trip : {400ms, 600ms, 900ms}) {
       FakeCluster cluster;
       cluster.set_node_delay(node, round_trip / 2);
       // Leaf waits, and locks that block them.
@@ -64,16 +64,40 @@ TEST(SlowMemberTest, ResolvesItsCyclesInThreeRoundTrips) {
             {make_hold(transaction, "table", Mode::CW), make_wait(transaction + 2000, "table")});
       }
       cluster.run_for(3s);
-      EXPECT_LT(measure_longest_cycle(cluster, 1h, [] {}), 3 * round_trip / 1ms + 50)
+      EXPECT_LT(measure_longest_cycle(cluster, 1h, [] {}), 2 * round_trip / 1ms + 50)
           << "node=" << node;
     }
   }
 }
 
-TEST(SlowMemberTest, MeetsTheBoundWithTwoMembersAndARoundTripOf600Milliseconds) {
+// The two requests never wait at the same time, in either order of their reports.
+TEST(SlowMemberTest, CancelsNothingIfOneWaitEndsBeforeTheOtherBegins) {
+  for (const std::size_t first_wait : {kFirstWait, kSecondWait}) {
+    for (Duration delay = 0ms; delay < 1500ms; delay += 23ms) {
+      FakeCluster cluster;
+      cluster.set_node_delay(2, 200ms);
+      Scenario ring = make_ring(1, 2);
+      ring[first_wait].victim_cost = 1;
+      cluster.add_blocking_notice(cluster.add_lock(ring[0]));
+      cluster.add_blocking_notice(cluster.add_lock(ring[2]));
+      const std::size_t index = cluster.add_lock(ring[first_wait]);
+      cluster.run_for(2s);
+      cluster.pause_node(1, 500ms);
+      cluster.add_lock(make_wait(3, "other"));
+      cluster.run_for(delay);
+      cluster.release_lock(index);
+      cluster.add_lock(ring[kFirstWait + kSecondWait - first_wait]);
+      cluster.run_for(3s);
+      ASSERT_NE(cluster.get_delivery_count(EarlyConfirmation::kType, 0), 0);
+      ASSERT_THAT(cluster.get_victims(), IsEmpty()) << "delay_ms=" << delay / 1ms;
+    }
+  }
+}
+
+TEST(SlowMemberTest, MeetsTheBoundWithTwoMembersAndARoundTripOf900Milliseconds) {
   FakeCluster cluster(0b0011, 64);
   EXPECT_LT(measure_longest_cycle(
-                cluster, 1h, [&] { cluster.set_node_delay(0, 300ms); }, 1),
+                cluster, 1h, [&] { cluster.set_node_delay(0, 450ms); }, 1),
             2000);
 }
 

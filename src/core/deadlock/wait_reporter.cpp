@@ -16,8 +16,8 @@ constexpr std::uint64_t kCancelStepCount = 4 * kRecordStepCount;
 constexpr std::uint32_t kMaxPacedCancelCount = 2048;
 constexpr std::uint32_t kCancelBatchSize = 16;
 constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
-// The leaf waits, and the blocking locks, that a slow member reports unasked.
-constexpr std::uint32_t kMaxSlowMemberLockCount = 8192;
+// The leaf waits, and the blocking locks, that one of WaitQuery::unfiltered_nodes reports.
+constexpr std::uint32_t kMaxUnfilteredLockCount = 8192;
 
 std::size_t count_elements(const WaitReport& report) {
   return report.entries.size() + report.holds.size();
@@ -116,9 +116,7 @@ void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
     has_cluster_waits_ = false;
   }
   SliceRunner& runner = add_task(now, query.round);
-  const bool is_slow = (query.slow_nodes & get_node_bit(context_.local_node)) != 0;
-  runner.start_task(report_waits(
-      runner, query.round, is_slow ? kMaxSlowMemberLockCount : context_.max_unfiltered_wait_count));
+  runner.start_task(report_waits(runner, query));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, OmittedWaitQuery query) {
@@ -186,8 +184,13 @@ void WaitReporter::append_wait(WaitReport& report, const WaitRecord& wait) {
   send_chunk(report, false);
 }
 
-Task WaitReporter::report_waits(SliceRunner& runner, RoundId round,
-                                std::uint32_t max_unfiltered_count) {
+Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
+  const RoundId round = query.round;
+  const std::uint32_t max_unfiltered_count =
+      (query.unfiltered_nodes & get_node_bit(context_.local_node)) != 0
+          ? kMaxUnfilteredLockCount
+          : context_.max_unfiltered_wait_count;
+  std::vector<LockCheck> checks;  // Of the reported locks. Complete only for a final query.
   std::vector<LockId> locks;
   context_.source.list_non_leaf_waits(locks);
   std::uint32_t omitted_count =
@@ -201,10 +204,20 @@ Task WaitReporter::report_waits(SliceRunner& runner, RoundId round,
     const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
     if (wait && (wait->held_mode || !round.is_conversion_only)) {
       append_wait(report, *wait);
+      if (query.is_final) {
+        checks.push_back({wait->lock, true, query.participants});
+      }
     }
     co_await runner.count_steps(kRecordStepCount);
   }
-  co_await append_all_holds(runner, report, max_unfiltered_count);
+  locks.clear();
+  const bool has_all_holds =
+      context_.source.try_list_all_blocking_locks(max_unfiltered_count, locks);
+  co_await append_holds(runner, locks, report, checks);
+  if (query.is_final && omitted_count == 0 && has_all_holds) {
+    co_await send_early_confirmations(runner, round, checks);
+  }
+  report.has_all_holds = has_all_holds;
   report.omitted_count = omitted_count;
   if (!round.is_conversion_only) {
     report.joined_transactions = context_.source.list_joined_transactions(kMaxChunkSize);
@@ -212,18 +225,28 @@ Task WaitReporter::report_waits(SliceRunner& runner, RoundId round,
   send_chunk(report, true);
 }
 
-Task WaitReporter::append_all_holds(SliceRunner& runner, WaitReport& report,
-                                    std::uint32_t max_count) {
-  std::vector<LockId> locks;
-  const bool has_all_holds = context_.source.try_list_all_blocking_locks(max_count, locks);
+Task WaitReporter::append_holds(SliceRunner& runner, std::span<const LockId> locks,
+                                WaitReport& report, std::vector<LockCheck>& checks) {
   for (const LockId lock : locks) {
     if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
+      checks.push_back({hold->lock});
       report.holds.push_back(make_entry(report.round, *hold));
       send_chunk(report, false);
     }
     co_await runner.count_steps(kRecordStepCount);
   }
-  report.has_all_holds = has_all_holds;
+}
+
+Task WaitReporter::send_early_confirmations(SliceRunner& runner, RoundId round,
+                                            std::span<const LockCheck> checks) {
+  while (!checks.empty()) {
+    const std::span chunk = checks.first(std::min(checks.size(), kMaxChunkSize));
+    checks = checks.subspan(chunk.size());
+    EarlyConfirmation message{round, {chunk.begin(), chunk.end()}};
+    ConfirmationQuery query{round, message.checks};
+    co_await check_locks(runner, query, message.report);
+    context_.outbox.send(resolver_, message);
+  }
 }
 
 // A wait that has stopped being a leaf since the WaitQuery is left to the round that this causes.
@@ -271,6 +294,12 @@ Task WaitReporter::report_holds(SliceRunner& runner, HoldQuery query) {
 
 Task WaitReporter::confirm_locks(SliceRunner& runner, ConfirmationQuery query) {
   ConfirmationReport report{query.round};
+  co_await check_locks(runner, query, report);
+  context_.outbox.send(resolver_, report);
+}
+
+Task WaitReporter::check_locks(SliceRunner& runner, ConfirmationQuery& query,
+                               ConfirmationReport& report) {
   for (const LockCheck& check : query.checks) {
     if (check.must_be_queued) {
       append_text(context_.source.find_wait(check.lock.lock), check, context_.describe_owner,
@@ -282,7 +311,6 @@ Task WaitReporter::confirm_locks(SliceRunner& runner, ConfirmationQuery query) {
     co_await runner.count_steps(kRecordStepCount);
   }
   context_.confirmations.add_query(std::move(query));
-  context_.outbox.send(resolver_, report);
 }
 
 Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 
 #include "deadlock/confirmation_log.hpp"
 #include "deadlock/resolver_election.hpp"
@@ -57,12 +58,17 @@ class WaitReporter {
   MonotonicTime get_request_time() const;
   void request_round(MonotonicTime now, bool is_conversion_only);
   SliceRunner& add_task(MonotonicTime now, RoundId round);
-  Task report_waits(SliceRunner& runner, RoundId round, std::uint32_t max_unfiltered_count);
-  Task append_all_holds(SliceRunner& runner, WaitReport& report, std::uint32_t max_count);
+  Task report_waits(SliceRunner& runner, WaitQuery query);
+  Task append_holds(SliceRunner& runner, std::span<const LockId> locks, WaitReport& report,
+                    std::vector<LockCheck>& checks);
+  Task send_early_confirmations(SliceRunner& runner, RoundId round,
+                                std::span<const LockCheck> checks);
   Task report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query);
   void append_wait(WaitReport& report, const WaitRecord& wait);
   Task report_holds(SliceRunner& runner, HoldQuery query);
   Task confirm_locks(SliceRunner& runner, ConfirmationQuery query);
+  // Moves `query` to the log.
+  Task check_locks(SliceRunner& runner, ConfirmationQuery& query, ConfirmationReport& report);
   Task cancel_victims(SliceRunner& runner, CancelCommand command);
   template <typename Record>
   LockEntry make_entry(RoundId round, const Record& record) const;
