@@ -42,7 +42,8 @@ class MessageForger {
       deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
       deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
       deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
-      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote>;
+      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
+      deadlock::EarlyConfirmation>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)

@@ -289,6 +289,20 @@ TEST_F(DeadlockDetectorTest, ResolvesCycleThroughAConstantlySlowMemberAndThenSle
   EXPECT_EQ(cluster_.get_detector(0).get_next_deadline(), kNever);
 }
 
+TEST_F(DeadlockDetectorTest, AnalyzesTheLargeReportOfAResumedMemberOnce) {
+  cluster_.pause_node(3, 900ms);
+  for (std::size_t index = 0; index < 25'000; ++index) {
+    cluster_.add_lock(make_wait(3, std::to_string(index)));
+  }
+  cluster_.add_scenario(make_ring(2, 2));
+  for (std::uint64_t count = 1; count <= 9; ++count) {
+    cluster_.add_lock(make_wait(kScenarioNodeCount * count, "other"));
+    cluster_.run_for(100ms);
+  }
+  expect_final_victims({25'000 + kFirstWait});
+  EXPECT_EQ(cluster_.get_delivery_count(ConfirmationQuery::kType, 3), 1);
+}
+
 // Runs `cluster` while a member that is on no cycle gains a wait every 5 ms.
 void run_with_unrelated_waits(FakeCluster& cluster, Duration duration) {
   for (; duration > 0ms; duration -= 5ms) {

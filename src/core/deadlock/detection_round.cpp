@@ -12,10 +12,9 @@ constexpr Duration kStallTimeout = 30ms;
 // After this much waiting, reports no longer delay that: a slow link can deliver them steadily.
 constexpr Duration kMaxTotalWaitDuration = 400ms;
 constexpr Duration kMinSlowRoundTrip = 100ms;
-// The age at which a stalled round lets another overlap it. A large round is slow by its own work,
-// which the other would repeat.
-constexpr Duration kMinOverlapDelay = 200ms;
-constexpr Duration kOverlapDelayPerEntry = 10us;
+// The age at which a stalled round lets another overlap it.
+constexpr Duration kOverlapDelay = 200ms;
+constexpr std::size_t kMinLargeEntryCount = 20'000;
 constexpr Duration kJobPollInterval = 250us;
 // The steps that a job counts for each reported lock, which lengthen the pause after the round.
 constexpr std::uint64_t kJobStepCount = kRecordStepCount;
@@ -50,8 +49,11 @@ MonotonicTime DetectionRound::get_stall_time() const {
 }
 
 MonotonicTime DetectionRound::get_overlap_time() const {
-  return start_time_ + kMinOverlapDelay +
-         kOverlapDelayPerEntry * static_cast<Duration::rep>(analysis_->get_entry_count());
+  return is_large() ? kNever : start_time_ + kOverlapDelay;
+}
+
+bool DetectionRound::is_large() const {
+  return analysis_->get_entry_count() >= kMinLargeEntryCount;
 }
 
 void DetectionRound::remove_participants(NodeMask nodes) {
@@ -112,6 +114,9 @@ Task DetectionRound::run_job(void (RoundAnalysis::*job)()) {
 
 Task DetectionRound::run_round(WaitQuery query) {
   co_await collect_waits(query);
+  if (is_superseded_ && is_large()) {
+    co_return;
+  }
   if (filter_.get_omitted_count() != 0) {
     co_await collect_omitted_waits();
   }

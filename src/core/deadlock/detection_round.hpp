@@ -67,6 +67,11 @@ class DetectionRound {
   MonotonicTime get_stall_time() const;
   // From this time on, another round may ask the same late members.
   MonotonicTime get_overlap_time() const;
+  // Its own work makes it slow, and an overlapping round would repeat that work.
+  bool is_large() const;
+  // A later round covers the same members. This one then ends early if its waits prove it large.
+  void mark_superseded() { is_superseded_ = true; }
+  bool is_superseded() const { return is_superseded_; }
   std::uint64_t get_step_count() const { return runner_.get_step_count(); }
   bool has_found_cycle() const { return has_found_cycle_; }
   bool has_cancelled_victim() const { return uncancelled_count_ < sent_victim_count_; }
@@ -118,6 +123,7 @@ class DetectionRound {
   std::array<std::uint32_t, kMaxNodeCount> cancel_report_counts_{};
   std::size_t sent_victim_count_ = 0;
   std::size_t uncancelled_count_ = 0;
+  bool is_superseded_ = false;
   bool has_found_cycle_ = false;
   bool has_selected_victims_ = false;
   OmittedWaitFilter filter_;

@@ -86,7 +86,8 @@ NodeMask Resolver::select_participants(MonotonicTime now, const Schedule& schedu
   for (const auto& [round, is_current] : schedule.rounds) {
     late_nodes |= now >= round->get_stall_time() ? round->get_awaited_nodes() : 0;
     if (round->get_participants() == members_) {
-      can_include_all_members &= !is_current && now >= round->get_overlap_time() &&
+      can_include_all_members &= !is_current && !schedule.has_large_rounds &&
+                                 now >= round->get_overlap_time() &&
                                  schedule.rounds.size() < kMaxOverlappingRoundCount;
     }
   }
@@ -111,6 +112,11 @@ void Resolver::start_round(MonotonicTime now, Schedule& schedule, NodeMask parti
       .oldest_round_number = oldest_round_number,
       .nodes_in_term = context_.nodes_in_term,
       .is_paced = !schedule.is_conversion_only && schedule.pause_shift == 0};
+  if (participants == members_) {
+    for (const ScheduledRound& scheduled : schedule.rounds) {
+      scheduled.round->mark_superseded();
+    }
+  }
   schedule.rounds.push_back({std::make_unique<DetectionRound>(context_, now, query, participants)});
 }
 
@@ -130,9 +136,12 @@ void Resolver::run_slice(MonotonicTime now, Schedule& schedule) {
 void Resolver::schedule_next_round(MonotonicTime now, Schedule& schedule,
                                    const ScheduledRound& finished) {
   const DetectionRound& round = *finished.round;
+  const Duration pause = kPausePerStep * static_cast<Duration::rep>(round.get_step_count());
   schedule.pause_shift = std::max(schedule.pause_shift - 1, 0);
   if (round.has_cancelled_victim() && !schedule.is_conversion_only) {
-    if (schedule.pause_shift != 0 || round.get_number() <= schedule.last_successive_round_number) {
+    // The cycles that closed during a very large round have already waited long.
+    if (schedule.pause_shift != 0 || pause >= kMaxPause ||
+        round.get_number() <= schedule.last_successive_round_number) {
       schedule.pause_shift = kMaxPauseShift;
     }
     schedule.last_successive_round_number = round.get_number() + 2;
@@ -142,10 +151,9 @@ void Resolver::schedule_next_round(MonotonicTime now, Schedule& schedule,
   if (round.has_found_cycle() || (schedule.pause_shift >= kMinPollingPauseShift &&
                                   round.get_wait_count() >= kMinPollingWaitCount)) {
     request_round(schedule);
-  } else if (finished.is_current) {
+  } else if (finished.is_current && !round.is_superseded()) {
     schedule.examined_groups.push_back(round.get_participants());
   }
-  const Duration pause = kPausePerStep * static_cast<Duration::rep>(round.get_step_count());
   schedule.start_delay =
       schedule.is_conversion_only || schedule.pause_shift != 0
           ? Duration::zero()
@@ -158,6 +166,9 @@ void Resolver::schedule_next_round(MonotonicTime now, Schedule& schedule,
 
 void Resolver::finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index) {
   const ScheduledRound& finished = schedule.rounds[round_index];
+  if (finished.round->get_participants() == members_) {
+    schedule.has_large_rounds = finished.round->is_large();
+  }
   schedule_next_round(now, schedule, finished);
   context_.release_analysis(finished.round->take_analysis());
   schedule.rounds.erase(schedule.rounds.begin() + round_index);

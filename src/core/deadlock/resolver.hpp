@@ -53,8 +53,9 @@ class Resolver {
     // The participants of each finished round that started after the latest request.
     std::vector<NodeMask> examined_groups{~NodeMask{0}};
     MonotonicTime earliest_start_time = MonotonicTime::min();
-    Duration start_delay{};  // From a request that finds the schedule idle.
-    int pause_shift = 0;     // The pause after a round is divided by 2 to this power.
+    Duration start_delay{};         // From a request that finds the schedule idle.
+    bool has_large_rounds = false;  // True of the latest finished round with all members.
+    int pause_shift = 0;            // The pause after a round is divided by 2 to this power.
     // A victim of a round up to this one closely follows another.
     std::uint32_t last_successive_round_number = 0;
   };

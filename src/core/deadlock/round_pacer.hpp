@@ -15,9 +15,11 @@ class RoundPacer {
     remaining_slice_count_ = is_paced ? kMaxPacedSliceCount : 0;
   }
 
+  bool is_active(MonotonicTime now) const { return remaining_slice_count_ != 0 && now < end_time_; }
+
   // Runs one slice of `runner`, and returns the earliest time for the next.
   MonotonicTime run_slice(MonotonicTime now, SliceRunner& runner) {
-    if (remaining_slice_count_ == 0 || now >= end_time_) {
+    if (!is_active(now)) {
       runner.run_slice();
       return now;
     }

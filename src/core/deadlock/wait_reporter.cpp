@@ -12,7 +12,7 @@ namespace {
 // A cancel also makes an application run.
 constexpr std::uint64_t kCancelStepCount = 4 * kRecordStepCount;
 // The rollbacks of many victims at once would delay the node's other transactions. So the first
-// cancels of a general round are spread out, which adds at most 32 ms to it.
+// cancels of a paced round are spread out, which adds at most 32 ms to it.
 constexpr std::uint32_t kMaxPacedCancelCount = 2048;
 constexpr std::uint32_t kCancelBatchSize = 16;
 constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
@@ -324,8 +324,8 @@ Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
       report.uncancelled_victims.push_back(victim);
     }
     co_await runner.count_steps(kCancelStepCount);
-    if (!command.round.is_conversion_only && ++cancel_count_ <= kMaxPacedCancelCount &&
-        cancel_count_ % kCancelBatchSize == 0) {
+    if (!command.round.is_conversion_only && pacer_.is_active(work_time_) &&
+        ++cancel_count_ <= kMaxPacedCancelCount && cancel_count_ % kCancelBatchSize == 0) {
       resume_time_ = work_time_ + kCancelBatchInterval;
       co_await runner.end_slice();
     }

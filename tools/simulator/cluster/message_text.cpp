@@ -79,7 +79,8 @@ std::string format_message(std::string_view bytes) {
       ResourceQuery, OwnerQuery, LockQueryReport, ConversionAlert, RoundRequest, WaitQuery,
       WaitReport, HoldQuery, HoldReport, ConfirmationQuery, ConfirmationReport, CancelCommand,
       CancelReport, OmittedWaitQuery, TermNotice, ResolverProbe, ResolverProbeReply, VoteRequest,
-      Vote>(static_cast<MessageType>(bytes.front()), bytes.substr(kMessageHeaderSize));
+      Vote, EarlyConfirmation>(static_cast<MessageType>(bytes.front()),
+                               bytes.substr(kMessageHeaderSize));
 }
 
 std::string format_view(const View& view) {
