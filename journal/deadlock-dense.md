@@ -30,7 +30,7 @@ Considered and not built:
 - Offline incremental components, in O(m log n). The victims are not minimal, and their cancels need an order.
 
 So selection is not linear: it is one pass over the survivors per 1,023 requests. I found no linear method that
-is both minimal and ordered by cost.
+is both minimal and ordered by cost. [A topological order](deadlock-selection.md) has since replaced the passes.
 
 ## Results, at commit 309f181
 
