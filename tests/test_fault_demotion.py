@@ -61,6 +61,12 @@ def test_drained_node_masters_nothing_and_keeps_its_locks():
                                            ("promoted", None)]
 
 
+def test_drain_without_waiting_succeeds_while_the_rebuild_cannot_end():
+    with start_fault_cluster(2, NO_EVICTION_TIMING) as cluster:
+        cluster.pause_node(0)
+        assert get_report(cluster, "drain", 1, "--no-wait")["is_changed"]
+
+
 def test_drain_outlasts_a_restart_and_spares_the_last_member():
     with start_fault_cluster(2, TOLERANT_TIMING + DEMOTION_OFF) as cluster:
         run_operator(cluster, "drain", 1)

@@ -206,7 +206,7 @@ class Coordinator {
     operator_command_ = take_value(
         ChildProcess::spawn({{posix::get_executable_directory() / "interlock",
                               std::string(kFaultActionNames.at(static_cast<std::size_t>(action))),
-                              std::to_string(node), "--config", plan_.config_file},
+                              std::to_string(node), "--no-wait", "--config", plan_.config_file},
                              plan_.get_log_file("operator")}));
   }
 

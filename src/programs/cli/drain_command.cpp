@@ -13,6 +13,10 @@ using namespace admin;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 
+struct DrainOptions : RecordChangeOptions {
+  bool no_wait = false;
+};
+
 bool is_last_undrained_member(const MembershipRecord& record, NodeId node) {
   return (record.get_member_nodes() & ~record.drained_nodes) == get_node_bit(node);
 }
@@ -57,7 +61,7 @@ std::string format_drain(const Json& report) {
   return text;
 }
 
-int run_drain(const RecordChangeOptions& options, ClusterClient& client, bool is_drained) {
+int run_drain(const DrainOptions& options, ClusterClient& client, bool is_drained) {
   const NodeId node = options.node.value_or(0);
   RecordClient disk(client.get_config(), options.get_timeout());
   bool is_changed = false;
@@ -76,7 +80,8 @@ int run_drain(const RecordChangeOptions& options, ClusterClient& client, bool is
         {StatusCode::conflict,
          fmt::format("node {} cannot be drained: it is the last member that is not", node)});
   }
-  const NodeMask awaited_nodes = wait_for_rebuild(client, *record, options.get_timeout());
+  const NodeMask awaited_nodes =
+      options.no_wait ? 0 : wait_for_rebuild(client, *record, options.get_timeout());
   print_report(options,
                {{"node", node},
                 {"is_drained", is_drained},
@@ -89,8 +94,9 @@ int run_drain(const RecordChangeOptions& options, ClusterClient& client, bool is
 
 template <bool kIsDrained>
 CommandRunner define_drain_command(CLI::App& command) {
-  auto options = std::make_shared<RecordChangeOptions>();
+  auto options = std::make_shared<DrainOptions>();
   add_node_option(command, "node", options->node, "The node, which keeps its locks")->required();
+  command.add_flag("--no-wait", options->no_wait, "Return before the resources have moved");
   return define_operator_command(command, *options, [options](ClusterClient& client) {
     return run_drain(*options, client, kIsDrained);
   });
