@@ -87,6 +87,8 @@ TEST(RareScheduleTest, CancelsNothingForWaitsThatNeverCoexisted) {
   ClientTransaction& second = cluster.begin_transaction(2);
   client.describe_transaction(first, 10);
   cluster.acquire_lock(first, "@1/a", Mode::EX);
+  // From now on, node 1 reports that lock as blocking.
+  client.release_lock(cluster.queue_lock(cluster.begin_transaction(1), "@1/a", Mode::EX));
   cluster.acquire_lock(second, "@1/b", Mode::CR);
   cluster.acquire_lock(cluster.begin_transaction(1), "@1/b", Mode::PW);
   ClientLock& converter = cluster.acquire_lock(first, "@1/b", Mode::NL);

@@ -107,6 +107,17 @@ TEST_F(TakeoverTest, KeepsHomeShardFrozenAtItsNextMaster) {
   EXPECT_FALSE(is_granted_at_once(1, "@3/row", Mode::CR));
 }
 
+TEST_F(TakeoverTest, RecoversBeforeLeaseOfLaterDepartureHasExpired) {
+  const MemberId member = cluster_.get_member(kFailingNode);
+  injector_.crash_node(kFailingNode, true);
+  cluster_.wait_until([&] { return !get_view().contains(member); });
+  injector_.crash_node(kSecondNode, true);
+  cluster_.wait_until([this] { return get_view().departures.front().recoverer != MemberId::none; });
+
+  ASSERT_EQ(get_view().departures.size(), 2U);
+  EXPECT_EQ(cluster_.get_engine(0).get_rebuild_progress().phase, RebuildPhase::fencing);
+}
+
 TEST_F(TakeoverTest, RecoversWithoutSilentOldestMember) {
   const std::string name = make_name(1, kSecondNode);
   acquire_lock(kFailingNode, name, Mode::EX);
