@@ -68,6 +68,16 @@ def test_names_and_labels_stay_text(cluster):
     assert f"label={quoted}" in wait_for_log_line(cluster, 1, f"name={quoted}")
 
 
+def test_orphan_is_named_by_its_transaction(cluster, name):
+    holder = connect_session(cluster, 0, "prepared")
+    holder.acquire_lock(name, "EX", "PERSISTENT")
+    holder.close()
+    wait_until(lambda: get_report(cluster, "locks", "--orphans")["locks"], "the lock is an orphan")
+    cluster.connect(1, 3).queue_lock(name, "EX")
+    assert wait_for_blocker(cluster, name)["holder"]["transaction"] == holder.transaction
+    run_operator(cluster, "purge", "--name", name)
+
+
 def test_each_deadlock_is_logged_once(cluster, name):
     def list_logged_cycles():
         log = "".join(cluster.read_log(f"node-{node_id}") for node_id in cluster.nodes)

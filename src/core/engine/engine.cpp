@@ -325,7 +325,7 @@ std::optional<Engine::BlockingLockCursor> Engine::scan_blocking_locks(
   auto entry = entries.lower_bound(cursor);
   for (; entry != entries.end() && lock_count != 0; ++entry, --lock_count) {
     if (table.is_owned(entry->second)) {
-      visit(table.describe_lock(entry->second));
+      visit(components_->orphans.describe_lock(entry->second));
     }
   }
   return entry != entries.end() ? std::optional(*entry) : std::nullopt;
