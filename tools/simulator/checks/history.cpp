@@ -342,7 +342,9 @@ void History::begin_step() {
   model_.now = {model_.now.step + 1, scheduler_.get_time()};
   if (has_recent_failure_) {
     model_.last_failure_step = model_.now.step;
-    if (has_recent_departure_ || model_.epoch > stable_epoch_ + 1) {
+    const bool has_recent_join =
+        get_incarnation_number(model_.members.rbegin()->first) > stable_epoch_;
+    if (has_recent_departure_ || has_recent_join || model_.epoch > stable_epoch_ + 1) {
       model_.last_loss_step = model_.now.step;
     }
   }

@@ -139,7 +139,7 @@ struct Model {
   // From the departure or demotion of a member until the cluster is stable again, this equals
   // now.step.
   Step last_failure_step = 0;
-  Step last_loss_step = 0;       // The same, except for a demotion that no other epoch overlaps.
+  Step last_loss_step = 0;       // The same, except for a demotion that no other change overlaps.
   Step last_retention_step = 0;  // The same, from a fence.
   std::uint32_t epoch = 0;
 

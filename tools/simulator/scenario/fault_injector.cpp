@@ -22,6 +22,12 @@ Fault make_node_failure(NodeId node, Duration silence) {
 
 }  // namespace
 
+void FaultInjector::delay_recoveries(Duration duration) {
+  ++recovery_delay_count_;
+  record_fault("delayed_recovery", {.can_delay_detection = false}, duration,
+               [this] { --recovery_delay_count_; });
+}
+
 void FaultInjector::record_fault(std::string_view name, const Fault& fault, Duration duration,
                                  std::function<void()> undo) {
   Scheduler& scheduler = cluster_.get_scheduler();

@@ -32,6 +32,10 @@ class FaultInjector {
   void stop_disk(Duration duration, bool is_restart);
   void lose_disk_replies(int percent, Duration duration);
 
+  // No recovery handler completes for `duration`.
+  void delay_recoveries(Duration duration);
+  bool are_recoveries_delayed() const { return recovery_delay_count_ != 0; }
+
   // Records a fault, and calls `undo` after `duration`.
   void record_fault(std::string_view name, const Fault& fault, Duration duration,
                     std::function<void()> undo = {});
@@ -44,6 +48,7 @@ class FaultInjector {
   CheckedCluster& cluster_;
   Random& random_;
   Duration total_link_delay_{};
+  std::uint32_t recovery_delay_count_ = 0;
 };
 
 }  // namespace interlock::simulator

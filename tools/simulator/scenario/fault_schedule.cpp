@@ -17,9 +17,10 @@ enum class FaultClass : std::uint8_t {
   disk,
   demotion,
   demotion_series,
-  crash_loop
+  crash_loop,
+  faults_in_recovery
 };
-constexpr std::array<std::uint32_t, 12> kFaultWeights{30, 12, 8, 5, 2, 8, 15, 28, 15, 45, 8, 3};
+constexpr std::array<std::uint32_t, 13> kFaultWeights{30, 12, 8, 5, 2, 8, 15, 28, 15, 45, 8, 3, 15};
 
 }  // namespace
 
@@ -126,6 +127,8 @@ void FaultSchedule::inject_fault(NodeId node) {
         const NodeId target = random_.draw_chance(70) ? node : draw_node();
         random_.draw_chance(50) ? injector_.demote_node(target) : injector_.promote_node(target);
       });
+    case FaultClass::faults_in_recovery:
+      return inject_faults_in_recovery(node);
     case FaultClass::crash_loop:
       return repeat_action("crash_loop", [this, node] {
         cluster_.is_running(node) ? injector_.crash_node(node, true) : injector_.start_node(node);
@@ -152,6 +155,20 @@ void FaultSchedule::inject_demotion(NodeId node) {
     injector_.record_fault("demoted_period", {FaultSeverity::benign},
                            random_.draw_duration({}, random_.draw_choice({100ms, 2000ms})),
                            [this, node] { injector_.promote_node(node); });
+  }
+}
+
+// The further faults begin about when the retained locks of `node` get their witnesses.
+void FaultSchedule::inject_faults_in_recovery(NodeId node) {
+  constexpr Duration kDuration = 1500ms;
+  injector_.crash_node(node, true);
+  injector_.delay_recoveries(kDuration);
+  for (Duration delay = random_.draw_duration(300ms, 500ms); delay < kDuration - 300ms;
+       delay += random_.draw_duration(50ms, 900ms)) {
+    cluster_.get_scheduler().schedule_after(delay, [this] {
+      random_.draw_chance(70) ? inject_demotion(draw_node())
+                              : injector_.crash_node(draw_node(), true);
+    });
   }
 }
 

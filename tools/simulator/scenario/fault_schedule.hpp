@@ -22,6 +22,7 @@ class FaultSchedule : private ClusterObserver {
   void inject_phase_fault(NodeId node);
   void inject_fault(NodeId node);
   void inject_demotion(NodeId node);
+  void inject_faults_in_recovery(NodeId node);
   void repeat_action(std::string_view name, const std::function<void()>& action);
   void inject_missed_view(NodeId node);
   void toggle_membership(NodeId node);

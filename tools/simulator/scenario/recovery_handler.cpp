@@ -58,6 +58,8 @@ void RecoveryHandler::run_step(Recovery& recovery) {
                                   recovery.retained_locks->back().name);
     recovery.retained_locks->pop_back();
     schedule_step(recovery, kMaxStepDelay);
+  } else if (injector_.are_recoveries_delayed()) {
+    schedule_step(recovery, kMaxStepDelay);
   } else {
     client_.complete_recovery(node, recovery.recovered_member);
   }

@@ -19,6 +19,7 @@ const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverag
       "crash",
       "crash_loop",
       "delay",
+      "delayed_recovery",
       "demotion",
       "demotion_series",
       "promotion",
