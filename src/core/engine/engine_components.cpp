@@ -239,9 +239,15 @@ void Engine::Components::run_timers() {
   }
   if (is_active_) {
     requester.run_timers();
+    // More messages would slow the other members' loops, which would then run more slices too.
+    const std::uint64_t message_limit = outbox.get_sent_message_count() + context.slice_size;
+    const auto run_slice = [&] {
+      if (outbox.get_sent_message_count() < message_limit) {
+        run_rebuild_slice();
+      }
+    };
     try {
-      rebuild_pacer_.run_slices(
-          context.now, [this] { run_rebuild_slice(); }, [this] { return has_rebuild_work(); });
+      rebuild_pacer_.run_slices(context.now, run_slice, [this] { return has_rebuild_work(); });
     } catch (const ProtocolError& error) {
       stop_after_contradiction(error);
       return process_local_messages();

@@ -14,14 +14,15 @@ bool InvalidationMarks::contains(const HashedName& name) const {
 // The name may already have a mark, but the removal of that one may be in flight.
 void InvalidationMarks::mark_name(const HashedName& name) {
   const ShardId shard = get_shard(name);
-  const std::vector<Mark> marks = shards_[shard];
+  const std::vector<Mark>& marks = shards_[shard];
   if (marks.size() >= kMaxMarkCountPerShard || (!marks.empty() && marks.front().id == 0)) {
     mark_shard(shard);
     return;
   }
   const std::uint64_t author = static_cast<std::uint32_t>(context_.self);
-  publish_change({shard, name.hash, author << 32 | ++mark_count_});
-  remove_marks(name, marks);
+  const std::uint64_t id = author << 32 | ++mark_count_;
+  publish_change({.shard = shard, .name_hash = name.hash, .mark_id = id, .is_new = true});
+  remove_marks(name, id);
 }
 
 void InvalidationMarks::mark_shard(ShardId shard) {
@@ -32,15 +33,19 @@ void InvalidationMarks::mark_shard(ShardId shard) {
 
 void InvalidationMarks::unmark_name(const HashedName& name) {
   if (contains(name)) {
-    remove_marks(name, std::vector(shards_.at(get_shard(name))));
+    remove_marks(name, 0);
   }
 }
 
-void InvalidationMarks::remove_marks(const HashedName& name, const std::vector<Mark>& marks) {
-  for (const Mark& mark : marks) {
-    if (mark.id != 0 && mark.name_hash == name.hash) {
-      publish_change({get_shard(name), name.hash, mark.id, true});
+void InvalidationMarks::remove_marks(const HashedName& name, std::uint64_t kept_id) {
+  std::vector<std::uint64_t> ids;
+  for (const Mark& mark : shards_.at(get_shard(name))) {
+    if (mark.name_hash == name.hash && mark.id != 0 && mark.id != kept_id) {
+      ids.push_back(mark.id);
     }
+  }
+  for (const std::uint64_t id : ids) {
+    publish_change({get_shard(name), name.hash, id, true});
   }
 }
 
@@ -60,7 +65,9 @@ void InvalidationMarks::handle_message(MemberId /*sender*/,
     marks = std::vector<Mark>(1);
     return;
   }
-  std::erase_if(marks, [&](const Mark& mark) { return mark.id == message.mark_id; });
+  if (!message.is_new) {
+    std::erase_if(marks, [&](const Mark& mark) { return mark.id == message.mark_id; });
+  }
   if (!message.is_removal) {
     marks.push_back({message.name_hash, message.mark_id});
   } else if (marks.empty()) {

@@ -41,7 +41,7 @@ class InvalidationMarks {
     std::uint64_t id = 0;  // 0 covers the whole shard, and is then its only mark.
   };
 
-  void remove_marks(const HashedName& name, const std::vector<Mark>& marks);
+  void remove_marks(const HashedName& name, std::uint64_t kept_id);
   void publish_change(const InvalidationMarkMessage& message);
 
   NodeContext& context_;

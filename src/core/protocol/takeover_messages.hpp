@@ -86,6 +86,7 @@ struct InvalidationMarkMessage {
   std::uint64_t name_hash = 0;
   std::uint64_t mark_id = 0;  // 0 marks every name of the shard, permanently.
   bool is_removal = false;
+  bool is_new = false;  // Otherwise the receiver may already have the mark.
 };
 
 // The value of a resource that the sender masters until `epoch` ends with its demotion or leave.

@@ -26,6 +26,7 @@ void Restorer::install_view() {
   stage_ = Stage::flushing;
   discard_demands();
   accepts_demands_ = true;
+  is_registration_finished_ = false;
 }
 
 void Restorer::discard_demands() {
@@ -62,6 +63,7 @@ void Restorer::handle_unbind(MemberId sender, const UnbindMessage& message) {
 }
 
 void Restorer::restore_unbound_locks() {
+  is_registration_finished_ = true;
   if (has_unbound_lock_) {
     begin_restoration();
   }
@@ -105,6 +107,10 @@ bool Restorer::is_restoring(PoolIndex lock) const {
 }
 
 bool Restorer::can_restore_more() const {
+  // A master would defer these restores, and requests would then queue behind them.
+  if (stage_ == Stage::blocking_locks && !is_registration_finished_) {
+    return false;
+  }
   const std::uint32_t window =
       stage_ == Stage::blocking_answers ? 1 : kRestorationWindow * context_.slice_size;
   // No master answers before it has every request, so those need no window.
@@ -159,7 +165,7 @@ bool Restorer::index_lock(PoolIndex lock) {
   }
   if (is_lost || table_[lock].binding.get_state() == Binding::restoring) {
     index_.add_lock(HashedName(table_[lock].name.get_view()).hash, lock);
-    return true;
+    return false;
   }
   if (context_.is_demoted() && table_[lock].revocable_grant != 0) {
     link_.revoke_grant(lock);  // A recall from this node could be slow.

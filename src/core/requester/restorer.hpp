@@ -27,7 +27,8 @@ class Restorer {
   // Needs every flush marker of the epoch.
   void begin_restoration();
   void handle_unbind(MemberId sender, const UnbindMessage& message);
-  // Begins the restoration again if a master has unbound a lock meanwhile.
+  // Follows the last registration. Begins the restoration again if a master has unbound a lock
+  // meanwhile.
   void restore_unbound_locks();
   void handle_demand(MemberId sender, const RestoreDemandMessage& message);
   // Restores the demanded names, and answers the demands that are met. Needs
@@ -76,7 +77,7 @@ class Restorer {
   };
 
   void restore_requests();
-  // Returns whether the lock needed work.
+  // Returns whether it has sent a message.
   bool index_lock(PoolIndex lock);
   void restore_indexed_locks();
   bool is_restoring(PoolIndex lock) const;
@@ -99,6 +100,7 @@ class Restorer {
   bool has_unbound_lock_ = false;
   bool has_lost_value_ = false;
   bool accepts_demands_ = false;
+  bool is_registration_finished_ = false;
   std::uint32_t oldest_unbind_epoch_ = UINT32_MAX;  // Of the locks that may still be unbound.
 };
 
