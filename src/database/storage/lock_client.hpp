@@ -39,7 +39,8 @@ class LockClient {
                           const RequestOptions& options, const BusyHandler& busy_handler = {});
   // Waits until the conversions of convert_down() have ended.
   void wait_for_conversions() { wait_for_requests({}, {}); }
-  // These two do not wait.
+  // These three do not wait.
+  void prefetch_lock(const std::string& name, Mode mode);
   void convert_down(LockId lock, Mode mode, const RequestOptions& options);
   void release_lock(LockId lock) noexcept;
 

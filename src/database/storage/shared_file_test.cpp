@@ -60,6 +60,18 @@ TEST_F(SharedFileTest, CheckpointBetweenAnyTwoReadsHidesNoVersion) {
   }
 }
 
+TEST_F(SharedFileTest, CheckpointOfAnOlderRecordKeepsTheNewerHomeFrame) {
+  const auto session = open_session();
+  for (const auto& [busy_segment, content] : {std::pair("0/0/log", "a"), {"0/1/log", "b"}}) {
+    Lock segment = acquire_lock(0, busy_segment);
+    session->commit_content("", content);
+    EXPECT_OK(segment.release());
+  }
+  EXPECT_TRUE(session->store.get_log().checkpoint_all());
+  forget_lock_state();
+  EXPECT_EQ(open_session()->read_content(), "b");
+}
+
 TEST_F(SharedFileTest, StoppedCheckpointerBlocksNoCommit) {
   fake_disk_ = FakeDisk(20 << 20);
   const auto session = open_session();
