@@ -72,6 +72,18 @@ TEST_F(SharedFileTest, CheckpointOfAnOlderRecordKeepsTheNewerHomeFrame) {
   EXPECT_EQ(open_session()->read_content(), "b");
 }
 
+TEST_F(SharedFileTest, RecordThatLacksItsLastIndexEntryIsNotCommitted) {
+  const auto session = open_session();
+  session->commit_content("", "aa");
+  EXPECT_TRUE(session->store.get_log().checkpoint_all());
+  session->commit_content("", "bb");
+  for (const FrameNumber first : {0U, kSegmentSize}) {
+    fake_disk_.write_bytes(get_index_offset(first + 1), get_bytes(IndexEntry{}));
+  }
+  forget_lock_state();
+  EXPECT_EQ(open_session()->read_content(), "aa");
+}
+
 TEST_F(SharedFileTest, StoppedCheckpointerBlocksNoCommit) {
   fake_disk_ = FakeDisk(20 << 20);
   const auto session = open_session();
