@@ -141,11 +141,15 @@ void ContentionMonitor::record_notice(PoolIndex lock) {
 
 void ContentionMonitor::begin_chain(TransactionLoad& load, PoolIndex waiting_lock) {
   const PoolIndex blocking_lock = resolve_record_id(locks_, load.blocking_lock);
-  if (blocking_lock == 0 || load.chain_kind != ChainKind::none) {
+  if (blocking_lock == 0 || load.chain_kind != ChainKind::none ||
+      (has_frequent_class() && is_unrelated(load.transaction_class))) {
     return;
   }
-  const bool is_ordered = lock_order_.is_ordered(locks_[blocking_lock].name.get_view(),
-                                                 locks_[waiting_lock].name.get_view());
+  // Only holders of a shared mode can deadlock by converting.
+  const bool is_ordered = blocking_lock == waiting_lock
+                              ? locks_[blocking_lock].held_mode >= Mode::PW
+                              : lock_order_.is_ordered(locks_[blocking_lock].name.get_view(),
+                                                       locks_[waiting_lock].name.get_view());
   load.chain_kind = is_ordered ? ChainKind::ordered : ChainKind::unordered;
   ++chain_count_;
   if (!is_ordered) {
