@@ -25,7 +25,8 @@ EngineLoop::EngineLoop(NodeResources resources, NodePage& page,
     : log_(resources.log),
       page_(page),
       engine_(resources.engine_config, posix::read_boot_clock()),
-      send_thread_(send_queue_, resources.config.policy.send_thread_threshold_percent),
+      send_thread_(send_queue_, poller_.get_read_ahead(),
+                   resources.config.policy.send_thread_threshold_percent),
       driver_(resources, engine_, poller_, send_queue_, tasks_),
       dispatcher_(engine_, page, resources.config.limits, driver_, poller_) {
   context_.default_lock_timeout = resources.config.sessions.default_lock_timeout;

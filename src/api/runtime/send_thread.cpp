@@ -16,10 +16,15 @@ constexpr unsigned kIdleStepsPerYield = 256;
 // The kernel often wakes a thread on the core of its waker. It takes work only once this many
 // consecutive steps, each with a yield, have shown that it has a core to itself.
 constexpr unsigned kProbeStepCount = 256;
+// An engine is saturated if it runs this many iterations per idle period. Its packets then grow and
+// the share of its calls falls, so the threshold is lowered.
+constexpr std::uint32_t kMinSaturatedIterationCount = 8;
+constexpr std::uint32_t kSaturatedThresholdDivisor = 4;
 
 }  // namespace
 
-std::optional<bool> SendThread::LoadMeter::add_time(Duration duration, MonotonicTime now) {
+std::optional<bool> SendThread::LoadMeter::add_time(Duration duration, MonotonicTime now,
+                                                    std::uint32_t threshold_percent) {
   busy_time += duration;
   if (now - window_start < kLoadWindow) {
     return std::nullopt;
@@ -28,9 +33,11 @@ std::optional<bool> SendThread::LoadMeter::add_time(Duration duration, Monotonic
   return std::exchange(busy_time, {}) / threshold_percent > elapsed / 100;
 }
 
-SendThread::SendThread(transport::SendQueue& queue, std::uint32_t threshold_percent)
+SendThread::SendThread(transport::SendQueue& queue, transport::ReadAhead& read_ahead,
+                       std::uint32_t threshold_percent)
     : queue_(queue),
-      direct_load_{threshold_percent},
+      read_ahead_(read_ahead),
+      configured_threshold_percent_(threshold_percent),
       thread_(posix::start_thread_without_signals([this] { run_thread(); })) {}
 
 void SendThread::wake_futex(std::uintptr_t address, bool is_shared) {
@@ -42,6 +49,11 @@ void SendThread::wake_futex(std::uintptr_t address, bool is_shared) {
 }
 
 bool SendThread::run_next_call() {
+  was_engine_idle_ = true;
+  return run_queued_call();
+}
+
+bool SendThread::run_queued_call() {
   const bool has_sent = queue_.send_next();
   return wake_next_futex() || has_sent;
 }
@@ -56,16 +68,31 @@ bool SendThread::wake_next_futex() {
 }
 
 void SendThread::record_direct_calls(MonotonicTime start_time, MonotonicTime end_time) {
-  if (queue_.is_open()) {
+  ++iteration_count_;
+  idle_period_count_ += std::exchange(was_engine_idle_, false) ? 1 : 0;
+  const std::optional<bool> is_loaded =
+      direct_load_.add_time(end_time - start_time, end_time, threshold_percent_);
+  if (is_loaded.has_value()) {
+    update_threshold();
+  }
+  if (queue_.is_open() && end_time - step_time_.load() < kMaxUnpreemptedCall) {
     return;
   }
-  while (wake_next_futex()) {  // The thread may have stopped just before wake_futex().
+  while (run_queued_call()) {  // The thread is preempted, or has stopped just before wake_futex().
   }
   State expected = State::sleeping;
-  if (direct_load_.add_time(end_time - start_time, end_time) == true &&
-      state_.compare_exchange_strong(expected, State::running)) {
+  if (is_loaded == true && state_.compare_exchange_strong(expected, State::running)) {
     state_.notify_one();
   }
+}
+
+void SendThread::update_threshold() {
+  const bool is_saturated = std::exchange(iteration_count_, 0) >=
+                            kMinSaturatedIterationCount * std::exchange(idle_period_count_, 0);
+  threshold_percent_ =
+      is_saturated && configured_threshold_percent_ < 100
+          ? std::max(configured_threshold_percent_ / kSaturatedThresholdDivisor, 1U)
+          : configured_threshold_percent_;
 }
 
 void SendThread::stop() {
@@ -100,9 +127,12 @@ void SendThread::run_calls() {
     step_count = policy_.record_step(start_time, now) ? step_count + 1 : 0;
   }
   queue_.open();
-  LoadMeter load{direct_load_.threshold_percent, now};
+  LoadMeter load{now};
   for (unsigned idle_step_count = 0; may_run();) {
-    const bool has_worked = run_next_call();
+    step_time_.store(now, std::memory_order_relaxed);
+    const bool has_sent = run_queued_call();
+    const Duration send_time = has_sent ? posix::read_boot_clock() - now : Duration();
+    const bool has_worked = read_ahead_.receive_next() || has_sent;
     if (!has_worked && ++idle_step_count % kIdleStepsPerYield == 0) {
       sched_yield();
     }
@@ -110,7 +140,7 @@ void SendThread::run_calls() {
     if (!has_worked || now - start_time > kMaxUnpreemptedCall) {
       policy_.record_step(start_time, now);
     }
-    if (load.add_time(has_worked ? now - start_time : Duration(), now) == false) {
+    if (load.add_time(send_time, now, threshold_percent_) == false) {
       return;
     }
   }

@@ -6,24 +6,26 @@
 
 #include "runtime/spin_policy.hpp"
 #include "session/value_ring.hpp"
+#include "transport/read_ahead.hpp"
 #include "transport/send_queue.hpp"
 
 namespace interlock::detail {
 
 // Takes over send() calls and the wake-ups of sessions while they take more than a threshold of one
-// core, and while its own core has nothing else to run. Otherwise it sleeps, with `queue` closed.
-// Its methods are for the engine's thread.
+// core, and while its own core has nothing else to run. It then also reads ahead. Otherwise it
+// sleeps, with `queue` closed. Its methods are for the engine's thread.
 class SendThread {
  public:
   // Throws std::system_error.
-  SendThread(transport::SendQueue& queue, std::uint32_t threshold_percent);
+  SendThread(transport::SendQueue& queue, transport::ReadAhead& read_ahead,
+             std::uint32_t threshold_percent);
   SendThread(const SendThread&) = delete;
   SendThread& operator=(const SendThread&) = delete;
   ~SendThread() { stop(); }
 
   // The arguments are those of WaitWord::wake().
   void wake_futex(std::uintptr_t address, bool is_shared);
-  // Makes one of the calls that wait for the thread. Returns false if there is none.
+  // For an idle engine. Makes one of the calls that wait for the thread, or returns false.
   bool run_next_call();
   // The engine's thread sent and woke between the two times.
   void record_direct_calls(MonotonicTime start_time, MonotonicTime end_time);
@@ -36,19 +38,30 @@ class SendThread {
   // Measures the share of a thread's time in such calls.
   struct LoadMeter {
     // Returns whether the share exceeded `threshold_percent`, if a window has ended at `now`.
-    std::optional<bool> add_time(Duration duration, MonotonicTime now);
+    std::optional<bool> add_time(Duration duration, MonotonicTime now,
+                                 std::uint32_t threshold_percent);
 
-    std::uint32_t threshold_percent = 0;
     MonotonicTime window_start;
     Duration busy_time{};
   };
 
+  bool run_queued_call();
+  void update_threshold();
   bool wake_next_futex();
   void run_thread();
   void run_calls();
 
   transport::SendQueue& queue_;
+  transport::ReadAhead& read_ahead_;
+  const std::uint32_t configured_threshold_percent_;
   LoadMeter direct_load_;
+  // The engine's iterations in the current window, and those of them that followed an idle period.
+  std::uint32_t iteration_count_ = 0;
+  std::uint32_t idle_period_count_ = 0;
+  bool was_engine_idle_ = false;
+  alignas(kCacheLineSize) std::atomic<std::uint32_t> threshold_percent_ =
+      configured_threshold_percent_;
+  std::atomic<MonotonicTime> step_time_;               // When the thread began its current step.
   SpinPolicy policy_;                                  // Used by the thread.
   ValueRing<std::uintptr_t, 1024> futex_addresses_{};  // Bit 0 is set for a shared futex.
   std::atomic<State> state_ = State::sleeping;

@@ -7,12 +7,6 @@
 #include <system_error>
 
 namespace interlock::transport {
-namespace {
-
-// Bounds the work that one peer causes in one loop iteration. On the stack of the calling thread.
-constexpr std::size_t kReceiveBufferSize = 32 * 1024;
-
-}  // namespace
 
 Connection::Connection(posix::FileDescriptor socket, ConnectionRole role, Poller& poller,
                        ConnectionOwner& owner, MonotonicTime now)
@@ -38,6 +32,12 @@ void Connection::start_tls(TlsContext& context) {
   if (role_ == ConnectionRole::client) {
     record_status(tls_->decrypt({}, input_));
   }
+}
+
+void Connection::open_channels(SendQueue& queue) {
+  SendChannel& channel = send_channel_.emplace(queue, socket_.get(), tls_->get_writer());
+  receive_channel_.emplace(poller_.get_read_ahead(), *this, socket_.get(),
+                           channel.get_socket_mutex(), tls_->get_reader());
 }
 
 std::optional<Segment> Connection::read_segment() {
@@ -68,22 +68,27 @@ void Connection::write_segment(const Segment& segment) {
     return;
   }
   const auto payload_size = static_cast<std::uint32_t>(segment.payload.size());
-  char* buffer = segment_buffer_.reserve(kSegmentHeaderSize + payload_size);
+  char* buffer = plaintext_output_.reserve(kSegmentHeaderSize + payload_size);
   std::memcpy(buffer, &payload_size, sizeof(payload_size));
   std::memcpy(buffer + sizeof(payload_size), &segment.received_offset,
               sizeof(segment.received_offset));
   segment.payload.copy(buffer + kSegmentHeaderSize, payload_size);
-  tls_->encrypt({buffer, kSegmentHeaderSize + payload_size});
+  plaintext_output_.commit(kSegmentHeaderSize + payload_size);
 }
 
 void Connection::send_output(bool has_more_output) {
   // After a failed handshake this still sends the TLS alert, from which the peer learns the cause.
   ByteQueue& output = tls_->get_output();
-  if (channel_) {
-    if (!is_output_watched_ && !has_more_output && channel_->submit_bytes(output)) {
+  if (send_channel_) {
+    if (!is_output_watched_ && !has_more_output && output.is_empty() &&
+        send_channel_->submit_bytes(plaintext_output_)) {
       return;
     }
-    channel_->reclaim_bytes(output);
+    send_channel_->reclaim_bytes(output);
+  }
+  if (!plaintext_output_.is_empty()) {
+    tls_->encrypt(plaintext_output_.get_bytes());
+    plaintext_output_.clear();
   }
   if (!output.is_empty()) {
     const ssize_t sent_size =
@@ -124,6 +129,10 @@ void Connection::finish_connect() {
 }
 
 void Connection::receive_input() {
+  if (receive_channel_) [[likely]] {
+    record_status(receive_channel_->read_input(input_));
+    return;
+  }
   std::array<char, kReceiveBufferSize> buffer;
   if (!has_received_ && role_ == ConnectionRole::server) [[unlikely]] {
     is_from_operator_ =
@@ -132,28 +141,13 @@ void Connection::receive_input() {
       return;
     }
   }
-  const ssize_t size = receive_bytes(buffer);
-  if (size > 0) {
+  const Result<std::string_view> bytes = receive_bytes(socket_.get(), buffer);
+  if (!bytes.is_ok()) {
+    record_status(bytes.get_status());
+  } else if (!bytes->empty()) {
     has_received_ = true;
-    record_status(tls_->decrypt(std::string_view(buffer.data(), size), input_));
-  } else if (size == 0) {
-    record_status({StatusCode::io_error, "closed by the peer"});
-  } else if (errno != EAGAIN && errno != EINTR) {
-    record_errno(errno);
+    record_status(tls_->decrypt(*bytes, input_));
   }
-}
-
-// During a send() of another thread this reads nothing, and the socket is reported again.
-ssize_t Connection::receive_bytes(std::span<char> buffer) {
-  std::unique_lock<posix::AdaptiveMutex> lock;
-  if (channel_) {
-    lock = std::unique_lock(channel_->get_socket_mutex(), std::try_to_lock);
-    if (!lock.owns_lock()) {
-      errno = EAGAIN;
-      return -1;
-    }
-  }
-  return recv(socket_.get(), buffer.data(), buffer.size(), 0);
 }
 
 void Connection::watch_output(bool is_watched) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
 
 #include "posix/file_descriptor.hpp"
@@ -56,13 +55,16 @@ class Connection final : public PollHandler {
 
   // Needs is_connected(), and precedes the first read.
   void start_tls(TlsContext& context);
-  // From now on, send_output() leaves its send() to `queue` while that is open.
-  void set_send_queue(SendQueue& queue) { channel_.emplace(queue, socket_.get()); }
+  // From now on, send_output() leaves its work to `queue` while that is open, and the input may be
+  // read ahead. Needs is_authenticated().
+  void open_channels(SendQueue& queue);
   // Returns the next whole segment, which stays valid until the next read.
   std::optional<Segment> read_segment();
-  // Encrypts `segment` into the output. Needs is_authenticated().
+  // Appends `segment` to the output. Needs is_authenticated().
   void write_segment(const Segment& segment);
-  std::size_t get_output_size() { return tls_->get_output().get_size(); }
+  std::size_t get_output_size() {
+    return plaintext_output_.get_size() + tls_->get_output().get_size();
+  }
   // Sends as much output as the socket takes. If some remains, or with `has_more_output`, the
   // owner is called again when the socket is writable.
   void send_output(bool has_more_output = false);
@@ -73,7 +75,6 @@ class Connection final : public PollHandler {
   void handle_events(MonotonicTime now, std::uint32_t events) override;
   void finish_connect();
   void receive_input();
-  ssize_t receive_bytes(std::span<char> buffer);
   void watch_output(bool is_watched);
   void record_status(const Status& status);
   void record_errno(int error_number);
@@ -84,10 +85,11 @@ class Connection final : public PollHandler {
   ConnectionOwner* owner_;
   MonotonicTime start_time_;
   std::optional<TlsStream> tls_;
-  std::optional<SendChannel> channel_;
+  std::optional<SendChannel> send_channel_;
+  std::optional<ReceiveChannel> receive_channel_;
   ByteQueue input_;
   std::size_t last_segment_size_ = 0;  // Consumed from input_ by the next read.
-  ByteQueue segment_buffer_;
+  ByteQueue plaintext_output_;
   std::string error_;
   bool is_connected_;
   bool is_output_watched_;

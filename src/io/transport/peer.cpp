@@ -148,7 +148,7 @@ void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset)
   }
   environment_.logger.log(connection_number_ == 1 ? spdlog::level::debug : spdlog::level::info,
                           "connected to {}", format_member(member_));
-  connection_->set_send_queue(environment_.send_queue);
+  connection_->open_channels(environment_.send_queue);
   retry_delay_ = kMinRetryDelay;
   next_attempt_time_ = now;
   logged_error_.clear();

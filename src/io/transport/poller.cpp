@@ -48,7 +48,8 @@ bool Poller::dispatch(MonotonicTime now) {
 }
 
 bool Poller::collect_events() {
-  ready_count_ = epoll_wait(epoll_.get(), ready_events_.data(), ready_events_.size(), 0);
+  const int count = epoll_wait(epoll_.get(), ready_events_.data(), kMaxEpollEventCount, 0);
+  ready_count_ = static_cast<int>(read_ahead_.merge_events(ready_events_, std::max(count, 0)));
   return ready_count_ > 0;
 }
 

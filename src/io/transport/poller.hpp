@@ -8,6 +8,7 @@
 
 #include "base/time.hpp"
 #include "posix/file_descriptor.hpp"
+#include "transport/read_ahead.hpp"
 
 namespace interlock::transport {
 
@@ -27,6 +28,7 @@ class Poller {
   Poller();
 
   int get_descriptor() const { return epoll_.get(); }
+  ReadAhead& get_read_ahead() { return read_ahead_; }
 
   // Throws std::system_error. Each handler has one descriptor.
   void add(int descriptor, std::uint32_t events, PollHandler& handler);
@@ -43,8 +45,11 @@ class Poller {
   void dispatch_events(MonotonicTime now);
 
  private:
+  static constexpr std::size_t kMaxEpollEventCount = 128;
+
+  ReadAhead read_ahead_;
   posix::FileDescriptor epoll_;
-  std::array<epoll_event, 128> ready_events_{};
+  std::array<epoll_event, 2 * kMaxEpollEventCount> ready_events_{};
   int ready_count_ = 0;
 };
 

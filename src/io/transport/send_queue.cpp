@@ -5,14 +5,6 @@
 #include <utility>
 
 namespace interlock::transport {
-namespace {
-
-void move_bytes(ByteQueue& source, ByteQueue& destination) {
-  destination.append(source.get_bytes());
-  source.consume(source.get_size());
-}
-
-}  // namespace
 
 void SendQueue::open() {
   const std::lock_guard lock(mutex_);
@@ -36,16 +28,15 @@ bool SendQueue::send_oldest() {
   SendChannel& channel = *channels_.front();
   channels_.pop_front();
   has_channels_.store(!channels_.empty(), std::memory_order_relaxed);
-  channel.state_.store(SendChannel::State::sending, std::memory_order_relaxed);
   // Once the queue is closed, nobody else would send the bytes that were submitted meanwhile.
   do {
-    std::swap(channel.taken_bytes_, channel.submitted_bytes_);
+    channel.take_submitted_bytes();
     lock.unlock();
     channel.send_taken_bytes();
     lock.lock();
-  } while (!is_open() && channel.taken_bytes_.is_empty() && !channel.submitted_bytes_.is_empty());
+  } while (!is_open() && channel.ciphertext_.is_empty() && !channel.submitted_bytes_.is_empty());
 
-  if (!channel.taken_bytes_.is_empty()) {
+  if (!channel.ciphertext_.is_empty()) {
     channel.state_.store(SendChannel::State::stalled, std::memory_order_relaxed);
   } else if (channel.submitted_bytes_.is_empty()) {
     channel.state_.store(SendChannel::State::idle, std::memory_order_relaxed);
@@ -63,15 +54,29 @@ void SendQueue::push_channel(SendChannel& channel) {
 
 SendChannel::~SendChannel() { leave_queue(); }
 
+// The only allocation comes first, so that an exception never leaves the channel in State::sending.
+void SendChannel::take_submitted_bytes() {
+  state_.store(State::queued, std::memory_order_relaxed);
+  ciphertext_.reserve(submitted_bytes_.get_size() + kMaxEncryptionOverhead);
+  state_.store(State::sending, std::memory_order_relaxed);
+  std::swap(taken_bytes_, submitted_bytes_);
+}
+
+void SendChannel::encrypt_bytes(ByteQueue& plaintext) {
+  writer_.write_data(plaintext.get_bytes(), ciphertext_);
+  plaintext.clear();
+}
+
 void SendChannel::send_taken_bytes() {
+  encrypt_bytes(taken_bytes_);
   const std::lock_guard lock(socket_mutex_);
-  const std::string_view bytes = taken_bytes_.get_bytes();
-  taken_bytes_.consume(
+  const std::string_view bytes = ciphertext_.get_bytes();
+  ciphertext_.consume(
       std::max<ssize_t>(send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL), 0));
 }
 
-bool SendChannel::submit_bytes(ByteQueue& output) {
-  if (output.is_empty()) {
+bool SendChannel::submit_bytes(ByteQueue& plaintext) {
+  if (plaintext.is_empty()) {
     return state_.load(std::memory_order_relaxed) != State::stalled;
   }
   if (!queue_.is_open()) {
@@ -79,11 +84,11 @@ bool SendChannel::submit_bytes(ByteQueue& output) {
   }
   const std::lock_guard lock(queue_.mutex_);
   if (!queue_.is_open() || state_ == State::stalled ||
-      submitted_bytes_.get_size() + output.get_size() > kMaxSubmittedSize) {
+      submitted_bytes_.get_size() + plaintext.get_size() > kMaxSubmittedSize) {
     return false;
   }
   has_submitted_ = true;
-  move_bytes(output, submitted_bytes_);
+  plaintext.move_bytes_to(submitted_bytes_);
   if (state_ == State::idle) {
     queue_.push_channel(*this);
   }
@@ -110,9 +115,8 @@ void SendChannel::reclaim_bytes(ByteQueue& output) {
   if (!leave_queue()) {
     return;
   }
-  move_bytes(submitted_bytes_, taken_bytes_);
-  move_bytes(output, taken_bytes_);
-  move_bytes(taken_bytes_, output);
+  encrypt_bytes(submitted_bytes_);
+  ciphertext_.move_bytes_to(output);
 }
 
 }  // namespace interlock::transport

@@ -1,4 +1,4 @@
-// Lets another thread make the send() calls of a node's connections.
+// Lets another thread encrypt and send for a node's connections.
 #pragma once
 
 #include <atomic>
@@ -6,6 +6,7 @@
 
 #include "base/byte_queue.hpp"
 #include "posix/adaptive_mutex.hpp"
+#include "transport/record_layer.hpp"
 
 namespace interlock::transport {
 
@@ -40,20 +41,24 @@ class SendQueue {
 // takes the bytes back, and meets the full buffer or the error in a send() of its own.
 //
 // Invariants:
-//   1. The stream continues with taken_bytes_, then submitted_bytes_, then the owner's output.
-//   2. In State::sending, taken_bytes_ belongs to the sending thread.
+//   1. The stream continues with ciphertext_, taken_bytes_, submitted_bytes_ and the owner's
+//   output.
+//   2. In State::sending, writer_, ciphertext_ and taken_bytes_ belong to the sending thread. In
+//      any other state taken_bytes_ is empty.
+//   3. The owner uses writer_ only between reclaim_bytes() and the next submit_bytes().
 //
 // Its methods belong to one thread at a time. It is destroyed before its socket is closed.
 class SendChannel {
  public:
-  SendChannel(SendQueue& queue, int descriptor) : queue_(queue), descriptor_(descriptor) {}
+  SendChannel(SendQueue& queue, int descriptor, RecordWriter& writer)
+      : queue_(queue), descriptor_(descriptor), writer_(writer) {}
   SendChannel(const SendChannel&) = delete;
   SendChannel& operator=(const SendChannel&) = delete;
   ~SendChannel();
 
-  // Moves `output` to the queue. Returns false if the owner has to reclaim and send instead.
-  bool submit_bytes(ByteQueue& output);
-  // Waits for a send() in progress, and moves all unsent bytes to the front of `output`.
+  // Moves `plaintext` to the queue. Returns false if the owner has to reclaim and send instead.
+  bool submit_bytes(ByteQueue& plaintext);
+  // Waits for a send() in progress, and appends all unsent bytes to `output`, encrypted.
   void reclaim_bytes(ByteQueue& output);
 
   // Held during the queue's send(). The kernel puts the second of two threads that use one socket
@@ -67,18 +72,25 @@ class SendChannel {
 
   // Beyond this the sending thread is behind, or is not running.
   static constexpr std::size_t kMaxSubmittedSize = 32 * 1024;
+  // Of that many bytes: the headers and tags of their records, each of which may update the key.
+  static constexpr std::size_t kMaxEncryptionOverhead = 256;
 
+  // Needs the queue's mutex.
+  void take_submitted_bytes();
+  void encrypt_bytes(ByteQueue& plaintext);
   void send_taken_bytes();
   // Waits for a send() in progress. Returns whether the channel may have unsent bytes.
   bool leave_queue();
 
   SendQueue& queue_;
   const int descriptor_;
+  RecordWriter& writer_;
   bool has_submitted_ = false;              // Since the last reclaim_bytes().
   std::atomic<State> state_ = State::idle;  // Written under the queue's mutex.
   posix::AdaptiveMutex socket_mutex_;
   ByteQueue submitted_bytes_;
   ByteQueue taken_bytes_;
+  ByteQueue ciphertext_;
 };
 
 }  // namespace interlock::transport

@@ -36,6 +36,10 @@ class TlsStream {
   Status decrypt(std::string_view ciphertext, ByteQueue& plaintext);
   // Needs is_established().
   void encrypt(std::string_view plaintext);
+  // The two directions are independent, so each may be used by another thread. These need
+  // is_established().
+  RecordWriter& get_writer() { return writer_.value(); }
+  RecordReader& get_reader() { return reader_.value(); }
   // The ciphertext that waits to be sent.
   ByteQueue& get_output() { return output_; }
 

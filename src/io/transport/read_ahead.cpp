@@ -1,0 +1,140 @@
+#include "transport/read_ahead.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <system_error>
+
+namespace interlock::transport {
+
+Result<std::string_view> receive_bytes(int descriptor, std::span<char> buffer) {
+  const ssize_t size = recv(descriptor, buffer.data(), buffer.size(), 0);
+  if (size == 0) [[unlikely]] {
+    return Status(StatusCode::io_error, "closed by the peer");
+  }
+  if (size < 0 && errno != EAGAIN && errno != EINTR) [[unlikely]] {
+    return Status(StatusCode::io_error, std::generic_category().message(errno));
+  }
+  return std::string_view(buffer.data(), std::max<ssize_t>(size, 0));
+}
+
+bool ReadAhead::receive_next() {
+  if (!is_owner_busy_.load(std::memory_order_relaxed)) {
+    return false;
+  }
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock.owns_lock()) {
+    return false;
+  }
+  ReceiveChannel* channel = take_readable_channel();
+  if (channel == nullptr && poll(requests_.data(), requests_.size(), 0) > 0) {
+    channel = take_readable_channel();
+  }
+  if (channel != nullptr) {
+    channel->read_ahead();
+  }
+  return channel != nullptr;
+}
+
+ReceiveChannel* ReadAhead::take_readable_channel() {
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (std::exchange(requests_[index].revents, 0) != 0) {
+      return channels_[index];
+    }
+  }
+  return nullptr;
+}
+
+std::size_t ReadAhead::merge_events(std::span<epoll_event> events, std::size_t count) {
+  using State = ReceiveChannel::State;
+  const auto is_idle = [](const ReceiveChannel* channel) { return channel->state_ == State::idle; };
+  const auto is_ready = [](const ReceiveChannel* channel) {
+    return channel->state_ == State::ready;
+  };
+  const auto is_channel_input = [this](const epoll_event& event) {
+    return event.events == EPOLLIN &&
+           std::ranges::any_of(channels_, [&event](const ReceiveChannel* channel) {
+             return &channel->handler_ == event.data.ptr;
+           });
+  };
+  if (std::ranges::any_of(channels_, is_ready)) {
+    count -= std::ranges::remove_if(events.first(count), is_channel_input).size();
+  } else if (count == 0 && is_owner_busy_ && std::ranges::all_of(channels_, is_idle)) {
+    is_owner_busy_ = false;
+  }
+  for (ReceiveChannel* channel : channels_) {
+    if (!is_idle(channel) && count < events.size()) {
+      events[count++] = {EPOLLIN, {&channel->handler_}};
+    }
+  }
+  if (count != 0 && !is_owner_busy_) {
+    is_owner_busy_ = true;
+  }
+  return count;
+}
+
+// These two first make the other thread let go of mutex_.
+void ReadAhead::add_channel(ReceiveChannel& channel) {
+  is_owner_busy_ = false;
+  const std::lock_guard lock(mutex_);
+  channels_.reserve(channels_.size() + 1);
+  requests_.push_back({channel.descriptor_, POLLIN});
+  channels_.push_back(&channel);
+}
+
+void ReadAhead::remove_channel(ReceiveChannel& channel) {
+  is_owner_busy_ = false;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(requests_,
+                [&](const pollfd& request) { return request.fd == channel.descriptor_; });
+  std::erase(channels_, &channel);
+}
+
+ReceiveChannel::ReceiveChannel(ReadAhead& read_ahead, PollHandler& handler, int descriptor,
+                               posix::AdaptiveMutex& socket_mutex, RecordReader& reader)
+    : read_ahead_(read_ahead),
+      handler_(handler),
+      descriptor_(descriptor),
+      socket_mutex_(socket_mutex),
+      reader_(reader) {
+  read_ahead.add_channel(*this);
+}
+
+Status ReceiveChannel::read_input(ByteQueue& plaintext) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock.owns_lock()) {
+    return {};
+  }
+  if (state_ == State::idle) {
+    return receive_plaintext(plaintext);
+  }
+  state_ = State::idle;
+  plaintext_.move_bytes_to(plaintext);
+  return status_;
+}
+
+void ReceiveChannel::read_ahead() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock.owns_lock() || !status_.is_ok() || plaintext_.get_size() >= kReceiveBufferSize) {
+    return;
+  }
+  // The owner clears its flag and then reads the state, so one thread sees the other's write.
+  state_ = State::reading;
+  if (read_ahead_.is_owner_busy_) {
+    status_ = receive_plaintext(plaintext_);
+  }
+  state_ = State::ready;
+}
+
+Status ReceiveChannel::receive_plaintext(ByteQueue& plaintext) {
+  std::array<char, kReceiveBufferSize> buffer;  // NOLINT(*-member-init): recv() fills it.
+  std::unique_lock lock(socket_mutex_, std::try_to_lock);
+  if (!lock.owns_lock()) {
+    return {};
+  }
+  const Result<std::string_view> ciphertext = receive_bytes(descriptor_, buffer);
+  lock.unlock();
+  return ciphertext.is_ok() ? reader_.read_data(*ciphertext, plaintext) : ciphertext.get_status();
+}
+
+}  // namespace interlock::transport

@@ -1,0 +1,88 @@
+// Lets another thread receive and decrypt for a node's connections while their own thread is busy.
+#pragma once
+
+#include <poll.h>
+#include <sys/epoll.h>
+
+#include <atomic>
+#include <span>
+#include <vector>
+
+#include "posix/adaptive_mutex.hpp"
+#include "transport/record_layer.hpp"
+
+namespace interlock::transport {
+
+class PollHandler;
+class ReceiveChannel;
+
+// Bounds the work that one peer causes in one loop iteration. On the stack of the calling thread.
+inline constexpr std::size_t kReceiveBufferSize = 32 * 1024;
+
+// Makes one recv(), and returns its bytes, which are none if it would block.
+Result<std::string_view> receive_bytes(int descriptor, std::span<char> buffer);
+
+// The channels of one Poller. Their owner reads for itself whenever nothing has been read ahead, so
+// the other thread may stop between any two calls. An idle owner may sleep in epoll, so nothing is
+// read ahead for it.
+class ReadAhead {
+ public:
+  // For the other thread. Makes one recv(). Returns false if none is needed. Never blocks.
+  bool receive_next();
+
+  // For the owner, after epoll_wait() has stored `count` of `events`. If any channel has been read
+  // ahead, those channels replace the ones that are merely readable. Returns the new count. After
+  // 0, every input is reported by epoll.
+  std::size_t merge_events(std::span<epoll_event> events, std::size_t count);
+
+ private:
+  friend class ReceiveChannel;
+
+  void add_channel(ReceiveChannel& channel);
+  void remove_channel(ReceiveChannel& channel);
+  // Needs mutex_.
+  ReceiveChannel* take_readable_channel();
+
+  // The owner changes the vectors under this mutex, and reads channels_ without it.
+  posix::AdaptiveMutex mutex_;
+  std::vector<pollfd> requests_;  // As channels_.
+  alignas(64) std::vector<ReceiveChannel*> channels_;
+  std::atomic<bool> is_owner_busy_ = false;
+};
+
+// The input of one established connection. It is destroyed before its socket is closed.
+class ReceiveChannel {
+ public:
+  // `socket_mutex` is held during each recv(). See SendChannel::get_socket_mutex().
+  ReceiveChannel(ReadAhead& read_ahead, PollHandler& handler, int descriptor,
+                 posix::AdaptiveMutex& socket_mutex, RecordReader& reader);
+  ReceiveChannel(const ReceiveChannel&) = delete;
+  ReceiveChannel& operator=(const ReceiveChannel&) = delete;
+  ~ReceiveChannel() { read_ahead_.remove_channel(*this); }
+
+  // Appends what has been read ahead to `plaintext`, or else the result of one recv(). While the
+  // other thread uses the socket it appends nothing, and the handler is called again.
+  Status read_input(ByteQueue& plaintext);
+
+ private:
+  friend class ReadAhead;
+
+  enum class State : std::uint8_t { idle, reading, ready };
+
+  void read_ahead();
+  // Needs mutex_.
+  Status receive_plaintext(ByteQueue& plaintext);
+
+  ReadAhead& read_ahead_;
+  PollHandler& handler_;
+  const int descriptor_;
+  posix::AdaptiveMutex& socket_mutex_;
+  RecordReader& reader_;
+  alignas(64) std::mutex mutex_;  // Guards reader_, and the writes of the members below.
+  // Leaves State::idle before bytes leave the socket. The owner does not sleep until it is back.
+  std::atomic<State> state_ = State::idle;
+  ByteQueue plaintext_;
+  Status status_;
+};
+
+}  // namespace interlock::transport
