@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cerrno>
+#include <utility>
 
 #include "posix/descriptor_passing.hpp"
 
@@ -13,11 +14,19 @@ namespace {
 
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
 constexpr std::size_t kPeekSize = 512;
+constexpr std::size_t kMaxWriteJobSize = 4096;
+
+// Removes `size` peeked bytes from the socket. Returns false on an error.
+bool discard_input(int descriptor, std::size_t size) {
+  std::array<char, kPeekSize> buffer;  // NOLINT(*-member-init): it is never read.
+  return size == 0 || std::cmp_equal(::recv(descriptor, buffer.data(), size, 0), size);
+}
 
 }  // namespace
 
-ClientSocket::ClientSocket(posix::FileDescriptor socket, int epoll, std::uint64_t tag)
-    : socket_(std::move(socket)), epoll_(epoll), tag_(tag) {
+ClientSocket::ClientSocket(posix::FileDescriptor socket, int epoll, std::uint64_t tag,
+                           IoThreadPool& io_threads)
+    : socket_(std::move(socket)), epoll_(epoll), tag_(tag), io_threads_(io_threads) {
   watch_socket(EPOLL_CTL_ADD);
 }
 
@@ -63,10 +72,7 @@ void ClientSocket::read_input(ByteQueue& input) {
 }
 
 void ClientSocket::discard_peeked_input() {
-  if (const auto size = static_cast<ssize_t>(std::exchange(peeked_size_, 0)); size != 0) {
-    std::array<char, kPeekSize> buffer;  // NOLINT(*-member-init): it is never read.
-    has_peer_closed_ |= ::recv(socket_.get(), buffer.data(), size, 0) != size;
-  }
+  has_peer_closed_ |= !discard_input(socket_.get(), std::exchange(peeked_size_, 0));
 }
 
 void ClientSocket::write_output(ByteQueue& output) {
@@ -83,6 +89,34 @@ void ClientSocket::write_output(ByteQueue& output) {
     }
   }
   discard_peeked_input();
+}
+
+void ClientSocket::begin_write(ByteQueue& output) {
+  if (output.is_empty() || output.get_size() > kMaxWriteJobSize || !is_writable_ ||
+      has_peer_closed_) {
+    write_output(output);
+    return;
+  }
+  write_job_.descriptor = socket_.get();
+  write_job_.bytes = output.get_bytes();
+  write_job_.peeked_size = std::exchange(peeked_size_, 0);
+  io_threads_.submit_job(write_job_);
+  is_writing_ = true;
+}
+
+void ClientSocket::WriteJob::run_calls() {
+  sent_size = std::max<ssize_t>(::send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL), 0);
+  has_discarded_input = discard_input(descriptor, peeked_size);
+}
+
+void ClientSocket::end_write(ByteQueue& output) {
+  io_threads_.finish_job(write_job_);
+  is_writing_ = false;
+  has_peer_closed_ |= !write_job_.has_discarded_input;
+  output.consume(write_job_.sent_size);
+  if (write_job_.sent_size != write_job_.bytes.size()) [[unlikely]] {
+    write_output(output);  // Meets the full buffer or the error again.
+  }
 }
 
 posix::FileDescriptor ClientSocket::release_descriptor() {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/byte_queue.hpp"
 #include "posix/file_descriptor.hpp"
+#include "server/io_thread_pool.hpp"
 
 namespace interlock::server {
 
@@ -12,7 +14,11 @@ namespace interlock::server {
 class ClientSocket {
  public:
   // Registers `socket` with `epoll`, under `tag`. If that fails, has_peer_closed().
-  ClientSocket(posix::FileDescriptor socket, int epoll, std::uint64_t tag);
+  ClientSocket(posix::FileDescriptor socket, int epoll, std::uint64_t tag,
+               IoThreadPool& io_threads);
+  ClientSocket(const ClientSocket&) = delete;
+  ClientSocket& operator=(const ClientSocket&) = delete;
+  ~ClientSocket() { io_threads_.finish_job(write_job_); }
 
   bool is_open() const { return socket_.is_open(); }
   bool is_readable() const { return is_open() && is_readable_; }
@@ -30,17 +36,37 @@ class ClientSocket {
   bool has_peeked_input() const { return peeked_size_ != 0; }
   // Sends as much of `output` as the socket accepts.
   void write_output(ByteQueue& output);
+  // As write_output(), but leaves a copy of a short `output` to the thread pool. Until end_write(),
+  // `output` may only grow, and neither the two methods above nor the one below may be called.
+  void begin_write(ByteQueue& output);
+  bool is_writing() const { return is_writing_; }
+  bool is_write_pending() const { return write_job_.is_pending(); }
+  // Waits while is_write_pending(), and removes the sent bytes from `output`. Needs is_writing().
+  void end_write(ByteQueue& output);
   // Unregisters the socket, and returns it.
   posix::FileDescriptor release_descriptor();
 
  private:
+  struct WriteJob final : IoJob {
+    void run_calls() override;
+
+    int descriptor = -1;
+    std::string bytes;
+    std::size_t peeked_size = 0;
+    std::size_t sent_size = 0;
+    bool has_discarded_input = false;
+  };
+
   void discard_peeked_input();
   void watch_socket(int operation);
 
   posix::FileDescriptor socket_;
   int epoll_;
   std::uint64_t tag_;
+  IoThreadPool& io_threads_;
+  WriteJob write_job_;
   std::size_t peeked_size_ = 0;
+  bool is_writing_ = false;
   bool expects_short_input_ = true;
   bool is_readable_ = true;
   bool is_writable_ = true;

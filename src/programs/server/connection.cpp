@@ -12,8 +12,9 @@ constexpr std::size_t kMaxDeferredOutputSize = std::size_t{16} << 10;
 }  // namespace
 
 Connection::Connection(ConnectionId id, posix::FileDescriptor socket, int epoll,
-                       ServerState& server)
-    : socket_(std::move(socket), epoll, id), session_(id, socket_.get_peer_process_id(), server) {}
+                       IoThreadPool& io_threads, ServerState& server)
+    : socket_(std::move(socket), epoll, id, io_threads),
+      session_(id, socket_.get_peer_process_id(), server) {}
 
 bool Connection::should_read() const {
   return socket_.is_readable() && !session_.has_input_ended() &&
@@ -21,7 +22,11 @@ bool Connection::should_read() const {
           (pause_ != Pause::slice_used && input_.get_size() < kMaxReadAheadSize));
 }
 
-void Connection::read_input() { socket_.read_input(input_); }
+void Connection::read_input() {
+  if (should_read() && !is_writing()) {
+    socket_.read_input(input_);
+  }
+}
 
 void Connection::run_time_slice() {
   session_.run_task_slice();
@@ -30,7 +35,7 @@ void Connection::run_time_slice() {
   }
   pause_ = run_commands();
   if (session_.is_attaching()) {
-    attach_process(session_.get_service().node, socket_.release_descriptor());
+    attach_process(session_.get_service().node, release_socket());
     session_.close();
     return;
   }
@@ -118,11 +123,40 @@ bool Connection::should_write() {
 }
 
 void Connection::write_output() {
-  ByteQueue& output = session_.get_writer().get_buffer();
-  socket_.write_output(output);
-  if (pause_ == Pause::output_full && output.get_size() < kMaxUnsentOutputSize) {
+  end_write();
+  socket_.write_output(session_.get_writer().get_buffer());
+  resume_after_write();
+}
+
+void Connection::begin_write() {
+  socket_.begin_write(session_.get_writer().get_buffer());
+  resume_after_write();
+}
+
+bool Connection::try_end_write() {
+  if (!socket_.is_write_pending()) {
+    end_write();
+  }
+  return !is_writing();
+}
+
+void Connection::end_write() {
+  if (is_writing()) {
+    socket_.end_write(session_.get_writer().get_buffer());
+    resume_after_write();
+  }
+}
+
+void Connection::resume_after_write() {
+  if (pause_ == Pause::output_full &&
+      session_.get_writer().get_buffer().get_size() < kMaxUnsentOutputSize) {
     pause_ = Pause::slice_used;
   }
+}
+
+posix::FileDescriptor Connection::release_socket() {
+  end_write();
+  return socket_.release_descriptor();
 }
 
 void Connection::close_if_ended() {

@@ -9,16 +9,17 @@
 namespace interlock::server {
 
 // One client: its input, and the time slices that run its commands. limits.hpp bounds its memory.
-// Not thread-safe, but read_input() and write_output() change nothing outside the connection.
+// Not thread-safe.
 class Connection {
  public:
   // Registers `socket` with `epoll`, under `id`. If that fails, the first time slice closes it.
-  Connection(ConnectionId id, posix::FileDescriptor socket, int epoll, ServerState& server);
+  Connection(ConnectionId id, posix::FileDescriptor socket, int epoll, IoThreadPool& io_threads,
+             ServerState& server);
 
   ClientSession& get_session() { return session_; }
 
   void record_readiness(std::uint32_t epoll_events) { socket_.record_readiness(epoll_events); }
-  bool should_read() const;
+  // Makes one system call, if input is due.
   void read_input();
   // Runs up to kMaxCommandsPerSlice commands.
   void run_time_slice();
@@ -27,12 +28,17 @@ class Connection {
   bool should_write();
   // Writes as much as the socket accepts.
   void write_output();
+  // The same, possibly on another thread. Needs !is_writing().
+  void begin_write();
+  bool is_writing() const { return socket_.is_writing(); }
+  // Ends is_writing() and returns true, unless that would have to wait.
+  bool try_end_write();
   // Closes a connection that will send no further command and has had all its replies.
   void close_if_ended();
   // Whether another time slice would make progress without any new event.
   bool has_work() const;
   // Closes the socket, and leaves the locks alone.
-  void close_socket() { socket_.release_descriptor(); }
+  void close_socket() { release_socket(); }
   // Closes the connection as its client could. Returns false if it was closed already.
   bool terminate(std::string_view reason);
 
@@ -45,9 +51,13 @@ class Connection {
   // Why the last time slice ended.
   enum class Pause : std::uint8_t { input_needed, command_blocked, output_full, slice_used };
 
+  bool should_read() const;
   Pause run_commands();
   void consume_command(std::size_t size);
   void prefetch_commands();
+  void end_write();
+  void resume_after_write();
+  posix::FileDescriptor release_socket();
   bool has_ended();
   void close_connection();
 

@@ -10,8 +10,6 @@
 namespace interlock::server {
 namespace {
 
-// The clients that one thread wakes need several cores themselves.
-constexpr unsigned kCoresPerIoThread = 4;
 constexpr unsigned kMaxIoThreadCount = 8;
 
 // Attached processes use descriptors too, and are not counted as connections.
@@ -26,8 +24,7 @@ bool is_reserved(const posix::FileDescriptor& socket) {
 ConnectionSet::ConnectionSet(ServerState& server, int epoll)
     : server_(server),
       epoll_(epoll),
-      io_threads_(
-          std::min(std::thread::hardware_concurrency() / kCoresPerIoThread, kMaxIoThreadCount)) {
+      io_threads_(std::min(std::thread::hardware_concurrency() - 1, kMaxIoThreadCount)) {
   server.connections = this;
 }
 
@@ -40,7 +37,8 @@ void ConnectionSet::add_connection(posix::FileDescriptor socket) {
     return;
   }
   const ConnectionId id = ++server_.accepted_connection_count;
-  auto connection = std::make_unique<Connection>(id, std::move(socket), epoll_, server_);
+  auto connection =
+      std::make_unique<Connection>(id, std::move(socket), epoll_, io_threads_, server_);
   schedule_connection(*connection);
   connections_.emplace(id, std::move(connection));
   server_.connection_count = connections_.size();
@@ -139,35 +137,47 @@ void ConnectionSet::run_round() {
   if (server_.now >= flush_deadline_) {
     schedule_deferred_output();
   }
-  for (; !runnable_.empty() && running_.size() < kMaxConnectionsPerRound; runnable_.pop_front()) {
-    if (running_.emplace_back(runnable_.front())->should_read()) {
-      io_connections_.push_back(runnable_.front());
+  end_completed_writes();
+  for (std::size_t count = std::min(runnable_.size(), kMaxConnectionsPerRound); count != 0;
+       --count) {
+    Connection& connection = *runnable_.front();
+    runnable_.pop_front();
+    connection.read_input();
+    connection.run_time_slice();
+    write_or_defer_output(connection);
+    finish_time_slice(connection);
+  }
+  has_queued_writes_ = !writing_.empty() && io_threads_.dispatch_jobs(runnable_.empty());
+  end_completed_writes();
+}
+
+void ConnectionSet::end_completed_writes() {
+  // Jobs start in this order, so only those of the running threads precede a completed one.
+  std::size_t pending_count = 0;
+  for (auto id = writing_.begin();
+       id != writing_.end() && pending_count <= get_io_thread_count();) {
+    Connection* const connection = find_connection(*id);
+    if (connection != nullptr && !connection->try_end_write()) {
+      ++pending_count;
+      ++id;
+      continue;
+    }
+    id = writing_.erase(id);
+    if (connection != nullptr && !connection->is_runnable) {
+      connection->is_output_due ? schedule_connection(*connection) : finish_time_slice(*connection);
     }
   }
-  run_socket_calls(&Connection::read_input);
-  for (Connection* connection : running_) {
-    connection->run_time_slice();
-    select_output(*connection);
-  }
-  run_socket_calls(&Connection::write_output);
-  for (Connection* connection : running_) {
-    finish_time_slice(*connection);
-  }
-  running_.clear();
 }
 
-void ConnectionSet::run_socket_calls(void (Connection::*method)()) {
-  io_threads_.run_calls(io_connections_.size(), [this, &method](std::size_t index) {
-    (io_connections_.rbegin()[static_cast<std::ptrdiff_t>(index)]->*method)();
-  });
-  io_connections_.clear();
-}
-
-void ConnectionSet::select_output(Connection& connection) {
+void ConnectionSet::write_or_defer_output(Connection& connection) {
   const bool can_defer_output = connection.can_defer_output();
-  if (std::exchange(connection.is_output_due, false) || !can_defer_output) {
-    if (connection.should_write()) {
-      io_connections_.push_back(&connection);
+  if (connection.is_output_due || !can_defer_output) {
+    connection.is_output_due = connection.is_writing();
+    if (!connection.is_writing() && connection.should_write()) {
+      connection.begin_write();
+      if (connection.is_writing()) {
+        writing_.push_back(connection.get_session().get_id());
+      }
     }
   } else if (!std::exchange(connection.is_deferred, true)) {
     deferred_.push_back(connection.get_session().get_id());

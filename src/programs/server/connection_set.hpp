@@ -44,27 +44,27 @@ class ConnectionSet {
   // Reads the input of some runnable connections, runs a time slice of each, and writes the output
   // that is due.
   void run_round();
-  bool has_runnable_connections() const { return !runnable_.empty(); }
-  bool has_deferred_output() const { return !deferred_.empty(); }
+  // Whether the next round is due at once, or within kMaxOutputDelay.
+  bool has_immediate_work() const { return !runnable_.empty() || has_queued_writes_; }
+  bool has_deferred_output() const { return !deferred_.empty() || !writing_.empty(); }
 
  private:
   Connection* find_connection(ConnectionId id);
   void schedule_connection(Connection& connection);
-  // Calls `method` on each of io_connections_, in parallel, and clears that list.
-  void run_socket_calls(void (Connection::*method)());
+  void end_completed_writes();
   void schedule_deferred_output();
-  void select_output(Connection& connection);
+  void write_or_defer_output(Connection& connection);
   void finish_time_slice(Connection& connection);
 
   ServerState& server_;
   int epoll_;
   admin::RateLimitedLog termination_log_{*server_.logger};
+  IoThreadPool io_threads_;  // Outlives the connections.
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::deque<Connection*> runnable_;
-  std::vector<Connection*> running_;
   std::vector<ConnectionId> deferred_;
-  std::vector<Connection*> io_connections_;
-  IoThreadPool io_threads_;
+  std::deque<ConnectionId> writing_;
+  bool has_queued_writes_ = false;
   bool has_fence_event_ = false;
   MonotonicTime flush_deadline_ = kNever;  // Of the oldest deferred output.
 };

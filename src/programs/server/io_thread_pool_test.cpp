@@ -1,33 +1,78 @@
 #include "server/io_thread_pool.hpp"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
 
 namespace interlock::server {
 namespace {
 
-TEST(IoThreadPoolTest, SmallRoundsStartNoThread) {
+struct CountingJob final : IoJob {
+  void run_calls() override {
+    ++run_count;
+    if (std::this_thread::get_id() != owner && delegated_action) {
+      delegated_action();
+    }
+  }
+
+  const std::thread::id owner = std::this_thread::get_id();
+  std::function<void()> delegated_action;
+  int run_count = 0;
+};
+
+TEST(IoThreadPoolTest, SmallBacklogStartsNoThread) {
   IoThreadPool pool(3);
-  std::size_t call_count = 0;
-  pool.run_calls(IoThreadPool::kMinCallsPerThread, [&](std::size_t) { ++call_count; });
-  EXPECT_EQ(call_count, IoThreadPool::kMinCallsPerThread);
+  std::array<CountingJob, IoThreadPool::kMinJobsPerThread> jobs;
+  for (CountingJob& job : jobs) {
+    pool.submit_job(job);
+  }
+  EXPECT_FALSE(pool.dispatch_jobs(false));
+  for (const CountingJob& job : jobs) {
+    EXPECT_FALSE(job.is_pending());
+    EXPECT_EQ(job.run_count, 1);
+  }
   EXPECT_EQ(pool.get_thread_count(), 0);
 }
 
-TEST(IoThreadPoolTest, ThreadsShareTheCallsAndMakeEachOnce) {
+// Each thread blocks in its first job, and the backlog grows until all have started.
+TEST(IoThreadPoolTest, BlockedThreadsDelayNoOtherJobAndEachJobRunsOnce) {
   IoThreadPool pool(3);
-  const std::thread::id caller = std::this_thread::get_id();
-  std::atomic<std::size_t> delegated_call_count = 0;
-  for (std::size_t round = 0; delegated_call_count < 500; ++round) {
-    std::vector<int> call_counts(round % 50);
-    pool.run_calls(call_counts.size(), [&](std::size_t index) {
-      std::this_thread::sleep_for(std::chrono::microseconds(index % 3));
-      ++call_counts[index];
-      delegated_call_count += std::this_thread::get_id() != caller ? 1 : 0;
-    });
-    ASSERT_THAT(call_counts, testing::Each(1));
-    ASSERT_LT(round, 10'000);
+  std::atomic<int> blocked_thread_count = 0;
+  std::atomic<bool> is_blocking = true;
+  std::deque<CountingJob> jobs;
+  while (blocked_thread_count < 3) {
+    for (std::size_t count = 0; count < 2 * IoThreadPool::kMinJobsPerThread; ++count) {
+      jobs.emplace_back().delegated_action = [&] {
+        ++blocked_thread_count;
+        is_blocking.wait(true);
+      };
+      pool.submit_job(jobs.back());
+    }
+    pool.dispatch_jobs(false);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  while (pool.dispatch_jobs(true)) {
+  }
+  EXPECT_EQ(std::ranges::count_if(jobs, &IoJob::is_pending), 3);
+  is_blocking = false;
+  is_blocking.notify_all();
+  for (CountingJob& job : jobs) {
+    pool.finish_job(job);
+    EXPECT_EQ(job.run_count, 1);
   }
   EXPECT_EQ(pool.get_thread_count(), 3);
+}
+
+TEST(IoThreadPoolTest, FinishesQueuedJobAheadOfOthers) {
+  IoThreadPool pool(0);
+  std::array<CountingJob, 2> jobs;
+  pool.submit_job(jobs[0]);
+  pool.submit_job(jobs[1]);
+  pool.finish_job(jobs[1]);
+  EXPECT_EQ(jobs[0].run_count, 0);
+  EXPECT_FALSE(pool.dispatch_jobs(false));
+  EXPECT_EQ(jobs[0].run_count, 1);
+  EXPECT_EQ(jobs[1].run_count, 1);
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ class NodeServer {
   }
 
   Duration get_wait_timeout() const {
-    if (connections_.has_runnable_connections() || can_accept()) {
+    if (connections_.has_immediate_work() || can_accept()) {
       return Duration::zero();
     }
     if (connections_.has_deferred_output()) {
