@@ -268,7 +268,8 @@ def create_cases() -> list[Case]:
         *create_sqlite_cases(),
         *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
                (workload, f"--backend {backend}"))
-          for workload in ("order-entry", "page-cache", "long-transactions", "tree-index")
+          for workload in ("order-entry", "page-cache", "long-transactions", "long-disjoint",
+                           "tree-index")
           for backend in ("interlock", "valkey", "none")),
         *(Case(f"busy-host/{variant}", programs.measure_on_busy_host,
                (f"{TICKETING} --duration 3 --backend {variant.replace('baseline', 'interlock')}",))

@@ -117,11 +117,11 @@ def hash_name(*key: object) -> str:
     return digest.translate(NAME_BYTES).decode("latin-1")
 
 
-def create_long_transaction(arrival: Arrival) -> list[str]:
-    """20 to 100 of 20 million rows, a third of them in EX, with 1 to 5 ms of work after each."""
+def create_long_transaction(arrival: Arrival, row_count: int = 20_000_000) -> list[str]:
+    """20 to 100 of `row_count` rows, a third in EX, with 1 to 5 ms of work after each."""
     generator = arrival.generator
     steps = [f"L:CW:{hash_name('table', generator.randrange(20))}"]
-    for row in sorted(generator.sample(range(20_000_000), generator.randint(20, 100))):
+    for row in sorted(generator.sample(range(row_count), generator.randint(20, 100))):
         steps += [f"L:{generator.choice(('PR', 'PR', 'EX'))}:{hash_name('row', row)}",
                   f"W:{generator.randint(1000, 5000)}"]
     return steps
@@ -148,6 +148,8 @@ WORKLOADS = {
     "order-entry": Workload(create_order_entry, 11_000),
     "page-cache": Workload(create_page_cache, 25_000),
     "long-transactions": Workload(create_long_transaction, 5000),
+    # So many rows that no transaction waits, as none does on the backends without queues.
+    "long-disjoint": Workload(lambda arrival: create_long_transaction(arrival, 2**48), 5000),
     "tree-index": Workload(create_tree_index, 75_000),
     "recalled-table": Workload(create_recalled_table, 50_000),
     "shifting-affinity": Workload(create_shifting_affinity, 75_000),
