@@ -41,6 +41,17 @@ class PollRegistration final : private transport::PollHandler {
   std::function<void()> handler_;
 };
 
+void prefetch_next_request(const Engine& engine, ClientState& client) {
+  const SessionState* const session = client.reader.get_next_session();
+  if (session == nullptr || session->next_operation.payload_size == 0) {
+    return;
+  }
+  const HandleBinding* const binding =
+      client.find_binding(session->next_operation.transaction, BindingType::transaction);
+  engine.prefetch_records(binding != nullptr ? binding->get_transaction() : TransactionHandle::none,
+                          session->submissions.peek_payload(session->next_operation));
+}
+
 }  // namespace
 
 // The scheduling state of one client.
@@ -220,9 +231,7 @@ std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count
       for (OperationReader::Submission submission;
            count < max_count && client.reader.take_submission(submission); ++count) {
         context_.active_sessions.activate_session(*submission.session);
-        if (const std::string_view name = client.reader.peek_payload(); !name.empty()) {
-          context_.engine.prefetch_route(name);
-        }
+        prefetch_next_request(context_.engine, client);
         OperationExecutor(context_, client, submission.operation)
             .run_submitted(*submission.session, submission.payload);
         if (may_cancel_request(submission.operation.type)) {

@@ -52,14 +52,6 @@ bool OperationReader::take_submission(Submission& submission) {
   return true;
 }
 
-std::string_view OperationReader::peek_payload() const {
-  if (ready_sessions_.empty()) {
-    return {};
-  }
-  const SessionState& session = *ready_sessions_.front();
-  return session.submissions.peek_payload(session.next_operation);
-}
-
 void OperationReader::add_if_ready(SessionState& session) {
   session.is_ready = session.submissions.peek_operation(session.next_operation);
   if (session.is_ready) {

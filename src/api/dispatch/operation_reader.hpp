@@ -51,8 +51,10 @@ class OperationReader {
   void begin_round();
   // Returns false at the end of the round.
   bool take_submission(Submission& submission);
-  // Returns the payload of the next operation, as an unvalidated hint. Empty if there is none.
-  std::string_view peek_payload() const;
+  // The session of the next submission, or null.
+  const SessionState* get_next_session() const {
+    return ready_sessions_.empty() ? nullptr : ready_sessions_.front();
+  }
 
   // By block index; null for a block that is not a known session.
   const std::vector<std::unique_ptr<SessionState>>& get_sessions() const { return sessions_; }

@@ -7,6 +7,11 @@
 #include "dispatch/client_state.hpp"
 
 namespace interlock::detail {
+namespace {
+
+constexpr std::ptrdiff_t kWritePrefetchDistance = 8;
+
+}  // namespace
 
 bool Port::has_space() {
   if (write_position_ - read_position_ >= entries_.size()) {
@@ -20,7 +25,11 @@ void Port::push_completion(const Completion& completion) {
     refill_ring();
   }
   if (overflow_.empty() && has_space()) [[likely]] {
-    entries_[write_position_++ % entries_.size()] = completion;
+    Completion& entry = entries_[write_position_++ % entries_.size()];
+    entry = completion;
+    if (&entries_.back() - &entry >= kWritePrefetchDistance) {
+      prefetch_cache_line_for_write(&entry + kWritePrefetchDistance);
+    }
   } else if (completion.event.type != EventType::blocking || overflow_.size() < kMaxNoticeBacklog) {
     overflow_.push_back(completion);
   }

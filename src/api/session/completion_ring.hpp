@@ -4,6 +4,7 @@
 #include <atomic>
 #include <span>
 
+#include "base/prefetch.hpp"
 #include "base/time.hpp"
 #include "session/operation.hpp"
 #include "session/segment.hpp"
@@ -55,6 +56,8 @@ struct CompletionRingHeader {
 
 template <std::size_t Capacity>
 struct CompletionRing {
+  static constexpr std::size_t kPrefetchDistance = 6;
+
   CompletionRingHeader header;
   std::array<Completion, Capacity> entries;
 
@@ -66,6 +69,9 @@ struct CompletionRing {
   Completion take_completion() {
     const std::uint64_t position = header.read_position.load(std::memory_order_relaxed);
     const Completion completion = entries[position % Capacity];
+    if (get_size() > kPrefetchDistance) {
+      prefetch_cache_line(&entries[(position + kPrefetchDistance) % Capacity]);
+    }
     header.read_position.store(position + 1, std::memory_order_release);
     return completion;
   }

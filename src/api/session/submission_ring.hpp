@@ -49,6 +49,11 @@ class SubmissionWriter {
     payload.copy(record + sizeof(operation), payload.size());
     position_ += SubmissionRing::get_record_size(payload.size());
     ring_.write_position.store(position_, std::memory_order_release);
+    // The atomic operations that follow a write would wait for its cache misses.
+    for (const std::size_t distance : {2 * kCacheLineSize, 3 * kCacheLineSize}) {
+      prefetch_cache_line_for_write(
+          &ring_.bytes[(position_ + distance) % SubmissionRing::kCapacity]);
+    }
   }
 
   // Continues at the start of the ring if it is empty, so that a thread which makes blocking calls

@@ -76,10 +76,11 @@ class Pool {
   // Accepts any index, so it can validate external input.
   bool contains(PoolIndex index) const { return index < end_ && indexes_.contains(index); }
   std::uint32_t get_size() const { return size_; }
-  // Starts to load the record's first cache line. Accepts any index.
+  // Starts to load the record's first and last cache line. Accepts any index.
   void prefetch_record(PoolIndex index) const {
     if (index != 0 && index < end_) {
       prefetch_cache_line(get_slot(index));
+      prefetch_cache_line(get_slot(index) + sizeof(Record) - 1);
     }
   }
 

@@ -9,4 +9,14 @@ inline void prefetch_cache_line(const void* address) {
   asm volatile("");
 }
 
+// The same for a line that another core has read, and that this one is about to write.
+inline void prefetch_cache_line_for_write(const void* address) {
+#if defined(__x86_64__)
+  asm volatile("prefetchw (%0)" : : "r"(address));  // The builtin needs -mprfchw for this.
+#else
+  __builtin_prefetch(address, 1);
+  asm volatile("");
+#endif
+}
+
 }  // namespace interlock

@@ -5,8 +5,8 @@ namespace {
 
 // The share of a segment's slots that are in use.
 constexpr std::size_t kMinLoadPercent = 30;
-constexpr std::size_t kResizedLoadPercent = 45;
-constexpr std::size_t kMaxLoadPercent = 65;
+constexpr std::size_t kResizedLoadPercent = 36;
+constexpr std::size_t kMaxLoadPercent = 72;
 
 constexpr std::size_t kMinSlotCount = 8;
 constexpr std::size_t kTrimmedSegmentCount = 4;

@@ -2,6 +2,7 @@
 
 #include "base/status_macros.hpp"
 #include "engine/engine_components.hpp"
+#include "engine/message_prefetch.hpp"
 #include "protocol/validation.hpp"
 
 namespace interlock {
@@ -20,7 +21,8 @@ Status Engine::receive_messages(MemberId sender, std::string_view bytes) {
   Status status;
   try {
     while (!bytes.empty()) {
-      const std::size_t size = components.router.prefetch_resources(bytes);
+      const std::size_t size =
+          prefetch_message_records(components.serving, components.requester.get_table(), bytes);
       components.dispatch_messages(sender, bytes.substr(0, size));
       bytes.remove_prefix(size);
     }
@@ -35,8 +37,9 @@ Status Engine::receive_messages(MemberId sender, std::string_view bytes) {
   return status;
 }
 
-void Engine::prefetch_route(std::string_view name) const {
+void Engine::prefetch_records(TransactionHandle transaction, std::string_view name) const {
   components_->router.prefetch_route(HashedName(name));
+  components_->requester.get_table().get_transactions().prefetch_slot(transaction, name);
 }
 
 void Engine::receive_control_reply(const ControlReply& reply) {

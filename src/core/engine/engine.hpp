@@ -63,8 +63,8 @@ class Engine {
   Status set_victim_cost(TransactionHandle transaction, std::uint32_t cost);
   Status end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
                          EventTarget target);
-  // Starts to load the cache lines that a request for `name` reads first. Accepts any `name`.
-  void prefetch_route(std::string_view name) const;
+  // Starts to load the cache lines that a request for `name` reads first. Accepts any values.
+  void prefetch_records(TransactionHandle transaction, std::string_view name) const;
   Result<LockId> request_lock(const LockRequest& request);
   Result<HoldResult> request_at_least(const LockRequest& request);
   Status request_conversion(LockId lock, Mode mode, const RequestOptions& options,

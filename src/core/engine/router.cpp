@@ -1,14 +1,10 @@
 #include "engine/router.hpp"
 
-#include <boost/container/static_vector.hpp>
-
 namespace interlock {
 namespace {
 
 // Keeps the age that a peer reports from overflowing a time.
 constexpr Duration kMaxRequestAge = std::chrono::years(1);
-// About as many cache misses as a core can have in progress.
-constexpr std::size_t kPrefetchBatchSize = 32;
 
 HashedName parse_name(std::string_view name) {
   if (name.empty() || name.size() > kMaxNameSize) {
@@ -40,36 +36,6 @@ void Router::prefetch_route(const HashedName& name) const {
     master_.get_resources().prefetch_filter(name);
     route_cache_.prefetch_slot(name);
   }
-}
-
-std::size_t Router::prefetch_resources(std::string_view messages) const {
-  const ResourceTable& resources = master_.get_resources();
-  const Pool<MasterLock>& locks = master_.get_queues().get_locks();
-  boost::container::static_vector<std::uint64_t, kPrefetchBatchSize> hashes;
-  boost::container::static_vector<MasterHandle, kPrefetchBatchSize> handles;
-  std::string_view remainder = messages;
-  while (!remainder.empty() && hashes.size() + handles.size() < kPrefetchBatchSize) {
-    if (const Frame frame = take_frame(remainder); frame.type == AcquireMessage::kType) {
-      Route route;
-      Decoder(frame.payload).read(route);
-      const HashedName name(route.name);
-      resources.prefetch_slot(name.hash);
-      directory_.prefetch_entry(name);
-      hashes.push_back(name.hash);
-    } else if (frame.type == ReleaseMessage::kType || frame.type == UpdateMessage::kType) {
-      Decoder(frame.payload).read(handles.emplace_back());
-      locks.prefetch_record(handles.back());
-    }
-  }
-  for (const MasterHandle handle : handles) {
-    if (locks.contains(handle)) {
-      resources.get_records().prefetch_record(locks[handle].resource);
-    }
-  }
-  for (const std::uint64_t hash : hashes) {
-    resources.prefetch_record(hash);
-  }
-  return messages.size() - remainder.size();
 }
 
 void Router::record_route(const HashedName& name, NodeId master) {

@@ -22,11 +22,8 @@ class Router final : public RouteResolver {
   void record_route(const HashedName& name, NodeId master) override;
   void record_lost_invalidation(const HashedName& name) override { serving_.marks.mark_name(name); }
 
-  // These only start to load cache lines, so that the misses of several requests overlap. The first
-  // is for a request of this node. The second throws ProtocolError, and returns the size of the
-  // prefix of `messages` that it has covered.
+  // Starts to load the cache lines that the routing of a local request reads first.
   void prefetch_route(const HashedName& name) const;
-  std::size_t prefetch_resources(std::string_view messages) const;
 
   void handle_message(MemberId sender, const AcquireMessage& message);
   void handle_message(MemberId sender, const RestoreMessage& message);

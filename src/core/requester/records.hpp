@@ -153,10 +153,15 @@ Id make_record_id(const Pool<Record>& pool, PoolIndex index) {
   return static_cast<Id>(std::uint64_t{pool[index].generation} << kIdIndexBitCount | index);
 }
 
+template <typename Id>
+PoolIndex get_record_index(Id id) {
+  return static_cast<PoolIndex>(id) % (1U << kIdIndexBitCount);
+}
+
 // Returns 0 if the record is gone.
 template <typename Id, typename Record>
 PoolIndex resolve_record_id(const Pool<Record>& pool, Id id) {
-  const auto index = static_cast<PoolIndex>(id) % (1U << kIdIndexBitCount);
+  const PoolIndex index = get_record_index(id);
   return pool.contains(index) && make_record_id<Id>(pool, index) == id ? index : 0;
 }
 

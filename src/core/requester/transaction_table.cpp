@@ -64,6 +64,13 @@ std::vector<PoolIndex> TransactionTable::list_active_locks(PoolIndex transaction
   return locks;
 }
 
+void TransactionTable::prefetch_slot(TransactionHandle handle, std::string_view name) const {
+  if (const PoolIndex transaction = find_transaction(handle);
+      transaction != 0 && records_[transaction].is_indexed) {
+    name_index_.prefetch_slot(compute_index_hash(transaction, name));
+  }
+}
+
 TransactionId TransactionTable::get_transaction_id(PoolIndex lock) const {
   const PoolIndex transaction = locks_[lock].transaction;
   return transaction != 0 ? records_[transaction].id

@@ -37,6 +37,8 @@ class TransactionTable {
   PoolIndex find_strongest_lock(PoolIndex transaction, std::string_view name) const;
   // Returns the first `max_count` of its active_locks.
   std::vector<PoolIndex> list_active_locks(PoolIndex transaction, std::size_t max_count) const;
+  // Starts to load the slot that a new lock on `name` takes in the index. Accepts any `handle`.
+  void prefetch_slot(TransactionHandle handle, std::string_view name) const;
 
   // A lock outside any transaction has a transaction ID of its own, which contains its lock ID.
   TransactionId get_transaction_id(PoolIndex lock) const;
