@@ -24,6 +24,7 @@ constexpr std::uint32_t kMaxUnorderedCount = 32;
 constexpr std::uint32_t kMaxChainsPerUnordered = 4;
 // A sampled request is compared with this many of its transaction's latest locks.
 constexpr int kSampledLockCount = 4;
+constexpr int kMinOrderedSampleCount = 256;
 constexpr Duration kSamplingInterval = std::chrono::microseconds(200);
 // The unrelated classes share this many blocked or delayed transactions. So names without a common
 // pattern, which have a class each, do not escape load control.
@@ -72,7 +73,10 @@ void ContentionMonitor::sample_lock_order(PoolIndex lock) {
   for (int count = 0; count < kSampledLockCount && held_lock != 0; ++count) {
     if (locks_[held_lock].held_mode >= Mode::PR) {
       next_sample_time_ = context_.now + kSamplingInterval;
-      lock_order_.record_sample(locks_[held_lock].name.get_view(), locks_[lock].name.get_view());
+      const bool is_ordered = lock_order_.record_sample(locks_[held_lock].name.get_view(),
+                                                        locks_[lock].name.get_view());
+      missing_ordered_sample_count_ =
+          is_ordered ? std::max(missing_ordered_sample_count_ - 1, 0) : kMinOrderedSampleCount;
     }
     held_lock = held_lock == held_locks.get_front() ? 0 : locks_[held_lock].links.previous;
   }

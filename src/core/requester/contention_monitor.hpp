@@ -35,6 +35,10 @@ class ContentionMonitor {
   // Begins or extends a thrashing period. `delayed_count` requests wait for load control.
   void update_state(std::size_t delayed_count);
 
+  // False if the application locks in one order, and no thrashing period has begun otherwise.
+  bool can_thrash() const {
+    return missing_ordered_sample_count_ != 0 || context_.now < thrashing_end_time_;
+  }
   // Whether the waiters exceed their limit. There is none outside a thrashing period.
   bool has_excess_waiters() const { return exceeds_wait_limit(row_wait_count_); }
   bool has_excess_recent_waiters() const {
@@ -71,6 +75,7 @@ class ContentionMonitor {
   TransactionTable& transactions_;
   LockOrderSampler lock_order_;
   MonotonicTime next_sample_time_;
+  int missing_ordered_sample_count_ = 0;
   std::uint32_t chain_count_ = 0;
   std::uint32_t unordered_chain_count_ = 0;
   // Waiters are the transactions that wait for PR, PW or EX, except for unrelated ones.

@@ -122,6 +122,14 @@ TEST_F(ThrashingRecoveryTest, DoesNotDelayRowsThatAreLockedInOrder) {
   EXPECT_LT(rows_.max_first_answer_delay, 5ms);
 }
 
+TEST_F(ThrashingRecoveryTest, RefusesNoOrderedTransactionInDiskOutage) {
+  rows_ = application_.make_row_group({.row_count = kRowCount, .is_sorted = true});
+  start_load();
+  application_.disconnect_disk(3s);
+  verify_recovery();
+  EXPECT_EQ(rows_.retryable_count, 0);
+}
+
 // The first lock of each transaction is on a table, so no withheld grant blocks a request.
 class WithheldGrantTest : public ThrashingRecoveryTest {
  protected:

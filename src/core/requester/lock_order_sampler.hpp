@@ -32,12 +32,13 @@ inline std::uint64_t compute_pattern_hash(std::string_view name) {
 // descending. Names without a common pattern, and hash collisions, look unordered. Not thread-safe.
 class LockOrderSampler {
  public:
-  // A transaction holds `held_name`, and requests `requested_name`.
-  void record_sample(std::string_view held_name, std::string_view requested_name) {
+  // A transaction holds `held_name`, and requests `requested_name`. Returns is_ordered().
+  bool record_sample(std::string_view held_name, std::string_view requested_name) {
     std::int16_t& run_length = run_lengths_[compute_index(held_name, requested_name)];
     const int direction = compute_direction(held_name, requested_name);
     run_length = static_cast<std::int16_t>(
         direction * std::clamp(direction * run_length + 1, 1, kMinRunLength));
+    return run_length == direction * kMinRunLength;
   }
   bool is_ordered(std::string_view held_name, std::string_view requested_name) const {
     return held_name != requested_name &&
