@@ -98,3 +98,70 @@ depends on that ratio. Late sessions then competed with related ones that had no
 rate among them. Their test was at first changed to start them later, and review rejected that as looser. It is restored,
 and a session that the node has never seen may now borrow from a quarter of the reserve.
 The test passes with its own seed and two of three others; the third reaches 76% of the rate.
+
+## Second design: keeping the order
+
+The design above (commit 0e4fd55) broke three promises. The audit found 88 requests overtaken by up to 4.1 s. Unrelated sessions
+with think times over 50 ms were throttled. And it engaged for loads that do not thrash: after a crash with a 5 s recovery
+handler, a conflict-free request of `ticketing` waited 276 ms.
+
+The figures below are single runs of real engines in the simulator: `SessionApplication` with 8 nodes, 40,000 sessions,
+3 rows of 30,000, 0.35 ms of work per lock and 75,000 transactions/s, unless stated. Zipf is 2 million rows with exponent
+0.7, which nearly saturates the hottest row. The loads with long transactions have 16,000 sessions.
+
+### What is achievable
+
+Behind a stalled holder, every session has submitted its first request within a second. If all keep their positions, a
+transaction's second row is also the first row of 1.3 others, which must finish before it. That graph has an out-degree of 2.7, so
+thousands of transactions must fail, in any schedule. **One of three must go: the order, the absence of refusals, or a quick
+recovery.** The order is a promise, and `retryable` is the documented answer to overload.
+
+| Option | Verdict |
+|---|---|
+| Admit in cluster-wide submission order | On paper: the second request of a running transaction still overtakes. |
+| A delayed request that conflicts starts at once | On paper: each start forces 2.7 more. |
+| Refuse at 250 ms | Not built alone: it also refuses where the first lock is on a table or a private name, and nothing would overtake. |
+| Send at 250 ms, withhold the answer, refuse only a grant that blocks | 15,000, 9,000 and 7,000 commits/s in the three half-seconds after a 2 s stall. Running transactions waited for the withheld grants, which looked like thrashing. |
+| The same, and after the first refusal refuse all overdue row locks (chosen) | 85,000, 72,000 and 76,000, with 45,000 refusals instead of 91,000. With a table lock first there is no refusal. |
+
+The limit is 250 ms because 40,000 sessions need 80 ms or more to pass, and with the gate's 200 ms it stays under half a second.
+
+### Engaging only for thrashing
+
+A load that locks in one order recovers without help: sorted rows are back at 75,000 commits/s within 0.5 s of a 2 s stall.
+**Wrong guess: that the chains show the order.** Under Zipf nearly every chain holds a cold row and waits for a hot one, so random
+order looked descending, and the rate fell to 400. `LockOrderSampler` samples all requests instead, by pairs of name patterns.
+
+Session identity was removed. A session with a long think time shows that it is related only by blocking, which is the damage.
+A transaction's class is now the pattern of its first name, and its queue and mode. Unrelated sessions with think times of up to
+1 s then waited under 5 ms. The classes share 48 blocked transactions, so names with no pattern cannot escape. Until 48 are
+blocked or delayed, no class stands out, and an unrelated transaction can still wait up to 250 ms.
+
+The audit still engaged it after `total_crash`, with 19,600 refusals in 6 s. Ignoring conversions from PW and the chains of unrelated
+classes, such as its 8 threads that deadlock, gave none in the next run. The two were not measured apart.
+
+### From a conflict ratio to a limit on waiters
+
+Thousand commits/s in successive half-seconds after the trigger. Each row adds to the one before.
+
+| Controller | Zipf, 2 s stall | Zipf, burst | Burst of 400 ms transactions, of 17 offered, after 5 s |
+|---|---|---|---|
+| Conflict ratio of 0.1 | 0.9, 1.5, 1.4, 2.0, 98 | 61, 2.4, 1.1, 1.1, 59 | – |
+| Delayed transactions count toward the 160 (commit 330a2e3) | the same | 57, 2.2, 60, 68, 77 | 0.7 |
+| Only while waiters exceed half of the running | – | 63, 2.1, 1.3, 1.9, 62 | 14.6 |
+| No ratio; at most 12 waiters, or half of the mean running (chosen) | 27, 78, 75, 75, 76 | 69, 65, 79, 74, 75 | 14.9 |
+
+The ratio was wrong at both ends. Under Zipf a convoy of 2,000 forms on the hot rows before one in ten transactions
+conflicts. Long transactions conflict more often than that when healthy, so they were never released.
+
+| Rule | Without it | With it |
+|---|---|---|
+| Engage at 48 waiters in a stall; 3,000 rows (with the ratio) | back after 2 s | within 0.5 s |
+| A transaction that waited returns no credit; Zipf 0.99 at 3,000/s | not back in 5 s | after 1.5 s |
+| The mean is frozen during an excess; 30 ms transactions | back after 1.5 s | after 1 s |
+| Probes only from half of the limit on | | no gain; removed |
+
+After a stall, a pause, a 3 s disk outage, DDL or a burst, uniform rows are back at 90% within 0.5 s, and Zipf rows within 1 s.
+So are 6 hashed rows in PR or EX, and a stall of 40 s. Two loads miss 2 s. On 300 rows the transactions that block before
+load control engages need 550 deadlocks, one after another: 3 s. And 40 rows held for 120 ms, at a rate that also collapses
+with no trigger and no load control, swing between 10% and 100% over several seconds.
