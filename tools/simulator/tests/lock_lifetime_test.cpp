@@ -129,6 +129,15 @@ TEST_F(LockLifetimeTest, OrphansOutlastFailureOfAllMembersButOne) {
   }
 }
 
+TEST_F(LockLifetimeTest, NewMemberListsAndAdoptsEarlierOrphan) {
+  acquire_lock(0, "row", Mode::EX, {.persistent = true});
+  injector_.crash_node(0, true);
+  restart_node(0);
+  EXPECT_EQ(query_locks(0, LockQueryType::list_orphans).size(), 1);
+  EXPECT_EQ(acquire_lock(0, "row", Mode::EX, {.persistent = true, .adopt_orphan = true}).outcome,
+            StatusCode::ok);
+}
+
 class OrphanRecoveryTest : public LockLifetimeTest {
  protected:
   OrphanRecoveryTest()
