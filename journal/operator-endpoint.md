@@ -87,3 +87,31 @@ true rates are 50,000 and 25,000.
   peer heartbeats come every quarter of the suspicion timeout.
 - Leases do not lapse together. Just after the disk died, `status` saw one valid lease and suggested that
   only the operator's host was affected. It now says so only while every member has its lease.
+
+## What the commands cost at peak
+
+Commands that ran back to back raised the p99 from 381 to 510 µs. The guess was scheduling: process starts and TLS
+handshakes that preempt a spinning engine thread. That was wrong. These are three interleaved runs of
+`interlock bench --workload ticketing --duration 3`, on commit 213b086 with temporary switches. The 32 vCPUs waited for
+their host for 2% to 11% of their running time, which gave every variant outliers of milliseconds.
+
+| Beside the load | p99, µs | p50, µs |
+|---|---|---|
+| Nothing (9 runs) | median 520, from 436 to 2,114 | 142 |
+| `interlock --version`, 100 a second | 485, 510, 9,765 | 141 |
+| `status` | 477, 4,358, 46,924 | 202 |
+| `blockers` | 635, 971, 24,642 | 195 |
+| `locks` | 725, 791, 1,229 | 206 |
+| All commands | 664, 713, 4,588 | 180 |
+| All, with the endpoint's thread kept off the engine's core | 684, 827, 3,178 | 176 |
+| All, with that thread in `SCHED_IDLE` | 594, 631, 1,622 | 172 |
+| All, with slices of 64 | 1,057, 2,032, 2,867 | 209 |
+| All, off that core, with slices of 128 and pauses of 400 µs | 430, 537, 819 | 138 |
+| **All, with pauses of 1 ms** | **453, 508, 524** | **134** |
+
+The cause is the rate of slices in the scan of all locks. Smaller slices made it worse, which suggests that the hand-over
+between the two threads costs more than the records. `status` has one run at the baseline and two outliers, so this series
+does not settle its cost alone.
+
+A pause of 1 ms cut the commands per run from about 60 to 23. So a listing uses it only above 10,000 grants a second. A stalled
+or idle node answers at full speed, and so does the scan of `terminate`. That condition was added after the measurement.

@@ -27,3 +27,16 @@ and a request pays nothing. `terminate` scans the locks, and so does not find a 
 
 Commits pace the kills, and not time, so the test checks the same on a slow machine. The fuzzer draws most fields from
 handles and ports that are valid, since the node closes a client at its first invalid one.
+
+## The idle timeout for attached processes
+
+A time stamp per transaction would cost every request, and a fast-path call never reaches the engine. So a separate thread
+compares each process's existing call counters between passes, and scans the locks only of those that have not moved. The idle
+time counts from the first pass that finds no pending request. Counting from the last call would terminate a process just
+after a long wait had ended.
+
+## A backup during the sale
+
+`interlock demo --scenario restore` failed its first audit, with 8 confirmed bookings missing. The demo had read confirmations
+from the killed servers' sockets after it had discarded those that followed the backup. With the sockets drained first, 15 of 15
+runs passed. With `--skip-recovery` the audit fails, so the backup does contain a half-written booking.

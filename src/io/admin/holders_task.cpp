@@ -33,6 +33,8 @@ class HoldersTask final : public QueryTask {
     return scan_.is_finished() ? std::optional(finish_report()) : std::nullopt;
   }
 
+  Duration get_slice_gap() const override { return scan_.get_slice_gap(); }
+
  private:
   struct Group {
     std::uint64_t count = 0;

@@ -36,6 +36,8 @@ class LockListTask final : public QueryTask {
     return scan_.is_finished() ? std::optional(encode(report_)) : std::nullopt;
   }
 
+  Duration get_slice_gap() const override { return scan_.get_slice_gap(); }
+
  private:
   LockScan scan_;
   LockSelection selection_;

@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 
 #include "admin/chunks.hpp"
-#include "admin/lock_scan.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
 
@@ -143,6 +142,7 @@ void OperatorEndpoint::run_next_slice(MonotonicTime now) {
   }
   sessions_.splice(sessions_.end(), sessions_, session);
   session->deadline = now + kSessionTimeout;
+  const Duration slice_gap = session->task->get_slice_gap();
   if (const std::optional<std::string> report = session->task->run_slice()) {
     session->task.reset();
     write_message(*session->connection, *report);
@@ -151,7 +151,7 @@ void OperatorEndpoint::run_next_slice(MonotonicTime now) {
     write_part(*session->connection, {});
   }
   session->connection->send_output();
-  next_slice_time_ = std::chrono::steady_clock::now() + kSliceGap;
+  next_slice_time_ = std::chrono::steady_clock::now() + slice_gap;
 }
 
 void OperatorEndpoint::log_rejection(MonotonicTime now, std::string_view cause) {

@@ -9,6 +9,9 @@
 
 namespace interlock::admin {
 
+// The pause after a slice. It is longer than the wake-up of a sleeping thread.
+inline constexpr Duration kSliceGap = std::chrono::microseconds(100);
+
 // Not thread-safe. A report is not a snapshot: locks change between slices.
 class QueryTask {
  public:
@@ -17,6 +20,7 @@ class QueryTask {
   // Uses the engine thread at most once, for some microseconds. Sorting and encoding run outside
   // it. Returns the encoded report after the last slice.
   virtual std::optional<std::string> run_slice() = 0;
+  virtual Duration get_slice_gap() const { return kSliceGap; }
 };
 
 // `message` is a QueryHeader and its query. `inspector` outlives the task. Throws ProtocolError if
