@@ -294,6 +294,77 @@ def test_backup_in_steps_includes_a_commit_between_them(connect):
         assert copy.execute("SELECT a.n, b.n FROM a, b").fetchall() == [(1, 1)]
 
 
+def test_export_has_no_conflict_with_a_growing_table(connect, cluster, name, tmp_path):
+    writer = connect(1)
+    insert_rows(writer, "a", 200, 1000)
+    insert_rows(writer, "b", 1, 1)
+    script = f"VACUUM INTO '{tmp_path}/out.db';\n.dump\n"
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        export = executor.submit(run_shell, get_uri(cluster, 0, name), ".timeout 60000\n" + script)
+        while not export.done() and writer.total_changes < 2000:
+            insert_rows(writer, "b", 1, 5000)
+    assert export.result().stderr == ""
+    assert export.result().stdout.endswith("\nCOMMIT;\n")
+
+
+def test_large_backup_fails_after_a_commit_between_its_steps(connect):
+    source, writer = connect(0), connect(1)
+    writer.execute("PRAGMA page_size=512")
+    create_counters(writer, "a")
+    insert_rows(writer, "t", 1, 600_000)
+    with contextlib.closing(sqlite3.connect(":memory:")) as copy:
+        with expect_code(sqlite3.SQLITE_BUSY):
+            source.backup(copy, pages=1100,
+                          progress=lambda *_: writer.execute("UPDATE a SET n = n + 1"))
+        assert query_value(copy, "SELECT count(*) FROM sqlite_schema") == 0
+
+
+def test_backup_fails_instead_of_skipping_a_locked_page(create_cluster):
+    cluster = start_small_cluster(create_cluster, "8MiB")
+    with contextlib.closing(connect_uri(get_uri(cluster, 0, "db"), timeout=0)) as source:
+        insert_rows(source, "t", 1, 400_000)
+        cluster.connect(0).run_command("LOCK", "sqlite/200/page", "EX")
+        with expect_code(sqlite3.SQLITE_BUSY):
+            source.backup(sqlite3.connect(":memory:"), progress=lambda *_: cluster.close_clients())
+
+
+def test_conflict_leaves_no_half_statement_in_another_database(connect):
+    first, second = connect(0), connect(1)
+    insert_rows(first, "a", 1, 1)
+    first.executescript("CREATE TEMP TABLE copy(id); BEGIN; SELECT * FROM sqlite_schema")
+    insert_rows(second, "a", 50, 1000)
+    with expect_code(sqlite3.SQLITE_IOERR):
+        first.execute("INSERT INTO copy SELECT 0 UNION ALL SELECT id FROM a")
+    assert not first.in_transaction
+    assert query_value(first, "SELECT count(*) FROM copy") == 0
+
+
+def test_begin_exclusive_excludes_other_transactions(connect):
+    owner, other = connect(0), connect(1, timeout=0)
+    create_counters(owner, "a", "b")
+    owner.executescript("BEGIN; SELECT * FROM a")
+    with expect_code(sqlite3.SQLITE_BUSY):
+        other.execute("BEGIN EXCLUSIVE")
+    owner.executescript("BEGIN EXCLUSIVE")
+    for statement in ("SELECT * FROM b", "UPDATE b SET n = 1"):
+        with expect_code(sqlite3.SQLITE_BUSY):
+            other.execute(statement)
+
+
+def test_exclusive_transactions_and_vacuum_need_no_retry(connect):
+    connections = [connect(index % 3) for index in range(6)]
+    insert_rows(connections[0], "t", 0, 1)
+
+    def run_session(connection):
+        for _ in range(3):
+            connection.executescript(
+                "BEGIN EXCLUSIVE; INSERT INTO t(value) VALUES (zeroblob(3000)); COMMIT; VACUUM")
+
+    with concurrent.futures.ThreadPoolExecutor(len(connections)) as executor:
+        list(executor.map(run_session, connections))
+    assert query_value(connections[0], "SELECT count(*) FROM t") == 3 * len(connections)
+
+
 @pytest.mark.parametrize("pragma", ["journal_mode=WAL", "journal_mode=off", "mmap_size=1000000",
                                     "locking_mode=EXCLUSIVE"])
 def test_unsupported_pragma_is_refused(connect, pragma):

@@ -24,6 +24,8 @@ class BackupTracker {
     std::uint64_t checksum = 0;
   };
 
+  static bool are_unchanged(storage::SharedFile& file, std::span<const Read> reads);
+
   bool is_active_ = false;
   std::array<std::byte, kHeaderSize> header_{};
   std::vector<Read> reads_;

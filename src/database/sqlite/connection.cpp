@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace interlock::sqlite {
+namespace {
+
+sqlite3_file* get_handle(sqlite3* connection, const char* schema, int operation) {
+  sqlite3_file* handle = nullptr;
+  sqlite3_file_control(connection, schema, operation, &handle);
+  return handle;
+}
+
+}  // namespace
 
 void Connection::set_busy_handler(void* argument) {
   void** const elements = static_cast<void**>(argument);
@@ -18,12 +27,15 @@ Connection::Activity Connection::get_activity() const {
   if (handle_ == nullptr) {
     return Activity::query;  // sqlite3_open() is reading the header.
   }
-  if (sqlite3_get_autocommit(*handle_) == 0) {
-    return Activity::transaction;
-  }
   const std::vector<sqlite3_stmt*> statements = list_running_statements();
+  if (statements.empty()) {
+    return Activity::no_statement;
+  }
+  if (sqlite3_get_autocommit(*handle_) == 0) {
+    return is_running_sql("%vacuum%into%") ? Activity::query : Activity::transaction;
+  }
   if (std::ranges::all_of(statements, sqlite3_stmt_readonly)) {
-    return statements.empty() ? Activity::no_statement : Activity::query;
+    return Activity::query;
   }
   // The statement of a blob handle has no SQL.
   return statements.size() == 1 && sqlite3_column_count(statements[0]) == 0 &&
@@ -43,19 +55,41 @@ std::vector<sqlite3_stmt*> Connection::list_running_statements() const {
   return statements;
 }
 
-int Connection::count_changed_databases() const {
-  int count = 0;
+bool Connection::is_running_sql(const char* like_pattern) const {
+  return std::ranges::any_of(list_running_statements(), [=](sqlite3_stmt* statement) {
+    const char* const text = sqlite3_sql(statement);
+    return text != nullptr && sqlite3_strlike(like_pattern, text, 0) == 0;
+  });
+}
+
+bool Connection::is_executing_statement() const {
+  // A statement that has a current row is suspended.
+  return !std::ranges::all_of(list_running_statements(), sqlite3_data_count);
+}
+
+bool Connection::is_beginning_exclusively(const File& file) const {
+  // The cases are VACUUM, the destination of a backup, and BEGIN EXCLUSIVE.
+  return !get_changes(file).has_own &&
+         (sqlite3_get_autocommit(*handle_) == 0 || !is_executing_statement() ||
+          is_running_sql("%begin%exclusive%"));
+}
+
+Connection::Changes Connection::get_changes(const File& file) const {
+  Changes changes;
   for (int index = 0; const char* const schema = sqlite3_db_name(*handle_, index); ++index) {
-    const char* const path = sqlite3_db_filename(*handle_, schema);
-    if (path != nullptr && *path != '\0' &&
-        sqlite3_txn_state(*handle_, schema) == SQLITE_TXN_WRITE) {
-      // BEGIN IMMEDIATE starts a write transaction everywhere. Only a change opens the journal.
-      sqlite3_file* journal = nullptr;
-      sqlite3_file_control(*handle_, schema, SQLITE_FCNTL_JOURNAL_POINTER, &journal);
-      count += journal != nullptr && journal->pMethods != nullptr ? 1 : 0;
+    // BEGIN IMMEDIATE starts a write transaction everywhere. Only a change opens the journal.
+    if (sqlite3_txn_state(*handle_, schema) != SQLITE_TXN_WRITE ||
+        get_handle(*handle_, schema, SQLITE_FCNTL_JOURNAL_POINTER)->pMethods == nullptr) {
+      continue;
+    }
+    if (find_file(get_handle(*handle_, schema, SQLITE_FCNTL_FILE_POINTER)) == &file) {
+      changes.has_own = true;
+    } else {
+      changes.has_other = true;
+      changes.has_other_file |= *sqlite3_db_filename(*handle_, schema) != '\0';
     }
   }
-  return count;
+  return changes;
 }
 
 }  // namespace interlock::sqlite

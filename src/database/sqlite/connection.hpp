@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "sqlite/api.hpp"
+#include "sqlite/file_methods.hpp"
 
 namespace interlock::sqlite {
 
@@ -12,7 +12,7 @@ class Connection {
  public:
   enum class Activity {
     no_statement,  // A step of the backup API, or the loading of the schema.
-    query,         // Read-only statements in autocommit mode.
+    query,         // Read-only statements in autocommit mode, or VACUUM INTO.
     update,        // One statement in autocommit mode that writes, and returns no rows.
     transaction,   // Anything else.
   };
@@ -25,10 +25,23 @@ class Connection {
   bool invoke_busy_handler() const;
   Activity get_activity() const;
   std::vector<sqlite3_stmt*> list_running_statements() const;
-  // The number of database files that the transaction has changed, without temporary ones.
-  int count_changed_databases() const;
+  // Whether the call comes from a statement, and not from the backup API.
+  bool is_executing_statement() const;
+  // Whether a request for the EXCLUSIVE lock starts a transaction, and does not commit it.
+  bool is_beginning_exclusively(const File& file) const;
+
+  struct Changes {
+    bool has_own = false;
+    bool has_other = false;
+    bool has_other_file = false;  // That database is neither temporary nor in memory.
+  };
+  // Which databases the transaction has changed, as seen from `file`.
+  Changes get_changes(const File& file) const;
 
  private:
+  // A false match only makes the caller lock more.
+  bool is_running_sql(const char* like_pattern) const;
+
   sqlite3** handle_ = nullptr;
   int (*busy_handler_)(void*) = nullptr;
   void* busy_context_ = nullptr;

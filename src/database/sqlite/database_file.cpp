@@ -15,6 +15,7 @@ using storage::ErrorKind;
 
 // Below SQLITE_MAX_SCHEMA_RETRY, which is 25 in Debian and 50 by default.
 constexpr int kMaxRestartCount = 12;
+constexpr std::chrono::seconds kMinReadTimeout(3);
 
 std::optional<ErrorKind> get_current_error_kind() {
   try {
@@ -53,6 +54,7 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> 
     return read_without_lock(offset, buffer);
   }
   throw_if_aborted();
+  read_start_time_ = std::chrono::steady_clock::now();
   buffer = clip_to_file(buffer, offset, get_file().get_size());
   read_image(get_file(), written_counter_, offset, buffer);
   backup_tracker_.record_read(get_file(), offset, buffer.size());
@@ -91,6 +93,10 @@ void DatabaseFile::raise_lock(int level) {
     throw_if_aborted();
     backup_tracker_.finish_steps(get_file());
   }
+  if (level == SQLITE_LOCK_EXCLUSIVE && !abort_cause_ &&
+      connection_.is_beginning_exclusively(*this)) {
+    get_file().lock_exclusively();
+  }
   lock_level_ = std::max(lock_level_, level);
 }
 
@@ -117,8 +123,8 @@ int DatabaseFile::control_file(int operation, void* argument) {
     case SQLITE_FCNTL_COMMIT_PHASETWO:
       return commit_in_phase_two();
     case SQLITE_FCNTL_PRAGMA:
-      if (is_integrity_check(argument)) {
-        prepare_integrity_check();
+      if (announces_full_scan(argument)) {
+        prepare_full_scan();
       }
       return check_pragma(argument);
     case SQLITE_FCNTL_PDB:
@@ -135,22 +141,54 @@ int DatabaseFile::control_file(int operation, void* argument) {
   }
 }
 
-int DatabaseFile::handle_exception(int io_code) noexcept {
+int DatabaseFile::handle_exception(int io_code) noexcept try {
   const std::optional<ErrorKind> kind = get_current_error_kind();
   // SQLite does not undo the part of a statement that ran before SQLITE_BUSY. So a writer survives
   // a timeout only in its commit.
-  const bool can_continue = kind == ErrorKind::busy &&
+  const bool can_continue = kind == ErrorKind::busy && !abort_cause_ &&
                             (lock_level_ == SQLITE_LOCK_SHARED || io_code == SQLITE_IOERR_FSYNC);
-  if (!can_continue || abort_cause_) {
+  if (!can_continue) {
     get_file().end_transaction();
-  }
-  if (!can_continue && !abort_cause_) {
-    abort_cause_ = std::current_exception();
-    if (kind == ErrorKind::conflict && should_restart_statement()) {
+    const bool was_aborted = std::exchange(abort_cause_, std::current_exception()) != nullptr;
+    // SQLite itself repeats a failed xLock.
+    if (kind == ErrorKind::conflict && !was_aborted && io_code != SQLITE_IOERR_LOCK &&
+        should_restart_statement()) {
       return SQLITE_SCHEMA;  // sqlite3_step() rolls back, and runs the statement again.
     }
   }
-  return report_current_exception(io_code, options_.name);
+  const int code = report_current_exception(io_code, options_.name);
+  return code == SQLITE_BUSY ? select_busy_code(io_code) : code;
+} catch (const std::bad_alloc&) {
+  return SQLITE_IOERR_NOMEM;
+}
+
+// SQLite takes a plain SQLITE_BUSY to mean that nothing has happened, which is not always so.
+int DatabaseFile::select_busy_code(int io_code) const {
+  if (io_code == SQLITE_IOERR_LOCK) {
+    // The extended code makes SQLite repeat the start of the transaction, and not only this call.
+    return lock_level_ == SQLITE_LOCK_RESERVED ? SQLITE_BUSY_SNAPSHOT : SQLITE_BUSY;
+  }
+  if (!connection_.is_executing_statement()) {
+    return SQLITE_BUSY_SNAPSHOT;  // Ends a backup, which would otherwise skip the page.
+  }
+  const Connection::Changes changes = connection_.get_changes(*this);
+  if (changes.has_other && !changes.has_own &&
+      connection_.get_activity() == Connection::Activity::transaction &&
+      !std::ranges::all_of(connection_.list_running_statements(), sqlite3_stmt_readonly)) {
+    // This file takes no part in the commit, so it could not refuse half of the statement.
+    return report_error(
+        SQLITE_IOERR_LOCK, options_.name,
+        "a lock conflict has interrupted a statement that changes another database; "
+        "run the transaction again");
+  }
+  return SQLITE_BUSY;
+}
+
+// A query that has started may have returned rows, so it waits out the failure of a node.
+bool DatabaseFile::should_keep_waiting() const {
+  return connection_.invoke_busy_handler() ||
+         (lock_level_ == SQLITE_LOCK_SHARED &&
+          std::chrono::steady_clock::now() < read_start_time_ + kMinReadTimeout);
 }
 
 storage::SharedFile& DatabaseFile::get_file() { return attachment_->file; }
@@ -162,14 +200,14 @@ void DatabaseFile::attach_to_node() {
                     .label = fmt::format("sqlite pid={} database={}", ::getpid(), options_.name),
                     .may_format = options_.may_create && attachment_ == nullptr,
                     .cache_size = options_.cache_size,
-                    .busy_handler = [this] { return connection_.invoke_busy_handler(); }});
+                    .busy_handler = [this] { return should_keep_waiting(); }});
 }
 
 void DatabaseFile::begin_transaction() {
   using enum Connection::Activity;
   const Connection::Activity activity = connection_.get_activity();
-  const bool may_write = activity != no_statement &&
-                         !std::exchange(expects_integrity_check_, false) && activity != query;
+  const bool may_write =
+      activity != no_statement && !std::exchange(expects_full_scan_, false) && activity != query;
   abort_cause_ = nullptr;
   try {
     get_file().begin_transaction(may_write);
@@ -204,7 +242,7 @@ void DatabaseFile::end_transaction() {
 
 void DatabaseFile::commit_transaction() {
   throw_if_aborted();
-  if (connection_.count_changed_databases() > 1) {
+  if (connection_.get_changes(*this).has_other_file) {
     throw Error(ErrorKind::unsupported,
                 "a transaction that also changes another database file cannot commit atomically; "
                 "change each in a transaction of its own");
@@ -249,14 +287,14 @@ std::size_t DatabaseFile::read_without_lock(std::uint64_t offset, std::span<std:
   return size;
 }
 
-// The check would report a page that a conflict keeps it from reading as damaged. With the root
-// locked, no read has a conflict.
-void DatabaseFile::prepare_integrity_check() {
-  expects_integrity_check_ = true;  // Also for the retry after a conflict.
+// An integrity check would report a page that a conflict keeps it from reading as damaged. With the
+// root locked, no read has a conflict.
+void DatabaseFile::prepare_full_scan() {
+  expects_full_scan_ = true;  // Also for the retry after a conflict.
   if (lock_level_ != SQLITE_LOCK_NONE) {
     throw_if_aborted();
     get_file().lock_root();
-    expects_integrity_check_ = false;
+    expects_full_scan_ = false;
   }
 }
 

@@ -16,8 +16,8 @@ struct DatabaseOptions {
   std::size_t cache_size = storage::StoreOptions().cache_size;
 };
 
-// One transaction of the SharedFile lasts from SQLite's SHARED lock to its release. The higher lock
-// levels exclude nobody. SQLite serializes the calls.
+// One transaction of the SharedFile lasts from SQLite's SHARED lock to its release. RESERVED
+// excludes nobody, and neither does the EXCLUSIVE lock of a commit. SQLite serializes the calls.
 class DatabaseFile : public File {
  public:
   explicit DatabaseFile(DatabaseOptions options);
@@ -42,9 +42,11 @@ class DatabaseFile : public File {
   void commit_transaction();
   int commit_in_phase_two();
   std::size_t read_without_lock(std::uint64_t offset, std::span<std::byte> buffer);
-  void prepare_integrity_check();
+  void prepare_full_scan();
   void throw_if_aborted() const;
   bool should_restart_statement();
+  bool should_keep_waiting() const;
+  int select_busy_code(int io_code) const;
 
   const DatabaseOptions options_;
   Connection connection_;
@@ -55,9 +57,10 @@ class DatabaseFile : public File {
   std::exception_ptr abort_cause_;
   std::uint32_t change_counter_ = 0;   // As SQLite reads it.
   std::uint32_t written_counter_ = 0;  // As SQLite last wrote it.
+  std::chrono::steady_clock::time_point read_start_time_;
   int restart_count_ = 0;
   bool has_uncommitted_writes_ = false;
-  bool expects_integrity_check_ = false;
+  bool expects_full_scan_ = false;
 };
 
 }  // namespace interlock::sqlite

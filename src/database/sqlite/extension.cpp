@@ -106,7 +106,8 @@ int get_full_path(sqlite3_vfs* vfs, const char* path, int capacity, char* output
   if (!is_on_shared_disk(path)) {
     return get_local_vfs(vfs)->xFullPathname(get_local_vfs(vfs), path, capacity, output);
   }
-  std::string full_path = std::filesystem::current_path() / "";
+  std::error_code ignored_error;  // The working directory may have been deleted.
+  std::string full_path = std::filesystem::current_path(ignored_error) / "";
   for (const char character : std::string_view(path)) {
     full_path += character == '/' ? "%2F" : character == '%' ? "%25" : std::string(1, character);
   }

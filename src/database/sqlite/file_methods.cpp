@@ -90,6 +90,10 @@ void install_file(sqlite3_file* handle, std::unique_ptr<File> file) {
   handle->pMethods = &kMethods;
 }
 
+File* find_file(sqlite3_file* handle) {
+  return handle->pMethods == &kMethods ? static_cast<FileHandle*>(handle)->file : nullptr;
+}
+
 std::span<std::byte> clip_to_file(std::span<std::byte> buffer, std::uint64_t offset,
                                   std::uint64_t file_size) {
   return buffer.first(

@@ -33,6 +33,8 @@ struct FileHandle : sqlite3_file {
 
 // Makes `handle`, which has the size of a FileHandle, the owner of `file`.
 void install_file(sqlite3_file* handle, std::unique_ptr<File> file);
+// Returns null if `handle` belongs to another VFS.
+File* find_file(sqlite3_file* handle);
 
 // Returns the part of `buffer` that a read at `offset` fills from a file of `file_size` bytes.
 std::span<std::byte> clip_to_file(std::span<std::byte> buffer, std::uint64_t offset,

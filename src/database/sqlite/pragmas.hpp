@@ -6,7 +6,8 @@ namespace interlock::sqlite {
 // Handles SQLITE_FCNTL_PRAGMA. Returns SQLITE_ERROR with a message, or else SQLITE_NOTFOUND.
 int check_pragma(void* argument);
 
-// Whether the pragma compares every page with the header's page count and free list.
-bool is_integrity_check(void* argument);
+// Whether the pragma precedes a scan of the whole database that cannot be retried. The shell's
+// `.dump` starts with writable_schema.
+bool announces_full_scan(void* argument);
 
 }  // namespace interlock::sqlite

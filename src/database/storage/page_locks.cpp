@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kReaderVictimCost = 1'000'000;
-constexpr std::uint32_t kUncontendedGrantCount = 8;
+constexpr int kMaxContentionScore = 8;
 constexpr std::size_t kMaxContendedPageCount = 4096;
 constexpr auto kContendedPageTimeout = 200ms;
 constexpr auto kMinExclusiveTimeout = 2ms;
@@ -28,7 +28,7 @@ void PageLocks::end_transaction() noexcept {
   for (const auto& [page, held] : held_pages_) {
     options.invalidate_value |= held.mode == Mode::EX;
     if (held.mode == Mode::PW && !has_conflict_) {
-      contended_pages_.erase(page);  // The transaction only read it.
+      lower_contention_score(page);  // The transaction only read it.
       options.acknowledge = true;    // A release in flight would fail the next writer's try-lock.
     }
   }
@@ -40,7 +40,7 @@ void PageLocks::end_transaction() noexcept {
 void PageLocks::record_conflict(std::span<const PageId> pages) {
   conflict_count_ += std::exchange(has_conflict_, true) ? 0 : 1;
   for (const PageId page : pages) {
-    contended_pages_[page] = kUncontendedGrantCount;
+    contended_pages_[page].score = kMaxContentionScore;
   }
 }
 
@@ -163,6 +163,9 @@ void PageLocks::publish_writes(bool must_wait) {
     if (LockedPage& held = held_pages_.at(page); held.mode == Mode::EX) {
       client_.set_value(held.lock, held.version.value());
       lower_lock(held, Mode::CR, {.acknowledge = must_wait});
+      if (is_contended(page) && contended_pages_[page].was_queued) {
+        contended_pages_[page].score = kMaxContentionScore;
+      }
     }
   }
   if (must_wait) {
@@ -216,10 +219,14 @@ void PageLocks::lock_contended_page(PageId page) {
     return;
   }
   record_grant(page, request);
-  std::uint32_t& remaining_count = contended_pages_.at(page);
-  remaining_count = request.was_queued ? kUncontendedGrantCount : remaining_count - 1;
-  if (remaining_count == 0) {
-    contended_pages_.erase(page);
+  contended_pages_.at(page).was_queued = request.was_queued;
+  lower_contention_score(page);
+}
+
+void PageLocks::lower_contention_score(PageId page) {
+  const auto entry = contended_pages_.find(page);
+  if (entry != contended_pages_.end() && --entry->second.score == 0) {
+    contended_pages_.erase(entry);
   }
 }
 

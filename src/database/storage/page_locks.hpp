@@ -46,6 +46,11 @@ class PageLocks {
   void publish_writes(bool must_wait);
 
  private:
+  struct Contention {
+    int score = 0;  // A conflict or a commit after a wait restores it. The entry ends at 0.
+    bool was_queued = false;
+  };
+
   struct Refusal {
     PageId page = 0;
     StatusCode status = StatusCode::ok;
@@ -57,6 +62,7 @@ class PageLocks {
                                      const BusyHandler& busy_handler = {});
   void lower_lock(LockedPage& page, Mode mode, const RequestOptions& options = {});
   void lock_contended_page(PageId page);
+  void lower_contention_score(PageId page);
   void wait_for_readers(std::span<const PageId> pages);
   void record_grant(PageId page, const LockRequest& request);
 
@@ -67,8 +73,7 @@ class PageLocks {
   bool may_write_ = false;
   std::unordered_map<PageId, LockedPage> held_pages_;
   std::vector<PageId> write_pages_;
-  // The value is the number of grants without a wait after which the page is no longer contended.
-  std::unordered_map<PageId, std::uint32_t> contended_pages_;
+  std::unordered_map<PageId, Contention> contended_pages_;
   std::uint32_t conflict_count_ = 0;  // Since the latest commit.
   bool has_conflict_ = false;         // In this transaction.
 };

@@ -51,6 +51,16 @@ void SharedFile::lock_root() {
   }
 }
 
+// Each transaction holds the root or the first page from its start.
+void SharedFile::lock_exclusively() {
+  lock_root();
+  std::vector<PageId> pages = {root_page_};
+  if (committed_root_.size != 0) {
+    store_.read_page(pages.emplace_back(get_page_id(0)));
+  }
+  store_.get_locks().lock_for_write(pages);
+}
+
 void SharedFile::read_bytes(std::uint64_t offset, std::span<std::byte> buffer) {
   for_each_page(offset, buffer, std::bind_front(&SharedFile::read_page, this));
 }
@@ -94,7 +104,7 @@ void SharedFile::commit_writes(const MoveHandler& move_handler) {
       }
       if (kind == ErrorKind::conflict) {
         locks.record_conflict(list_page_ids(list_overwritten_indexes()));
-        if (root_ != committed_root_ && locks.find_page(root_page_) != nullptr) {
+        if (root_ != committed_root_) {
           locks.record_conflict({&root_page_, 1});
         }
       } else if (kind == ErrorKind::full) {

@@ -35,6 +35,9 @@ class SharedFile {
   // Locks the root until the transaction ends. It is a conflict if the root has changed. Call it
   // before following a reference in the allocation state.
   void lock_root();
+  // Also waits for every other transaction to end, and keeps new ones waiting until this one
+  // commits.
+  void lock_exclusively();
 
   std::uint64_t get_size() const { return root_.size; }
   const AllocationState& get_allocation_state() const { return root_.allocation_state; }

@@ -1,0 +1,38 @@
+# Concurrent writers under an unmodified SQLite
+
+## Problem
+
+SQLite assumes one writer, one lock for the file, and `SQLITE_BUSY` only from that lock. Every commit changes page 1.
+
+## Locks
+
+Optimistic validation would let idle transactions block nobody, but a long `SELECT` would then fail whenever a writer is active.
+So pages are locked in two phases. With PR and EX, writers of one row would form a deadlock at each commit. With CR, PW and EX the
+loser fails on a try-lock, and next time queues in PW. Twelve connections that increment one counter had 12 conflicts in 480
+transactions, one each.
+
+## Allocation
+
+| Option | Result |
+|---|---|
+| Every transaction holds the page count's lock | One open transaction stops all growth. Kept only for autocommit queries and exports, which cannot be retried once they have returned rows. |
+| A free list per node, in a preallocated file | Not built. `integrity_check` and the backup API need the exact total in page 1, so each reader would lock every list. |
+| Validate the count at commit | Built first, in fd595bf. Two transactions that append to different tables conflict. |
+| Renumber the appended pages at commit | Chosen. It needs a parser for b-tree cells, and no change to the format. |
+
+Renumbering removes the conflict, but allocating commits still take turns at the root page. That is the limit of the `growing`
+benchmark, and free lists per node remain the way past it.
+
+## Making SQLite tolerate a late `SQLITE_BUSY`
+
+| Behaviour of SQLite | Consequence |
+|---|---|
+| It rolls back after an extended busy code from `COMMIT`. | Python's `commit()` would then succeed when repeated, with nothing written. So the plain code is used, and the transaction stays open and keeps failing. |
+| It does not undo half a statement after `SQLITE_BUSY`. | A failed read dooms a writer. If only a temporary or local table has changed, the VFS takes no part in the commit, so the code is `SQLITE_IOERR`. The first version committed 99 of 100 rows there. |
+| `sqlite3_backup_step` skips a page whose read was busy, and callers repeat the step. | The first version exported a malformed copy without an error. A backup now gets an extended code, which ends it. |
+| A new change counter restarts a backup. | `.backup` would never end, so its steps share a counter, and the VFS verifies their pages. |
+| `sqlite3_step` reruns a statement after `SQLITE_SCHEMA`, 25 times in Debian's build. | An autocommit write returns that code after a conflict, so `busy_timeout` works as users expect. Using it in `xLock` too, which SQLite repeats by itself, exhausted the 25 in one of 15 test runs. |
+
+`BEGIN IMMEDIATE` excludes nobody. Many programs start every write with it, and would otherwise have one writer at a time.
+`BEGIN EXCLUSIVE` and `VACUUM` do exclude: among seven busy connections, `VACUUM` had failed 39 times in 44 without that, and then
+failed 0 times in 7.
