@@ -230,6 +230,9 @@ def create_mechanism_cases() -> list[Case]:
 
 def create_interface_cases() -> list[Case]:
     cases = [Case("interfaces/calls", programs.measure_micro_benchmark, ("call_benchmark", ".")),
+             Case("disk/read/interlock", clients.measure_disk_reads, ()),
+             Case("disk/read/baseline", clients.measure_disk_reads, ()),
+             Case("socket/depth-64/baseline", clients.measure_node_socket, (8, "", 64)),
              Case("interfaces/python", clients.measure_python_client, ()),
              *(Case(f"interfaces/python-features-{count}", clients.measure_python_features,
                     (count,)) for count in (1, 10_000)),

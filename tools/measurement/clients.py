@@ -40,9 +40,9 @@ def start_cluster(binary: Path, node_count: int) -> Iterator[Path]:
 
 
 def run_socket_load(socket_file: Path, command: str, pipeline_depth: int,
-                    connection_count: int) -> Figures:
+                    connection_count: int, request_count: int = 0) -> Figures:
     """Sends `command` with redis-benchmark. Its __rand_int__ takes 2 million values."""
-    request_count = 1_000_000 if pipeline_depth > 1 else 200_000
+    request_count = request_count or (1_000_000 if pipeline_depth > 1 else 200_000)
     output = subprocess.check_output(
         ["redis-benchmark", "-s", str(socket_file), "--csv", "-c", str(connection_count),
          "-P", str(pipeline_depth), "-r", "2000000", "-n", str(request_count), *command.split()],
@@ -57,6 +57,12 @@ def measure_node_socket(binary: Path, node_count: int, option: str, pipeline_dep
     with start_cluster(binary, node_count) as directory:
         return run_socket_load(directory / "node-0.sock", f"LOCK k:__rand_int__ CR {option}",
                                pipeline_depth, connection_count)
+
+
+def measure_disk_reads(binary: Path) -> Figures:
+    """Four connections read 1 MiB at a time, so requests_per_s is also MiB/s."""
+    with start_cluster(binary, 1) as directory:
+        return run_socket_load(directory / "node-0.sock", f"DISK.READ 0 {2**20}", 1, 4, 1000)
 
 
 @contextlib.contextmanager
