@@ -43,7 +43,11 @@ class PollRegistration final : private transport::PollHandler {
 
 void prefetch_next_request(const Engine& engine, ClientState& client) {
   const SessionState* const session = client.reader.get_next_session();
-  if (session == nullptr || session->next_operation.payload_size == 0) {
+  if (session == nullptr) {
+    return;
+  }
+  client.bindings.prefetch_record(get_handle_index(session->next_operation.lock));
+  if (session->next_operation.payload_size == 0) {
     return;
   }
   const HandleBinding* const binding =

@@ -43,11 +43,15 @@ bool OperationReader::take_submission(Submission& submission) {
   if (ready_sessions_.empty() || ready_sessions_.front()->next_operation.ticket >= ticket_end_) {
     return false;
   }
+  SessionState& session = *ready_sessions_.front();
+  submission.session = &session;
+  submission.operation = session.next_operation;
+  submission.payload = session.submissions.take_payload(session.next_operation, payload_);
+  if (ready_sessions_.size() == 1 && session.submissions.peek_operation(session.next_operation)) {
+    return true;
+  }
   std::ranges::pop_heap(ready_sessions_, has_later_ticket);
-  SessionState& session = *ready_sessions_.back();
   ready_sessions_.pop_back();
-  submission = {&session, session.next_operation,
-                session.submissions.take_payload(session.next_operation, payload_)};
   add_if_ready(session);
   return true;
 }

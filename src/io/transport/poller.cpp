@@ -48,8 +48,18 @@ bool Poller::dispatch(MonotonicTime now) {
 }
 
 bool Poller::collect_events() {
-  const int count = epoll_wait(epoll_.get(), ready_events_.data(), kMaxEpollEventCount, 0);
-  ready_count_ = static_cast<int>(read_ahead_.merge_events(ready_events_, std::max(count, 0)));
+  const bool has_ready_channel = read_ahead_.has_ready_channel();
+  std::size_t count = 0;
+  if (has_ready_channel && skippable_poll_count_ != 0) {
+    --skippable_poll_count_;
+  } else {
+    count = std::max(epoll_wait(epoll_.get(), ready_events_.data(), kMaxEpollEventCount, 0), 0);
+    if (has_ready_channel) {
+      count = read_ahead_.remove_input_events(std::span(ready_events_).first(count));
+    }
+    skippable_poll_count_ = count == 0 ? kMaxSkippedPollCount : 0;
+  }
+  ready_count_ = static_cast<int>(read_ahead_.append_events(ready_events_, count));
   return ready_count_ > 0;
 }
 

@@ -46,11 +46,14 @@ class Poller {
 
  private:
   static constexpr std::size_t kMaxEpollEventCount = 128;
+  // Consecutive calls without epoll_wait(), while all input comes from read_ahead_.
+  static constexpr int kMaxSkippedPollCount = 3;
 
   ReadAhead read_ahead_;
   posix::FileDescriptor epoll_;
   std::array<epoll_event, 2 * kMaxEpollEventCount> ready_events_{};
   int ready_count_ = 0;
+  int skippable_poll_count_ = 0;
 };
 
 }  // namespace interlock::transport

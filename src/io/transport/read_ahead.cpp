@@ -45,21 +45,27 @@ ReceiveChannel* ReadAhead::take_readable_channel() {
   return nullptr;
 }
 
-std::size_t ReadAhead::merge_events(std::span<epoll_event> events, std::size_t count) {
-  using State = ReceiveChannel::State;
-  const auto is_idle = [](const ReceiveChannel* channel) { return channel->state_ == State::idle; };
-  const auto is_ready = [](const ReceiveChannel* channel) {
-    return channel->state_ == State::ready;
-  };
+bool ReadAhead::has_ready_channel() const {
+  return std::ranges::any_of(channels_, [](const ReceiveChannel* channel) {
+    return channel->state_ == ReceiveChannel::State::ready;
+  });
+}
+
+std::size_t ReadAhead::remove_input_events(std::span<epoll_event> events) const {
   const auto is_channel_input = [this](const epoll_event& event) {
     return event.events == EPOLLIN &&
            std::ranges::any_of(channels_, [&event](const ReceiveChannel* channel) {
              return &channel->handler_ == event.data.ptr;
            });
   };
-  if (std::ranges::any_of(channels_, is_ready)) {
-    count -= std::ranges::remove_if(events.first(count), is_channel_input).size();
-  } else if (count == 0 && is_owner_busy_ && std::ranges::all_of(channels_, is_idle)) {
+  return events.size() - std::ranges::remove_if(events, is_channel_input).size();
+}
+
+std::size_t ReadAhead::append_events(std::span<epoll_event> events, std::size_t count) {
+  const auto is_idle = [](const ReceiveChannel* channel) {
+    return channel->state_ == ReceiveChannel::State::idle;
+  };
+  if (count == 0 && is_owner_busy_ && std::ranges::all_of(channels_, is_idle)) {
     is_owner_busy_ = false;
   }
   for (ReceiveChannel* channel : channels_) {

@@ -30,10 +30,13 @@ class ReadAhead {
   // For the other thread. Makes one recv(). Returns false if none is needed. Never blocks.
   bool receive_next();
 
-  // For the owner, after epoll_wait() has stored `count` of `events`. If any channel has been read
-  // ahead, those channels replace the ones that are merely readable. Returns the new count. After
-  // 0, every input is reported by epoll.
-  std::size_t merge_events(std::span<epoll_event> events, std::size_t count);
+  // The rest is for the owner.
+  bool has_ready_channel() const;
+  // Removes the events of channels that are merely readable, and returns the number of the others.
+  std::size_t remove_input_events(std::span<epoll_event> events) const;
+  // Appends an event for each channel that is read ahead to the first `count` of `events`, and
+  // returns the new count. After 0, epoll reports every input.
+  std::size_t append_events(std::span<epoll_event> events, std::size_t count);
 
  private:
   friend class ReceiveChannel;
