@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import gzip
 import os
 import random
 import re
@@ -10,7 +11,7 @@ import sqlite3
 
 import pytest
 
-from support.cluster import TOLERANT_TIMING
+from support.cluster import REPOSITORY, TOLERANT_TIMING
 from support.sqlite import connect_uri, get_uri, query_value, run_shell, run_transaction
 
 # Neither program can load a library that needs a sanitizer's runtime.
@@ -473,3 +474,18 @@ def test_disk_of_another_application_is_not_changed(create_cluster, offset, capf
     content = b"".join(client.run_command("DISK.READ", start, 1 << 20)
                        for start in range(0, 8 << 20, 1 << 20))
     assert content.strip(b"\0") == b"data"
+
+
+def test_format_1_is_read(create_cluster):
+    """The fixture is a 2 MiB disk with one row in home frames, and one only in the redo log."""
+    content = gzip.decompress((REPOSITORY / "tests/fixtures/sqlite-format-1.gz").read_bytes())
+    cluster = start_small_cluster(create_cluster, "8MiB")
+    client = cluster.connect(0)
+    client.run_command("DISK.UNGUARDED")
+    for offset in range(0, len(content), 1 << 19):
+        client.run_command("DISK.WRITE", offset, content[offset:offset + (1 << 19)])
+    with contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as connection:
+        assert connection.execute("SELECT * FROM t").fetchall() == [
+            ("checkpointed", bytes(300_000)), ("logged", bytes(5000))]
+        insert_rows(connection, "beyond_the_formatted_size", 1, 2 << 20)
+        assert_intact(connection)

@@ -57,7 +57,8 @@ enum class OperationType : std::uint8_t {
   detach_lock,          // transaction, lock.
   cancel_requests,      // transaction -> bool.
   end_transaction,      // transaction.
-  read_disk,            // argument (offset), size, lock (buffer address or descriptor tag).
+  read_disk,            // argument (offset), size, lock (buffer address or descriptor tag),
+                        // transaction (the block that is the buffer, or 0).
   write_disk,           // The same.
   flush_disk,           //
   transfer_fast_lock,   // argument (block), size (slot).
