@@ -57,7 +57,8 @@ class ExclusionChecker : public Checker {
            std::ranges::any_of(model_.members, [&](const auto& entry) {
              const Member& member = entry.second;
              return member.is_live() && member.is_serving() &&
-                    member.role_epoch <= lock.grant_epoch;
+                    std::max(member.role_epoch, get_incarnation_number(entry.first)) <=
+                        lock.grant_epoch;
            });
   }
 };
