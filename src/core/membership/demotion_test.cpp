@@ -213,6 +213,18 @@ TEST_P(DemotionTest, WrongDemotionRaisesThresholdOfOtherNodes) {
   expect_demoted_within(0x04, 40ms);
 }
 
+TEST_P(DemotionTest, SaturatedHostToleratesLongerStalls) {
+  form_loaded_cluster();
+  for (int round = 0; round < 100; ++round) {
+    pause_nodes(kAllNodes, 8ms);
+    cluster_.run_for(8ms);
+  }
+  cluster_.set_paused(0x02, true);
+  cluster_.run_for(120ms);
+  EXPECT_EQ(get_demoted_nodes(), 0);
+  expect_demoted_within(0x02, 60ms);
+}
+
 TEST_P(DemotionTest, NodeInCrashLoopNeverServes) {
   form_cluster(0x0f);
   for (int round = 0; round < 20; ++round) {

@@ -33,6 +33,12 @@ constexpr Duration kMinRebuildThreshold = 3 * kMinThreshold;
 // A demotion was wrong if the stall would have cost less than its two rebuilds.
 constexpr Duration kMaxWrongDemotionStall = 90ms;
 
+// If this node's own timer is often late, the CPUs are saturated. Long stalls are then normal, and
+// a rebuild takes several times as long. One stall counts for at most kMinThreshold.
+constexpr double kSaturatedStallShare = 0.1;
+constexpr Duration kStallAveragingTime = 1s;
+constexpr Duration kMinSaturatedThreshold = 6 * kMinThreshold;
+
 constexpr double kSlowOverdueScore = 3;
 constexpr double kMaxOverdueScore = 8;
 constexpr Duration kOverdueHalfLife = 5s;
@@ -159,6 +165,7 @@ void ResponseMonitor::check_peers(MonotonicTime now) {
     due_nodes |= now - links_[node].ping.send_time >= kPingInterval ? get_node_bit(node) : 0;
   });
   send_pings(now, due_nodes);
+  was_timer_set_ = (addressed_nodes_ & ~pinged_nodes_) != 0;
   classify_peers(now);
 }
 
@@ -175,7 +182,10 @@ Duration ResponseMonitor::get_threshold(NodeId node) const {
           ? kMinRebuildThreshold
           : std::clamp(std::max(kMeanFactor * mean, kThresholdFactor * demotion_peak),
                        kMinThreshold, kMinRebuildThreshold);
-  return std::min(std::max(kThresholdFactor * peak, minimum), config_.timing.suspicion_timeout);
+  const Duration saturated_minimum =
+      own_stall_share_ >= kSaturatedStallShare ? kMinSaturatedThreshold : Duration();
+  return std::min(std::max({kThresholdFactor * peak, minimum, saturated_minimum}),
+                  config_.timing.suspicion_timeout);
 }
 
 Duration ResponseMonitor::get_response_time(NodeId node) const {
@@ -196,6 +206,10 @@ void ResponseMonitor::age_pings(MonotonicTime now) {
 
 void ResponseMonitor::update_statistics(MonotonicTime now) {
   const Duration elapsed = now - std::exchange(last_check_time_, now);
+  const bool was_late = elapsed > 2 * kCheckInterval && was_timer_set_;
+  own_stall_share_ =
+      own_stall_share_ * std::exp(-divide_durations(elapsed, kStallAveragingTime)) +
+      (was_late ? divide_durations(std::min(elapsed, kMinThreshold), kStallAveragingTime) : 0);
   const double peak_factor = compute_decay_factor(elapsed, kPeakHalfLife);
   const double overdue_factor = compute_decay_factor(elapsed, kOverdueHalfLife);
   peaks_ = demotion_peaks_ = {};

@@ -116,6 +116,8 @@ class ResponseMonitor {
   NodeMask silent_nodes_ = 0;
   NodeMask slow_nodes_ = 0;
   bool is_delay_shared_ = false;
+  bool was_timer_set_ = false;  // At the last check, and no pong can have cleared it.
+  double own_stall_share_ = 0;  // Of the recent time.
   MonotonicTime last_check_time_;
   MonotonicTime last_aging_time_;
 };
