@@ -59,21 +59,21 @@ void ValueHandover::handle_message(MemberId sender, const ValueHandoverMessage& 
                                     message.name.size(), message.value.value_or("").size()));
   }
   const HashedName name(message.name);
-  if (message.epoch != context_.view.epoch &&
-      (!has_ended(get_node(sender), message.epoch) || written_names_.contains(name.hash))) {
+  if (message.epoch != context_.view.epoch && !has_ended(get_node(sender), message.epoch)) {
     return;
   }
-  const PoolIndex existing_copy = copies_.find(name);
-  const PoolIndex index = existing_copy != 0 ? existing_copy : copies_.insert(name);
+  const PoolIndex index = find_or_create_copy(name);
   if (message.writer) {
     copies_by_writer_[{message.writer->owner, message.writer->lock}] = index;
   }
   Copy& copy = copies_[index];
-  copy.has_writer = message.writer.has_value();
+  if (!copy.is_written || message.epoch == context_.view.epoch) {
+    copy.has_writer = message.writer.has_value();
+    copied_values_.assign(copy.value, message.value);
+  }
   copy.sender = get_node(sender);
   copy.epoch = message.epoch;
   copy.is_relinquished = message.is_relinquished;
-  copied_values_.assign(copy.value, message.value);
   if (message.is_relinquished) {
     is_active_ = true;
   } else {
@@ -87,7 +87,8 @@ void ValueHandover::handle_message(MemberId sender, const ValueHandoverMessage& 
 
 void ValueHandover::handle_message(MemberId sender, const LateWriteMessage& message) {
   const auto entry = copies_by_writer_.find({message.writer.owner, message.writer.lock});
-  if (entry != copies_by_writer_.end() && has_ended(get_node(sender), message.epoch)) {
+  if (entry != copies_by_writer_.end() && copies_[entry->second].has_writer &&
+      has_ended(get_node(sender), message.epoch)) {
     copied_values_.assign(copies_[entry->second].value, message.value);
   }
 }
@@ -112,12 +113,17 @@ bool ValueHandover::try_apply_copy(PoolIndex resource, const HashedName& name) {
   return true;
 }
 
+PoolIndex ValueHandover::find_or_create_copy(const HashedName& name) {
+  const PoolIndex copy = copies_.find(name);
+  return copy != 0 ? copy : copies_.insert(name);
+}
+
 void ValueHandover::update_copy(PoolIndex resource) {
   const HashedName name = resources_.get_name(resource);
-  written_names_.insert(name.hash);
-  if (const PoolIndex copy = copies_.find(name)) {
-    copied_values_.assign(copies_[copy].value, values_.get_field(resources_[resource].value));
-  }
+  Copy& copy = copies_[find_or_create_copy(name)];
+  copy.is_written = true;
+  copy.has_writer = false;
+  copied_values_.assign(copy.value, values_.get_field(resources_[resource].value));
 }
 
 void ValueHandover::finish_handover() {
@@ -128,7 +134,7 @@ void ValueHandover::finish_handover() {
       }
       const HashedName name(copies_[copy].name.get_view());
       if (const PoolIndex resource = resources_.find(name);
-          resource != 0 && !resources_[resource].is_idle && !written_names_.contains(name.hash)) {
+          resource != 0 && !resources_[resource].is_idle) {
         try_apply_copy(resource, name);
       }
     });
@@ -140,11 +146,11 @@ void ValueHandover::clear_copies(std::uint32_t epoch) {
   senders_ = 0;
   copies_by_writer_ = decltype(copies_by_writer_)();
   is_active_ = false;
-  written_names_ = PageHashSet<std::uint64_t>();
   if (latest_copy_epoch_ != epoch) {
     copies_.clear();
     copied_values_.clear_all();
   }
+  copies_.get_records().visit_all([this](PoolIndex copy) { copies_[copy].is_written = false; });
 }
 
 }  // namespace interlock

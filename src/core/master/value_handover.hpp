@@ -66,6 +66,7 @@ class ValueHandover {
     std::uint8_t sender = 0;
     bool is_relinquished = false;
     bool has_writer = false;
+    bool is_written = false;  // By this master. It is used only once its sender is known.
     StoredValue value = StoredValue::empty;
     std::uint32_t epoch = 0;
   };
@@ -75,6 +76,7 @@ class ValueHandover {
   }
   void send_writer_value(PoolIndex resource, std::uint32_t epoch) const;
   bool try_apply_copy(PoolIndex resource, const HashedName& name);
+  PoolIndex find_or_create_copy(const HashedName& name);
   void update_copy(PoolIndex resource);
   // Keeps them if a leaving master has sent one in `epoch`.
   void clear_copies(std::uint32_t epoch);
@@ -94,7 +96,6 @@ class ValueHandover {
   NameTable<Copy> copies_;
   PageHashMap<std::pair<MemberId, LockId>, PoolIndex> copies_by_writer_;
   ValueStore copied_values_;
-  PageHashSet<std::uint64_t> written_names_;  // By hash. A later copy of these is outdated.
 };
 
 }  // namespace interlock

@@ -385,6 +385,15 @@ TEST_F(TakeoverTest, KeepsValuesOfWritersThatPausedMasterLeftUndecided) {
   EXPECT_EQ(read_value(1, written_in_rebuild), "new");
 }
 
+TEST_F(TakeoverTest, KeepsValueWrittenBeforeNullLockIsRestored) {
+  acquire_lock(kFailingNode, name_, Mode::NL);
+  pause_and_demote_node(300ms);
+  write_value(1, name_, "sold");
+  cluster_.wait_until_stable();
+
+  EXPECT_EQ(read_value(2, name_), "sold");
+}
+
 TEST_F(TakeoverTest, RecallsDelegationThatCopiedLostValue) {
   acquire_lock(2, name_, Mode::NL);
   pause_and_demote_node(300ms);
