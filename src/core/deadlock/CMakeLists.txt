@@ -15,8 +15,8 @@ if(INTERLOCK_BUILD_TESTS)
   interlock_add_test(deadlock_property SHARDS 6 SOURCES deadlock_property_test.cpp
                      LIBRARIES interlock_deadlock_testing rapidcheck)
   foreach(index RANGE 5)
-    set_tests_properties(deadlock_property/${index} PROPERTIES
-                         ENVIRONMENT "RC_PARAMS=max_success=5000")
+    set_property(TEST deadlock_property/${index} APPEND PROPERTY
+                 ENVIRONMENT "RC_PARAMS=max_success=5000")
   endforeach()
   interlock_add_test(deadlock_engine SOURCES deadlock_engine_test.cpp dense_engine_test.cpp
                      LIBRARIES interlock_deadlock_testing interlock_posix interlock_simulator)
