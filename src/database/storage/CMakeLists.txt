@@ -5,9 +5,13 @@ interlock_add_component(storage
           page_reader.cpp page_store.cpp redo_log.cpp shared_file.cpp spill_buffer.cpp
   LIBRARIES interlock::interlock fmt::fmt PkgConfig::xxhash)
 
-interlock_add_test(storage SHARDS 3 SOURCES crash_test.cpp shared_file_test.cpp
+interlock_add_test(storage SHARDS 3 SOURCES shared_file_test.cpp
                    LIBRARIES interlock_storage interlock_cluster)
 if(INTERLOCK_BUILD_TESTS)
   target_include_directories(storage_test PRIVATE ${PROJECT_SOURCE_DIR}/src/api)
   add_dependencies(storage_test interlock_cli)
+  # The crash tests run on one thread, and would take minutes under ThreadSanitizer.
+  if(NOT INTERLOCK_SANITIZER STREQUAL "thread")
+    target_sources(storage_test PRIVATE crash_test.cpp)
+  endif()
 endif()

@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 constexpr std::uint32_t kReaderVictimCost = 1'000'000;
 constexpr int kMaxContentionScore = 8;
 constexpr std::size_t kMaxContendedPageCount = 4096;
-constexpr auto kContendedPageTimeout = 200ms;
+// Above the time for a long queue of writers. It ends the wait for a transaction that is idle.
+constexpr auto kContendedPageTimeout = 2s;
 constexpr auto kMinExclusiveTimeout = 2ms;
 constexpr auto kMaxExclusiveTimeout = 256ms;
 
@@ -215,6 +216,9 @@ void PageLocks::lock_contended_page(PageId page) {
   const LockRequest request =
       client_.request_one(&transaction_, {.name = get_page_lock_name(page), .mode = Mode::PW},
                           {.timeout = kContendedPageTimeout});
+  if (request.status == StatusCode::timeout) {
+    contended_pages_.clear();
+  }
   if (!request.is_granted()) {
     return;
   }
