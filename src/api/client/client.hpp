@@ -83,6 +83,8 @@ class Client : public std::enable_shared_from_this<Client> {
   // Throws std::bad_alloc.
   QueueBlockEntry& borrow_queue_block();
   // Returns the index of an unused block. Throws std::bad_alloc.
+  // Lets the calling thread preempt CPU-bound ones when it wakes.
+  static void shorten_time_slice();
   std::uint32_t allocate_block();
   DiskBlockPool& get_disk_blocks() { return disk_blocks_; }
 
@@ -90,11 +92,14 @@ class Client : public std::enable_shared_from_this<Client> {
   // Returns the value by which an operation names `descriptor`. Throws std::system_error.
   std::uint64_t pass_descriptor(int descriptor);
 
-  // Polls is_ready() until `deadline`, for as long as the engine advises after `start_time`.
-  // Returns whether it became true.
+  SpinLimit get_spin_limit() const { return page_.spin_limit.load(std::memory_order_relaxed); }
+  // Polls is_ready() until `deadline`, unless the host is busy. Returns whether it became true.
   template <typename Condition>
-  bool spin_until(MonotonicTime start_time, MonotonicTime deadline, Condition&& is_ready) const {
-    deadline = std::min(deadline, start_time + page_.spin_time.load(std::memory_order_relaxed));
+  bool spin_until(MonotonicTime deadline, Condition&& is_ready) const {
+    if (get_spin_limit() == SpinLimit::busy_host) {
+      shorten_time_slice();
+      return false;
+    }
     MonotonicTime now = posix::read_boot_clock();
     for (MonotonicTime yield_time = now + kYieldInterval; now < deadline;
          now = posix::read_boot_clock()) {

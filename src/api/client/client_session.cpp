@@ -9,8 +9,6 @@
 namespace interlock::detail {
 namespace {
 
-// After a longer wait, the next one does not spin: the host may lack cores.
-constexpr Duration kMaxShortWait = std::chrono::microseconds(400);
 constexpr Duration kPollInterval = std::chrono::microseconds(50);
 
 std::string describe_failure(StatusCode code) {
@@ -44,8 +42,8 @@ ClientSession::ClientSession(Client& client, std::uint32_t block_index)
 
 template <typename Condition>
 bool ClientSession::poll_until(Condition&& is_ready) {
-  for (const MonotonicTime start_time = posix::read_boot_clock();
-       !is_ready() && !client_.spin_until(start_time, kNever, is_ready);) {
+  for (const MonotonicTime spin_deadline = posix::read_boot_clock() + kPollInterval;
+       !is_ready() && !client_.spin_until(spin_deadline, is_ready);) {
     client_.check_connection();
     if (client_.is_stopped()) {
       return false;
@@ -138,15 +136,17 @@ void ClientSession::wait_for_ring() {
            client_.is_stopped();
   };
   const MonotonicTime start_time = posix::read_boot_clock();
-  if (should_spin_ && client_.spin_until(start_time, kNever, is_ready)) {
-    return;
+  const Duration spin_time = client_.get_spin_limit() == SpinLimit::none
+                                 ? spin_policy_.get_spin_time(WaitKind::reply)
+                                 : Duration();
+  if (!client_.spin_until(start_time + spin_time, is_ready)) {
+    header.wait_word.state = WaitState::futex;
+    if (!is_ready()) {
+      client_.sleep_on_word(header.wait_word, Duration::max());
+    }
+    header.wait_word.state.store(WaitState::awake, std::memory_order_relaxed);
   }
-  header.wait_word.state = WaitState::futex;
-  if (!is_ready()) {
-    client_.sleep_on_word(header.wait_word, Duration::max());
-  }
-  header.wait_word.state.store(WaitState::awake, std::memory_order_relaxed);
-  should_spin_ = posix::read_boot_clock() - start_time < kMaxShortWait;
+  spin_policy_.record_wait(WaitKind::reply, posix::read_boot_clock() - start_time);
 }
 
 Status ClientSession::get_outcome() const {

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "session/layout.hpp"
+#include "session/spin_policy.hpp"
 
 namespace interlock::detail {
 
@@ -91,7 +92,7 @@ class ClientSession {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t sequence_end_ = 0;
   std::uint32_t sample_countdown_ = 0;
-  bool should_spin_ = true;  // The latest wait was short.
+  SpinPolicy spin_policy_;
   std::minstd_rand random_;
   boost::container::static_vector<std::uint32_t, 2 * kIndexBatchSize> indexes_;
   Completion completion_;

@@ -143,6 +143,7 @@ std::size_t EventQueue::take_events(std::span<Event> events) {
   } while (count < events.size() && buffer_.get_deferred_count() != 0 && ring_.get_size() != 0);
   const MonotonicTime grant_deadline = pending_.expire_grants(buffer_);
   has_buffered_events_.store(buffer_.get_size() != 0, std::memory_order_relaxed);
+  has_pending_operations_.store(pending_.get_size() != 0, std::memory_order_relaxed);
   if (count != 0) {
     has_activity_.store(true, std::memory_order_relaxed);
   }
@@ -205,10 +206,15 @@ bool EventQueue::has_input() const {
 bool EventQueue::wait_for_input(MonotonicTime deadline) {
   if (has_activity_.load(std::memory_order_relaxed)) {
     has_activity_.store(false, std::memory_order_relaxed);
-    activity_time_ = posix::read_boot_clock();
+    const MonotonicTime now = posix::read_boot_clock();
+    spin_policy_.record_wait(wait_kind_, now - std::exchange(wait_start_time_, now));
+    wait_kind_ = has_pending_operations_ && client_->get_spin_limit() == SpinLimit::none
+                     ? WaitKind::reply
+                     : WaitKind::idle;
   }
   bool is_watched_readable = false;
-  if (client_->spin_until(activity_time_, deadline, [&] {
+  const MonotonicTime spin_deadline = wait_start_time_ + spin_policy_.get_spin_time(wait_kind_);
+  if (client_->spin_until(std::min(deadline, spin_deadline), [&] {
         is_watched_readable = is_readable(watched_descriptor_);
         return is_watched_readable || has_input();
       })) {

@@ -79,12 +79,16 @@ class EventQueue {
   std::atomic<int> watched_descriptor_ = -1;
   std::atomic<bool> has_write_ordering_ = true;
   std::atomic<bool> is_interrupted_ = false;
-  MonotonicTime activity_time_;  // Of the polling thread's latest event or submission.
+  // For the polling thread. A wait lasts from one event or submission to the next.
+  SpinPolicy spin_policy_;
+  WaitKind wait_kind_ = WaitKind::idle;
+  MonotonicTime wait_start_time_;
 
   std::mutex mutex_;  // Guards the writes to the rest.
   PendingOperations pending_;
   EventBuffer buffer_;
   std::atomic<bool> has_buffered_events_ = false;
+  std::atomic<bool> has_pending_operations_ = false;
   std::atomic<bool> has_activity_ = false;
   std::atomic<bool> is_exported_ = false;
   std::atomic<bool> has_reported_stop_ = false;

@@ -80,7 +80,10 @@ void PortTable::publish_completions() {
   unpublished_ports_.clear();
 }
 
-void PortTable::wake_consumers(const FutexWaker& wake_futex) {
+bool PortTable::wake_consumers(const FutexWaker& wake_futex) {
+  if (unwoken_ports_.empty()) {
+    return false;
+  }
   publish_completions();
   for (Port* const port : unwoken_ports_) {
     port->needs_wake = false;
@@ -92,6 +95,7 @@ void PortTable::wake_consumers(const FutexWaker& wake_futex) {
     }
   }
   unwoken_ports_.clear();
+  return true;
 }
 
 }  // namespace interlock::detail

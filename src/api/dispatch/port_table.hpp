@@ -49,8 +49,8 @@ class PortTable {
 
   // Makes the new completions visible to consumers that poll.
   void publish_completions();
-  // Also wakes the consumers that sleep.
-  void wake_consumers(const FutexWaker& wake_futex);
+  // Also wakes the consumers that sleep. Returns whether there were new completions.
+  bool wake_consumers(const FutexWaker& wake_futex);
 
  private:
   void mark_changed(Port& port);

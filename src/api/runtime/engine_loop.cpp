@@ -16,7 +16,8 @@ constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 // A yield takes longer than a poll, and input that arrives meanwhile waits for it.
 constexpr unsigned kStepsPerYield = 8;
 constexpr Duration kTimeSlice = std::chrono::microseconds(300);
-constexpr Duration kMaxSessionSpinTime = std::chrono::microseconds(150);
+// A session that gets a completion usually submits its next request within this time.
+constexpr Duration kNextRequestTime = std::chrono::microseconds(20);
 
 }  // namespace
 
@@ -59,8 +60,9 @@ bool EngineLoop::run_iteration() {
   context_.update_time();
   const MonotonicTime start_time = context_.now;
   // Operations that were submitted before a packet arrived run before it.
-  bool has_input = poller_.collect_events();
-  has_input |= dispatcher_.run_operations();
+  const bool has_events = poller_.collect_events();
+  const bool has_operations = dispatcher_.run_operations();
+  const bool has_input = has_events || has_operations;
   if (!has_input && start_time < deadline_) {
     return false;
   }
@@ -74,19 +76,34 @@ bool EngineLoop::run_iteration() {
     engine_.run_timers();
   }
   publish_membership();
-  send_output();
+  const bool has_completions = send_output();
   deadline_ =
       std::min({engine_.get_next_deadline(), driver_.get_next_deadline(),
                 context_.ports.get_next_deadline(), context_.deferral_deadline, drain_deadline_});
+  const MonotonicTime end_time = posix::read_boot_clock();
   if (has_input) {
-    spin_policy_.record_idle_period(start_time - idle_start_time_);
-    idle_start_time_ = posix::read_boot_clock();
+    if (start_time >= session_spin_deadline_) {
+      spin_policy_.record_wait(WaitKind::idle, start_time - idle_start_time_);
+    }
+    idle_start_time_ = end_time;
   }
-  const Duration spin_time = std::min(spin_policy_.get_spin_time(start_time), kMaxSessionSpinTime);
-  if (spin_time != page_.spin_time.load(std::memory_order_relaxed)) {
-    page_.spin_time.store(spin_time, std::memory_order_relaxed);
+  if (has_operations || has_completions) {
+    record_session_activity(start_time, end_time, has_completions);
   }
   return true;
+}
+
+void EngineLoop::record_session_activity(MonotonicTime start_time, MonotonicTime end_time,
+                                         bool has_completions) {
+  if (const std::optional<MonotonicTime> time = std::exchange(reply_wait_start_time_, {})) {
+    spin_policy_.record_wait(WaitKind::reply, start_time - *time);
+  }
+  Duration spin_time = has_completions ? kNextRequestTime : Duration();
+  if (engine_.get_pending_request_count() != 0 && !driver_.is_network_slow()) {
+    reply_wait_start_time_ = end_time;
+    spin_time = std::max(spin_time, spin_policy_.get_spin_time(WaitKind::reply));
+  }
+  session_spin_deadline_ = end_time + spin_time;
 }
 
 void EngineLoop::handle_request() {
@@ -133,7 +150,7 @@ void EngineLoop::publish_membership() {
   }
 }
 
-void EngineLoop::send_output() {
+bool EngineLoop::send_output() {
   dispatcher_.route_events();
   context_.ports.publish_completions();
   for (const Event& event : dispatcher_.take_node_events()) {
@@ -141,8 +158,9 @@ void EngineLoop::send_output() {
   }
   const MonotonicTime start_time = posix::read_boot_clock();
   driver_.send_output(context_.now);
-  context_.ports.wake_consumers(wake_futex_);
+  const bool has_completions = context_.ports.wake_consumers(wake_futex_);
   send_thread_.record_direct_calls(start_time, posix::read_boot_clock());
+  return has_completions;
 }
 
 void EngineLoop::wait_for_input() {
@@ -150,11 +168,20 @@ void EngineLoop::wait_for_input() {
   if (send_thread_.run_next_call()) {
     return;
   }
-  if (now - idle_start_time_ < spin_policy_.get_spin_time(now)) {
+  const bool is_host_busy = preemptions_.is_core_shared(now);
+  const SpinLimit spin_limit = is_host_busy                ? SpinLimit::busy_host
+                               : driver_.is_network_slow() ? SpinLimit::slow_network
+                                                           : SpinLimit::none;
+  if (spin_limit != page_.spin_limit.load(std::memory_order_relaxed)) {
+    page_.spin_limit.store(spin_limit, std::memory_order_relaxed);
+  }
+  const MonotonicTime spin_deadline = std::max(
+      session_spin_deadline_, idle_start_time_ + spin_policy_.get_spin_time(WaitKind::idle));
+  if (now < spin_deadline && !is_host_busy) {
     if (++spin_step_count_ % kStepsPerYield == 0) {
       sched_yield();
     }
-    spin_policy_.record_step(now, posix::read_boot_clock());
+    preemptions_.record_step(now, posix::read_boot_clock());
   } else if (dispatcher_.prepare_sleep()) {
     pollfd request{poller_.get_descriptor(), POLLIN};
     const timespec timeout = posix::make_timespec(deadline_ - now);

@@ -4,6 +4,7 @@
 #include "dispatch/dispatcher.hpp"
 #include "runtime/io_driver.hpp"
 #include "runtime/send_thread.hpp"
+#include "session/spin_policy.hpp"
 
 namespace interlock::detail {
 
@@ -40,7 +41,11 @@ class EngineLoop {
   bool run_iteration();
   void publish_membership();
   void handle_request();
-  void send_output();
+  // Returns whether a session got a completion.
+  bool send_output();
+  // An iteration from `start_time` to `end_time` has run operations or delivered completions.
+  void record_session_activity(MonotonicTime start_time, MonotonicTime end_time,
+                               bool has_completions);
   // Spins for one step, or sleeps.
   void wait_for_input();
 
@@ -58,7 +63,12 @@ class EngineLoop {
 
   SpinPolicy spin_policy_;
   MonotonicTime deadline_;  // Of the next timer. It changes only in an iteration with work.
+  // Sessions often run on this core for a shorter time, and would only suffer from a suspension.
+  posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8),
+                                        /*max_step=*/std::chrono::microseconds(300)};
   MonotonicTime idle_start_time_;
+  std::optional<MonotonicTime> reply_wait_start_time_;  // Set while a request is pending.
+  MonotonicTime session_spin_deadline_;
   unsigned spin_step_count_ = 0;
   std::atomic<Request> request_ = Request::none;
   MonotonicTime drain_deadline_ = kNever;

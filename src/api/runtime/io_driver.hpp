@@ -36,6 +36,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   void send_output(MonotonicTime now);
   void run_timers(MonotonicTime now) { transport_->run_timers(now); }
   MonotonicTime get_next_deadline() const { return transport_->get_next_deadline(); }
+  bool is_network_slow() const { return transport_->is_network_slow(); }
   void set_blocked_nodes(NodeMask nodes) { transport_->set_blocked_nodes(nodes); }
 
   // Follows the join. Throws std::system_error.

@@ -4,8 +4,8 @@
 #include <optional>
 #include <thread>
 
-#include "runtime/spin_policy.hpp"
-#include "session/value_ring.hpp"
+#include "posix/preemption_monitor.hpp"
+#include "runtime/waker_pool.hpp"
 #include "transport/read_ahead.hpp"
 #include "transport/send_queue.hpp"
 
@@ -24,7 +24,9 @@ class SendThread {
   ~SendThread() { stop(); }
 
   // The arguments are those of WaitWord::wake().
-  void wake_futex(std::uintptr_t address, bool is_shared);
+  void wake_futex(std::uintptr_t address, bool is_shared) {
+    wakers_.push_futex(address, is_shared);
+  }
   // For an idle engine. Makes one of the calls that wait for the thread, or returns false.
   bool run_next_call();
   // The engine's thread sent and woke between the two times.
@@ -47,7 +49,6 @@ class SendThread {
 
   bool run_queued_call();
   void update_threshold();
-  bool wake_next_futex();
   void run_thread();
   void run_calls();
 
@@ -61,9 +62,9 @@ class SendThread {
   bool was_engine_idle_ = false;
   alignas(kCacheLineSize) std::atomic<std::uint32_t> threshold_percent_ =
       configured_threshold_percent_;
-  std::atomic<MonotonicTime> step_time_;               // When the thread began its current step.
-  SpinPolicy policy_;                                  // Used by the thread.
-  ValueRing<std::uintptr_t, 1024> futex_addresses_{};  // Bit 0 is set for a shared futex.
+  std::atomic<MonotonicTime> step_time_;  // When the thread began its current step.
+  posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8)};
+  WakerPool wakers_;
   std::atomic<State> state_ = State::sleeping;
   std::thread thread_;
 };

@@ -11,6 +11,7 @@
 
 #include "session/completion_ring.hpp"
 #include "session/delegation_table.hpp"
+#include "session/spin_policy.hpp"
 #include "session/submission_ring.hpp"
 #include "session/value_ring.hpp"
 
@@ -47,8 +48,7 @@ struct NodePage {
   std::uint64_t transaction_origin;
   std::uint64_t disk_size;
   std::atomic<MonotonicTime> lease_expiry;
-  // How long a waiting thread polls before it sleeps. See SpinPolicy.
-  std::atomic<Duration> spin_time;
+  std::atomic<SpinLimit> spin_limit;
   // A new lock or transaction may exceed a limit, so a call first submits check_capacity.
   std::atomic<bool> is_near_limit;
   StopRecord stop;

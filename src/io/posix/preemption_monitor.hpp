@@ -11,12 +11,14 @@ namespace interlock::posix {
 class PreemptionMonitor {
  public:
   // The core counts as shared for at most `max_suspension` after the last preemption.
-  explicit PreemptionMonitor(Duration max_suspension) : max_suspension_(max_suspension) {}
+  // A step that takes at most `max_step` is no preemption.
+  explicit PreemptionMonitor(Duration max_suspension, Duration max_step = kMaxUnpreemptedStep)
+      : max_suspension_(max_suspension), max_step_(max_step) {}
 
   // One step of a spin ran from `start_time` to `end_time`. Returns whether the thread kept its
   // core.
   bool record_step(MonotonicTime start_time, MonotonicTime end_time) {
-    if (end_time - start_time <= kMaxUnpreemptedStep) [[likely]] {
+    if (end_time - start_time <= max_step_) [[likely]] {
       return true;
     }
     lost_time_ -= std::min(lost_time_, (start_time - loss_time_) / kLossDecayDivisor);
@@ -48,6 +50,7 @@ class PreemptionMonitor {
   static constexpr int kSuspensionFactor = 4;
 
   Duration max_suspension_;
+  Duration max_step_;
   Duration lost_time_{};  // Recent time in which other threads ran during a spin.
   MonotonicTime loss_time_;
   Duration suspension_period_{};

@@ -32,6 +32,7 @@ struct Environment {
     hello.disk_run_id = config.get_disk_run_id();
     connection.write_segment({received_offset, encode(hello)});
   }
+  bool is_network_slow = false;  // By the latest measurement of any SendPacer.
 };
 
 }  // namespace interlock::transport

@@ -132,6 +132,7 @@ bool Peer::write_segments(MonotonicTime now) {
   }
   if (++send_count_ % kSendsPerRoundTripSample == 0) [[unlikely]] {
     pacer_.set_round_trip(read_min_round_trip(connection_->get_socket()));
+    environment_.is_network_slow = pacer_.is_network_slow();
   }
   pacer_.record_send(now);
   do {

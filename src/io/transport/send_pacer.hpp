@@ -18,6 +18,7 @@ class SendPacer {
         round_trip < kMinPacedRoundTrip ? Duration::zero() : std::min(round_trip / 4, kMaxInterval);
   }
 
+  bool is_network_slow() const { return interval_ != Duration::zero(); }
   MonotonicTime get_next_send_time() const { return next_send_time_; }
 
   void record_send(MonotonicTime now) {

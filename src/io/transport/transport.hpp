@@ -36,6 +36,8 @@ class Transport {
   void set_blocked_nodes(NodeMask nodes);
   // Returns the bytes that the peers have not acknowledged.
   std::size_t get_retained_size() const;
+  // Whether a round trip takes at least 500 µs.
+  bool is_network_slow() const { return environment_.is_network_slow; }
 
  private:
   // The view's members, and incarnations that have connected ahead of their record.
