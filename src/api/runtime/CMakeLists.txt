@@ -8,7 +8,7 @@ interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluste
                    SOURCES attached_client_test.cpp blocking_call_test.cpp completion_queue_test.cpp
                            concurrency_test.cpp engine_features_test.cpp
                            fast_path_test.cpp host_process_test.cpp
-                           node_test.cpp overload_test.cpp session_test.cpp)
+                           node_test.cpp overload_test.cpp send_thread_test.cpp session_test.cpp)
 interlock_add_test(allocation_failure SOURCES allocation_failure_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
 if(INTERLOCK_BUILD_TESTS)
