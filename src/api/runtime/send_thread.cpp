@@ -19,7 +19,7 @@ constexpr unsigned kProbeStepCount = 256;
 // An engine is saturated if it runs this many iterations per idle period. Its packets then grow and
 // the share of its calls falls, so the threshold is lowered.
 constexpr std::uint32_t kMinSaturatedIterationCount = 8;
-constexpr std::uint32_t kSaturatedThresholdDivisor = 4;
+constexpr std::uint32_t kSaturatedThresholdDivisor = 2;
 
 }  // namespace
 
