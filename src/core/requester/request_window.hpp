@@ -1,6 +1,7 @@
 // Keeps the backlog of an overloaded cluster on the requesters, and out of the connections.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 
@@ -10,24 +11,37 @@ namespace interlock {
 
 // Releases, conversions and deadlock detection share each connection with new requests, so their
 // delay is that of the requests in flight. New transactions therefore wait here, per destination,
-// while `size` requests are unanswered. See journal/overload.md.
+// while `size` requests are unanswered. A slow link holds requests that wait in no queue, so there
+// the window grows with the shortest round trip. See journal/overload.md.
 class RequestWindow {
  public:
   // New transactions are refused once the backlog is this old.
   static constexpr Duration kMaxBacklogAge = std::chrono::milliseconds(200);
 
+  // A window has `size` requests for each kRoundTripUnit of that round trip, up to kMaxScale times.
+  static constexpr Duration kRoundTripUnit = std::chrono::microseconds(500);
+  static constexpr std::int64_t kMaxScale = 8;
+
   RequestWindow(NodeContext& context, std::uint32_t size) : context_(context), size_(size) {}
 
   // Returns the request's number, for record_answer().
   std::uint64_t record_sent(NodeId node) {
-    ++destinations_[node].sent_unanswered_count;
-    return ++destinations_[node].last_sent_number;
+    Destination& destination = destinations_[node];
+    ++destination.last_sent_number;
+    if (destination.sent_unanswered_count++ == 0) {
+      destination.timed_number = destination.last_sent_number;
+      destination.timed_send_time = context_.now;
+    }
+    return destination.last_sent_number;
   }
   // `number` is 0 if the request has ended meanwhile.
   void record_answer(NodeId node, std::uint64_t number) {
     Destination& destination = destinations_[node];
     --destination.sent_unanswered_count;
     destination.last_answered_number = std::max(destination.last_answered_number, number);
+    if (number == destination.timed_number) {
+      destination.record_round_trip(context_.now - destination.timed_send_time);
+    }
     if (context_.now - destination.last_answer_time > kMaxBacklogAge) {
       destination.responsive_since = context_.now;
     }
@@ -88,11 +102,21 @@ class RequestWindow {
     LockId lock = LockId::none;
   };
   struct Destination {
+    void record_round_trip(Duration round_trip) {
+      min_round_trip = std::min(min_round_trip, round_trip);
+      scale = std::clamp<std::int64_t>(min_round_trip / kRoundTripUnit, 1, kMaxScale);
+    }
+
+    std::uint32_t scale = 1;
     std::uint32_t sent_unanswered_count = 0;
     std::uint64_t last_sent_number = 0;
     std::uint64_t last_answered_number = 0;
     MonotonicTime last_answer_time;
     MonotonicTime responsive_since;
+    // Of the latest request that was sent into an empty window.
+    std::uint64_t timed_number = 0;
+    MonotonicTime timed_send_time;
+    Duration min_round_trip = Duration::max();
     std::deque<BacklogEntry> backlog;
   };
 
@@ -100,8 +124,9 @@ class RequestWindow {
   // silent master, and must not hold back requests for other resources.
   bool has_capacity(NodeId node) const {
     const Destination& destination = destinations_[node];
-    return destination.sent_unanswered_count < size_ ||
-           destination.last_sent_number - destination.last_answered_number < size_;
+    const std::uint32_t size = size_ * destination.scale;
+    return destination.sent_unanswered_count < size ||
+           destination.last_sent_number - destination.last_answered_number < size;
   }
   bool has_backlog(NodeId node) const { return (backlogged_nodes_ & get_node_bit(node)) != 0; }
 

@@ -33,6 +33,24 @@ class RequestWindowTest : public testing::Test {
   std::uint64_t second_number_ = 0;
 };
 
+TEST_F(RequestWindowTest, GrowsWithShortestRoundTrip) {
+  constexpr NodeId kOtherMaster = kMaster + 1;
+  const auto measure_window_size = [&](Duration round_trip) {
+    const std::uint64_t number = window_.record_sent(kOtherMaster);
+    context_.now += round_trip;
+    window_.record_answer(kOtherMaster, number);
+    RequestWindow window = window_;
+    while (!window.must_wait(kOtherMaster)) {
+      window.record_sent(kOtherMaster);
+    }
+    return window.get_unanswered_count(kOtherMaster);
+  };
+  EXPECT_EQ(measure_window_size(1s), 16);
+  EXPECT_EQ(measure_window_size(2ms), 8);
+  EXPECT_EQ(measure_window_size(100us), 2);
+  EXPECT_EQ(measure_window_size(1s), 2);
+}
+
 TEST_F(RequestWindowTest, AdmitsBacklogInOrderAsWindowOpens) {
   ASSERT_TRUE(window_.must_wait(kMaster));
   EXPECT_FALSE(window_.must_wait(kMaster + 1));
