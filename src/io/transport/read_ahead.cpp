@@ -3,7 +3,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <system_error>
+#include <utility>
 
 namespace interlock::transport {
 
@@ -58,7 +60,7 @@ std::size_t ReadAhead::remove_input_events(std::span<epoll_event> events) const 
              return &channel->handler_ == event.data.ptr;
            });
   };
-  return events.size() - std::ranges::remove_if(events, is_channel_input).size();
+  return std::remove_if(events.begin(), events.end(), is_channel_input) - events.begin();
 }
 
 std::size_t ReadAhead::append_events(std::span<epoll_event> events, std::size_t count) {
