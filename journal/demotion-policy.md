@@ -63,3 +63,22 @@ demotion off. A threshold of only 27 ms was seen, since a machine's rare delays 
 
 With 5% of one machine's packets lost, p99 on another node was 34.9, 48.0 and 37.5 ms, against 133, 203 and 159 ms with
 demotion off.
+
+## On a saturated host
+
+With `--session-model processes` at commit 0e4fd55, two runs had 2 and 5 demotions. One engine did not run for 25 ms while the others
+answered within 12 ms. The stall that caused a demotion was discarded, so the next node met the same threshold 80 ms later. A promotion
+then took 270 ms, and caused further demotions. I suspected that this made the model unstable, but with demotion off its p99 was
+7.6, 166 and 638 ms in three runs. Demotions only add to that.
+
+1. **A stall of under 90 ms that caused a demotion raises the other nodes' minimum** to twice its length. That was not enough. Beside 48
+   busy processes at commit 7434cf0, two runs had no demotion, but one, in which the vCPUs also waited for their host, had six.
+
+   | Demotion | p99 of three runs, ms | p99.9 of committed transactions, ms |
+   |---|---|---|
+   | On | 22, 306, 23 | 31, 528, 33 |
+   | Off | 28, 34, 22 | 42, 53, 30 |
+
+2. **A node whose own timer is late for a tenth of the time uses a minimum of 150 ms.** Saturation both makes long stalls normal and
+   rebuilds slow. The observers of a single starved node are not late, so they still demote it after 25 ms. 150 ms is below TCP's
+   shortest retransmission timeout, so packet loss is still seen.

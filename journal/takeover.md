@@ -72,11 +72,38 @@ A second series at b78a4bc, on a contended host, gave 102 s for the crash, 955 s
 the handler it gave 3,121 to 63,914 s: in two runs 26,000 sessions blocked, and the longest conflict-free wait
 had a median of 276 ms. A starved node (194 ms) and 5% packet loss (114 ms) missed the 100 ms too.
 
-Demotion by itself, in three pairs at 2d38887 with it off and on, cut the stall of a pause from 10,936 s to 523 s. The crash rows
-need no demotion, and show the other parts together. Those were not measured one by one.
+[restore-on-demand.md](restore-on-demand.md) has the causes of those misses.
 
-Witnesses raise the messages per request from 1.13 to 1.29 on `ticketing` (counted at a third of the peak rate), and from 0.67 to
-0.70 on `affinity`. A record takes 38 to 49 bytes, for an eighth of the locks above NL on 8 nodes.
+## Each part by itself
+
+Commit 0e4fd55 with one part switched off at a time, in three interleaved runs. Demotion was measured at 2d38887.
+
+| Part | Fault | Stall with it, s | Without | Longest conflict-free wait with it, ms | Without |
+|---|---|---|---|---|---|
+| Witnesses | Crash | 41 (96) | 759 (831) | 23 (31) | 283 (297) |
+| Blocking locks first | Crash | 41 (96) | 118 (127) | 23 (31) | 96 (96) |
+| Overlapped lease wait | Crash | 41 (96) | 60 (68) | 23 (31) | 26 (27) |
+| Read locks end with the lease | Crash, 5 s handler | 14,239 (14,323) | 163,532 (165,444) | 60 (60) | 321 (332) |
+| Demotion | Pause | 523 (524) | 10,936 (11,186) | 45 (45) | 1,072 (1,107) |
+
+The switches were early returns from `WitnessLink::begin_synchronization`, `is_idle_null_lock` and `DepartureFencer::record_read`,
+and `is_retained` for every mode above NL. The overlapped lease wait is within the noise, since only conflicts still wait for it.
+With read locks retained, all 40,000 sessions were busy, against 7,700.
+
+## What witnesses cost
+
+From the same series.
+
+| Figure | With | Without |
+|---|---|---|
+| p99 at peak, µs | 338, 420, 424 | 305, 330, 403 |
+| Messages per request at peak | 1.32 | 1.16 |
+| Bytes per lock, resident locks in NL | 329 | 329 |
+| `rows`, million requests/s | 2.56, 2.77, 2.88 | 2.84, 3.05, 3.13 |
+| Its messages per granted request | 3.92 | 3.50 |
+
+The medians differ by 27% and 9%, but both pairs of ranges overlap. On `affinity`, messages rise from 0.67 to 0.70. A record takes
+38 to 49 bytes, for an eighth of the locks above NL on 8 nodes.
 
 ## Wrong guesses and faults
 
@@ -100,6 +127,8 @@ Witnesses raise the messages per request from 1.13 to 1.29 on `ticketing` (count
   soon as it finds work.
 
 ## Planted bugs
+
+`scripts/plant-bugs` now repeats these; [simulator.md](simulator.md#planted-bugs-as-a-command) has the later results.
 
 Each is one edit of the engine. "Seed" is the first failing one of `interlock-simulator --count 1500` (600 for the last four rows), with its check, and "Test"
 is in `takeover_test.cpp`. Seeds are those of the commits of that hour, and differ with any change of the source.
