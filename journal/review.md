@@ -218,3 +218,11 @@ Changes of names and signatures are omitted.
 
 The new test of a demoted node that stalls a rebuild failed once, because its expected problems depended on the join
 order. It now forces both orders, and an independent review found the replacement as strict.
+
+## The two looser checks
+
+The simulator's value check no longer excuses a demotion by itself; see [values-through-demotion.md](values-through-demotion.md). It
+still accepts an invalid value on a name without locks after a departure, as the guarantees do.
+
+The history checker rejects a compatible overtake in any rebuild if a conflicting lock was held ever since the waiter's request, since
+no grant can then have been lost. For evictions that is stricter than before. Other waiters keep the exemption around a join.

@@ -126,6 +126,30 @@ argument and not a proof, and the bug was not run again on the stronger simulato
 Four planted bugs needed more than 4,700 seeds, so the 5,000 of CTest catch them only by luck. Run
 100,000 after a change to the protocol.
 
+## Planted bugs as a command
+
+The edits above lived in a scratch copy, so they were written again for today's source, as `tools/planted_bugs/bugs.toml`.
+`scripts/plant-bugs build --jobs 4` compiles one file per bug, and took about 7 minutes for 97 bugs on a busy host.
+
+At commits 6986a10 and 36d5b75, all 35 are caught, and so are 28 for the races of a [takeover](takeover.md). That includes the removal,
+which a unit test of the directory catches. The first check to fail often differs from the table, because an assertion or the new
+check of fencing tokens comes earlier. The race between resolvers has two bugs, and so has a handler that exposes a logged seat.
+
+These escaped at first, from 3,000 to 8,000 seeds or from their old script, and now have a script each:
+
+| Bug | Why |
+|---|---|
+| A report of an earlier epoch counts | Its script no longer produced such a report. |
+| The confirmation ignores versions | Members now send their holds with their waits, so the script's hold came too late. |
+| A recovery waits for every lease | The crash loop's timing left a gap. |
+| Delegated grants ignore the lease; a dead master's delegation grants; a cancel hits any request; holds are not confirmed | Rare schedules. |
+| A witness trusts incomplete records, or records across a skipped epoch | Rare schedules. |
+
+Two scripts had silently stopped testing their race, which only a repeatable command could show.
+
+No seed in 3,000 noticed that a master hid its frozen shards from its witnesses, since faults came only as a phase began. A new
+fault class delays the handlers and adds demotions and crashes meanwhile. Seed 1,671 then caught it.
+
 ## The long run
 
 Seeds 0 to 99,999 passed at the commit "Allow for the admission window in the answer deadline":
