@@ -6,7 +6,7 @@ import pytest
 
 from support.counter_load import CounterLoad
 from support.fault_cluster import DEADLOCK_BOUND, DEFAULT_TIMING, start_fault_cluster
-from support.survival import acquire_lock, take_outcomes
+from support.survival import acquire_lock, iterate_setup_attempts, take_outcomes
 from support.waiting import wait_until
 
 
@@ -15,14 +15,15 @@ def open_ring(cluster, master_id, node_ids):
 
     Returns the connections, and the command with which the last one closes the cycle.
     """
-    names = [f"@{master_id}/ring/{node_id}" for node_id in node_ids]
-    clients = [acquire_lock(cluster, node_id, name, "EX").client
-               for node_id, name in zip(node_ids, names)]
-    for client, next_name in zip(clients, names[1:]):
-        lock_id = client.acquire_lock(next_name, "EX", "ASYNC")
-        assert client.read_outcome() == ("queued", lock_id, "EX")
-    assert clients[0].run_command("LOCATE", names[0]) == [master_id, master_id]
-    return clients, ("LOCK", names[0], "EX", "ASYNC")
+    for index in iterate_setup_attempts(cluster, master_id):
+        names = [f"@{master_id}/ring-{index}/{node_id}" for node_id in node_ids]
+        clients = [acquire_lock(cluster, node_id, name, "EX").client
+                   for node_id, name in zip(node_ids, names)]
+        for client, next_name in zip(clients, names[1:]):
+            lock_id = client.acquire_lock(next_name, "EX", "ASYNC")
+            assert client.read_outcome() == ("queued", lock_id, "EX")
+        if clients[0].run_command("LOCATE", names[0]) == [master_id, master_id]:
+            return clients, ("LOCK", names[0], "EX", "ASYNC")
 
 
 def open_conversions(cluster, master_id, node_ids):

@@ -3,7 +3,7 @@
 import pytest
 
 from support.fault_cluster import start_fault_cluster
-from support.survival import Lock, acquire_lock, queue_lock, take_outcomes
+from support.survival import Lock, acquire_lock, iterate_setup_attempts, queue_lock, take_outcomes
 from support.waiting import wait_until
 
 MASTER_ID, HOLDER_ID, OTHER_ID = 0, 1, 2
@@ -16,8 +16,11 @@ FAULTS = pytest.mark.parametrize("fault", ["kill_nodes", "pause_node"])
 def cluster():
     """Four nodes, and an NL lock that keeps NAME at its master."""
     with start_fault_cluster(4) as cluster:
-        anchor = acquire_lock(cluster, 3, NAME, "NL")
-        assert anchor.client.run_command("LOCATE", NAME) == [MASTER_ID, MASTER_ID]
+        for _ in iterate_setup_attempts(cluster, MASTER_ID):
+            anchor = acquire_lock(cluster, 3, NAME, "NL")
+            if anchor.client.run_command("LOCATE", NAME) == [MASTER_ID, MASTER_ID]:
+                break
+            anchor.client.run_command("UNLOCKALL")
         yield cluster
 
 

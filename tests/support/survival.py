@@ -6,7 +6,6 @@ import random
 import re
 import time
 
-from support.cluster import run_interlock
 from support.counter_load import CounterLoad
 from support.fault_cluster import REBUILD_BOUND
 from support.resp import RespClient
@@ -89,18 +88,29 @@ class QueuedResource:
                 if position >= first_position and (outcomes := take_outcomes(lock.client))}
 
 
-def create_queued_resources(cluster, master_id, survivor_ids):
-    """The last resource is on `master_id`. A demotion, as on a busy host, moved any others."""
-    resources = [QueuedResource(cluster, master_id, survivor_ids, may_move=True)]
-    while not resources[-1].is_on_master:
-        log = run_interlock("events", "--config", cluster.config_file).stdout
-        assert re.search(rf"node {master_id} \S+ \S+ demoted", log) and len(resources) < 5
+def iterate_setup_attempts(cluster, master_id):
+    """Yields an index for each attempt to place resources on `master_id`. Stop at a success.
+
+    Only a logged demotion of that node, as on a busy host, permits another attempt.
+    """
+    for index in range(5):
+        yield index
+        wait_until(lambda: len(re.findall(rf"node {master_id} \S+ \S+ demoted",
+                                          cluster.read_log(f"node-{master_id}"))) > index,
+                   f"a demotion explains why node {master_id} is not the master")
         client = cluster.connect(master_id)
         wait_until(lambda: client.run_command("LOCATE", f"@{master_id}/free")[0] == master_id,
                    f"node {master_id} is promoted")
-        resources.append(
-            QueuedResource(cluster, master_id, survivor_ids, len(resources), may_move=True))
-    return resources
+    raise AssertionError(f"node {master_id} was demoted during each attempt")
+
+
+def create_queued_resources(cluster, master_id, survivor_ids):
+    """The last resource is on `master_id`. A demotion moved any others."""
+    resources = []
+    for index in iterate_setup_attempts(cluster, master_id):
+        resources.append(QueuedResource(cluster, master_id, survivor_ids, index, may_move=True))
+        if resources[-1].is_on_master:
+            return resources
 
 
 class Takeover:
