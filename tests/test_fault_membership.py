@@ -4,7 +4,7 @@ import re
 
 from support.counter_load import CounterLoad
 from support.fault_cluster import create_fault_cluster, start_fault_cluster
-from support.survival import QueuedResource, check_survival
+from support.survival import check_survival, create_queued_resources
 
 
 def verify_no_eviction(cluster):
@@ -26,7 +26,8 @@ def test_rolling_restart_fails_no_request_on_a_running_node():
         for node_id in cluster.node_ids:
             load.wait_for_commits(cluster.node_ids)
             assert [load.take_errors(other_id) for other_id in cluster.node_ids] == [[]] * 8
-            resource = QueuedResource(cluster, node_id, cluster.list_other_nodes([node_id]))
+            resource = create_queued_resources(
+                cluster, node_id, cluster.list_other_nodes([node_id]))[-1]
             assert cluster.stop_node(node_id) == 0
             cluster.start_node(node_id)
             resource.verify()
@@ -52,7 +53,7 @@ def test_ninth_node_joins_although_the_files_of_the_others_do_not_list_it():
             cluster.spawn_node(8)
             cluster.wait_for_members(cluster.node_ids)
             check.load.wait_for_commits(cluster.node_ids, count=20)
-            QueuedResource(cluster, 8, cluster.node_ids).verify()
+            create_queued_resources(cluster, 8, cluster.node_ids)[-1].verify()
 
 
 def list_transaction_ids(cluster, node_ids):

@@ -11,7 +11,7 @@ from support.cluster import get_resident_size
 from support.counter_load import CounterLoad
 from support.fault_cluster import FAULT_TIMING, start_fault_cluster
 from support.resp import encode_command
-from support.survival import QueuedResource, acquire_lock
+from support.survival import acquire_lock, create_queued_resources
 from support.waiting import wait_until
 
 MASTER_ID, FLOODED_IDS = 0, [1, 2]
@@ -87,7 +87,7 @@ def test_excess_requests_are_refused_in_bounded_memory_and_nobody_is_evicted(
         options, limits, max_growth):
     with start_fault_cluster(3, FAULT_TIMING + limits) as cluster:
         incarnations = cluster.get_incarnations(cluster.node_ids)
-        resource = QueuedResource(cluster, MASTER_ID, FLOODED_IDS)
+        resource = create_queued_resources(cluster, MASTER_ID, FLOODED_IDS)[-1]
         blocker = acquire_lock(cluster, MASTER_ID, NAME, "EX")
         with flood_nodes(cluster, ["LOCK", NAME, "EX", "ASYNC", *options]):
             throttle_master(cluster, REFUSAL_COUNT // 4)
