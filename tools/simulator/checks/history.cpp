@@ -127,6 +127,13 @@ void History::record_sent_grant(Lock& lock, MemberId master) {
   }
 }
 
+void History::record_unbinding(Lock& lock) {
+  if (lock.request && lock.request->grantor != nullptr) {
+    lock.request->grantor = nullptr;
+    finish_change(*lock.resource);
+  }
+}
+
 void History::record_token(Lock& lock, FencingToken token) {
   notify_checkers(&Checker::handle_token, lock, get_pending_request(lock, "granted"), token);
 }

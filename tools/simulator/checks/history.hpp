@@ -31,6 +31,8 @@ class History {
   void record_queued(Lock& lock, std::uint64_t sequence);
   // Only the deadlock oracle uses this: a request whose grant is in flight waits for nothing.
   void record_sent_grant(Lock& lock, MemberId master);
+  // The master gives the lock up, which voids a grant that its owner has not delivered.
+  void record_unbinding(Lock& lock);
   // Precedes record_grant().
   void record_token(Lock& lock, FencingToken token);
   void record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock>& value = {});
