@@ -22,6 +22,8 @@ constexpr std::chrono::duration<double> kAveragingTime = std::chrono::millisecon
 constexpr std::uint32_t kMinUnorderedCount = 3;
 constexpr std::uint32_t kMaxUnorderedCount = 32;
 constexpr std::uint32_t kMaxChainsPerUnordered = 4;
+// Conversion deadlocks are broken at once and in parallel, so only many of their chains matter.
+constexpr std::uint32_t kMinConversionCount = 32;
 // A sampled request is compared with this many of its transaction's latest locks.
 constexpr int kSampledLockCount = 4;
 constexpr int kMinOrderedSampleCount = 256;
@@ -33,8 +35,9 @@ constexpr std::uint32_t kMaxUnrelatedCount = kMinStalledWaitCount;
 }  // namespace
 
 bool ContentionMonitor::has_unordered_chains() const {
-  return unordered_chain_count_ >=
-         std::clamp(chain_count_ / kMaxChainsPerUnordered, kMinUnorderedCount, kMaxUnorderedCount);
+  return conversion_chain_count_ >= kMinConversionCount ||
+         unordered_chain_count_ >= std::clamp(chain_count_ / kMaxChainsPerUnordered,
+                                              kMinUnorderedCount, kMaxUnorderedCount);
 }
 
 bool ContentionMonitor::has_many_waiters(std::size_t delayed_count) const {
@@ -124,6 +127,7 @@ void ContentionMonitor::end_wait(PoolIndex lock) {
   if (const ChainKind kind = std::exchange(load->chain_kind, ChainKind::none);
       kind != ChainKind::none) {
     --chain_count_;
+    conversion_chain_count_ -= kind == ChainKind::conversion ? 1 : 0;
     unordered_chain_count_ -= kind == ChainKind::unordered ? 1 : 0;
     progress_time_ = context_.now;
   }
@@ -143,20 +147,27 @@ void ContentionMonitor::record_notice(PoolIndex lock) {
   }
 }
 
+ChainKind ContentionMonitor::classify_chain(PoolIndex blocking_lock, PoolIndex waiting_lock) const {
+  const LockRecord& record = locks_[blocking_lock];
+  if (blocking_lock == waiting_lock) {
+    // Only holders of a shared mode can deadlock by converting.
+    return record.held_mode >= Mode::PW ? ChainKind::ordered : ChainKind::conversion;
+  }
+  return lock_order_.is_ordered(record.name.get_view(), locks_[waiting_lock].name.get_view())
+             ? ChainKind::ordered
+             : ChainKind::unordered;
+}
+
 void ContentionMonitor::begin_chain(TransactionLoad& load, PoolIndex waiting_lock) {
   const PoolIndex blocking_lock = resolve_record_id(locks_, load.blocking_lock);
   if (blocking_lock == 0 || load.chain_kind != ChainKind::none ||
       (has_frequent_class() && is_unrelated(load.transaction_class))) {
     return;
   }
-  // Only holders of a shared mode can deadlock by converting.
-  const bool is_ordered = blocking_lock == waiting_lock
-                              ? locks_[blocking_lock].held_mode >= Mode::PW
-                              : lock_order_.is_ordered(locks_[blocking_lock].name.get_view(),
-                                                       locks_[waiting_lock].name.get_view());
-  load.chain_kind = is_ordered ? ChainKind::ordered : ChainKind::unordered;
+  load.chain_kind = classify_chain(blocking_lock, waiting_lock);
   ++chain_count_;
-  if (!is_ordered) {
+  conversion_chain_count_ += load.chain_kind == ChainKind::conversion ? 1 : 0;
+  if (load.chain_kind == ChainKind::unordered) {
     unordered_chain_time_ = context_.now;
     if (++unordered_chain_count_ == kMinUnorderedCount) {
       progress_time_ = context_.now;

@@ -65,6 +65,7 @@ class ContentionMonitor {
   // Null unless a transaction owns the lock.
   TransactionLoad* find_load(PoolIndex lock);
   void sample_lock_order(PoolIndex lock);
+  ChainKind classify_chain(PoolIndex blocking_lock, PoolIndex waiting_lock) const;
   void begin_chain(TransactionLoad& load, PoolIndex waiting_lock);
   bool exceeds_wait_limit(std::uint32_t wait_count) const;
   bool has_many_waiters(std::size_t delayed_count) const;
@@ -78,6 +79,7 @@ class ContentionMonitor {
   int missing_ordered_sample_count_ = 0;
   std::uint32_t chain_count_ = 0;
   std::uint32_t unordered_chain_count_ = 0;
+  std::uint32_t conversion_chain_count_ = 0;
   // Waiters are the transactions that wait for PR, PW or EX, except for unrelated ones.
   std::uint32_t row_wait_count_ = 0;
   RecentCount recent_waiters_;

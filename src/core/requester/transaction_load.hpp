@@ -12,8 +12,12 @@ namespace interlock {
 // Hashes of what a first request shows of its transaction's kind. See ContentionMonitor.
 using TransactionClass = std::array<std::uint16_t, 2>;
 
-// See LockOrderSampler.
-enum class ChainKind : std::uint8_t { none, ordered, unordered };
+enum class ChainKind : std::uint8_t {
+  none,
+  ordered,  // See LockOrderSampler.
+  unordered,
+  conversion,  // One lock both blocks in PR and waits.
+};
 
 enum class AdmissionState : std::uint8_t { created, delayed, admitted };
 
