@@ -23,7 +23,7 @@ constexpr std::uint32_t kMinUnorderedCount = 3;
 constexpr std::uint32_t kMaxUnorderedCount = 32;
 constexpr std::uint32_t kMaxChainsPerUnordered = 4;
 // Conversion deadlocks are broken at once and in parallel, so only many of their chains matter.
-constexpr std::uint32_t kMinConversionCount = 32;
+constexpr std::uint32_t kMinConversionCount = 16;
 // A sampled request is compared with this many of its transaction's latest locks.
 constexpr int kSampledLockCount = 4;
 constexpr int kMinOrderedSampleCount = 256;
@@ -55,8 +55,14 @@ void ContentionMonitor::update_state(std::size_t delayed_count) {
   if (has_unordered_chains() && has_many_waiters(delayed_count)) {
     thrashing_end_time_ = context_.now + kThrashingTime;
   } else if (delayed_count != 0 && context_.now < thrashing_end_time_) {
-    thrashing_end_time_ = std::max(thrashing_end_time_, unordered_chain_time_ + kThrashingTime);
+    thrashing_end_time_ =
+        std::max(thrashing_end_time_,
+                 std::max(unordered_chain_time_, conversion_chain_time_) + kThrashingTime);
   }
+}
+
+bool ContentionMonitor::is_limited_by_lock_order() const {
+  return context_.now < thrashing_end_time_ && unordered_chain_time_ > conversion_chain_time_;
 }
 
 bool ContentionMonitor::exceeds_wait_limit(std::uint32_t wait_count) const {
@@ -150,8 +156,10 @@ void ContentionMonitor::record_notice(PoolIndex lock) {
 ChainKind ContentionMonitor::classify_chain(PoolIndex blocking_lock, PoolIndex waiting_lock) const {
   const LockRecord& record = locks_[blocking_lock];
   if (blocking_lock == waiting_lock) {
-    // Only holders of a shared mode can deadlock by converting.
-    return record.held_mode >= Mode::PW ? ChainKind::ordered : ChainKind::conversion;
+    // Only holders of a shared mode can deadlock by converting. Beside a slow or failed node,
+    // converters wait for that node.
+    const bool is_degraded = context_.view.demoted_nodes != 0 || !context_.view.departures.empty();
+    return record.held_mode >= Mode::PW || is_degraded ? ChainKind::ordered : ChainKind::conversion;
   }
   return lock_order_.is_ordered(record.name.get_view(), locks_[waiting_lock].name.get_view())
              ? ChainKind::ordered
@@ -166,8 +174,10 @@ void ContentionMonitor::begin_chain(TransactionLoad& load, PoolIndex waiting_loc
   }
   load.chain_kind = classify_chain(blocking_lock, waiting_lock);
   ++chain_count_;
-  conversion_chain_count_ += load.chain_kind == ChainKind::conversion ? 1 : 0;
-  if (load.chain_kind == ChainKind::unordered) {
+  if (load.chain_kind == ChainKind::conversion) {
+    ++conversion_chain_count_;
+    conversion_chain_time_ = context_.now;
+  } else if (load.chain_kind == ChainKind::unordered) {
     unordered_chain_time_ = context_.now;
     if (++unordered_chain_count_ == kMinUnorderedCount) {
       progress_time_ = context_.now;

@@ -39,6 +39,8 @@ class ContentionMonitor {
   bool can_thrash() const {
     return missing_ordered_sample_count_ != 0 || context_.now < thrashing_end_time_;
   }
+  // Whether unordered chains, and not conversions, sustain a thrashing period.
+  bool is_limited_by_lock_order() const;
   // Whether the waiters exceed their limit. There is none outside a thrashing period.
   bool has_excess_waiters() const { return exceeds_wait_limit(row_wait_count_); }
   bool has_excess_recent_waiters() const {
@@ -87,6 +89,7 @@ class ContentionMonitor {
   double mean_running_count_ = 0;
   MonotonicTime update_time_;
   MonotonicTime unordered_chain_time_;  // When the latest one began.
+  MonotonicTime conversion_chain_time_;
   MonotonicTime thrashing_end_time_;
   MonotonicTime progress_time_;
   std::array<ClassCounts, std::tuple_size_v<TransactionClass>> class_counts_;

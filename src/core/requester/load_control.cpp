@@ -65,7 +65,8 @@ bool LoadControl::begin_admission(PoolIndex lock, bool can_refuse) {
   load.kind = select_kind(lock, is_new ? AdmissionKind::starting : AdmissionKind::resumed);
   Backlog& backlog = get_backlog(load);
   update_backlog(backlog);
-  if (can_refuse && !backlog.entries.empty() &&
+  // Load that only contends for rows queues, since its refusals would take the CPU of its commits.
+  if (can_refuse && !backlog.entries.empty() && !monitor_.is_limited_by_lock_order() &&
       backlog.overload.try_refuse_transaction(context_.now, backlog.entries.front().time)) {
     return false;
   }
