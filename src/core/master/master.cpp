@@ -382,7 +382,7 @@ void Master::start_recall(Resource& resource) {
 void Master::serve_requests(PoolIndex resource_index) {
   const bool was_serving = resources_[resource_index].is_serving;
   serve_slice(resources_[resource_index],
-              was_serving ? kServedCountPerMessage : context_.get_event_slice_size());
+              was_serving ? kServedCountPerMessage : context_.slice_size);
   if (resources_[resource_index].is_serving && !was_serving) {
     serving_resources_.push_back(resource_index);
   }
@@ -420,7 +420,7 @@ void Master::serve_next_resource() {
   if (!resources_.get_records().contains(resource) || !resources_[resource].is_serving) {
     return;
   }
-  serve_slice(resources_[resource], context_.get_event_slice_size());
+  serve_slice(resources_[resource], context_.slice_size);
   if (resources_[resource].is_serving) {
     serving_resources_.push_back(resource);
   }

@@ -30,7 +30,7 @@ struct NodeContext {
   RequesterObserver* observer = &default_requester_observer;
 
   NodeId get_local_node() const { return get_node(self); }
-  // Grants or notices in one slice. Each makes an application run, so it costs many record visits.
+  // Notices in one slice. Each makes an application run, so it costs many record visits.
   std::uint32_t get_event_slice_size() const { return std::min(slice_size, kMaxEventSliceSize); }
   bool is_lease_valid() const { return now < lease_expiry; }
 
