@@ -165,3 +165,20 @@ After a stall, a pause, a 3 s disk outage, DDL or a burst, uniform rows are back
 So are 6 hashed rows in PR or EX, and a stall of 40 s. Two loads miss 2 s. On 300 rows the transactions that block before
 load control engages need 550 deadlocks, one after another: 3 s. And 40 rows held for 120 ms, at a rate that also collapses
 with no trigger and no load control, swing between 10% and 100% over several seconds.
+
+### Conversions, and the cost of refusals
+
+`ticketing` locks in order, but its conversions from PR deadlock. Counted as unordered chains, three converters behind a starved
+node throttled everything: 56,637 transaction-seconds of stall, and conflict-free waits of 1.9 s. Single runs at commit 83ced22 on an idle 32-vCPU host:
+
+| Conversion chains that engage it | Longest conflict-free wait with a starved node, ms | With 5% packet loss | Deadlocks with 3 s at 7 million requests/s | p99 afterwards, ms |
+|---|---|---|---|---|
+| 32 | 90 | 415 | 30,074 | 140 |
+| None | 41 | – | 160,000 | 2,399 |
+| Load control off | 48 | 69 | – | – |
+
+So overload needs them, and a slow node must not have them. They now count from 16 on, and only while no node is demoted or departing.
+
+In the same sitting `thrashing` committed 799,000 a second of 800,000, but 621,000 of 1.5 million and 429,000 of 3.5 million, with
+under 10 deadlocks. The last refused 3 million a second, each through the engine. So a backlog that unordered chains sustain now
+only queues, within the bounds above.

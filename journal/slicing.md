@@ -24,6 +24,19 @@ its transaction had ended.
 
 The refusals at the 10 s bound also run in slices now.
 
+## The waiters behind DDL
+
+Each slice of grants ends with a packet to every node, which costs more than 64 grants. `hot-table` for 3 s at commit 83ced22 with
+the size as a switch, on an idle 32-vCPU host; two runs with 5,000 holders, and one with 50,000.
+
+| Slice | Last grant of 5,000, ms | p999 of `ticketing`, µs | Last grant of 50,000, ms | p999 |
+|---|---|---|---|---|
+| 64 | 5.3, 5.1 | 1,761, 1,654 | 22 | 2,129 |
+| 256 | 2.8, 2.8 | 1,679, 1,720 | 17 | 2,818 |
+| 1,024 (chosen) | 1.8, 1.5 | 1,597, 1,671 | 16 | 2,621 |
+
+That is 0.3 µs per waiter at both sizes.
+
 ## Still linear
 
 None of these was measured by itself.

@@ -15,6 +15,7 @@ RECOVERY = f"""stall_seconds conflict_free_request_latency_us.max survivor_lock_
     {OUTCOMES}"""
 RESOLUTION = "deadlock_resolution_ms.p50 deadlock_resolution_ms.p99 deadlock_resolution_ms.max"
 HOT_TABLE = " ".join(f"hot_table.{key}" for key in """ddl_grant_delay_ms.max min_victims_per_group
+    waiter_grant_delay_ms.max
     max_victims_per_group other_victim_count upgrade_resolution_ms.max
     holder_lock_time_ms.p50""".split()) + " request_latency_us.p50"
 CYCLES = " ".join(f"deadlocks.{key}" for key in """cycle_count cycles_with_no_victim
@@ -147,7 +148,7 @@ def create_thrashing_cases() -> list[Case]:
         "thrashing/pause",
         "--workload thrashing --rate 225000 --duration 5 --fault pause:3@0.5 --fault resume:3@1.2",
         f"{figures} {list_timeline_figures(5)}", "interlock baseline")
-    for rate in (50, 100, 150, 200, 300, 400, 600, 1000, 1500, 2000):
+    for rate in (100, 300, 450, 600, 800, 1500, 3500, 5000):
         cases += create_bench_cases(
             f"thrashing/{rate}k", f"--workload thrashing --duration 2 --rate {3000 * rate}",
             figures, "interlock baseline")
