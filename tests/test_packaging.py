@@ -101,6 +101,14 @@ def test_manual_shows_only_code_of_the_examples():
     assert blocks and [block for block in blocks if block not in sources] == []
 
 
+@pytest.mark.parametrize("heading, function", [
+    ("Disk I/O and value blocks", "write_page"),
+    ("Cached locks and the lease", "is_cached_page_current"),
+    ("Being fenced and rejoining", "run_server"), ("The recovery handler", "handle_recoveries")])
+def test_section_of_manual_shows_its_own_example(heading, function):
+    assert f" {function}(" in MANUAL.split(f"## {heading}\n")[1].split("\n## ")[0]
+
+
 def test_man_pages_name_every_command_and_function():
     commands = re.findall(r"^  ([a-z-]+) ", run_command(BINARY, "--help").split("Subcommands:")[1],
                           re.MULTILINE)
