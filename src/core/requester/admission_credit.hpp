@@ -77,7 +77,6 @@ class AdmissionCredit {
   const NodeContext& context_;
   const ContentionMonitor* monitor_;
   double credit_ = kMaxCredit;
-  double debt_ = 0;  // Conflict cost that bonuses repay before they add credit.
   MonotonicTime accrual_time_;
   std::uint32_t admitted_count_ = 0;
 };
