@@ -10,6 +10,7 @@ import sys
 import pytest
 
 from support.cluster import run_interlock
+from support.lock_holder import start_holder
 from support.operator_commands import get_report, get_text, run_operator
 from support.waiting import TIMEOUT, wait_until
 
@@ -226,3 +227,33 @@ def test_node_refuses_to_start_without_another_nodes_agent_files(create_cluster,
     result = run_interlock("node", "--id", 0, "--config", cluster.config_file)
     assert result.returncode != 0
     assert f"{missing_file}: No such file or directory" in result.stderr
+
+
+def test_embedding_process_cannot_rejoin_after_leaving_with_write_lock(create_cluster):
+    cluster = create_cluster(1, TIMING)
+    configure_agents(cluster, "./agent")
+    cluster.start_disk()
+    with start_holder(cluster.config_file, "seat", 0) as holder:
+        output = holder.communicate("reopen", timeout=TIMEOUT)[0]
+    assert output.startswith("invalid_argument: ") and "must exit" in output
+
+
+def test_locks_of_live_process_cannot_be_terminated(start_with_holder):
+    cluster, holder, waiter = start_with_holder()
+    with start_holder(cluster.get_socket_file(2), "table") as attached_holder:
+        locks = get_report(cluster, "locks", "--node", 2)["locks"]
+        assert {lock["pid"] for lock in locks} == {holder.pid, attached_holder.pid}
+        for lock in locks:
+            assert "fence_agent" in get_text(cluster, "terminate", lock["transaction"], status=1)
+        assert attached_holder.communicate(timeout=TIMEOUT)[0] == "ok\n"
+    assert "fence_agent" in str(cluster.connect(2).run_command("CLIENT", "KILL", "PID", holder.pid))
+    assert cluster.get_info(0)["pending_request_count"] == 1
+    holder.kill()
+    assert waiter.read_reply() > 0
+
+
+def test_idle_transaction_timeout_is_refused(create_cluster):
+    cluster = create_cluster(1, "[sessions]\nidle_transaction_timeout_ms = 1000\n")
+    configure_agents(cluster, "./agent")
+    result = run_interlock("node", "--id", 0, "--config", cluster.config_file)
+    assert result.returncode == 2 and "idle_transaction_timeout_ms must be 0" in result.stderr

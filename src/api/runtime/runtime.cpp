@@ -186,6 +186,10 @@ SessionDescription Runtime::describe_owner(LockId lock) {
 }
 
 void Runtime::terminate_owner(LockId lock) {
+  // With a fence agent, the process could still write to its own storage.
+  if (loop_.get_driver().get_processes() != nullptr) {
+    return;
+  }
   const SessionDescription owner = describe_owner(lock);
   if (owner.session_type == SessionType::socket) {
     connections_->request_termination(owner.session_id);

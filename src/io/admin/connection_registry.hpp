@@ -13,6 +13,9 @@
 namespace interlock::admin {
 
 inline constexpr std::string_view kTerminationReason = "an operator ran `interlock terminate`";
+inline constexpr std::string_view kTerminationRefusal =
+    "the node has a fence_agent, so the process could still write to its own storage. Kill the "
+    "process, or evict the node";
 
 // The socket server fills it. A connection's ID is the notice context of its locks. Thread-safe.
 class ConnectionRegistry {

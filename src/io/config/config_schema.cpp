@@ -107,6 +107,12 @@ Status validate_config(const ClusterConfig& config) {
           "socket_file = {} of node {} has {} bytes; a Unix socket path has at most {}",
           escape_bytes(path), node.id, path.size(), kMaxSocketPathSize);
     }
+    if (!node.fence_agent.empty() && config.sessions.idle_transaction_timeout != Duration::zero()) {
+      return make_error(
+          "sessions.idle_transaction_timeout_ms must be 0, since node {} has a fence_agent: an "
+          "idle process could still write to its own storage",
+          node.id);
+    }
   }
   const Status status = validate_timing(config.timing);
   return status.is_ok() ? validate_uniqueness(config) : status;

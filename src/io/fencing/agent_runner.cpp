@@ -53,6 +53,12 @@ AgentRunner::AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog:
   }
   if (const NodeConfig& node = *config.find_node(local_node); !node.fence_agent.empty()) {
     processes_.emplace(std::filesystem::path(node.pid_file).replace_extension("processes"));
+    if (std::ranges::count(processes_->find_running_processes(), ::getpid()) != 0) {
+      throw std::invalid_argument(
+          fmt::format("this process used the previous incarnation of node {}, which has a "
+                      "fence_agent, so it must exit before its host is unfenced",
+                      local_node));
+    }
   }
 }
 
@@ -136,12 +142,6 @@ std::string AgentRunner::describe_old_processes() {
   std::vector<pid_t> process_ids = processes.find_running_processes();
   if (process_ids.empty()) {
     return {};
-  }
-  if (std::count(process_ids.begin(), process_ids.end(), ::getpid()) != 0) {
-    return fmt::format(
-        "this process ran the previous incarnation of node {}, and must exit before "
-        "its host is unfenced",
-        local_node_);
   }
   if (std::count(process_ids.begin(), process_ids.end(), 0) != 0) {
     return fmt::format(

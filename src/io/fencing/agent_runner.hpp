@@ -19,8 +19,8 @@ class AgentRunner {
   using ResultHandler = std::function<void(AgentResult)>;
 
   // `config` and `logger` must outlive the runner. `handle_result` runs on the request's thread.
-  // Throws std::invalid_argument if this host lacks an agent or an options file of `config`, and
-  // std::runtime_error.
+  // Throws std::invalid_argument if this host lacks an agent or an options file of `config`, or if
+  // this process used the previous incarnation. Otherwise it may throw std::runtime_error.
   AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog::logger& logger,
               ResultHandler handle_result);
   AgentRunner(const AgentRunner&) = delete;

@@ -37,6 +37,7 @@ Status run_node(server::NodeServerOptions options) {
   options.socket_file = node->socket_file;
   options.pid_file = node->pid_file;
   options.sessions = config->sessions;
+  options.has_fence_agent = !node->fence_agent.empty();
   options.stop_descriptor = termination.get();
   return server::run_node_server(options);
 }

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "admin/connection_registry.hpp"
 #include "cli/operator_support.hpp"
 
 namespace interlock::cli {
@@ -25,6 +26,9 @@ std::string format_session(const Json& session) {
   if (session["is_terminated"] == true) {
     return fmt::format("Terminated the {} session of {}.\n", format_field(session, "session_type"),
                        location);
+  }
+  if (session["session_type"] != "embedded") {
+    return fmt::format("Cannot terminate the session of {}: {}.\n", location, kTerminationRefusal);
   }
   return fmt::format(
       "Cannot terminate the session of {}: it is embedded in that process. End it in the "
@@ -71,20 +75,22 @@ int terminate_transaction(const OperatorOptions& options, TransactionId transact
                           ClusterClient& client) {
   client.survey_cluster();
   Json sessions = Json::array();
-  bool has_embedded_session = false;
+  bool has_remaining_session = false;
   for (const auto& [node, owners] : client.query_nodes(TerminateQuery{transaction})) {
+    const NodeConfig* const config = client.get_config().find_node(node);
+    const bool has_fence_agent = config != nullptr && !config->fence_agent.empty();
     for (const SessionDescription& owner : owners) {
-      const bool is_embedded = owner.session_type == SessionType::embedded;
-      has_embedded_session |= is_embedded;
+      const bool is_refused = has_fence_agent || owner.session_type == SessionType::embedded;
+      has_remaining_session |= is_refused;
       sessions.push_back(
           {{"node", node},
            {"host", get_node_host(client.get_survey(), node)},
            {"pid", owner.process_id},
            {"session_type", kSessionTypeNames.at(static_cast<std::size_t>(owner.session_type))},
-           {"is_terminated", !is_embedded}});
+           {"is_terminated", !is_refused}});
     }
   }
-  const bool is_terminated = !sessions.empty() && !has_embedded_session;
+  const bool is_terminated = !sessions.empty() && !has_remaining_session;
   const std::uint64_t lock_count =
       wait_for_release(client, transaction, is_terminated ? kReleaseTimeout : Duration::zero());
   const int exit_status =

@@ -42,6 +42,9 @@ Progress kill_clients(ClientSession& caller, std::string_view filter, std::strin
   if (!value.is_ok()) {
     return caller.reply_with_status(value.get_status());
   }
+  if (caller.get_server().has_fence_agent) {
+    return caller.reply_with_error(std::string(admin::kTerminationRefusal));
+  }
   ConnectionSet& connections = *caller.get_server().connections;
   const std::string reason = fmt::format("CLIENT KILL from pid {}", caller.get_process_id());
   std::int64_t count = 0;

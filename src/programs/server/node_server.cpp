@@ -44,6 +44,7 @@ class NodeServer {
         log_(options.node_id),
         epoll_(::epoll_create1(EPOLL_CLOEXEC)),
         state_{.node_id = options.node_id,
+               .has_fence_agent = options.has_fence_agent,
                .logger = &log_.get_logger(),
                .start_time = std::chrono::steady_clock::now(),
                .max_connection_count =

@@ -14,6 +14,7 @@ struct NodeServerOptions {
   std::filesystem::path socket_file;
   std::filesystem::path pid_file;
   SessionConfig sessions;
+  bool has_fence_agent = false;
   // Becomes readable to request a graceful leave.
   int stop_descriptor = -1;
 };

@@ -31,6 +31,7 @@ class ConnectionSet;
 
 struct ServerState {
   NodeId node_id = 0;
+  bool has_fence_agent = false;
   spdlog::logger* logger = nullptr;
   std::shared_ptr<admin::ConnectionRegistry> registry =
       std::make_shared<admin::ConnectionRegistry>();
