@@ -193,7 +193,9 @@ void History::record_failure(Lock& lock, StatusCode status) {
 }
 
 void History::record_prefetch(MemberId member, std::string_view name) {
+  begin_step();
   get_resource(name).requesters.insert(member);
+  finish_change(get_resource(name));
 }
 
 void History::record_notice(const Lock& lock, Mode blocked_mode) {
