@@ -8,36 +8,30 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kReaderVictimCost = 1'000'000;
-constexpr auto kSerialTimeout = 1s;  // The holder may be idle.
-constexpr auto kContendedPageTimeout = 200ms;
+constexpr int kMaxContentionScore = 8;
+constexpr std::size_t kMaxContendedPageCount = 4096;
+// Above the time for a long queue of writers. It ends the wait for a transaction that is idle.
+constexpr auto kContendedPageTimeout = 2s;
 constexpr auto kMinExclusiveTimeout = 2ms;
 constexpr auto kMaxExclusiveTimeout = 256ms;
 
 }  // namespace
 
-void PageLocks::begin_transaction(bool may_write, PageId file_root) {
+void PageLocks::begin_transaction(bool may_write) {
   may_write_ = may_write;
   has_conflict_ = false;
   transaction_ = client_.begin_transaction(
       {.label = label_, .victim_cost = may_write ? conflict_count_ + 1 : kReaderVictimCost});
-  if (may_write && serial_policy_.begin_transaction()) {
-    const LockRequest request{.name = std::to_string(file_root) + "/serial", .mode = Mode::PW};
-    if (!client_.request_one(&transaction_, request, {.timeout = kSerialTimeout}).is_granted()) {
-      serial_policy_.end_phase();
-    }
-  }
 }
 
 void PageLocks::end_transaction() noexcept {
   ReleaseOptions options;
   for (const auto& [page, held] : held_pages_) {
     options.invalidate_value |= held.mode == Mode::EX;
-    // A release of PW that is in flight would fail the next writer's try-lock.
-    options.acknowledge |= held.mode == Mode::PW;
-  }
-  if (std::exchange(may_write_, false) && !has_conflict_ && conflict_count_ != 0) {
-    conflict_count_ = 0;
-    contended_pages_.clear();
+    if (held.mode == Mode::PW && !has_conflict_) {
+      lower_contention_score(page);  // The transaction only read it.
+      options.acknowledge = true;    // A release in flight would fail the next writer's try-lock.
+    }
   }
   std::ignore = transaction_.end(options);  // It fails only if the locks have ended.
   held_pages_ = decltype(held_pages_)();    // clear() would keep a large transaction's buckets.
@@ -45,11 +39,10 @@ void PageLocks::end_transaction() noexcept {
 }
 
 void PageLocks::record_conflict(std::span<const PageId> pages) {
-  if (!std::exchange(has_conflict_, true)) {
-    ++conflict_count_;
-    serial_policy_.record_conflict();
+  conflict_count_ += std::exchange(has_conflict_, true) ? 0 : 1;
+  for (const PageId page : pages) {
+    contended_pages_[page].score = kMaxContentionScore;
   }
-  contended_pages_.insert(pages.begin(), pages.end());
 }
 
 LockedPage* PageLocks::find_page(PageId page) {
@@ -60,7 +53,7 @@ LockedPage* PageLocks::find_page(PageId page) {
 void PageLocks::lock_for_read(std::span<const PageId> pages) {
   for (const PageId page : pages) {
     if (may_write_ && is_contended(page) && find_page(page) == nullptr) {
-      raise_locks({&page, 1}, Mode::PW, {.timeout = kContendedPageTimeout});  // Or else CR.
+      lock_contended_page(page);
     }
   }
   if (const auto refusal = raise_locks(pages, Mode::CR, {}, busy_handler_)) {
@@ -171,10 +164,17 @@ void PageLocks::publish_writes(bool must_wait) {
     if (LockedPage& held = held_pages_.at(page); held.mode == Mode::EX) {
       client_.set_value(held.lock, held.version.value());
       lower_lock(held, Mode::CR, {.acknowledge = must_wait});
+      if (is_contended(page) && contended_pages_[page].was_queued) {
+        contended_pages_[page].score = kMaxContentionScore;
+      }
     }
   }
   if (must_wait) {
     client_.wait_for_conversions();
+  }
+  conflict_count_ = 0;
+  if (contended_pages_.size() > kMaxContendedPageCount) {
+    contended_pages_.clear();
   }
 }
 
@@ -208,6 +208,29 @@ void PageLocks::lower_lock(LockedPage& page, Mode mode, const RequestOptions& op
   if (page.mode > mode) {
     client_.convert_down(page.lock, mode, options);
     page.mode = mode;
+  }
+}
+
+// If PW is not granted, the caller reads the page in CR like any other.
+void PageLocks::lock_contended_page(PageId page) {
+  const LockRequest request =
+      client_.request_one(&transaction_, {.name = get_page_lock_name(page), .mode = Mode::PW},
+                          {.timeout = kContendedPageTimeout});
+  if (request.status == StatusCode::timeout) {
+    contended_pages_.clear();
+  }
+  if (!request.is_granted()) {
+    return;
+  }
+  record_grant(page, request);
+  contended_pages_.at(page).was_queued = request.was_queued;
+  lower_contention_score(page);
+}
+
+void PageLocks::lower_contention_score(PageId page) {
+  const auto entry = contended_pages_.find(page);
+  if (entry != contended_pages_.end() && --entry->second.score == 0) {
+    contended_pages_.erase(entry);
   }
 }
 

@@ -1,25 +1,21 @@
 // Two-phase locking of pages for the consecutive transactions of one session.
 #pragma once
 
-#include <unordered_set>
-
 #include "storage/page_cache.hpp"
-#include "storage/serial_policy.hpp"
 
 namespace interlock::storage {
 
 // CR reads a page, and EX commits it. PW announces a commit: it admits readers, but no second
 // writer, so one of two writers that have read a page fails at once instead of in a deadlock.
-// The loser's pages are *contended*: its retry reads them in PW, so that the others lose. It also
-// takes turns with other losers, as SerialPolicy decides. Not thread-safe.
+// A page that has caused such a conflict is *contended*. Later transactions read it in PW, so
+// they queue for it and do not fail. Not thread-safe.
 class PageLocks {
  public:
   PageLocks(LockClient& client, std::string label, BusyHandler busy_handler)
       : client_(client), label_(std::move(label)), busy_handler_(std::move(busy_handler)) {}
 
   // `may_write` is a prediction, which affects only the waiting and the choice of victims.
-  // Serial transactions take turns if they have the same `file_root`.
-  void begin_transaction(bool may_write, PageId file_root);
+  void begin_transaction(bool may_write);
   // A page that is still held in EX may be in an unfinished commit, and loses its value block.
   void end_transaction() noexcept;
   // Makes `pages` contended, and the next transaction a less likely deadlock victim.
@@ -50,6 +46,11 @@ class PageLocks {
   void publish_writes(bool must_wait);
 
  private:
+  struct Contention {
+    int score = 0;  // A conflict or a commit after a wait restores it. The entry ends at 0.
+    bool was_queued = false;
+  };
+
   struct Refusal {
     PageId page = 0;
     StatusCode status = StatusCode::ok;
@@ -60,6 +61,8 @@ class PageLocks {
                                      const RequestOptions& options,
                                      const BusyHandler& busy_handler = {});
   void lower_lock(LockedPage& page, Mode mode, const RequestOptions& options = {});
+  void lock_contended_page(PageId page);
+  void lower_contention_score(PageId page);
   void wait_for_readers(std::span<const PageId> pages);
   void record_grant(PageId page, const LockRequest& request);
 
@@ -67,12 +70,11 @@ class PageLocks {
   const std::string label_;
   const BusyHandler busy_handler_;
   Transaction transaction_;
-  SerialPolicy serial_policy_;
   bool may_write_ = false;
   std::unordered_map<PageId, LockedPage> held_pages_;
   std::vector<PageId> write_pages_;
-  std::unordered_set<PageId> contended_pages_;
-  std::uint32_t conflict_count_ = 0;  // Of consecutive transactions.
+  std::unordered_map<PageId, Contention> contended_pages_;
+  std::uint32_t conflict_count_ = 0;  // Since the latest commit.
   bool has_conflict_ = false;         // In this transaction.
 };
 

@@ -27,7 +27,7 @@ SharedFile::SharedFile(PageStore& store, const std::string& name, bool may_creat
 
 void SharedFile::begin_transaction(bool may_write) {
   PageLocks& locks = store_.get_locks();
-  locks.begin_transaction(may_write, root_page_);
+  locks.begin_transaction(may_write);
   max_read_stamp_ = 0;
   if (!may_write || locks.is_contended(root_page_)) {
     read_root();
