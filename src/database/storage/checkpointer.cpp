@@ -83,49 +83,27 @@ bool Checkpointer::copy_to_homes(std::span<const Frame> frames) {
     requests.push_back({.name = std::to_string(frame.page) + "/home", .mode = Mode::EX});
   }
   locks_.request_all(&transaction, requests, {.timeout = std::chrono::nanoseconds::zero()});
-  std::vector<LockedHome> homes;
+  std::vector<const Frame*> locked_frames;
   std::vector<const Frame*> blocked_frames;
   for (std::size_t index = 0; index < frames.size(); ++index) {
-    if (const LockId lock = requests[index].lock; lock != LockId::none) {
-      homes.push_back({&frames[index], lock, decode_value<std::uint64_t>(locks_.get_value(lock))});
-    } else {
-      blocked_frames.push_back(&frames[index]);
+    (requests[index].is_granted() ? locked_frames : blocked_frames).push_back(&frames[index]);
+  }
+  const std::vector<Frame> homes = read_frames(disk_, list_pages(locked_frames));
+  std::vector<FrameNumber> numbers;
+  std::vector<Frame> new_homes;
+  new_homes.reserve(homes.size());
+  for (std::size_t index = 0; index < homes.size(); ++index) {
+    // A home frame of the same version may not be durable. A newer one still has its own record
+    // until it is.
+    const Frame& frame = *locked_frames[index];
+    if (!homes[index].is_image_of(frame.page) || homes[index].version <= frame.version) {
+      numbers.push_back(frame.page);
+      new_homes.push_back(frame);
     }
   }
-  read_home_versions(homes);
-  write_homes(homes);
+  write_frames(disk_, numbers, new_homes);
   throw_if_error(transaction.end());
   return are_superseded(blocked_frames);
-}
-
-void Checkpointer::read_home_versions(std::span<LockedHome> homes) {
-  std::vector<LockedHome*> unknown_homes;
-  std::vector<FrameNumber> numbers;
-  for (LockedHome& home : homes) {
-    if (!home.may_be_overwritten()) {
-      unknown_homes.push_back(&home);
-      numbers.push_back(home.new_frame->page);
-    }
-  }
-  const std::vector<Frame> frames = read_frames(disk_, numbers);
-  for (std::size_t index = 0; index < frames.size(); ++index) {
-    unknown_homes[index]->max_version =
-        frames[index].is_image_of(numbers[index]) ? frames[index].version : 0;
-  }
-}
-
-void Checkpointer::write_homes(std::span<const LockedHome> homes) {
-  std::vector<FrameNumber> numbers;
-  std::vector<Frame> frames;
-  frames.reserve(homes.size());
-  for (const LockedHome& home : homes) {
-    if (home.may_be_overwritten()) {
-      numbers.push_back(home.new_frame->page);
-      frames.push_back(*home.new_frame);
-      locks_.set_value(home.lock, home.new_frame->version);
-    }
-  }
-  write_frames(disk_, numbers, frames);
 }
 
 // A stopped process can hold a home lock for any time. It must not pin every segment that has an

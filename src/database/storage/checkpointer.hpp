@@ -17,19 +17,8 @@ class Checkpointer {
   bool checkpoint_segment(FrameNumber first);
 
  private:
-  struct LockedHome {
-    const Frame* new_frame = nullptr;
-    LockId lock = LockId::none;
-    std::optional<std::uint64_t> max_version;  // Of the stored frame. The value block caches it.
-
-    // A frame of the same version may not be durable. A newer one keeps its own record until it is.
-    bool may_be_overwritten() const { return max_version && *max_version <= new_frame->version; }
-  };
-
   bool copy_overflow_record(OwnerId segment, const Frame& head);
   bool copy_to_homes(std::span<const Frame> frames);
-  void read_home_versions(std::span<LockedHome> homes);
-  void write_homes(std::span<const LockedHome> homes);
   bool are_superseded(const std::vector<const Frame*>& frames);
 
   Disk& disk_;

@@ -51,10 +51,6 @@ LockRequest LockClient::request_one(Transaction* transaction, LockRequest reques
   return request;
 }
 
-void LockClient::prefetch_lock(const std::string& name, Mode mode) {
-  throw_if_error(node_.prefetch_lock(name_prefix_ + name, mode));
-}
-
 void LockClient::convert_down(LockId lock, Mode mode, const RequestOptions& options) {
   throw_if_error(queue_.request_conversion(lock, mode, options, nullptr));
   ++pending_count_;

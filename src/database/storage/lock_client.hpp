@@ -39,8 +39,7 @@ class LockClient {
                           const RequestOptions& options, const BusyHandler& busy_handler = {});
   // Waits until the conversions of convert_down() have ended.
   void wait_for_conversions() { wait_for_requests({}, {}); }
-  // These three do not wait.
-  void prefetch_lock(const std::string& name, Mode mode);
+  // These two do not wait.
   void convert_down(LockId lock, Mode mode, const RequestOptions& options);
   void release_lock(LockId lock) noexcept;
 

@@ -36,7 +36,6 @@ const Frame& PageStore::read_page(PageId page,
 void PageStore::commit_pages(std::span<const PageId> pages, std::uint64_t stamp,
                              bool has_peeked_page,
                              std::function<void(std::size_t, PageBytes&)> read_content) {
-  log_.prefetch_segment();
   const std::vector<LockedPage*> locked_pages = locks_.lock_for_write(pages);
   read_missing_versions(locked_pages);
   Commit commit{.stamp = stamp, .read_page = std::move(read_content)};

@@ -16,8 +16,6 @@ std::mt19937_64 make_random_generator() {
   return std::mt19937_64(seed);
 }
 
-std::string get_segment_lock_name(std::uint32_t index) { return std::to_string(index) + "/log"; }
-
 std::uint32_t read_used_size(Disk& disk, FrameNumber first) {
   disk.flush_writes();  // The previous holder may have died before its flush.
   std::vector<IndexEntry> index = read_index(disk, first, kSegmentSize);
@@ -44,10 +42,6 @@ RedoLog::~RedoLog() {
   for (const LockId lock : null_locks_) {
     locks_.release_lock(lock);
   }
-}
-
-void RedoLog::prefetch_segment() {
-  locks_.prefetch_lock(get_segment_lock_name(current_index_), Mode::EX);
 }
 
 void RedoLog::append_commit(Commit& commit) {
@@ -107,7 +101,7 @@ bool RedoLog::checkpoint_all() {
 
 std::optional<RedoLog::LockedSegment> RedoLog::lock_segment(std::uint32_t index,
                                                             const RequestOptions& options) {
-  const std::string name = get_segment_lock_name(index);
+  const std::string name = std::to_string(index) + "/log";
   LockedSegment segment{.transaction = locks_.begin_transaction(), .first = index * kSegmentSize};
   segment.lock =
       locks_.request_one(&segment.transaction, {.name = name, .mode = Mode::EX}, options).lock;

@@ -18,8 +18,6 @@ class RedoLog {
   RedoLog& operator=(const RedoLog&) = delete;
   ~RedoLog();
 
-  // Overlaps the round trip for the next commit's segment lock with the caller's other work.
-  void prefetch_segment();
   // Commits atomically and durably, and sets commit.id and the pages' locations. The caller holds
   // the pages in EX.
   void append_commit(Commit& commit);
