@@ -2,20 +2,23 @@
 
 import contextlib
 import functools
+import os
 import sqlite3
 import subprocess
 
 from support.cluster import BINARY
 from support.waiting import TIMEOUT
 
-EXTENSION = BINARY.parents[1] / "lib/libinterlock_sqlite.so"
+EXTENSION = os.environ.get("INTERLOCK_SQLITE_LIBRARY",
+                           BINARY.parents[1] / "lib/libinterlock_sqlite.so")
 
 
 @functools.cache
 def load_extension():
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:
         connection.enable_load_extension(True)
-        connection.load_extension(str(EXTENSION))
+        connection.execute("SELECT load_extension(?, 'sqlite3_interlocksqlite_init')",
+                           (str(EXTENSION),))
 
 
 def get_uri(cluster, node_id, name):

@@ -1,0 +1,112 @@
+"""Checks the SQLite extension. The exit status is 1 after a violation."""
+
+import argparse
+import concurrent.futures
+import contextlib
+import functools
+import io
+import pathlib
+import sys
+import traceback
+
+from sqlite_checks import differential, growth, kill_campaign, list_append, sale, sale_audit
+from sqlite_checks.report import Report
+from support.cluster import TOLERANT_TIMING
+from support.fault_cluster import start_fault_cluster
+
+
+def parse_count(text):
+    if not text.isdecimal() or int(text) == 0:
+        raise argparse.ArgumentTypeError(f"expected a positive integer, not {text!r}")
+    return int(text)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="scripts/check-sqlite", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def add_seeded_command(name, description, unit, size):
+        command = commands.add_parser(name, help=description, description=description)
+        for option, default, text in [(unit, size, f"{unit} per seed"),
+                                      ("seeds", 20, "runs, each on a new local cluster"),
+                                      ("first-seed", 1, "seed of the first run"),
+                                      ("jobs", 1, "concurrent runs")]:
+            command.add_argument(f"--{option}", type=parse_count, default=default, metavar="N",
+                                 help=f"{text} (default: {default})")
+        command.add_argument("--nodes", type=int, choices=range(2, 65), default=4, metavar="N",
+                             help="nodes per cluster (default: 4)")
+        return command
+
+    def add_sale_command(name, description, has_records=True):
+        command = commands.add_parser(name, help=description, description=description)
+        command.add_argument("--socket", required=True, help="socket of a running node")
+        if has_records:
+            command.add_argument("--records", type=pathlib.Path, required=True,
+                                 help="directory of the sellers' records")
+        return command
+
+    add_seeded_command("kills", "kill and pause processes during commits", "faults", 25)
+    add_seeded_command("random-sql", "compare random SQL with stock SQLite", "statements", 5000)
+    add_seeded_command("growth", "interleave transactions that append pages", "rounds", 100)
+    histories = add_seeded_command("histories", "check serializability", "transactions", 2000)
+    histories.add_argument("--without-isolation", action="store_true",
+                           help="omit BEGIN and COMMIT, so that the check must fail")
+    add_sale_command("create-sale", "create a sale's databases on your own cluster", False)
+    sell = add_sale_command("sell", "sell tickets, and record each commit")
+    sell.add_argument("--id", type=int, required=True, help="a number that no other seller has had")
+    sell.add_argument("--sales", type=parse_count, help="exit after this many (default: never)")
+    sell.add_argument("--pause", type=float, default=0, metavar="SECONDS",
+                      help="sleep after each confirmed sale (default: 0)")
+    add_sale_command("audit-sale", "compare the databases with the records of all sellers")
+    return parser.parse_args()
+
+
+def run_check(options, seed):
+    if options.command == "kills":
+        return kill_campaign.run_campaign(seed, options.nodes, options.faults)
+    with start_fault_cluster(options.nodes, TOLERANT_TIMING) as cluster:
+        if options.command == "random-sql":
+            return differential.compare_with_stock(cluster, seed, options.statements)
+        if options.command == "growth":
+            return growth.check_growth(cluster, seed, options.rounds)
+        return list_append.check_serializability(cluster, seed, options.transactions,
+                                                 not options.without_isolation)
+
+
+def run_seed(options, seed):
+    """Prints the cluster's logs only after a violation."""
+    with contextlib.redirect_stdout(io.StringIO()) as logs:
+        try:
+            report = run_check(options, seed)
+        except Exception:
+            report = Report()
+            report.add_violation("run aborted", traceback.format_exc(limit=-4))
+    details = logs.getvalue() + report.format_text() if report.violations else "passed"
+    print(f"seed {seed}: {details}", file=sys.stderr)
+    return report
+
+
+def run_seeds(options):
+    report = Report()
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
+    with concurrent.futures.ProcessPoolExecutor(options.jobs) as executor:
+        for seed, result in zip(seeds, executor.map(functools.partial(run_seed, options), seeds)):
+            report.merge_report(result, f"seed {seed}: ")
+    return report
+
+
+def main():
+    options = parse_options()
+    if options.command == "create-sale":
+        sale.create_databases(options.socket)
+    elif options.command == "sell":
+        sale.run_seller(options.socket, options.id, options.records, options.sales, options.pause)
+    else:
+        report = (sale_audit.audit_sale(options.socket, options.records)
+                  if options.command == "audit-sale" else run_seeds(options))
+        print(report.format_text())
+        sys.exit(bool(report.violations))
+
+
+if __name__ == "__main__":
+    main()
