@@ -11,6 +11,18 @@ So pages are locked in two phases. With PR and EX, writers of one row would form
 loser fails on a try-lock, and next time queues in PW. Twelve connections that increment one counter had 12 conflicts in 480
 transactions, one each.
 
+The alternative, commit abe4ca8, lets connections with recent conflicts take turns on one lock per database, which cannot deadlock.
+
+| | A queue per page (chosen) | One lock |
+|---|---|---|
+| `sqlite/contended/8-nodes`: commits/s | 357 | 316 |
+| The same: retries per commit | 0.10 | 0.43 |
+| 16 sellers of several hot pages each, with a 4 ms disk round trip, on a busy host: commits and conflicts in 12 s | 215, 65 | 263, 100 |
+
+The wait in a page's queue first ended after 200 ms. With the slow disk the queue took longer, and there were 184 conflicts for 192
+commits. It now ends after 2 s. In both designs, contended writers are slower together than one alone, because each reads the hot
+pages from the disk while it holds their locks.
+
 ## Allocation
 
 | Option | Result |

@@ -1,0 +1,46 @@
+# The speed of a SQLite commit
+
+The target was 5 times one node's rate on 8 nodes, and twice stock SQLite's. Both are missed;
+[Performance](../docs/performance.md#sqlite) has the medians. The figures here are single runs of `scripts/benchmark
+'sqlite/disjoint/[18]-nodes'` with temporary switches, on an idle 32-vCPU virtual machine. Equal runs differed by up to 4%.
+
+## The disk path
+
+| On commit 3e0ac19 | 1 node, commits/s | 8 nodes |
+|---|---|---|
+| Without the following three changes | 580 | 2,450 |
+| With all three | 993 | 3,257 |
+| Without sending the flush together with its writes | 734 | 2,906 |
+| Without passing an attached process's buffers in its mapped segment | 796 | 2,858 |
+| Without skipping `fallocate` on allocated pages | 971 | 3,383 |
+
+nbdkit runs a connection's commands on many workers, so the early flush names the number of writes that it follows. NBD's FUA flag
+would also save the round trip, but a write cannot return the image's position.
+
+I expected the most from `fallocate`, and it gained nothing, because this host's ext4 has no journal. It stays: on an ext4 with one,
+200 rewrites with `fdatasync` caused 200 journal commits with the call, and none without.
+
+## Where the time goes
+
+| µs per commit | 1 node | 8 nodes |
+|---|---|---|
+| The durable log write | 726 | 1,497 |
+| Locks and value blocks | 57 | 474 |
+| Checkpoints, spread over their commits | 183 | 292 |
+| Everything | 1,028 | 2,545 |
+
+A local `fdatasync` of three blocks takes 220 µs. The remaining 500 µs of a log write are probably the seven thread wake-ups
+between the connection and the device. With 8 writers, each also waits for the running `fdatasync`, and then for a longer one of its
+own. Twice stock SQLite would need about 900 µs for everything. The faster disk path helps one node most, so it lowered the
+ratio from 4.2 to 3.3.
+
+## What did not help
+
+| Change | 8 nodes, with and without |
+|---|---|
+| Concurrent `fdatasync` calls instead of a group commit | 3,358; 3,257 |
+| The disk client's thread spins for 200 µs before it sleeps | 3,312; 3,088. It costs up to a core per node, and gained nothing on contended keys. |
+| Prefetching the segment's lock (2b48e34, removed) | 3,088; 3,146 |
+| Home versions in value blocks, so that a checkpoint reads less (2b48e34, removed) | 3,088; 3,095 |
+
+Not tried: a log write in one NBD command, a larger log, and checkpoints on another thread.
