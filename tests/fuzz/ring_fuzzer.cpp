@@ -72,10 +72,11 @@ class RawClient {
     const DelegationToken token = table.find_token(HashedName(kDelegatedName), Mode::CW);
     SessionBlock& session = get_session(1 + input.take_index(kSessionCount));
     session.fast_slot_end = 4;
+    session.is_active = 1;
     session.fast_slots.at(input.take_index(4))
         .try_acquire(
             {take_value(input), token, take_value(input), take_value(input), 0, take_value(input)},
-            table.get_token_word(token));
+            session.is_active, table.get_token_word(token));
   }
 
   // The positions and the records in use lie near the start of each structure.

@@ -48,7 +48,7 @@ class Server {
     for (const epoll_event& event : std::span(ready).first(std::max(ready_count, 0))) {
       connections_.record_readiness(event.data.u64, event.events);
     }
-    const bool has_work = connections_.has_runnable_connections();
+    const bool has_work = connections_.has_immediate_work();
     state_.now += server::ConnectionSet::kMaxOutputDelay;
     connections_.run_round();
     return has_work;

@@ -48,7 +48,7 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                      .wall_clock_offset = wall_time - posix::read_boot_clock().time_since_epoch(),
                      .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
                      .minimum_revision = raise_seen_revision(config.cluster_id, 0),
-                     .fence_agent_timeouts = std::move(fence_agent_timeouts)},
+                     .fence_agent_timeouts = fence_agent_timeouts},
       .limits = config.limits,
       .policy = config.policy,
       .first_transaction_sequence = static_cast<std::uint64_t>(wall_time.count()),
