@@ -49,7 +49,9 @@ void RecoveryHandler::run_step(Recovery& recovery) {
           recovery.adopted_locks.begin(), recovery.adopted_locks.end(),
           [](const ClientLock* lock) { return lock->is_pending() && !lock->model->held_mode; })) {
     schedule_step(recovery, kMaxStepDelay);
-  } else if (!recovery.retained_locks) {
+    return;
+  }
+  if (!recovery.retained_locks) {
     recovery.retained_locks = client_.list_retained_locks(node, recovery.recovered_member);
     adopt_locks(recovery);
     schedule_step(recovery, kMaxStepDelay);
