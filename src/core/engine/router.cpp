@@ -28,6 +28,17 @@ NodeId Router::find_route(const HashedName& name) const {
              : directory_node;
 }
 
+bool Router::needs_round_trip(const HashedName& name) const {
+  const NodeId local_node = context_.get_local_node();
+  if (!directory_.is_local(name)) {
+    return find_route(name) != local_node;
+  }
+  const ResourceTable& resources = master_.get_resources();
+  const PoolIndex resource = resources.may_be_assigned(name) ? resources.find(name) : 0;
+  return (resource == 0 || !resources.get_records()[resource].is_assigned) &&
+         directory_.get_shard_map().find_witness(get_shard(name), local_node);
+}
+
 void Router::prefetch_route(const HashedName& name) const {
   if (directory_.is_local(name)) {
     master_.get_resources().prefetch_slot(name.hash);

@@ -19,6 +19,7 @@ class Router final : public RouteResolver {
       : context_(context), policy_(policy), serving_(serving) {}
 
   NodeId find_route(const HashedName& name) const override;
+  bool needs_round_trip(const HashedName& name) const override;
   void record_route(const HashedName& name, NodeId master) override;
   void record_lost_invalidation(const HashedName& name) override { serving_.marks.mark_name(name); }
 

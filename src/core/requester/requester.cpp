@@ -337,7 +337,7 @@ Status Requester::prefetch_lock(std::string_view name_bytes, Mode mode) {
   }
   const HashedName name(name_bytes);
   const NodeId node = routes_.find_route(name);
-  if (node == context_.get_local_node() || flow_control_.get_window().must_wait(node) ||
+  if (!routes_.needs_round_trip(name) || flow_control_.get_window().must_wait(node) ||
       grants_.find_usable_delegation(name, mode) != 0) {
     return {};
   }

@@ -31,6 +31,19 @@ TEST_F(PrefetchTest, GrantsPrefetchedLockLocally) {
   EXPECT_EQ(cluster_.try_lock(1, kRow, Mode::CR), StatusCode::conflict);
 }
 
+// Node 0 masters about a third of these names, and would wait for its witness.
+TEST_F(PrefetchTest, PrefetchedLockNeedsNoRoundTripOnAnyMaster) {
+  for (int number = 0; number < 20; ++number) {
+    const std::string name = fmt::format("row/{}", number);
+    client_.prefetch_lock(cluster_.get_member(0), name, Mode::EX);
+    cluster_.run_for(20ms);
+    ClientLock& lock = cluster_.request_lock(cluster_.begin_transaction(0), name, Mode::EX);
+    ASSERT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+    EXPECT_EQ(cluster_.try_lock(1, name, Mode::CR), StatusCode::conflict);
+  }
+  EXPECT_EQ(get_statistics(0).local_grant_count, 20);
+}
+
 TEST_F(PrefetchTest, PrefetchingScanYieldsToWriter) {
   ClientTransaction& scan = cluster_.begin_transaction(0);
   const auto read_page = [&](int number) -> ClientLock& {
