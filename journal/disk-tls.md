@@ -23,7 +23,8 @@ killed clients:
 
     INTERLOCK_CLIENT_DEATH_COUNT=1500 python3 -m pytest tests/test_disk_connections.py -k clients_that_die
 
-A test checks the negotiated cipher. Its gain in throughput was not measured with this change.
+A test checks the negotiated cipher. Reads of 1 MiB on four socket connections rose from 190 (176) MiB/s at abe284a to
+517 (431) at 8c12ad1: the median and the worst of eight machines with 4 cores, each with one node and its disk.
 
 ## The client's keys
 

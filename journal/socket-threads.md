@@ -30,9 +30,50 @@ a small send buffer would then block for ever.
 |---|---|
 | A thread, a queue and a lock table per group of connections | Not built. Lock IDs are dense across the process, so each table would be sparse. `CLIENT LIST`, `CLIENT KILL` and a fence would cross threads, and each thread would spin or need a wake-up of its own. |
 | Threads with queues of replies | Not built. A partial send and a close must then be ordered between threads. |
-| One protocol thread, whose rounds divide their `recv` and `send` calls among helpers (chosen) | All state stays on one thread. |
+| One protocol thread, whose rounds divide their `recv` and `send` calls among helpers (up to 4d38300) | All state stays on one thread. But a woken client preempts its waker, and the round waits for that call. |
+| One protocol thread, which leaves a copy of each reply to helpers (chosen, 8123bcc) | Only that connection waits. After a partial send the protocol thread repeats the call. |
 
-A round wakes one helper for each six calls that are still unclaimed. So it needs no controller: when one thread falls behind,
-the rounds grow, and more threads take part. A light load starts no thread. `INFO` has their number as `io_threads`.
+A helper is woken for each four queued replies. So it needs no controller, and a light load starts no thread. `INFO` has
+their number as `io_threads`.
 
-The gain of each of the two changes in requests per second has not been measured.
+One node with 2,500 session processes and 37,500 offered requests/s, on each of eight machines with 4 cores:
+
+| Variant | Thousand requests/s, median (worst) |
+|---|---|
+| Rounds with a barrier, one helper (0e4fd55) | 34.0 (28.8) |
+| Queued replies, no helper | 35.6 (27.6) |
+| One helper | 35.4 (32.4) |
+| One helper for each 16 replies | 35.7 (26.7) |
+| Three helpers (chosen: one fewer than the cores, up to 8) | 37.8 (35.6) |
+| One helper, and the default time slice (chosen) | 36.0 (32.0) |
+
+The four rows in the middle asked for time slices of 300 µs. **Wrong guess: that this would keep clients from preempting the
+server.** The barrier itself was worth 4%, and the larger limit 7%.
+
+## What bounds it
+
+The host's CPU. With 8 nodes and 20,000 processes on 32 vCPUs, 376a9e7 carried 237,000 of 300,000 requests/s at 118 µs of CPU
+each, which is 28 cores. In a profile on 4 cores, the clients had 40% of the samples, the threads that read and wake them 25%, the
+engine 9%, and a kernel thread of the VM that scans page tables 18%. A command needs five system calls in the node and its
+client, and a switch to a process whose caches and TLB are cold. Two nodes with 5,000 processes on the large host
+carried their 75,000 requests/s at a p99 of 6.1 ms. Eight machines with 5,000 processes each carried 154,000, since the network's
+tunnel needs a core too. These are single runs.
+
+## Pipelines
+
+With the engine on its own thread, 50 pipelined connections fell from 650,000 to 406,000 commands/s. Commands run strictly in
+order, so each now crosses to the engine and back. Also, one `LOCK` in eight has its master on the same node. That one
+had no reservation, and now waited for its witness.
+
+| Thousand commands/s, median (worst) | abe284a | 0e4fd55 | 376a9e7 | With reservations at the local master |
+|---|---|---|---|---|
+| One node, on each of eight machines with 4 cores | 461 (398) | 353 (261) | 401 (335), at 8c12ad1 | |
+| 8 nodes, three runs | 660 (502) | | 458 (396) | 502 (409) |
+| 8 nodes and one connection, one run | | | 49 | 119 |
+
+The first row's gain is that of [cache prefetches](engine-throughput.md#prefetching) and queued replies together. In two earlier runs the
+local reservations *cost* 15% with 50 connections, which hide each other's round trips. They stay for the last row. Linking a
+connection's commands in the ring, so that the engine starts the next one itself, would remove the crossing. It was not built.
+
+A Python lock and release take 0.73 ms, against 0.34 at abe284a. Each of the two commands passes the client's I/O thread, which
+protects the protocol from signal handlers, and the engine's thread, both in each direction. Their shares were not measured.
