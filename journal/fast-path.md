@@ -20,7 +20,7 @@ slot is one atomic word instead.
 Only the last was built. Three other shared writes had to go: the handles' reference count is now per thread, a transaction
 reaches the engine only with its first other operation, and a slot keeps its lock's index from one lock to the next.
 
-A recall reads the slots of every session. So a delegation is published only after 32 grants in 100 ms.
+A recall reads the slots of every active session. So a delegation is published only after 32 grants in 100 ms.
 
 ## Memory ordering
 
@@ -32,6 +32,19 @@ the engine misses. The model does not reorder loads.
 **Wrong first design: a slot that names the delegation by its table index.** A session can stall after its lookup, while the
 entry is reused for another name. The engine would then take over a lock on the wrong name. The slot therefore holds the
 token of one publication, and the test includes that reuse.
+
+## Active sessions
+
+At first a recall, and each read of the statistics, visited every session: two cache misses each, for thousands of sessions,
+on the engine thread. The gain of the fix was not timed by itself.
+
+| Option | Verdict |
+|---|---|
+| A session announces itself with its ready bit, and a recall reads those bits | Not built. Each process has its own bitmap, so a recall would have to drain the doorbells from inside the engine. |
+| The engine lists the sessions that have submitted, and any other takes the slow path | Chosen. A cold session pays one local round trip. |
+
+The word `is_active` follows the token's protocol, and `fast_slot_test` checks it in the same way. The list is bounded by a
+count, not by time, so an application with up to 64 threads never meets it.
 
 ## Limits
 

@@ -39,8 +39,8 @@ limits remain unchecked in these models, because a client cannot know when it wa
 
 ## First results
 
-[docs/performance.md](../docs/performance.md#session-models) has the figures. Two of them need an explanation that no
-run has yet given.
+[docs/performance.md](../docs/performance.md#session-models) has the figures. The first ones raised two questions, which
+[spinning.md](spinning.md) answers.
 
 - **20,000 attached processes gave three different results**: a p99 of 4.2 ms, one of 325 ms, and 14,000 refusals.
   Messages per request were 1.33, 2.21 and 2.87. Rebuilds send such extra messages, so wrong demotions on the saturated

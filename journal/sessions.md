@@ -91,12 +91,13 @@ Each change by itself, as p99 at peak:
 
 ## Open
 
-- `cancel()` does not reach a grant that is already in the ring when the lease lapses. That request ends after 7.5 s.
-- A session spins only if its previous wait took under 400 µs. That was added against the collapse of threads at 3x, after
-  the measurements above.
+- A cancel reaches a grant that waits for a lapsed lease through the client's `CancelLog`. `cancel_requests()` misses it if the
+  client does not know the lock's transaction: after `attach()`, or once a transferred fast lock's slot is reused.
 - The client's tables of handles and values keep the size of their largest burst.
 
 ## The spin threshold
+
+[A policy per thread](spinning.md) has since replaced this one.
 
 A threshold of 70 µs made light loads slower than the peak: sleeping lengthens the idle periods, which keeps the node
 asleep. Medians of three runs of 1.5 s, interleaved in one binary, on a contended 32-vCPU host:

@@ -1,0 +1,73 @@
+# Spinning and waking
+
+## Problem
+
+At commit 9654b18, blocking threads had 4.1 times the p99 of one queue, attached processes collapsed in two runs of three, and
+a node used 0.99 cores at a tenth of the peak. The engine thread alone decided whether its whole node spun.
+
+## Method
+
+Temporary switches in one binary, `ticketing`, windows of 2 to 4 s. *One host* is a 32-vCPU AMD EPYC VM with 8 nodes and
+20,000 blocking sessions. *Eight machines* have 4 cores each, a round trip of 2 to 3 ms and 40,000 sessions. **Each figure is a
+single run**, and equal settings differ by 20%. [docs/performance.md](../docs/performance.md#session-models) has repeated runs.
+
+## Roofline
+
+A transaction waits for the engine about four times, and the load generator sleeps three times more. With all spinning off,
+`threads` at peak took 2.55 cores per node, or 410 µs per transaction. In a profile the largest symbols were the context switch and
+the wake-up's interrupt. Four vCPUs per node then carry 470,000 requests/s in all, and 445,000 were measured. So **900,000
+requests/s need sessions that almost never sleep**. One node without a network carried its share on 4 cores, with a p99 of 1.8 ms.
+With the network's two threads, eight nodes on one host collapsed at twice the peak already.
+
+## What made blocking sessions slow
+
+| Change | Evidence |
+|---|---|
+| Only a loss of the core for over 300 µs suspends spinning, instead of 20 µs | p99 of `threads` 1,630 to 700 µs, of `processes` 37.7 to 4.9 ms, of `workers` 659 to 602 µs |
+| A sleeping process checks its node every 500 ms, instead of 100 | Those wake-ups were prominent in the profile of a collapsed run. Not timed by itself. |
+| A process opens its session when it attaches | The profile showed the engine mapping and faulting under load. Not timed by itself. |
+| [Recalls read only active sessions](fast-path.md#active-sessions) | Not timed by itself. |
+| The benchmark runs one transaction per session before its warm-up | This changes the measurement, not the product. Not timed by itself. |
+
+With the last three and the new policy, but without the first, `threads` was as slow as before. The kernel often runs a session
+on the engine's core. The engine took that for a busy host, and stopped all spinning for up to 8 s.
+
+## Light loads
+
+A thread now spins for a reply, and without a pending request only if its idle periods are short.
+
+| Highest mean idle period | Cores per node at a tenth | p99 there, µs | p99 at peak |
+|---|---|---|---|
+| 120 µs (chosen) | 0.55 | 1,024 | 483, 508, 516 |
+| 160 µs | 0.79 | 770 | 549 |
+| 200 µs | 0.93 | 440 | 414, 481 |
+
+The trade-off is real, and the target at that load is CPU. An engine that did not spin for replies had 0.50 cores and 1,548 µs, so
+on this VM the sleeps alone cost more than the target of 0.35.
+
+On eight machines, spinning for replies raised the cores from 1.26 to 1.72 at peak, for a p99 of 36 ms against 33. With `threads` it
+tripled the median. So a slow network turns it off.
+
+`workers` stayed between 630 and 700 µs with yields every 1, 5 or 20 µs in the sessions, or every 1, 8 or 64 steps in the engine.
+Its 40 threads cannot all spin on 32 vCPUs, so a worker pays a wake-up at the start of some transactions.
+
+## Failed: making a backlog of sleepers cheaper
+
+- **Three threads that wake sessions** (34bee31, removed in 563886c). After a burst on one saturated 4-core node they carried 9% more,
+  on average over 8 machines, and prevented no collapse.
+- **The gate of [overload.md](overload.md) for blocking sessions**, closed while 48 woken sessions had not run. This throwaway
+  prototype cut the deadlocks after a burst from about 500 to under 20, but refused thousands of transactions and usually carried less. On
+  eight machines it carried 251,000 requests/s instead of 299,000.
+
+## A busy host
+
+Beside 48 CPU-bound processes, a woken thread often waits for the next 4 ms tick.
+
+| Variant | p99, ms | Without it, in the same sitting |
+|---|---|---|
+| A waiting application thread gets a time slice of 1 ms (chosen) | 22.5 | 28.4 |
+| The same with 300 µs | 25.3; 17.8 | 28.4; 22.5 |
+| The engine never probes whether it may spin again | 22.5 | 21.2 |
+| Both threads sleep for twice as long as they ran | 24.1 | 17.8 |
+
+**Wrong guess: that a thread which stays below its fair share always preempts at once.** The last row was built on it.
