@@ -5,13 +5,13 @@
 namespace interlock::detail {
 namespace {
 
-// A session leaves at its second turn, so the list shrinks with three turns per addition.
-constexpr std::size_t kTurnsPerAddition = 3;
+// An idle session is removed at its second check, so three checks per addition shrink the list.
+constexpr std::size_t kChecksPerAddition = 3;
 
 }  // namespace
 
 void ActiveSessions::add_session(SessionState& session) {
-  deactivate_idle_sessions(kTurnsPerAddition);
+  deactivate_idle_sessions(kChecksPerAddition);
   sessions_.push_back(&session);
   session.is_active = true;
   session.block.is_active.store(1, std::memory_order_release);

@@ -32,7 +32,7 @@ class ActiveSessions {
 
  private:
   void add_session(SessionState& session);
-  // Examines `count` sessions, and deactivates those that have been idle since their previous turn.
+  // Examines `count` sessions, and deactivates those that have been idle since their last check.
   void deactivate_idle_sessions(std::size_t count);
   // Returns whether the counters of `session` have changed since the previous call.
   bool collect_counts(SessionState& session);

@@ -23,7 +23,7 @@ class AdmissionCredit {
     accrual_time_ = context_.now;
   }
   bool has_credit() const { return credit_ >= 1; }
-  bool can_borrow() const { return credit_ + kMaxLoan >= 1; }
+  bool can_increase_deficit() const { return credit_ + kMaxDeficit >= 1; }
   // When has_credit() becomes true. The extra microsecond covers the rounding of the credit.
   MonotonicTime get_credit_time() const {
     return accrual_time_ + std::chrono::microseconds(1) +
@@ -47,7 +47,7 @@ class AdmissionCredit {
   using Seconds = std::chrono::duration<double>;
 
   static constexpr double kMaxCredit = 128;
-  static constexpr double kMaxLoan = 32;
+  static constexpr double kMaxDeficit = 32;
   static constexpr double kMaxThrashingCredit = 16;
   static constexpr double kIncreasingRefund = 1.1;
   static constexpr double kDecreasingRefund = 0.75;
@@ -70,7 +70,7 @@ class AdmissionCredit {
                : kProbesPerSecond;
   }
   void add_credit(double amount) {
-    credit_ = std::clamp(credit_ + amount, -kMaxLoan,
+    credit_ = std::clamp(credit_ + amount, -kMaxDeficit,
                          has_excess_waiters() ? kMaxThrashingCredit : kMaxCredit);
   }
 

@@ -227,7 +227,7 @@ std::size_t LoadControl::resume_urgent_transaction(const ActionHandler& handle_a
   const TransactionRecord& transaction = get_transaction(urgent_lock);
   Backlog& backlog = get_backlog(transaction.load);
   const bool is_refused = needs_credit(urgent_lock) && !table_[urgent_lock].held_mode &&
-                          !backlog.credit.can_borrow() && monitor_.can_thrash();
+                          !backlog.credit.can_increase_deficit() && monitor_.can_thrash();
   if (is_refused && table_.get_request(urgent_lock).request.mode >= Mode::PR) {
     backlog.has_row_conflict = true;
   }

@@ -21,7 +21,7 @@ enum class FlowAction : std::uint8_t {
 // A transaction without a credit joins a backlog. Its request first stays *throttled*, which is
 // unsent. A later request could overtake it there, so after kMaxThrottleTime it is sent and takes
 // its position, and only its answer is *withheld* from the application. When a withheld grant
-// blocks another request, its transaction starts on a loan, or else is refused.
+// blocks another request, its transaction starts with a credit deficit, or else is refused.
 //
 // Requests leave a backlog in arrival order, and those for one name share a backlog.
 // See journal/load-control.md. Not thread-safe.
@@ -96,7 +96,7 @@ class LoadControl {
       {{{context_, &monitor_}}, {{context_, &monitor_}}, {{context_, nullptr}}}};
   std::size_t entry_count_ = 0;
   PoolIndex last_throttled_transaction_ = 0;
-  std::deque<LockId> urgent_locks_;  // Their transactions cannot wait for their turn.
+  std::deque<LockId> urgent_locks_;  // Their transactions must leave the backlog out of order.
 };
 
 }  // namespace interlock

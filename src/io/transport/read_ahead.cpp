@@ -81,7 +81,7 @@ std::size_t ReadAhead::append_events(std::span<epoll_event> events, std::size_t 
   return count;
 }
 
-// These two first make the other thread let go of mutex_.
+// These two first make the other thread release mutex_.
 void ReadAhead::add_channel(ReceiveChannel& channel) {
   is_owner_busy_ = false;
   const std::lock_guard lock(mutex_);
