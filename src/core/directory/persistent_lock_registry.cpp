@@ -151,4 +151,24 @@ const PersistentLock* PersistentLockRegistry::find_lock(LockReference reference,
   return entry != locks.end() ? &entry->second : nullptr;
 }
 
+std::vector<LockReference> PersistentLockRegistry::list_equal_orphans(
+    const PersistentLock& lock) const {
+  std::vector<LockReference> orphans;
+  if (lock.mode < Mode::PW) {
+    return orphans;
+  }
+  visit_locks({lock.name}, [&](MemberId owner, const PersistentLock& other) {
+    if (other.is_orphan && other.mode == lock.mode && other.transaction == lock.transaction) {
+      orphans.push_back({owner, other.lock});
+    }
+  });
+  return orphans;
+}
+
+std::vector<LockReference> PersistentLockRegistry::list_equal_orphans(LockReference reference,
+                                                                      std::string_view name) const {
+  const PersistentLock* const lock = find_lock(reference, name);
+  return lock != nullptr ? list_equal_orphans(*lock) : std::vector<LockReference>();
+}
+
 }  // namespace interlock

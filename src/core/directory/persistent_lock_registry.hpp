@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "protocol/lock_query.hpp"
 #include "protocol/node_context.hpp"
@@ -37,6 +38,12 @@ class PersistentLockRegistry {
   const Locks& get_locks(MemberId owner) const;
   // Returns null if there is none.
   const PersistentLock* find_lock(LockReference reference, std::string_view name) const;
+  // Returns the orphans with the name, transaction and mode of `lock`, if that is PW or EX. Writers
+  // exclude each other, so two of them are the two ends of an interrupted adoption.
+  std::vector<LockReference> list_equal_orphans(const PersistentLock& lock) const;
+  // The same for a registered lock. Returns none for any other.
+  std::vector<LockReference> list_equal_orphans(LockReference reference,
+                                                std::string_view name) const;
   // Calls visit(owner, lock) for the locks whose name `filter` matches.
   template <typename Visitor>
   void visit_locks(const OrphanFilter& filter, Visitor&& visit) const {

@@ -44,7 +44,10 @@ Engine::Components::Components(const EngineConfig& engine_config, MonotonicTime 
               .events = events,
               .slice_size = config.slice_size,
               .now = now},
-      serving(context, config.policy),
+      serving(context, config.policy,
+              [this](LockReference orphan, std::string_view name) {
+                return orphans.get_registry().list_equal_orphans(orphan, name);
+              }),
       router(context, config.policy, serving),
       requester(
           context, config.limits, config.policy, router,

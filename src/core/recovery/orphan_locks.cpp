@@ -1,5 +1,7 @@
 #include "recovery/orphan_locks.hpp"
 
+#include <algorithm>
+
 #include "base/status_macros.hpp"
 
 namespace interlock {
@@ -169,17 +171,11 @@ bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view nam
   return !has_orphan;
 }
 
-// Writers exclude each other, so two equal ones are the two ends of an interrupted adoption.
 bool OrphanLocks::has_equal_orphan(const PersistentLock& entry) const {
-  bool has_match = false;
-  if (can_write_value(entry.mode)) {
-    registry_.visit_orphans(
-        {entry.name, entry.transaction}, [&](MemberId owner, const PersistentLock& other) {
-          has_match = has_match || (other.mode == entry.mode && context_.view.contains(owner) &&
-                                    !context_.view.is_demoted(get_node(owner)));
-        });
-  }
-  return has_match;
+  return std::ranges::any_of(registry_.list_equal_orphans(entry), [this](LockReference orphan) {
+    return context_.view.contains(orphan.owner) &&
+           !context_.view.is_demoted(get_node(orphan.owner));
+  });
 }
 
 bool OrphanLocks::inherit_locks(MemberId departed) {

@@ -1,5 +1,6 @@
 #include "recovery/retained_locks.hpp"
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/sparse_scan.hpp"
@@ -39,9 +40,13 @@ bool RetainedLocks::must_refuse_adoption(const Resource& resource,
     return message.orphan == LockReference{lock.owner, lock.id} &&
            context_.view.contains(lock.owner);
   };
+  const std::vector<LockReference> duplicates =
+      message.orphan ? list_equal_orphans_(*message.orphan, message.route.name)
+                     : std::vector<LockReference>();
   return (message.orphan && !has_holder(resource, get_conflict_mask(Mode::EX), is_orphan)) ||
          has_holder(resource, get_conflict_mask(message.request.mode), [&](const MasterLock& lock) {
-           return context_.view.contains(lock.owner) && !is_orphan(lock);
+           return context_.view.contains(lock.owner) && !is_orphan(lock) &&
+                  std::ranges::count(duplicates, LockReference{lock.owner, lock.id}) == 0;
          });
 }
 

@@ -1,7 +1,9 @@
 // The locks of departed owners at this master.
 #pragma once
 
+#include <functional>
 #include <tuple>
+#include <vector>
 
 #include "base/page_containers.hpp"
 #include "master/master.hpp"
@@ -14,13 +16,21 @@ constexpr bool is_retained(Mode mode, bool is_persistent) {
   return is_at_least(mode, Mode::CW) || (is_persistent && mode != Mode::NL);
 }
 
+// See PersistentLockRegistry::list_equal_orphans().
+using EqualOrphanLister =
+    std::function<std::vector<LockReference>(LockReference orphan, std::string_view name)>;
+
 // A departed owner's requests end at once. When its lease has expired, its other locks end unless
 // they are retained, and a revocable lock is retained in its upper bound. Retained locks end with
 // the owner's recovery, and the recovery handler may adopt them before.
 class RetainedLocks {
  public:
-  RetainedLocks(NodeContext& context, Master& master, const ReportTable& reports)
-      : context_(context), master_(master), reports_(reports) {}
+  RetainedLocks(NodeContext& context, Master& master, const ReportTable& reports,
+                EqualOrphanLister list_equal_orphans)
+      : context_(context),
+        master_(master),
+        reports_(reports),
+        list_equal_orphans_(std::move(list_equal_orphans)) {}
 
   // An owner has departed, its lease has expired, or it is recovered.
   void begin_scan() { cursor_ = 0; }
@@ -61,6 +71,7 @@ class RetainedLocks {
   ResourceTable& resources_ = master_.get_resources();
   LockQueues& queues_ = master_.get_queues();
   const ReportTable& reports_;
+  EqualOrphanLister list_equal_orphans_;
   ScanCursor cursor_;
   StalledRequestSet stalled_requests_;
 };

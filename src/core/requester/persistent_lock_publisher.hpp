@@ -65,6 +65,11 @@ class PersistentLockPublisher {
       orphan_count_ += entry->second.is_orphan ? 1 : 0;
       publish_entry(lock, entry->second.is_orphan ? predecessor : std::nullopt);
       registry_.publish_end({predecessor->get_reference(), predecessor->entry.name});
+      if (predecessor->kind == Predecessor::Kind::orphan) {
+        for (const LockReference duplicate : registry_.list_equal_orphans(predecessor->entry)) {
+          registry_.publish_end({duplicate, predecessor->entry.name});
+        }
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 // What outlasts a change of members: fencing tokens, orphan locks and value blocks.
 #include <gtest/gtest.h>
 
+#include "protocol/persistent_lock_messages.hpp"
 #include "simulator/scenario/scripted_cluster.hpp"
 
 namespace interlock::simulator {
@@ -136,6 +137,36 @@ TEST_F(LockLifetimeTest, NewMemberListsAndAdoptsEarlierOrphan) {
   EXPECT_EQ(query_locks(0, LockQueryType::list_orphans).size(), 1);
   EXPECT_EQ(acquire_lock(0, "row", Mode::EX, {.persistent = true, .adopt_orphan = true}).outcome,
             StatusCode::ok);
+}
+
+// The recovering member cannot rely on the orphan of a demoted keeper, so it makes a second one.
+TEST_F(LockLifetimeTest, AdoptionEndsBothOrphansOfInterruptedAdoption) {
+  constexpr RequestOptions kAdoption{.persistent = true, .adopt_orphan = true};
+  acquire_lock(1, "@2/row", Mode::EX, {.persistent = true});
+  injector_.crash_node(1, true);
+  restart_node(1);
+  const NodeId keeper = query_locks(1, LockQueryType::list_orphans).at(0).owner.node;
+  ASSERT_NE(keeper, 2);
+  injector_.demote_node(keeper);
+  cluster_.run_for(100ms);
+  const auto count_changes = [this] {
+    return cluster_.get_network().get_delivered_count(PersistentLockChange::kType);
+  };
+  const std::uint64_t change_count = count_changes();
+  ClientLock& interrupted =
+      cluster_.request_lock(cluster_.begin_transaction(1), "@2/row", Mode::EX, kAdoption);
+  cluster_.wait_until([&] { return count_changes() != change_count; });
+  ASSERT_TRUE(interrupted.is_pending());
+  injector_.crash_node(1, true);
+  restart_node(1);
+  ASSERT_EQ(query_locks(1, LockQueryType::list_orphans).size(), 2);
+
+  ClientLock& lock = acquire_lock(1, "@2/row", Mode::EX, kAdoption);
+  ASSERT_EQ(lock.outcome, StatusCode::ok);
+  EXPECT_EQ(acquire_lock(2, "@2/row", Mode::EX, kAdoption).outcome, StatusCode::conflict);
+  client_.release_lock(lock);
+  EXPECT_EQ(acquire_lock(2, "@2/row", Mode::EX).outcome, StatusCode::ok);
+  EXPECT_FALSE(cluster_.has_orphans());
 }
 
 class OrphanRecoveryTest : public LockLifetimeTest {
