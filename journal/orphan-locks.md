@@ -28,3 +28,10 @@ N − 1 more, and a barrier if it is acknowledged. Other locks pay one byte in `
   released lock and its incompatible successor.
 - The predecessor ends only after the adopter's grant is delivered. Each member forwards that message to the keeper, in case the adopter
   fails during its broadcast.
+
+## An interrupted adoption
+
+An adopter that fails before its delivery has already published its lock. The recovering member drops that entry if a serving member keeps
+an equal orphan. **Wrong guess: that this prevents duplicates.** With a demoted or failed keeper the name got two EX orphans, and each made
+the master refuse the adoption of the other. The random simulation also purges, so it never stalled on that. Now the master ignores an
+equal orphan, and the adopter ends it. Ending the duplicate before the request was rejected: its release could reach the master too late.

@@ -226,3 +226,74 @@ still accepts an invalid value on a name without locks after a departure, as the
 
 The history checker rejects a compatible overtake in any rebuild if a conflicting lock was held ever since the waiter's request, since
 no grant can then have been lost. For evictions that is stricter than before. Other waiters keep the exemption around a join.
+
+## Fourth review: fence agents, orphans, restoration on demand and the manual
+
+A model that wrote none of the code since 0e4fd55 followed the manual, read the riskiest changes, and read the changed lines of
+existing tests. It did not read the SQLite extension, the deadlock selection or the Python changes.
+
+### The operator's trial
+
+The trial came before any reading of the product's source. Three nodes and the disk each had a network namespace and a directory.
+The services ran as one unprivileged user, and the clients as another. Processes were started directly, so the systemd units were
+not tried. Nor were `CLIENT KILL`, the two session timeouts and the deadlock log.
+
+| Task | Result | Change |
+|---|---|---|
+| Install | `init` writes to the current directory, but the next step copies `/etc/interlock`. | The runbook passes `--config`. |
+| A stopped CW holder, DDL behind it, and a third session | `blockers` named its host, PID and label. `abort` pointed to `terminate`, after which both waiters were granted. | |
+| Explain that after a restart of the waiter's node | `waits` named the blocker. The logs had the wait, the abort, the termination and a 2 s disk outage. | |
+| Socket group, and a key of mode 640 | Worked. | |
+| Back up, write, restore | The service's user could not read the backup, which has mode 600. Then the data was right, and tokens had risen. | The runbook has `chown`. |
+| Move the disk, replace a lost key, remove a node | Worked. A removed node gives four `config_drift` lines. | The new key keeps the former mode. |
+| A wrong address on one host | `status` named both values and their nodes, once that node had restarted. | |
+| Edit two timeouts and the disk's size, and kill all nodes | All started, with the disk's size. | |
+| Read the guide | Four sections of `locking.md` showed the example of another section. The test checked only that each example exists. | Corrected, with a test per section. |
+| `fence_dummy`, and scripts that fail or hang, with socket, attached and embedded holders | No lock moved before a success or `confirm-fence`. Free names were granted meanwhile. Attempts alternated between members, and unfencing waited for the old process. | |
+| `terminate` with a fence agent | The live process lost EX with no fence, so it could still write to its own storage. The manual only warned. | It is refused, as are `CLIENT KILL` and the idle timeout. |
+| An evicted embedded node opens again, with a fence agent | `timeout`, which the guide's loop retries forever. | `invalid_argument` at once. |
+
+### The code
+
+Four real nodes ran under kills, leaves, pauses, evictions and drains, one or two at a time. Python clients checked that tokens rise,
+that a valid value is the latest, and that none of 24 orphans is ever lost, while they adopted and orphaned them again. About 2,100
+faults broke none of these rules. The script is not in the repository.
+
+But five of seven runs with adoptions ended with 25 or 26 orphans. A name with two could
+[never be adopted](orphan-locks.md#an-interrupted-adoption). After the fix, each of four runs, with 569 faults in all, ended with 24.
+
+| Reading | Result |
+|---|---|
+| `kLayoutVersion` | It had not risen with the session block. It is now 2. |
+| The agents' input | Debian's `fencing.py` takes the last `action` line, and prints the options that it rejects, as assumed. |
+| Demands, recovery claims, the fencing clock, load control, the deactivation of sessions, queued wake-ups, the ordered flush | No fault found. |
+| "Loan", "turn", "let go"; `AdmissionCredit::debt_` | Renamed; deleted. |
+
+### Checks that were changed
+
+| Check | Change | Verdict |
+|---|---|---|
+| `RecoversFromSlowHolder` | It no longer forbids `retryable` during a 2 s stall. | **Looser.** The product now refuses there to [keep the order](load-control.md). It gained checks of order, and of no refusal after the stall. |
+| The cluster that tests without faults share | After failures on a busy host, automatic demotion is off. | **Looser.** These tests no longer run with the default policy. Fault tests and the audit do. |
+| Set-ups of four fault test files | They repeat after a logged demotion, up to five times. | As strict for the fault. They no longer fail on a needless demotion. |
+| Simulator: stability | No cluster with an orphan counts as stable, which suspends the checks of prompt answers and notices on every name. | **Looser**, in 123 of 29,226 stable samples with a pending request in seeds 0 to 999. Left. |
+| Simulator: value | A demotion alone no longer excuses a lost value. After two failed seeds, a prefetch or a join does again. | Stricter than before, but for a lock that has already read the value as lost. |
+| Simulator: exclusion | A new rule for orphans, then limited to members that served since the grant. | Stricter. The limit is the documented one. |
+| Simulator: deadlocks | After a failed seed, an unbinding voids a grant in flight. Graphs have up to 512 vertices. | As strict: that request does wait again. |
+| Simulator: faults and coverage | One more class of faults, and three more operations. | Stricter. A seed now means another run. |
+| History checker: order | A rebuild no longer excuses overtaking a request that was always blocked. | Stricter. |
+| `UnrelatedWorkTest` | 16 sessions instead of 4, after a failure; 5 ms instead of 205 ms in one case. | The workload changed to get a pass. Accepted: the limits stay, and its author measured the same noise without load control. |
+| `WithheldGrantTest`, `DoesNotDelayRowsThatAreLockedInOrder` (new) | A longer and larger stall. | As strict: their preconditions had failed. |
+| `RetainsPersistentReadLocks`, `KeepsValueThroughDemotion...` | They expect an orphan, and the written value. | Stricter. |
+| `BatchSizeDoesNotAffectTheVictims` | Replaced by a comparison with brute force. | Stricter on victims. It omits costs and conversions, which other properties cover. |
+| `IoThreadPoolTest`, `SpinPolicyTest`, codec bytes, transcripts, fuzzers | They follow new interfaces. | As strict, except that no test asserts the end of spinning on a shared core. |
+| `BlockCacheTest` | Deleted with its class. | Right. |
+| Deadlock properties | Each runs once instead of six times. | As intended, but a sixth of the random cases. |
+
+### Promises that were narrowed
+
+| Promise | Now |
+|---|---|
+| Deadlocks end within 2 s | It links to exceptions: 400,000 waits, slow nodes on the cycle, and a cancel in flight to a silent node. Exceptions existed before. |
+| Arrival order | A request arrives at its master, up to 450 ms after its submission. The README's former exception had no bound. |
+| A demoted master returns its values | Not if another change overlaps, or if its writer is demoted too. |
