@@ -7,6 +7,7 @@ import struct
 import pytest
 from interlock_audit.checker import check_run
 from interlock_audit.faults import FAULT_KINDS, FaultInjector
+from sqlite_checks.report import Report as SaleReport
 
 END = 100_000_000
 
@@ -31,7 +32,14 @@ def format_memory_samples(growth_per_second):
             for second in range(900)]
 
 
-def check_histories(directory, histories, disk_words=(), faults=(), has_shared_clock=True):
+def format_node_memory(thirds):
+    """Each third of 900 s is a process ID and its size in MiB."""
+    return [f"node_memory {second}000001 {thirds[second // 300][0]} "
+            f"{thirds[second // 300][1] << 20}" for second in range(900)]
+
+
+def check_histories(directory, histories, disk_words=(), faults=(), has_shared_clock=True,
+                    sale_report="passed\n"):
     """Returns the violated checks. History i is incarnation i + 1, which leaves unless it ends."""
     for node, records in enumerate(histories):
         has_ending = any(record.startswith(("fenced", "lease")) for record in records)
@@ -41,7 +49,8 @@ def check_histories(directory, histories, disk_words=(), faults=(), has_shared_c
     words = [0] * 2048
     for index, word in dict(disk_words).items():
         words[index] = word
-    (directory / "disk.img").write_bytes(bytes(128 * 1024) + struct.pack("<2048Q", *words))
+    (directory / "disk.img").write_bytes(struct.pack("<2048Q", *words).ljust(2 << 20, b"\0"))
+    (directory / "sqlite-sale.txt").write_text(sale_report)
     (directory / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
     return set(check_run(directory, has_shared_clock).violations)
 
@@ -133,6 +142,17 @@ PLANTED_VIOLATIONS = {
     "write_lock_lost_before_recovery": ("retained_until_recovery", [], ["recovery_mark 9 5 1 0"],
                                         ["recovery_mark 9 5 0 0"]),
     "durable_write_lost": ("write_durable", [], ["beacon 5 9 4"], ["beacon 5 11 4"]),
+    "token_repeats": ("token_by_count", [[f"token {END} row 3 4 70"]],
+                      [f"token {END} row 3 5 71"], [f"token {END} row 3 5 70"]),
+    "token_falls_after_lost_value": ("token_by_time", [["token 5 row 3 4 70"]],
+                                     ["token 9 row 8 1 71"], ["token 9 row 8 1 69"]),
+    "one_process_does_not_level_off": (
+        "memory_levels_off", [format_node_memory([(1, 900)] * 3)],
+        format_node_memory([(1, 50), (1, 100), (1, 101)]),
+        format_node_memory([(1, 50), (1, 100), (1, 103)])),
+    "restarted_processes_do_not_level_off": (
+        "memory_levels_off", [], format_node_memory([(1, 50), (2, 100), (3, 101)]),
+        format_node_memory([(1, 50), (2, 100), (3, 103)])),
     "memory_grows": ("flat_memory", [], format_memory_samples(0), format_memory_samples(100_000)),
 }
 
@@ -142,6 +162,14 @@ def test_check_catches_planted_violation(tmp_path, name):
     check, common, correct, violating = PLANTED_VIOLATIONS[name]
     assert check_histories(tmp_path, [*common, correct], DISK_WORDS) == {"coverage"}
     assert check_histories(tmp_path, [*common, violating], DISK_WORDS) == {"coverage", check}
+
+
+def test_result_of_sqlite_sale_is_reported(tmp_path):
+    sale = SaleReport()
+    assert "sqlite_sale" not in check_histories(tmp_path, [], sale_report=sale.format_text() + "\n")
+    sale.add_violation("seat sold twice", (1, 2))
+    assert "sqlite_sale" in check_histories(tmp_path, [], sale_report=sale.format_text() + "\n")
+    assert "sqlite_sale" in check_histories(tmp_path, [], sale_report="")
 
 
 def test_times_of_different_hosts_are_not_compared(tmp_path):
@@ -182,6 +210,17 @@ def test_only_a_stall_of_the_victim_excuses_a_late_deadlock_error(tmp_path, stal
                  [format_ring_member(1, 2_600_000, "ok")]]
     violations = check_histories(tmp_path, histories, faults=[create_fault("second_fault", 0, 3)])
     assert ("deadlock_time" in violations) == is_violation
+
+
+@pytest.mark.parametrize("kind, message, is_violation", [
+    ("volume_rollback", "it is older than the image that a node has seen", False),
+    ("volume_rollback", "another failure", True),
+    ("disk_restart", "it is older than the image that a node has seen", True),
+])
+def test_only_a_rollback_excuses_a_refused_image(tmp_path, kind, message, is_violation):
+    violations = check_histories(tmp_path, [[f"error 5000000 node_failed {message}"]],
+                                 faults=[create_fault(kind, 4, 6)])
+    assert ("outcome" in violations) == is_violation
 
 
 def test_disk_outage_excuses_no_late_grant(tmp_path):

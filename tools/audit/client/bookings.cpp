@@ -45,6 +45,7 @@ Task increment_counter(Driver& driver, TrackedLock& lock, std::uint64_t index,
     co_await complete_operation(driver, driver.write_word(base_index + index, word));
   }
   driver.recorder.write_record("booking", read_clock(), index, count);
+  lock.record_token(1, count);
   if (index < kValueCounterCount) {
     lock.write_value(1, count);
   }

@@ -14,6 +14,8 @@ namespace {
 
 // A longer interval between two iterations of the loop means that the process did not run.
 constexpr Time kStallThreshold = 100 * kMillisecond;
+// The words start this far before the end of the disk, beyond what the SQLite databases fill.
+constexpr std::uint64_t kWordRegionSize = std::uint64_t{2} << 20;
 
 std::int64_t read_resident_bytes() {
   std::int64_t total_pages = 0;
@@ -36,9 +38,10 @@ void expire_timers(std::priority_queue<Driver::Timer>& timers) {
 
 bool DiskOperation::await_ready() {
   Completion* context = this;
+  const std::uint64_t start = driver->node.get_disk_size() - kWordRegionSize + offset;
   const Status status = is_write
-                            ? driver->queue->write_disk(offset, std::as_bytes(words), true, context)
-                            : driver->queue->read_disk(offset, as_writable_bytes(words), context);
+                            ? driver->queue->write_disk(start, std::as_bytes(words), true, context)
+                            : driver->queue->read_disk(start, as_writable_bytes(words), context);
   is_pending = driver->check_status(status, "disk_submission");
   return !is_pending;
 }

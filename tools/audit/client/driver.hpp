@@ -79,7 +79,7 @@ class Driver {
       co_await sleep_for(5 * kMillisecond);
     }
   }
-  // The disk is an array of 64-bit words. Writes are durable.
+  // The end of the disk is an array of 64-bit words. Writes are durable.
   DiskOperation read_words(std::uint64_t index, std::span<std::uint64_t> words) {
     return {{}, this, index * sizeof(words[0]), words, false};
   }

@@ -12,11 +12,13 @@
 // - `counter`, `booking`, `repair`: Index, primary, mirror, value block (-1 if invalid); index,
 // confirmed count; index.
 // - `value_increment`: Name, generation, count read.
+// - `token`: Name, generation, count written, fencing token.
 // - `value_pair`: Pair, and for each block its generation plus count (0 if empty or invalid).
 // - `beacon`, `final_beacon`: Confirmed word, submission time; incarnation, word read, cause.
 // - `recovery_mark`: Incarnation, word read, page.
 // - `late_answer`, `commits`: Submission time, name; transactions since the last such record.
 // - `statistics`: Requests and longest wait in the last second, resident bytes, live resources.
+// - `node_memory`: Process ID and resident bytes of `interlock node`.
 // - `error`: What the client saw. Always a violation.
 //
 // A second thread does the writing, so a slow reader never delays the workload. A crash loses a

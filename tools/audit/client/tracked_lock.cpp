@@ -227,7 +227,15 @@ ValueWords TrackedLock::increment_value() {
     driver_.recorder.write_record("value_increment", read_clock(), name_, generation, count);
   }
   write_value(generation, count + 1);
+  record_token(generation, count + 1);
   return {generation, count + 1};
+}
+
+void TrackedLock::record_token(std::uint64_t generation, std::uint64_t count) {
+  const Result<FencingToken> token = driver_.node.get_fencing_token(id_);
+  if (driver_.check_status(token.get_status(), "get_fencing_token")) {
+    driver_.recorder.write_record("token", read_clock(), name_, generation, count, *token);
+  }
 }
 
 void TrackedLock::record_episode(std::uint64_t episode, std::string_view kind, int size,

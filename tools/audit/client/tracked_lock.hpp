@@ -74,6 +74,8 @@ class TrackedLock {
   // Increments and records the counter in the value block. A lost value starts a new generation.
   // Returns the generation and the new count.
   ValueWords increment_value();
+  // Records the fencing token, with the count that this holder writes. Needs PW or EX.
+  void record_token(std::uint64_t generation, std::uint64_t count);
   // Records the latest request as the one of `position` in an episode.
   void record_episode(std::uint64_t episode, std::string_view kind, int size, int position);
 

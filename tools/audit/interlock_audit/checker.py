@@ -3,14 +3,15 @@
 import gc
 from pathlib import Path
 
-from . import data_checks, episode_checks, lock_checks, service_checks, throughput_checks
+from . import (data_checks, episode_checks, lock_checks, memory_checks, service_checks,
+               throughput_checks)
 from .history import Run
 from .report import Report
 
 # A run that gives one of these checks no case proves nothing about it, and fails.
 REQUIRED_CHECKS = ("exclusion", "order", "order_by_value", "one_victim", "deadlock_time",
                    "booking_once", "value_increment_once", "retention", "rebuild_delay", "rejoin",
-                   "value_pair", "admission")
+                   "value_pair", "admission", "token_by_count", "token_by_time", "sqlite_sale")
 
 
 def check_run(directory: Path, has_shared_clock: bool, time_scale: float = 1) -> Report:
@@ -24,10 +25,12 @@ def check_run(directory: Path, has_shared_clock: bool, time_scale: float = 1) ->
     data_checks.check_value_pairs(report)
     data_checks.check_beacons(report)
     data_checks.check_retained_locks(report)
+    data_checks.check_tokens(report)
+    data_checks.check_sqlite_sale(report)
     service_checks.check_delays(report)
     service_checks.check_admission(report)
     service_checks.check_membership(report)
-    service_checks.check_memory(report)
+    memory_checks.check_memory(report)
     throughput_checks.check_commit_recovery(report)
     for check in REQUIRED_CHECKS:
         report.verify("coverage", report.case_counts[check] > 0, check, "has no case")

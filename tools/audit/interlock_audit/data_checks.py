@@ -1,6 +1,8 @@
-"""Exclusion, retention, durability and fencing, proved by counters. No time is compared."""
+"""Exclusion, retention, durability and fencing, proved by counters."""
 
+import re
 from collections import defaultdict
+from itertools import pairwise
 
 from .history import BEACON_INDEX, Incarnation, Record
 from .report import Report
@@ -69,3 +71,26 @@ def check_beacons(report: Report) -> None:
     for request in report.run.requests:
         if request.outcome == "conflict" and request.name.startswith("page/"):
             report.verify("retention", True)
+
+
+def check_tokens(report: Report) -> None:
+    """A resource's fencing tokens rise with the count that their holders wrote, and with time."""
+    sequences: defaultdict[tuple[str, ...], list[tuple[int, int]]] = defaultdict(list)
+    for time, owner, (name, generation, count, token) in report.run.records["token"]:
+        sequences["token_by_count", name, generation].append((int(count), int(token)))
+        if time < owner.valid_until:
+            clock = "" if report.has_shared_clock else owner.history_name
+            sequences["token_by_time", name, clock].append((time, int(token)))
+    for (check, name, _), sequence in sequences.items():
+        for earlier, later in pairwise(sorted(sequence)):
+            report.verify(check, earlier[1] < later[1], name, earlier, "precedes", later)
+
+
+def check_sqlite_sale(report: Report) -> None:
+    """Takes over the result of `sqlite_checks audit-sale`. Each confirmed commit is a case."""
+    text = report.run.sale_report
+    report.figures["SQLite sale"] = "; ".join(map(str.strip, text.splitlines()))
+    for count in re.findall(r"(\d+) +commits confirmed", text):
+        report.case_counts["sqlite_sale"] += int(count)
+    if not text.endswith("passed\n"):
+        report.verify("sqlite_sale", False, text or "the report is empty")

@@ -2,17 +2,21 @@
 
 import random
 import signal
+import subprocess
 import threading
 import time
+from pathlib import Path
 from typing import NamedTuple
 
 from . import network
 from .cluster import ATTACHED_NODE, Cluster, wait_until
 from .delay_line import delay_packets
-from .resource_limits import limit_descriptors, starve_process
+from .history import IMAGE_NAME
+from .resource_limits import limit_descriptors, limit_memory, starve_process
 
 # Around the demotion threshold (25 ms), the lease period (300 ms) and the suspicion timeout (1 s).
 ROUND_TRIP_SECONDS = [0.02, 0.04, 0.1, 0.16, 0.25, 0.35, 0.6, 0.9, 1.2]
+TOTAL_FAULT_KINDS = ("total_crash", "volume_rollback")
 
 
 class Effect(NamedTuple):
@@ -21,8 +25,14 @@ class Effect(NamedTuple):
     detail: str = ""
 
 
+def copy_files(names: list[str], source: Path, destination: Path) -> None:
+    """Overwrites existing files in place, and keeps sparse files sparse."""
+    destination.mkdir(exist_ok=True)
+    subprocess.run(["cp", *(source / name for name in names), destination], check=True)
+
+
 class FaultInjector:
-    """Only a total crash ends the last node's process, so its memory is observed for long."""
+    """Only TOTAL_FAULT_KINDS end the last node's process, so its memory is observed for long."""
 
     def __init__(self, cluster: Cluster, generator: random.Random, time_scale: float) -> None:
         self.cluster = cluster
@@ -96,6 +106,21 @@ class FaultInjector:
         time.sleep(delay / 2)
         return nodes
 
+    def serve_older_files(self, names: list[str]) -> None:
+        """Runs the service on older contents of the same inodes, ends it, and restores them."""
+        directory, disk = self.cluster.directory, [self.cluster.disk]
+        self.cluster.signal_hosts(disk, signal.SIGSTOP)
+        copy_files(names, directory, directory / "older")
+        self.cluster.signal_hosts(disk, signal.SIGCONT)
+        self.sleep_between(1, 2)
+        self.cluster.end_hosts(disk)
+        copy_files(names, directory, directory / "current")
+        copy_files(names, directory / "older", directory)
+        self.cluster.start_hosts(disk)
+        self.sleep_between(1, 3)
+        self.cluster.end_hosts(disk)
+        copy_files(names, directory / "current", directory)
+
     def inject_crash(self) -> Effect:
         nodes = self.draw_mortal_nodes(1)
         self.restart_hosts(nodes)
@@ -136,10 +161,10 @@ class FaultInjector:
         return Effect(killed=nodes)
 
     def inject_attached_crash(self) -> Effect:
-        """An attached process is killed repeatedly, and its node keeps running."""
+        """Attached processes are killed repeatedly, and their node keeps running."""
         for _ in range(6):
             self.sleep_between(0.01, 1.2)
-            self.cluster.restart_secondary_client()
+            self.cluster.restart_attached_processes()
         return Effect(killed=[ATTACHED_NODE])
 
     def inject_slow_handler(self) -> Effect:
@@ -149,6 +174,7 @@ class FaultInjector:
         nodes = self.crash_with_handler_fault("handler-crash", 0, 1)
         wait_until(self.cluster.find_exited_nodes, "the crash of the recovery handler")
         handler_nodes = self.cluster.find_exited_nodes()[:1]
+        self.cluster.end_hosts(handler_nodes)
         self.cluster.start_hosts(handler_nodes)
         return Effect(killed=nodes + handler_nodes)
 
@@ -215,6 +241,19 @@ class FaultInjector:
             self.restart_hosts([restarted])
             self.sleep_between(1, 3)
         return Effect([restarted], [limited, restarted])
+
+    def inject_memory_limit(self) -> Effect:
+        """A node's allocations fail while it takes over from another one. It may exit."""
+        limited, restarted = self.draw_mortal_nodes(2)
+        spare_bytes = self.generator.choice([0, 1 << 20, 4 << 20])
+        with limit_memory(self.cluster.processes[limited][0].pid, spare_bytes):
+            self.restart_hosts([restarted])
+            self.sleep_between(1, 3)
+        self.sleep_between(0.5, 0.5)
+        exited = [node for node in self.cluster.find_exited_nodes() if node == limited]
+        self.cluster.end_hosts(exited)
+        self.cluster.start_hosts(exited)
+        return Effect([restarted, *exited], [limited], f"{spare_bytes} spare bytes")
 
     def inject_application_stall(self) -> Effect:
         """The thread that polls a node's completion queue blocks."""
@@ -293,6 +332,19 @@ class FaultInjector:
     def inject_disk_restart(self) -> Effect:
         self.restart_hosts([self.cluster.disk])
         return Effect()
+
+    def inject_replaced_image(self) -> Effect:
+        """The service must refuse an image that is older than its state file."""
+        self.serve_older_files([IMAGE_NAME])
+        self.cluster.start_hosts([self.cluster.disk])
+        return Effect()
+
+    def inject_volume_rollback(self) -> Effect:
+        """The state file is as old as the image, so the nodes must refuse it, and they stop."""
+        self.serve_older_files([IMAGE_NAME, "disk.state"])
+        self.cluster.end_hosts(self.cluster.nodes)
+        self.cluster.start_hosts([self.cluster.disk, *self.cluster.nodes])
+        return Effect(self.cluster.nodes, self.cluster.nodes)
 
 
 FAULT_KINDS = [name.removeprefix("inject_") for name in vars(FaultInjector)

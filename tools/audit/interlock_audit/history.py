@@ -1,6 +1,7 @@
 """Reads a run directory: the clients' histories, the fault log and the disk image."""
 
 import json
+import os
 import struct
 import sys
 from collections import defaultdict
@@ -12,8 +13,10 @@ from typing import NamedTuple
 SECOND = 1_000_000  # Recorded times are in microseconds.
 FAULT_LOG_NAME = "faults.jsonl"
 IMAGE_NAME = "disk.img"
-USER_DATA_OFFSET = 128 * 1024
+SALE_REPORT_NAME = "sqlite-sale.txt"
+WORD_REGION_SIZE = 2 << 20  # The clients' words start this many bytes before the end of the disk.
 BEACON_INDEX = 1024
+NODE_EXIT_REASON = "the node's process has closed the connection"
 
 
 class Fault(NamedTuple):
@@ -97,8 +100,9 @@ class Run:
         self.faults = [Fault(**json.loads(line))
                        for line in (directory / FAULT_LOG_NAME).read_text().splitlines()]
         with (directory / IMAGE_NAME).open("rb") as image:
-            image.seek(USER_DATA_OFFSET)
+            image.seek(-WORD_REGION_SIZE, os.SEEK_END)
             self.disk_words = [word for word, in struct.iter_unpack("<Q", image.read(512 * 1024))]
+        self.sale_report = (directory / SALE_REPORT_NAME).read_text()
         for path in sorted(directory.glob("*.history")):
             HistoryReader(self, path.name).read_lines(path)
 

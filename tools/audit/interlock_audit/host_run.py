@@ -8,14 +8,14 @@ import time
 from collections.abc import Iterator
 
 from .cluster import Cluster
-from .faults import FaultInjector
+from .faults import TOTAL_FAULT_KINDS, FaultInjector
 from .history import FAULT_LOG_NAME, Fault
 
 
 def draw_fault_kinds(kinds: list[str], generator: random.Random, deadline: float) -> Iterator[str]:
-    """Yields every kind once, and then all but total_crash in new orders until `deadline`."""
+    """Yields every kind once, then all but TOTAL_FAULT_KINDS in new orders until `deadline`."""
     yield from generator.sample(kinds, len(kinds))
-    repeated_kinds = [kind for kind in kinds if kind != "total_crash"]
+    repeated_kinds = [kind for kind in kinds if kind not in TOTAL_FAULT_KINDS]
     while repeated_kinds:
         for kind in generator.sample(repeated_kinds, len(repeated_kinds)):
             if time.monotonic() > deadline:
@@ -32,6 +32,7 @@ def run_faults(cluster: Cluster, kinds: list[str], seed: int, duration: float, g
         cluster.create_hosts(time_scale)
         cluster.start_hosts([cluster.disk, *cluster.nodes])
         cluster.wait_for_members()
+        cluster.start_sale()
         deadline = time.monotonic() + duration
         time.sleep(gap)
         for kind in draw_fault_kinds(kinds, generator, deadline):
@@ -44,5 +45,6 @@ def run_faults(cluster: Cluster, kinds: list[str], seed: int, duration: float, g
             cluster.wait_for_members()
             time.sleep(gap / 2)
         time.sleep(max(0, deadline - time.monotonic()))
+    cluster.end_sale()
     cluster.end_hosts(cluster.nodes, signal.SIGTERM)
     cluster.end_hosts([cluster.disk], signal.SIGTERM)

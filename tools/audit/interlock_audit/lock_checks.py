@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import TypeVar
 
-from .history import Hold, Request
+from .history import Hold, Record, Request
 from .report import Report
 
 CONFLICTS: dict[str, set[str]] = {
@@ -135,9 +135,15 @@ def is_outcome_allowed(request: Request) -> bool:
     }.get(request.outcome, False)
 
 
+def is_rollback_refusal(report: Report, error: Record) -> bool:
+    time = error.owner.get_unix_time(error.time)
+    return "older than the image" in " ".join(error.fields) and any(
+        fault.kind == "volume_rollback" for fault in report.run.find_faults(time, time, margin=0))
+
+
 def check_outcomes(report: Report) -> None:
     for record in report.run.records["error"]:
-        report.verify("outcome", False, record)
+        report.verify("outcome", is_rollback_refusal(report, record), record)
     for request in report.run.requests:
         report.verify("outcome", is_outcome_allowed(request), request)
         if request.role != "cyclic":

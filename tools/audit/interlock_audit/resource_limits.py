@@ -1,4 +1,4 @@
-"""Takes CPU time or descriptors away from a running process."""
+"""Takes CPU time, memory or descriptors away from a running process."""
 
 import contextlib
 import os
@@ -39,3 +39,14 @@ def limit_descriptors(process_id: int) -> Iterator[None]:
     resource.prlimit(process_id, resource.RLIMIT_NOFILE, (lowest_unused, limits[1]))
     yield
     resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+
+
+@contextlib.contextmanager
+def limit_memory(process_id: int, spare_bytes: int) -> Iterator[None]:
+    """The process's address space can grow by at most `spare_bytes`."""
+    limits = resource.prlimit(process_id, resource.RLIMIT_AS)
+    with open(f"/proc/{process_id}/statm") as sizes:
+        size = int(sizes.read().split()[0]) * resource.getpagesize()
+    resource.prlimit(process_id, resource.RLIMIT_AS, (size + spare_bytes, limits[1]))
+    yield
+    resource.prlimit(process_id, resource.RLIMIT_AS, limits)

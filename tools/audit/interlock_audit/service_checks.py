@@ -1,16 +1,11 @@
 """Delays, evictions and memory, and the load that the run reached."""
 
 import statistics
-from collections import Counter, defaultdict
+from collections import Counter
 from operator import attrgetter
 
-from .history import SECOND, Incarnation, Record
+from .history import NODE_EXIT_REASON, SECOND, Incarnation, Record
 from .report import Report
-
-MEBIBYTE = 1 << 20
-MEMORY_CHECK_MIN_SECONDS = 600
-MAX_MEMORY_GROWTH = 1.1
-NODE_EXIT_REASON = "the node's process has closed the connection"
 
 
 def check_delays(report: Report) -> None:
@@ -63,23 +58,6 @@ def check_membership(report: Report) -> None:
                       incarnation.reason)
     for incarnation in last_incarnations.values():
         report.verify("rejoin", incarnation.ending == "left", incarnation, incarnation.ending)
-
-
-def check_memory(report: Report) -> None:
-    """A long-lived process's median size grows by at most 10% from its second to its last third."""
-    sizes = defaultdict(list)
-    for record in report.run.records["statistics"]:
-        sizes[record.owner.history_name].append(int(record.fields[2]) // MEBIBYTE)
-    for name, samples in sizes.items():
-        if len(samples) >= MEMORY_CHECK_MIN_SECONDS:
-            third = len(samples) // 3
-            middle = statistics.median(samples[third:-third])
-            last = statistics.median(samples[-third:])
-            report.verify("flat_memory", last <= middle * MAX_MEMORY_GROWTH, name, middle, last)
-    longest: list[int] = max(sizes.values(), key=lambda samples: len(samples), default=[])
-    report.figures["MiB of the longest-lived process, by minute"] = longest[59::60]
-    report.figures["largest process, MiB"] = max(
-        (max(samples) for samples in sizes.values()), default=0)
 
 
 def sum_by_second(records: list[Record], field_index: int) -> Counter[int]:
