@@ -1,5 +1,6 @@
 """Reads a run directory: the clients' histories, the fault log and the disk image."""
 
+import bisect
 import json
 import os
 import struct
@@ -41,15 +42,16 @@ class Incarnation:
     valid_until: int = 0  # The last time at which it was certainly not fenced.
     ending: str = "crashed"  # Or "left" or "fenced".
     reason: str = ""
-    stalls: list[tuple[int, int]] = field(default_factory=list)
+    stalls: list[tuple[int, int]] = field(default_factory=list)  # Disjoint and ascending.
 
     def get_unix_time(self, time: int) -> float:
         return (time + self.unix_offset) / SECOND
 
     def get_running_time(self, start: int, end: int) -> int:
         """Returns end - start, less the time for which the client itself did not run."""
+        first, last = (bisect.bisect_left(self.stalls, (time, 0)) for time in (start, end))
         return end - start - sum(max(0, min(end, stall_end) - max(start, stall_start))
-                                 for stall_start, stall_end in self.stalls)
+                                 for stall_start, stall_end in self.stalls[max(0, first - 1):last])
 
     def __repr__(self) -> str:
         return f"node {self.node} incarnation {self.number}"
@@ -70,7 +72,8 @@ class Request(NamedTuple):
 
     def is_within_limit(self, start_time: int, limit: int) -> bool:
         """Whether it ended within `limit` of its owner's running time after `start_time`."""
-        return self.owner.get_running_time(start_time, self.end) <= limit
+        return (self.end - start_time <= limit
+                or self.owner.get_running_time(start_time, self.end) <= limit)
 
 
 class Hold(NamedTuple):
