@@ -223,6 +223,16 @@ def test_only_a_rollback_excuses_a_refused_image(tmp_path, kind, message, is_vio
     assert ("outcome" in violations) == is_violation
 
 
+@pytest.mark.parametrize("reserver, lease_time, is_violation",
+                         [(1, 20, False), (1, 60, True), (0, 20, True)])
+def test_only_the_prefetch_of_a_departed_node_may_conflict(tmp_path, reserver, lease_time,
+                                                           is_violation):
+    try_lock = format_request(50, 1, "EX", 15, role="probe", timeout=-1, outcome="conflict",
+                              name=f"episode/{7 << 32 | reserver}")
+    violations = check_histories(tmp_path, [[f"lease {lease_time}"], [try_lock]])
+    assert ("outcome" in violations) == is_violation
+
+
 def test_disk_outage_excuses_no_late_grant(tmp_path):
     probe = format_request(15_100_000, 1, "PR", 1_000_000, role="probe", timeout=12_000_000)
     violations = check_histories(tmp_path, [[probe]], faults=[create_fault("disk_pause", 1, 15)])

@@ -83,6 +83,13 @@ bool Driver::check_status(StatusCode code, std::string_view operation) {
 bool Driver::run_until_stopped(const std::atomic<bool>& is_stop_requested) {
   std::array<Event, 256> events;
   Time previous_time = read_clock();
+  const auto record_stall = [&] {
+    const Time now = read_clock();
+    if (now - previous_time > kStallThreshold) {
+      recorder.write_record("stall", now, previous_time);
+    }
+    previous_time = now;
+  };
   while (node.get_status().state == NodeState::member) {
     is_stopping = is_stop_requested.load();
     if (is_stopping && open_update_count == 0) {
@@ -92,11 +99,7 @@ bool Driver::run_until_stopped(const std::atomic<bool>& is_stop_requested) {
     }
     const bool is_timer_due = timers_.top().deadline <= previous_time;
     const std::size_t count = queue->poll(events, std::chrono::milliseconds(is_timer_due ? 0 : 1));
-    const Time now = read_clock();
-    if (now - previous_time > kStallThreshold) {
-      recorder.write_record("stall", now, previous_time);
-    }
-    previous_time = now;
+    record_stall();
     const SubmissionBatch batch = node.begin_batch();
     for (const Event& event : std::span(events).first(count)) {
       dispatch_event(event);
@@ -104,6 +107,7 @@ bool Driver::run_until_stopped(const std::atomic<bool>& is_stop_requested) {
     expire_timers(priority_timers_);
     expire_timers(timers_);
   }
+  record_stall();
   const NodeStatus status = node.get_status();
   if (status.state == NodeState::failed) {
     recorder.write_record("error", read_clock(), "node_failed", status.reason);

@@ -229,14 +229,16 @@ Task initiate_episode(Driver& driver, const Workload& workload) {
 }
 
 // Neither an acknowledged release nor an unused prefetch may make another node's try-lock conflict.
+// Only a departed node's prefetch is retained, so the ID's low 32 bits are its incarnation, or 0.
 Task initiate_handover(Driver& driver, const Workload& workload) {
-  const Episode episode{driver.random(), Kind::handover, 2};
+  const std::uint32_t reserver = driver.draw_below(2) == 0 ? driver.incarnation.number : 0;
+  const Episode episode{driver.random() << 32 | reserver, Kind::handover, 2};
   TrackedLock lock(driver, nullptr, episode.get_name(), Role::probe);
   co_await lock.prefetch_lock_at_random(Mode::EX);
   co_await lock.request_mode({Mode::EX});
   co_await lock.release_with_acknowledgement();
   if (lock.is_release_acknowledged()) {
-    co_await lock.prefetch_lock_at_random(Mode::EX);
+    co_await lock.prefetch_lock_if(reserver != 0, Mode::EX);
     TrackedTransaction caller(driver);
     co_await call_responder(driver, workload, caller, episode, 0);
   }

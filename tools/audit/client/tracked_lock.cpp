@@ -72,7 +72,11 @@ TrackedLock::Outcome TrackedLock::adopt_exclusive() {
 }
 
 Task TrackedLock::prefetch_lock_at_random(Mode mode) {
-  if (driver_.draw_below(2) == 0) {
+  return prefetch_lock_if(driver_.draw_below(2) == 0, mode);
+}
+
+Task TrackedLock::prefetch_lock_if(bool is_prefetched, Mode mode) {
+  if (is_prefetched) {
     driver_.check_status(driver_.node.prefetch_lock(name_, mode), "prefetch_lock");
     co_await driver_.sleep_for(draw_prefetch_delay(driver_));
   }

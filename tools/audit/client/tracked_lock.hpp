@@ -59,6 +59,7 @@ class TrackedLock {
   // Hints, which must change no outcome. Half of the calls prefetch, and then sleep so that
   // the next operation finds the prefetch unanswered, answered or expiring.
   Task prefetch_lock_at_random(interlock::Mode mode);
+  Task prefetch_lock_if(bool is_prefetched, interlock::Mode mode);
   Task prefetch_release_at_random();
 
   void cancel_request();
