@@ -11,6 +11,7 @@ constexpr std::uint32_t kMinWaitCount = 160;
 constexpr std::uint32_t kMinStalledWaitCount = 48;
 constexpr Duration kMinStallTime = std::chrono::milliseconds(50);
 constexpr Duration kThrashingTime = std::chrono::seconds(2);
+constexpr Duration kCatchUpTime = std::chrono::seconds(2);
 // The limit on waiters during thrashing is a share of the running transactions, which are averaged
 // over kAveragingTime.
 constexpr double kMinWaitLimit = 12;
@@ -46,6 +47,9 @@ bool ContentionMonitor::has_many_waiters(std::size_t delayed_count) const {
 }
 
 void ContentionMonitor::update_state(std::size_t delayed_count) {
+  if (has_degraded_view()) [[unlikely]] {
+    catch_up_end_time_ = context_.now + kCatchUpTime;
+  }
   const double weight = (context_.now - std::exchange(update_time_, context_.now)) / kAveragingTime;
   // A stall stops all transactions, and must not lower the limit.
   if (!has_excess_waiters()) {
@@ -157,8 +161,8 @@ ChainKind ContentionMonitor::classify_chain(PoolIndex blocking_lock, PoolIndex w
   const LockRecord& record = locks_[blocking_lock];
   if (blocking_lock == waiting_lock) {
     // Only holders of a shared mode can deadlock by converting. Beside a slow or failed node,
-    // converters wait for that node.
-    const bool is_degraded = context_.view.demoted_nodes != 0 || !context_.view.departures.empty();
+    // converters wait for that node. Afterwards, the transactions that it blocked resume together.
+    const bool is_degraded = has_degraded_view() || context_.now < catch_up_end_time_;
     return record.held_mode >= Mode::PW || is_degraded ? ChainKind::ordered : ChainKind::conversion;
   }
   return lock_order_.is_ordered(record.name.get_view(), locks_[waiting_lock].name.get_view())

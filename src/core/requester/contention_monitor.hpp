@@ -69,6 +69,9 @@ class ContentionMonitor {
   void sample_lock_order(PoolIndex lock);
   ChainKind classify_chain(PoolIndex blocking_lock, PoolIndex waiting_lock) const;
   void begin_chain(TransactionLoad& load, PoolIndex waiting_lock);
+  bool has_degraded_view() const {
+    return context_.view.demoted_nodes != 0 || !context_.view.departures.empty();
+  }
   bool exceeds_wait_limit(std::uint32_t wait_count) const;
   bool has_many_waiters(std::size_t delayed_count) const;
   bool has_unordered_chains() const;
@@ -91,6 +94,7 @@ class ContentionMonitor {
   MonotonicTime unordered_chain_time_;  // When the latest one began.
   MonotonicTime conversion_chain_time_;
   MonotonicTime thrashing_end_time_;
+  MonotonicTime catch_up_end_time_;
   MonotonicTime progress_time_;
   std::array<ClassCounts, std::tuple_size_v<TransactionClass>> class_counts_;
   std::uint32_t classified_count_ = 0;
