@@ -82,3 +82,8 @@ then took 270 ms, and caused further demotions. I suspected that this made the m
 2. **A node whose own timer is late for a tenth of the time uses a minimum of 150 ms.** Saturation both makes long stalls normal and
    rebuilds slow. The observers of a single starved node are not late, so they still demote it after 25 ms. 150 ms is below TCP's
    shortest retransmission timeout, so packet loss is still seen.
+   Three more pairs of 3 s at c1b2546 had no demotion, and a p99 of 20, 21 and 24 ms, against 22, 20 and 21 ms with demotion off.
+   The host itself was quiet in all of them, so they do not show the rule's gain by itself.
+
+With 5% packet loss, the demotion was proposed when a ping was 80 to 85 ms old in three runs, and the longest conflict-free wait was
+101 to 139 ms. One stalled link is no majority. That miss remains.
