@@ -4,7 +4,6 @@
 
 #include "posix/clock.hpp"
 #include "posix/signals.hpp"
-#include "session/completion_ring.hpp"
 
 namespace interlock::detail {
 namespace {
@@ -40,14 +39,6 @@ SendThread::SendThread(transport::SendQueue& queue, transport::ReadAhead& read_a
       configured_threshold_percent_(threshold_percent),
       thread_(posix::start_thread_without_signals([this] { run_thread(); })) {}
 
-void SendThread::wake_futex(std::uintptr_t address, bool is_shared) {
-  if (queue_.is_open() && futex_addresses_.get_size() < decltype(futex_addresses_)::kCapacity) {
-    futex_addresses_.push_value(address | std::uintptr_t{is_shared});
-  } else {
-    WaitWord::wake(address, is_shared);
-  }
-}
-
 bool SendThread::run_next_call() {
   was_engine_idle_ = true;
   return run_queued_call();
@@ -55,16 +46,7 @@ bool SendThread::run_next_call() {
 
 bool SendThread::run_queued_call() {
   const bool has_sent = queue_.send_next();
-  return wake_next_futex() || has_sent;
-}
-
-bool SendThread::wake_next_futex() {
-  std::uintptr_t address = 0;
-  if (futex_addresses_.take_values({&address, 1}) == 0) {
-    return false;
-  }
-  WaitWord::wake(address & ~std::uintptr_t{1}, (address & 1) != 0);
-  return true;
+  return wakers_.wake_next_futex() || has_sent;
 }
 
 void SendThread::record_direct_calls(MonotonicTime start_time, MonotonicTime end_time) {
@@ -75,10 +57,11 @@ void SendThread::record_direct_calls(MonotonicTime start_time, MonotonicTime end
   if (is_loaded.has_value()) {
     update_threshold();
   }
+  const bool has_waker = wakers_.start_thread();
   if (queue_.is_open() && end_time - step_time_.load() < kMaxUnpreemptedCall) {
     return;
   }
-  while (run_queued_call()) {  // The thread is preempted, or has stopped just before wake_futex().
+  while (has_waker ? queue_.send_next() : run_queued_call()) {
   }
   State expected = State::sleeping;
   if (is_loaded == true && state_.compare_exchange_strong(expected, State::running)) {
@@ -101,8 +84,7 @@ void SendThread::stop() {
   if (thread_.joinable()) {
     thread_.join();
   }
-  while (wake_next_futex()) {
-  }
+  wakers_.stop();
 }
 
 void SendThread::run_thread() {

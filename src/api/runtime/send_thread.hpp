@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "posix/preemption_monitor.hpp"
-#include "session/value_ring.hpp"
+#include "runtime/waker_pool.hpp"
 #include "transport/read_ahead.hpp"
 #include "transport/send_queue.hpp"
 
@@ -24,7 +24,9 @@ class SendThread {
   ~SendThread() { stop(); }
 
   // The arguments are those of WaitWord::wake().
-  void wake_futex(std::uintptr_t address, bool is_shared);
+  void wake_futex(std::uintptr_t address, bool is_shared) {
+    wakers_.push_futex(address, is_shared);
+  }
   // For an idle engine. Makes one of the calls that wait for the thread, or returns false.
   bool run_next_call();
   // The engine's thread sent and woke between the two times.
@@ -47,7 +49,6 @@ class SendThread {
 
   bool run_queued_call();
   void update_threshold();
-  bool wake_next_futex();
   void run_thread();
   void run_calls();
 
@@ -63,7 +64,7 @@ class SendThread {
       configured_threshold_percent_;
   std::atomic<MonotonicTime> step_time_;  // When the thread began its current step.
   posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8)};
-  ValueRing<std::uintptr_t, 1024> futex_addresses_{};  // Bit 0 is set for a shared futex.
+  WakerPool wakers_;
   std::atomic<State> state_ = State::sleeping;
   std::thread thread_;
 };

@@ -43,8 +43,20 @@ class SendThreadTest : public testing::Test {
 TEST_F(SendThreadTest, CallerWakesWhileThreadSleeps) {
   Sleeper sleeper;
   thread_.wake_futex(sleeper.get_address(), false);
+  thread_.record_direct_calls(now_, now_);
   EXPECT_FALSE(thread_.run_next_call());
   EXPECT_TRUE(sleeper.wait_for_wakeup());
+}
+
+TEST_F(SendThreadTest, WakerPoolTakesOverBacklog) {
+  std::array<Sleeper, 2 * WakerPool::kBacklogPerThread> sleepers;
+  for (const Sleeper& sleeper : sleepers) {
+    thread_.wake_futex(sleeper.get_address(), false);
+  }
+  thread_.record_direct_calls(now_, now_);
+  for (Sleeper& sleeper : sleepers) {
+    EXPECT_TRUE(sleeper.wait_for_wakeup());
+  }
 }
 
 // An open queue with a sleeping thread is what the engine sees of a preempted thread.
