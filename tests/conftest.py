@@ -26,9 +26,7 @@ def create_cluster():
 
 @pytest.fixture(scope="module")
 def shared_cluster():
-    # Its tests inject no fault, so a busy machine must not move a master either.
-    settings = TOLERANT_TIMING + "[policy]\nis_demotion_enabled = false\n"
-    with contextlib.closing(Cluster(3, settings)) as cluster:
+    with contextlib.closing(Cluster(3, TOLERANT_TIMING)) as cluster:
         yield cluster.start()
 
 
