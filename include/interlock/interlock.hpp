@@ -307,7 +307,8 @@ class INTERLOCK_API Node {
   // Hints for a caller that takes or releases locks one after another, and knows the next ones.
   // Each makes the round trip in advance, so that a new lock request for `name` in `mode`, or an
   // acknowledged release of `lock`, within 100 ms can complete locally. They never wait, produce no
-  // event, and change the outcome and the order of no request.
+  // event, and change the outcome and the order of no request. If the node fails, an unused
+  // prefetch of a write mode is retained like a lock.
   Status prefetch_lock(std::string_view name, Mode mode);
   Status prefetch_release(LockId lock);
 
