@@ -24,8 +24,10 @@ the last, or by the end of the pause. Otherwise it is repeated.
 | Commit | Sale | Faults in a commit | Other faults | Confirmed sales | Unknown outcome: stored, absent | Violations |
 |---|---|---|---|---|---|---|
 | f301ac2 | Shared tables | 500 | 374 | 53,899 | 167, 190 | 0 |
+| 216e771 | Partitions, `--first-seed 21` | 500 | 269 | 69,589 | 222, 259 | 0 |
 
 Both outcomes of interrupted commits are frequent, so the faults fall on both sides of the commit point.
+Without replay, 3 of 3 seeds failed after 8 faults in all, with 80 lost sales and 28 seats sold twice.
 
 In the first version of the sale all sellers inserted into the same small tables. That was a mistake: 31% of the commits
 were refused, and few could overlap. The present sale gives the sellers their own partitions, and shares only the trains.
@@ -58,7 +60,8 @@ commit had done so during their transaction.
 
 Transactions append unique elements to lists and read them, so the final lists give every dependency. The graph also has
 real-time edges, and the reads of transactions that rolled back. At f301ac2, `histories --seeds 12` had 15,679 commits and
-8,321 `SQLITE_BUSY`, and no cycle. With `--without-isolation --transactions 500`, seed 1 had one.
+8,321 `SQLITE_BUSY`, and no cycle. With `--without-isolation --transactions 500`, seed 1 had one. At 216e771,
+`histories --seeds 6` had 10,050 commits and no cycle, but one transaction met defect 9.
 
 ## Defects found
 
@@ -75,3 +78,4 @@ that `SQLITE_BUSY` comes from `xLock`, before anything has happened, and never f
 | 6 | Beside 7 other connections, 4 `VACUUM`s and 9 table copies succeeded, of about 90 attempts each. | Since e3fd54d, `VACUUM` and `BEGIN EXCLUSIVE` wait until they are alone. |
 | 7 | With 12 threads and a 30 s timeout, 225 of 480 transactions failed after `BEGIN IMMEDIATE`, which in stock SQLite excludes other writers. | By design. With `BEGIN EXCLUSIVE`, 120 of 120 succeeded. |
 | 8 | A `SELECT` can time out after it has returned rows, and `.dump` then ends early with `ROLLBACK`. | A read now waits at least 3 s. |
+| 9 | The fix of 2 turned a plain conflict into `SQLITE_IOERR` after `BEGIN IMMEDIATE`, which initializes an open, empty temporary database and so seemed to change it. | Fixed: it is `SQLITE_BUSY`, and the `xLock` of the commit is refused. |

@@ -206,6 +206,21 @@ def test_autocommit_statement_is_restarted_after_a_conflict(connect):
     assert_intact(second)
 
 
+@pytest.mark.parametrize("statement", ["INSERT INTO t(value) VALUES (1)",
+                                       "CREATE TEMP TABLE copy AS SELECT * FROM t"])
+def test_conflict_after_begin_immediate_is_busy_beside_a_temporary_database(connect, statement):
+    first, second = connect(0), connect(1)
+    insert_rows(first, "t", 1, 10)
+    assert query_value(first, "SELECT count(*) FROM temp.sqlite_schema") == 0
+    first.execute("BEGIN IMMEDIATE")
+    insert_rows(second, "t", 5, 9000)
+    for sql in (statement, "COMMIT"):
+        with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+            first.execute(sql)
+    first.rollback()
+    assert query_value(first, "SELECT count(*) FROM temp.sqlite_schema") == 0
+
+
 def test_many_connections_lose_no_update(connect):
     connections = [connect(index % 3) for index in range(48)]
     create_counters(connections[0], "total")

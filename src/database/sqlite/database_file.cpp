@@ -93,6 +93,9 @@ void DatabaseFile::raise_lock(int level) {
     throw_if_aborted();
     backup_tracker_.finish_steps(get_file());
   }
+  if (level == SQLITE_LOCK_EXCLUSIVE && abort_cause_ && !connection_.get_changes(*this).has_own) {
+    throw_if_aborted();  // A commit makes no later call to a file that it has not changed.
+  }
   if (level == SQLITE_LOCK_EXCLUSIVE && !abort_cause_ &&
       connection_.is_beginning_exclusively(*this)) {
     get_file().lock_exclusively();
@@ -172,7 +175,7 @@ int DatabaseFile::select_busy_code(int io_code) const {
     return SQLITE_BUSY_SNAPSHOT;  // Ends a backup, which would otherwise skip the page.
   }
   const Connection::Changes changes = connection_.get_changes(*this);
-  if (changes.has_other && !changes.has_own &&
+  if (changes.has_other && !changes.has_own && lock_level_ != SQLITE_LOCK_RESERVED &&
       connection_.get_activity() == Connection::Activity::transaction &&
       !std::ranges::all_of(connection_.list_running_statements(), sqlite3_stmt_readonly)) {
     // This file takes no part in the commit, so it could not refuse half of the statement.
