@@ -52,3 +52,6 @@ With a 5 s handler, a starved node or packet loss, the longest wait came seconds
 always a transaction's first request. Load control took the queue behind the slow holder for thrashing. With it off, the handler's
 case fell from 60 to 23 ms at the same stall. See [load-control.md](load-control.md). The starved run's retryable errors were all on the
 starved node, whose own completion queue did not drain.
+
+At c1b2546, one pause of the hot table's master still engaged load control, for a stall of 269,981 s. I suspected the conversions of
+the transactions that resume together after the recovery. With those ignored for 2 s more, six runs gave 1,313 to 1,610 s.

@@ -18,7 +18,8 @@ one only for a request made before the cluster is stable again, or for a name th
 Reading the code found the first five. The stricter check found the last, in about 1 seed of 15,000.
 
 I expected 250,000 more messages to slow the takeover. With `--fault pause:3@0.5` the stall was 759 s with them and 810 s without, in
-single runs at commit 7434cf0, but that node never answers. For a node that does, the cost was not measured by itself.
+single runs at commit 7434cf0, but that node never answers. A starved node does, and reports later: the stall was
+5,032 (6,407) s with them at c1b2546, and 2,139 (4,239) s without at 0869217, in three runs each that were not interleaved.
 
 ## Rejected
 
