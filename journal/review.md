@@ -230,7 +230,7 @@ no grant can then have been lost. For evictions that is stricter than before. Ot
 ## Fourth review: fence agents, orphans, restoration on demand and the manual
 
 A model that wrote none of the code since 0e4fd55 followed the manual, read the riskiest changes, and read the changed lines of
-existing tests. It did not read the SQLite extension, the deadlock selection or the Python changes.
+existing tests up to 12f5b68. It did not read the SQLite extension or the deadlock selection.
 
 ### The operator's trial
 
@@ -274,7 +274,7 @@ But five of seven runs with adoptions ended with 25 or 26 orphans. A name with t
 | Check | Change | Verdict |
 |---|---|---|
 | `RecoversFromSlowHolder` | It no longer forbids `retryable` during a 2 s stall. | **Looser.** The product now refuses there to [keep the order](load-control.md). It gained checks of order, and of no refusal after the stall. |
-| The cluster that tests without faults share | After failures on a busy host, automatic demotion is off. | **Looser.** These tests no longer run with the default policy. Fault tests and the audit do. |
+| The cluster that tests without faults share | Automatic demotion was turned off. | **Too loose.** d855fc4 restored the default policy. |
 | Set-ups of four fault test files | They repeat after a logged demotion, up to five times. | As strict for the fault. They no longer fail on a needless demotion. |
 | Simulator: stability | No cluster with an orphan counts as stable, which suspends the checks of prompt answers and notices on every name. | **Looser**, in 123 of 29,226 stable samples with a pending request in seeds 0 to 999. Left. |
 | Simulator: value | A demotion alone no longer excuses a lost value. After two failed seeds, a prefetch or a join does again. | Stricter than before, but for a lock that has already read the value as lost. |
@@ -287,6 +287,9 @@ But five of seven runs with adoptions ended with 25 or 26 orphans. A name with t
 | `RetainsPersistentReadLocks`, `KeepsValueThroughDemotion...` | They expect an orphan, and the written value. | Stricter. |
 | `BatchSizeDoesNotAffectTheVictims` | Replaced by a comparison with brute force. | Stricter on victims. It omits costs and conversions, which other properties cover. |
 | `IoThreadPoolTest`, `SpinPolicyTest`, codec bytes, transcripts, fuzzers | They follow new interfaces. | As strict, except that no test asserts the end of spinning on a shared core. |
+| Audit: `outcome` of a handover | After a failure, a try-lock may conflict with the unused prefetch of an incarnation that has ended. | **Looser.** The guarantees already retain such a reservation, but the check also excuses a clean leave. |
+| Audit: `outcome` of a node | "Older than the image" is permitted during the new fault `volume_rollback`. | As strict elsewhere. |
+| Audit: stalls, memory, coverage | A client records its last pause too. New checks of tokens, SQLite and memory, and three new faults. | Stricter. A seed now means another run. |
 | `BlockCacheTest` | Deleted with its class. | Right. |
 | Deadlock properties | Each runs once instead of six times. | As intended, but a sixth of the random cases. |
 
@@ -297,3 +300,4 @@ But five of seven runs with adoptions ended with 25 or 26 orphans. A name with t
 | Deadlocks end within 2 s | It links to exceptions: 400,000 waits, slow nodes on the cycle, and a cancel in flight to a silent node. Exceptions existed before. |
 | Arrival order | A request arrives at its master, up to 450 ms after its submission. The README's former exception had no bound. |
 | A demoted master returns its values | Not if another change overlaps, or if its writer is demoted too. |
+| A prefetch changes no request's outcome (in the header) | A failed node's unused prefetch of a write mode is retained like a lock. |
