@@ -9,7 +9,7 @@ a node used 0.99 cores at a tenth of the peak. The engine thread alone decided w
 
 Temporary switches in one binary, `ticketing`, windows of 2 to 4 s. *One host* is a 32-vCPU AMD EPYC VM with 8 nodes and
 20,000 blocking sessions. *Eight machines* have 4 cores each, a round trip of 2 to 3 ms and 40,000 sessions. **Each figure is a
-single run**, and equal settings differ by 20%. [docs/performance.md](../docs/performance.md#session-models) has repeated runs.
+single run**, and equal settings differ by 20%. [docs/performance.md](../docs/performance.md#session-models) has the current figures.
 
 ## Roofline
 
@@ -51,11 +51,13 @@ tripled the median. So a slow network turns it off.
 `workers` stayed between 630 and 700 µs with yields every 1, 5 or 20 µs in the sessions, or every 1, 8 or 64 steps in the engine.
 Its 40 threads cannot all spin on 32 vCPUs, so a worker pays a wake-up at the start of some transactions.
 
-## Failed: making a backlog of sleepers cheaper
+## Making a backlog of sleepers cheaper
 
 - **Three threads that wake sessions** (34bee31, removed in 563886c). After a burst on one saturated 4-core node they carried 9% more,
-  on average over 8 machines, and prevented no collapse.
-- **The gate of [overload.md](overload.md) for blocking sessions**, closed while 48 woken sessions had not run. This throwaway
+  on average over 8 machines, and prevented no collapse there. **Removing them was probably wrong, and ad31c66 restores them.** Eight
+  machines had carried `threads` in three runs with them, and collapsed in two without. Without them, wake-ups also count toward
+  starting the spinning send thread. Those runs were not interleaved, and other commits lay between them.
+- **Failed: the gate of [overload.md](overload.md) for blocking sessions**, closed while 48 woken sessions had not run. This throwaway
   prototype cut the deadlocks after a burst from about 500 to under 20, but refused thousands of transactions and usually carried less. On
   eight machines it carried 251,000 requests/s instead of 299,000.
 
@@ -69,5 +71,7 @@ Beside 48 CPU-bound processes, a woken thread often waits for the next 4 ms tick
 | The same with 300 µs | 25.3; 17.8 | 28.4; 22.5 |
 | The engine never probes whether it may spin again | 22.5 | 21.2 |
 | Both threads sleep for twice as long as they ran | 24.1 | 17.8 |
+
+Three later runs on a contended host gave 24.5 ms against Valkey's 34.6, so the gain is not established.
 
 **Wrong guess: that a thread which stays below its fair share always preempts at once.** The last row was built on it.
