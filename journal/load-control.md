@@ -182,3 +182,16 @@ So overload needs them, and a slow node must not have them. They now count from 
 In the same sitting `thrashing` committed 799,000 a second of 800,000, but 621,000 of 1.5 million and 429,000 of 3.5 million, with
 under 10 deadlocks. The last refused 3 million a second, each through the engine. So a backlog that unordered chains sustain now
 only queues, within the bounds above.
+
+## Delayed holders of read locks
+
+`test_overload_is_refused_as_retryable_until_the_rate_falls` failed once: every transaction was still refused 4 s after the
+load had fallen. Its command, pinned to 4 cores of a busy host, showed 0.4 to 1.8 s with no commit in 3 of 4 runs. Four runs
+without load control had no such gap.
+
+**Wrong guess: the backlog was too long.** Refusing its entries after 250 ms during overload left gaps in 3 of 4 runs.
+
+The next request after any wait for a shared mode needed a credit, so that the waiters behind DDL resume gradually. That
+included PR. Such a transaction then holds a row, an EX request waits for it, and the PR requests behind that one exceed the
+limit on waiters, which withholds the credit. Now only a transaction that holds nothing but intention locks is paced. With
+PR excluded, 10 runs had no gap. `DoesNotDelayHoldersOfReadLocks` fails without the change.

@@ -95,6 +95,16 @@ void ContentionMonitor::sample_lock_order(PoolIndex lock) {
   }
 }
 
+bool ContentionMonitor::may_hold_row_lock(const TransactionRecord& transaction) const {
+  const IndexList<LockRecord>& held_locks = transaction.granted_locks;
+  PoolIndex lock = held_locks.get_back(locks_);
+  for (int count = 0; count < kSampledLockCount && lock != 0 && locks_[lock].held_mode < Mode::PR;
+       ++count) {
+    lock = lock == held_locks.get_front() ? 0 : locks_[lock].links.previous;
+  }
+  return lock != 0;
+}
+
 void ContentionMonitor::record_admission(TransactionLoad& load) {
   if (load.kind != AdmissionKind::unrelated) {
     running_transactions_.add_member(context_.now, load.running_period);
@@ -112,7 +122,8 @@ void ContentionMonitor::begin_wait(PoolIndex lock, const RequestRecord& request)
   }
   const Mode mode = request.request.mode;
   running_transactions_.remove_member(load->running_period);
-  load->has_shared_wait = mode < Mode::PW;
+  load->has_shared_wait =
+      mode < Mode::PR && !may_hold_row_lock(transactions_[locks_[lock].transaction]);
   if (mode >= Mode::PR) {
     load->has_waited = true;
     add_to_class_counts(*load);

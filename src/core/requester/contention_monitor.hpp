@@ -67,6 +67,7 @@ class ContentionMonitor {
   // Null unless a transaction owns the lock.
   TransactionLoad* find_load(PoolIndex lock);
   void sample_lock_order(PoolIndex lock);
+  bool may_hold_row_lock(const TransactionRecord& transaction) const;
   ChainKind classify_chain(PoolIndex blocking_lock, PoolIndex waiting_lock) const;
   void begin_chain(TransactionLoad& load, PoolIndex waiting_lock);
   bool has_degraded_view() const {

@@ -63,6 +63,28 @@ TEST_F(ThrashingRecoveryTest, BoundsDelayBehindVerySlowHolder) {
   EXPECT_LT(rows_.max_first_answer_delay, 5100ms);
 }
 
+// The waiters that withhold the credit may be waiting for those PR locks.
+TEST_F(ThrashingRecoveryTest, DoesNotDelayHoldersOfReadLocks) {
+  int seat_count = 0;
+  SessionGroup readers{
+      [&] {
+        return Steps{{"train", Mode::PR}, {fmt::format("seat/{}", ++seat_count % 20), Mode::EX}};
+      },
+      24h};
+  const LockId train = application_.request_exclusive_lock("train");
+  SessionGroup waiters{[] { return Steps{{"fare", Mode::PR}}; }, 24h};
+  application_.request_exclusive_lock("fare");
+  application_.run_for(100ms);
+  application_.start_sessions(readers, 1000, 0ms);
+  application_.start_sessions(waiters, 1000, 0ms);
+  start_load();
+  application_.request_exclusive_lock("row/0");
+  ASSERT_LT(application_.measure_commit_rate(rows_, 2s), 0.1 * kOfferedRate);
+  application_.release_lock(train);
+  application_.run_for(100ms);
+  EXPECT_EQ(readers.commit_count, 1000);
+}
+
 TEST_F(ThrashingRecoveryTest, RecoversFromBurst) {
   application_.start_sessions(rows_, kSessionCount, 0ms);
   verify_recovery();

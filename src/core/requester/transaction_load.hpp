@@ -38,7 +38,7 @@ struct TransactionLoad {
   // ContentionMonitor writes these.
   ChainKind chain_kind = ChainKind::none;
   bool is_in_class_counts = false;
-  bool has_shared_wait = false;  // Its latest wait was for a mode that many get at once.
+  bool has_shared_wait = false;  // It last waited for an intention lock, and held no other kind.
   bool has_waited = false;
   RecentCount::PeriodNumber running_period = 0;
   RecentCount::PeriodNumber waiting_period = 0;
