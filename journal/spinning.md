@@ -38,11 +38,12 @@ A thread now spins for a reply, and without a pending request only if its idle p
 
 | Highest mean idle period | Cores per node at a tenth | p99 there, µs | p99 at peak |
 |---|---|---|---|
-| 120 µs (chosen) | 0.55 | 1,024 | 483, 508, 516 |
+| 120 µs (commit ad31c66) | 0.55 | 1,024 | 483, 508, 516 |
 | 160 µs | 0.79 | 770 | 549 |
-| 200 µs | 0.93 | 440 | 414, 481 |
+| 200 µs (chosen) | 0.93 | 440 | 414, 481 |
 
-The trade-off is real, and the target at that load is CPU. An engine that did not spin for replies had 0.50 cores and 1,548 µs, so
+The trade-off is real. 120 µs was chosen first, since the target at that load is CPU. But it still misses that target, triples
+the released p99 there, and seems to raise the p99 at peak, which is the main number. An engine that did not spin for replies had 0.50 cores and 1,548 µs, so
 on this VM the sleeps alone cost more than the target of 0.35.
 
 On eight machines, spinning for replies raised the cores from 1.26 to 1.72 at peak, for a p99 of 36 ms against 33. With `threads` it

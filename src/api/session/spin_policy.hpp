@@ -22,7 +22,7 @@ enum class SpinLimit : std::uint8_t {
 
 // A sleep costs the sleeper 30 to 60 µs of latency, and both threads about 20 µs of CPU. So a
 // thread spins for a reply unless its replies take milliseconds, and while idle only if its idle
-// periods cost little more than a sleep. The engine thread, each session and each queue has an
+// periods are short. The engine thread, each session and each queue has an
 // instance. Free of I/O. Not thread-safe.
 class SpinPolicy {
  public:
