@@ -99,7 +99,7 @@ void Engine::Components::dispatch_leave_message(MemberId sender, MessageType typ
                                                 std::string_view payload) {
   if (!dispatch_to<BarrierRequest, BarrierReply>(barrier, sender, type, payload) &&
       graceful_leave.is_running() && !is_outdated(sender, type)) {
-    dispatch_to<ReleaseMessage>(graceful_leave, sender, type, payload);
+    dispatch_to<UpdateMessage, ReleaseMessage>(graceful_leave, sender, type, payload);
   }
 }
 

@@ -61,6 +61,15 @@ void GracefulLeave::unbind_writer(PoolIndex resource) {
   }
 }
 
+// The release that follows a down-conversion does not repeat its value. The lock keeps its mode
+// here, so it is unbound like any other writer.
+void GracefulLeave::handle_message(MemberId sender, const UpdateMessage& message) {
+  const PoolIndex lock = master_.find_lock(sender, message.handle, message.lock);
+  if (lock != 0 && message.written_value) {
+    master_.write_value(master_.get_queues().get_lock(lock).resource, *message.written_value);
+  }
+}
+
 void GracefulLeave::handle_message(MemberId sender, const ReleaseMessage& message) {
   if (const PoolIndex lock = master_.find_lock(sender, message.handle, message.lock)) {
     if (message.written_value) {

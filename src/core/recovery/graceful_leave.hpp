@@ -25,6 +25,7 @@ class GracefulLeave {
   void handle_epoch_change() { deadline_ = is_running() ? context_.now : kNever; }
 
   // Throws ProtocolError.
+  void handle_message(MemberId sender, const UpdateMessage& message);
   void handle_message(MemberId sender, const ReleaseMessage& message);
   MonotonicTime get_next_deadline() const { return cursor_ ? context_.now : deadline_; }
   void run_timers();

@@ -305,6 +305,19 @@ TEST_F(TakeoverTest, KeepsLostValueInvalidWhileItsNullLockMovesToJoiner) {
   EXPECT_EQ(read_value(2, make_name()), "");
 }
 
+TEST_F(TakeoverTest, KeepsValueOfDownConversionAndReleaseAtLeavingMaster) {
+  acquire_lock(2, name_, Mode::NL);
+  write_value(1, name_, "free");
+  ClientLock& writer = acquire_lock(1, name_, Mode::EX);
+  client_.set_value(writer, "sold");
+  injector_.leave_cluster(kFailingNode);
+  client_.request_conversion(writer, Mode::CR);
+  client_.release_lock(writer);
+  cluster_.wait_until_stable();
+
+  EXPECT_EQ(read_value(2, name_), "sold");
+}
+
 TEST_F(TakeoverTest, IgnoresReportThatPrecedesTheDemotion) {
   acquire_lock(2, name_, Mode::EX);
   const ClientLock& waiter = queue_lock(0, name_, Mode::EX);
