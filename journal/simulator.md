@@ -162,3 +162,17 @@ After resources began to move on a join, 1 of 100,000 seeds (96554) reported two
 resource had moved in it. A partition of 1.002 s had caused an eviction 40 ms after it healed, the workload
 had finished meanwhile, and the recovery handler then adopted two locks that nobody was left to release. The
 scenario now waits for the cluster to be stable again and drains a second time. The leak check is unchanged.
+
+## Two open seeds at e562011
+
+`interlock-simulator --count 100000` had no failure at c1b2546, and two at e562011. In both, a demoted master that does not know it
+yet sees the last lock of a resource end, shortly after its successor has granted a new one with an invalid value. Some lock was
+held throughout, so the value should have lasted.
+
+| Seed | The former master | The successor's readers then get |
+|---|---|---|
+| 48538 | hands nothing over | an invalid value instead of an empty one |
+| 12374 | clears the value, grants a late request, and hands the empty value over | a **valid, empty** value instead of the last write |
+
+**Wrong guess: that the idle resource had expired.** Deferring the expiry until the disk had confirmed the view changed nothing, because
+`Master::finish_operation` clears the value at once. A fix must keep that value for the handover until such a confirmation.
