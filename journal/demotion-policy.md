@@ -87,3 +87,11 @@ then took 270 ms, and caused further demotions. I suspected that this made the m
 
 With 5% packet loss, the demotion was proposed when a ping was 80 to 85 ms old in three runs, and the longest conflict-free wait was
 101 to 139 ms. One stalled link is no majority. That miss remains.
+
+## A demotion every 200 ms for 10 minutes
+
+    interlock bench --workload ticketing --duration 600 --check-fraction 0.25 --fault drain:3@0/0.2 --fault undrain:3@0.1/0.2
+
+At e562011, on a 32-vCPU host that also ran the simulator and other clusters, this issued 3,000 drains and carried 299,500 requests/s.
+There was no eviction or error, and no violation among the 32.5 million checked requests. Of 30 million transactions, 2,994 got
+`retryable` and 102,127 were deadlock victims. The p99 was 152 ms, and the rebuilds raised the messages per request to 16.
