@@ -221,7 +221,7 @@ Its record had no wrong grant or victim, at a load average of up to 49. It had 5
 commits that took 4.3 s to recover from a 4-4 partition, and 1,847 `admission` violations. Of the sampled transactions 4.7%
 were refused, some between faults; the run on ecb3a76 had 39 refusals in 844,065.
 
-The second attempt, on 994d8f3 with the same seed, is in docs/audit.md. It does not show that memory levels off. In the 15
+The second attempt, on 994d8f3 with the same seed, is below. It does not show that memory levels off. In the 15
 processes that ran for over 3 minutes, the median of the last third was from 25% below to 61% above that of the middle third,
 with partitions and rejoins throughout. No run with the new faults was made on separate machines.
 
@@ -299,3 +299,48 @@ are granted in slices, and the send thread runs whenever a node decides so; neit
 | `packet_delay`, `slow_disk_path` | One node's round trip to its peers or to the disk is one of nine values from 20 ms to 1.2 s. |
 | `slow_disk`, `disk_pause`, `long_disk_pause`, `disk_restart` | The disk runs a tenth of the time, stops for up to 10 s or for 11 to 14 s, or is killed. |
 | `total_crash` | Every process is killed. |
+
+## SQLite, tokens, sockets and three more faults
+
+The audit gained a SQLite seller on each node, socket sessions, two token checks, the 2% memory check, and the faults
+`memory_limit`, `replaced_image` and `volume_rollback`. The sellers share the disk with the counters, which moved to its last
+2 MiB. A second cluster for SQLite would have been simpler, but would not have had the peak load.
+
+14. **A graceful leave lost a confirmed SQLite commit.** In 325 s on separate machines, commit 12f5b68 lost 1 of 8,367 and
+    corrupted an index, while every safety check of the locks passed. The run had power losses, but the commit preceded them: it
+    was confirmed 0.1 s into another node's leave. A leaving master handled releases and dropped updates. SQLite writes a page's
+    version in a conversion from EX to CR, and then releases. So the master saw no writer and handed the earlier value over as
+    valid, and the next writer used the old page. The audit's own writers put their values in releases, or keep the lock after a
+    down-conversion, so only SQLite found it. Commit e562011 applies the update's value.
+
+    | `--nodes 4 --load 0.02 --duration 300 --gap 1 --faults leave`, sellers without a pause | e9fc0c6 | e562011 |
+    |---|---|---|
+    | Leaves | 135 | 135 |
+    | Confirmed commits lost | 2 of 48,131 | 0 of 49,736 |
+    | Seats sold twice | 3 | 0 |
+
+15. **A demoted node's request was overtaken by one submitted 4.7 s later.** It had no `queued` event yet, because its resource
+    was frozen for 6 s. A new master orders by age only the requests of the serving members. It was 1 of 2,431,754 requests, in
+    521 s of commit e3fd54d at a load average of up to 106, and is not fixed; see [takeover-order.md](takeover-order.md).
+    That run also had 6 deadlocks of up to 4.1 s, waits of over 30 s, 1,161 `admission` violations and 16 slow recoveries of the
+    commit rate, mostly while under 8% of the CPU time was idle. It ended early, when `interlock drain` timed out.
+16. **A departed node's unused prefetch fails a try-lock.** The reservation is retained like a lock, after an eviction and also
+    after a leave with write locks. The first is unavoidable. The check now permits both, and counts them as `retained_prefetch`.
+    To try: return the reservations before leaving.
+17. **A rollback of the image and its state file stops every node.** That is safe, but nodes do not resume when the right image
+    is back.
+
+### The last runs
+
+[The audit page](../docs/audit.md#results) has their table. The script for the separate machines did not restart the nodes after two
+volume rollbacks, for 159 and 299 s. So 26 of the 110 faults hit a cluster with most nodes down, and no process lived for 10 minutes.
+
+18. **Commits take up to 4.9 s to return to 90%,** also on machines that run nothing else. It followed 10 kinds of fault. In one
+    crash, the takeover took 2.1 s and the promotion 0.5 s, while the restarted node took 250,000 locks again. Which part costs
+    most was not measured.
+19. **The memory of all processes rose from 1,724 to 1,835 MiB** between the middle and the last third. Both contain a restart, so
+    this shows neither a leak nor its absence. The largest process had 409 MiB, against 240 on commit 994d8f3.
+20. **One deadlock error of 23,349 arrived after 3.5 s.** The audit had blocked the victim's polling thread for 3.50 s of that time.
+    The checker subtracts such a stall only on one host, and was left unchanged.
+21. **Ten requests on one host ended after 10.0 to 10.1 s.** The worst was queued after the restart from `volume_rollback`, and a disk outage
+    began 5 s after that restart. The product counts its bound from the failure, and the audit from the submission. Not fixed.
