@@ -67,6 +67,11 @@ start during the stall do run, because the newest goes first, and waiters that b
 three runs. Offered 300,000 transactions/s, all commit. Offered 600,000: 414,000 to 518,000, where abe284a commits under
 15. Offered 2 million: 431,000 to 472,000.
 
+**Single runs misled.** At 83ced22, one run committed 799,000 of 800,000, and load control seemed to cut the stall of a crash with a 5 s
+handler from 14,474 to 3,050. Three runs at 1e1812b committed 587,000 to 808,000, and three at 3b5b0e2, all with load control, had stalls of
+3,018, 14,188 and 14,515. At 83ced22 it also seemed to triple the stall of a starved or lossy node (8,853 against 2,628, and 3,196 against 826);
+at 1e1812b the ranges overlap.
+
 **The gate's suspension was removed.** It stopped admissions for 200 µs per chained wait, which load control now does
 more selectively. In the 100 ms after 5,000 cycles close, the p99 of other transactions was 8.3, 12.4 and 17.4 ms with it,
 and 4.4, 4.9 and 5.7 ms without. With load control off as well it was 3.6, 4.0 and 5.7 ms.

@@ -32,6 +32,9 @@ With the network's two threads, eight nodes on one host collapsed at twice the p
 With the last three and the new policy, but without the first, `threads` was as slow as before. The kernel often runs a session
 on the engine's core. The engine took that for a busy host, and stopped all spinning for up to 8 s.
 
+At commit d7f5ce3, which lacks the waking threads, on a host whose vCPUs waited 4% to 7% of their time, `threads` refused transactions at
+peak in two runs of three, and `processes` in all.
+
 ## Light loads
 
 A thread now spins for a reply, and without a pending request only if its idle periods are short.

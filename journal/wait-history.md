@@ -41,3 +41,10 @@ Commit 213b086, with a temporary switch that does not start the recorder. Nine i
 - Off: 465, 477, 520, 520, **522**, 565, 602, 700, 1,180.
 
 The medians are equal, but the host was disturbed, and a spread this wide cannot exclude a cost of 5%.
+
+The same on a quiet host at commit e562011, against a build without the line `wait_recorder.emplace` of `src/api/runtime/runtime.cpp`:
+
+- On: 330, 340, 389, 395, **401**, 416, 434, 449, 532.
+- Off: 346, 348, 367, 373, **381**, 387, 395, 408, 477.
+
+The medians differ by 5.4%, and the recorder's run was the slower in six pairs of nine. Nine pairs cannot resolve 5%.
