@@ -50,3 +50,10 @@ count, not by time, so an application with up to 64 threads never meets it.
 
 - A transaction whose first lock is fast counts its age from the transfer or from its next request, in the choice of a victim.
 - Joined transactions, persistent locks, and threads other than the one that began the transaction use the engine.
+
+## A result 100 times lower
+
+At e562011, `call_benchmark --benchmark_filter='features|delegated'` gave 41,000 delegated locks a second on one thread, and 190,000
+on eight. `delegated` alone gave 3.9 and 34 million, in one run on another host. There, the preceding case with 100,000 orphans got the
+requester demoted for 2.3 s, and a demoted node gets no delegation. That is the probable cause, but the low rate itself was not
+reproduced: the promotion came first.
