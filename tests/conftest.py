@@ -11,6 +11,11 @@ from support.cluster import TOLERANT_TIMING, Cluster  # noqa: E402
 from support.waiting import wait_until  # noqa: E402
 
 
+def pytest_addoption(parser):
+    parser.addoption("--bug-controls", action="store_true",
+                     help="also run each script of tests/bugs without its trigger")
+
+
 def pytest_configure():
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -1,0 +1,42 @@
+"""Tests of bugs that have no script in bugs/."""
+
+import re
+import subprocess
+
+import pytest
+from support.cluster import BINARY, REPOSITORY
+from support.known_issues import BugReproducedError, mark_known_issue
+from support.waiting import TIMEOUT
+
+pytestmark = pytest.mark.release_only
+
+
+@pytest.mark.parametrize("seed, check_name", [
+    pytest.param(817164, "notice", marks=mark_known_issue("ORDER-6")),
+    pytest.param(763158, "deadlock", marks=mark_known_issue("TEST-2")),
+])
+def test_simulator_seed_passes(seed, check_name):
+    """A protocol change can alter a seed's schedule, so a pass alone does not prove a fix."""
+    result = subprocess.run([f"{BINARY}-simulator", "--seed", str(seed)], stdout=subprocess.PIPE,
+                            stderr=subprocess.STDOUT, text=True, timeout=TIMEOUT, check=False)
+    if failure := re.search(f"seed {seed} failed: {check_name}: .*", result.stdout):
+        raise BugReproducedError(failure[0])
+    assert result.returncode == 0, result.stdout
+
+
+def contains_pattern(path, pattern):
+    text = " ".join((REPOSITORY / path).read_text().split())
+    return bool(re.search(pattern, text, re.IGNORECASE))
+
+
+@mark_known_issue("TEST-4")
+def test_documents_state_hazards_and_victim_rule():
+    expectations = [
+        ("docs/reference/python.md", r"checks? no lock|not check\w* \w+ lock", True),
+        ("docs/reference/disk-format.md", r"\b(no|not a) (consistent )?snapshot", True),
+        # The victim cost decides before every other rule, not only among equal candidates.
+        ("include/interlock/interlock.h", r"among equal candidates, the lowest cost", False),
+    ]
+    if mismatches := [(path, pattern, is_expected) for path, pattern, is_expected in expectations
+                      if contains_pattern(path, pattern) != is_expected]:
+        raise BugReproducedError(f"unmet (path, pattern, is_expected): {mismatches}")
