@@ -56,12 +56,15 @@ NodeStatus EngineLoop::run(const std::function<void()>& report_join) {
 }
 
 bool EngineLoop::run_iteration() {
+  // Waits for leases and fence agents count from the time of a disk reply or an agent's result, so
+  // these must have arrived before the clock is read.
+  const bool has_tasks = tasks_.collect_tasks();
   context_.update_time();
   const MonotonicTime start_time = context_.now;
   // Operations that were submitted before a packet arrived run before it.
   const bool has_events = poller_.collect_events();
   const bool has_operations = dispatcher_.run_operations();
-  const bool has_input = has_events || has_operations;
+  const bool has_input = has_tasks || has_events || has_operations;
   if (!has_input && start_time < deadline_) {
     return false;
   }

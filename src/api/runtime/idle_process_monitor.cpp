@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/lock_scan.hpp"
+#include "posix/clock.hpp"
 
 namespace interlock::detail {
 namespace {
@@ -73,8 +74,10 @@ bool IdleProcessMonitor::inspect_client(DispatchContext& context, ClientState& c
     binding_cursor_ = *cursor;
     return false;
   }
-  observation.idle_time =
-      has_transaction_lock_ && !is_waiting ? std::min(observation.idle_time, context.now) : kNever;
+  // The client's last wait may have ended after context.now was read.
+  observation.idle_time = has_transaction_lock_ && !is_waiting
+                              ? std::min(observation.idle_time, posix::read_boot_clock())
+                              : kNever;
   if (observation.idle_time <= context.now - timeout_) {
     terminate_client(client);
   }

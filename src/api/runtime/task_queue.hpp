@@ -46,18 +46,25 @@ class TaskQueue final : private transport::PollHandler {
   void wake_engine() { descriptor_.set_readable(); }
   bool is_closed() const { return is_closed_; }
 
-  // These two are for the engine's thread.
+  // These three are for the engine's thread. The first selects the tasks that the second runs, and
+  // returns whether there is one. A clock that is read in between follows each task's cause.
+  bool collect_tasks() {
+    if (posted_count_ == finished_count_) [[likely]] {
+      return false;
+    }
+    const std::lock_guard lock(mutex_);
+    collected_tasks_ = std::exchange(tasks_, {});
+    return !collected_tasks_.empty();
+  }
   void run_ready_tasks() {
-    if (!std::exchange(is_ready_, false)) [[likely]] {
+    if (collected_tasks_.empty()) [[likely]] {
       return;
     }
-    std::unique_lock lock(mutex_);
-    const std::vector<Task> tasks = std::exchange(tasks_, {});
-    lock.unlock();
+    const std::vector<Task> tasks = std::exchange(collected_tasks_, {});
     for (const Task& task : tasks) {
       task();
     }
-    lock.lock();
+    const std::lock_guard lock(mutex_);
     finished_count_ += tasks.size();
     task_finished_.notify_all();
   }
@@ -69,14 +76,15 @@ class TaskQueue final : private transport::PollHandler {
   }
 
  private:
-  void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override { is_ready_ = true; }
+  // The descriptor only ends the sleep of the engine's thread.
+  void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override {}
 
   posix::EventDescriptor descriptor_;
-  bool is_ready_ = false;
+  std::vector<Task> collected_tasks_;
   std::mutex mutex_;
   std::condition_variable task_finished_;
   std::vector<Task> tasks_;
-  std::uint64_t posted_count_ = 0;
+  std::atomic<std::uint64_t> posted_count_ = 0;
   std::atomic<std::uint64_t> finished_count_ = 0;
   std::atomic<bool> is_closed_ = false;
 };
