@@ -55,7 +55,7 @@ void DispatchContext::publish_completions() {
 
 void DispatchContext::remove_port(const Port& port) {
   upgrades.revoke_offer(port.upgrade_key);
-  membership_feed.unsubscribe(port);
+  membership_feed.remove_port(port);
   ports.remove_port(port.id);
 }
 

@@ -1,6 +1,7 @@
 // What the engine's thread shares among the clients of its node.
 #pragma once
 
+#include "dispatch/adopted_locks.hpp"
 #include "dispatch/delegation_publisher.hpp"
 #include "dispatch/disk_operations.hpp"
 #include "dispatch/membership_feed.hpp"
@@ -29,6 +30,7 @@ struct DispatchContext {
   std::vector<std::unique_ptr<ClientState>> clients;  // By ID; null for an unused one.
   ActiveSessions active_sessions;
   MembershipFeed membership_feed{ports};
+  AdoptedLocks adopted_locks;
   DelegationPublisher publisher{engine, page.delegations, active_sessions};
   UpgradePublisher upgrades{engine};
   Duration default_lock_timeout{};  // Zero means none.

@@ -352,15 +352,20 @@ bool Dispatcher::clean_closed_clients() {
       return false;
     }
     if (connection->cleanup_cursor && !std::exchange(has_worked, true)) {
+      if (context_.adopted_locks.remove_client(client, context_.engine)) {
+        throw std::runtime_error(
+            "an attached recovery handler ended with adopted write locks after "
+            "complete_recovery(), so a recovery of this node must finish its repair");
+      }
       connection->cleanup_cursor =
           client.bindings.scan(*connection->cleanup_cursor, kCleanupSliceSize,
                                [&](PoolIndex index) { end_binding(client, index); });
     }
-    if (client.bindings.get_size() != 0) {
+    if (connection->cleanup_cursor || client.bindings.get_size() != 0) {
       return false;
     }
     const std::uint32_t id = client.id;
-    context_.membership_feed.repeat_recoveries(id);
+    context_.membership_feed.remove_client(id);
     has_worked = true;
     connections_[id].reset();
     context_.clients[id].reset();

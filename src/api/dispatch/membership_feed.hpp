@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <set>
+#include <optional>
 
 #include "dispatch/client_state.hpp"
 #include "dispatch/port_table.hpp"
@@ -13,13 +13,16 @@
 namespace interlock::detail {
 
 // Retains the events while there is no subscriber. Not thread-safe.
+//
+// A recovery is a write lock of the client that has polled its request, which may write until it
+// ends, with or without a queue. So no other client gets that recovery earlier.
 class MembershipFeed {
  public:
   explicit MembershipFeed(PortTable& ports) : ports_(ports) {}
 
   Status subscribe(EventTarget target) {
     // The dispatcher may run a successor's operation before it has closed a dead process.
-    if (has_subscriber() && has_ended(ports_.find_port(subscriber_.queue)->owner)) {
+    if (has_subscriber() && has_ended(get_subscriber())) {
       unsubscribe(*ports_.find_port(subscriber_.queue));
     }
     if (has_subscriber()) {
@@ -29,35 +32,47 @@ class MembershipFeed {
     for (const Event& event : std::exchange(retained_events_, {})) {
       push_event(event);
     }
+    repeat_subscriber_recoveries();
     return {};
   }
 
-  // The next subscriber gets what `port` has not polled. An attached process may have died in a
-  // recovery and its ring cannot be trusted, so its successor gets every unfinished recovery.
+  // The next subscriber gets what `port` has not polled. The ring of a dead process cannot be
+  // trusted, so each of its recoveries counts as polled.
   void unsubscribe(const Port& port) {
     if (subscriber_.queue != port.id) {
       return;
     }
     subscriber_ = {};
-    if (!port.owner.is_attached()) {
-      std::ranges::for_each(port.list_unread_events(), [this](auto& event) { push_event(event); });
+    const bool is_attached = port.owner.is_attached();
+    const std::vector<Event> unread_events =
+        is_attached && has_ended(port.owner) ? std::vector<Event>() : port.list_unread_events();
+    if (!is_attached) {
+      std::ranges::for_each(unread_events, [this](const Event& event) { push_event(event); });
       return;
     }
-    interrupted_recoveries_[port.owner.id] = std::exchange(unfinished_recoveries_, {});
-    if (!has_ended(port.owner)) {
-      repeat_recoveries(port.owner.id);
-    }
-  }
-
-  // For a closed client, call this once its writes and locks have ended. A write of its recovery
-  // could otherwise follow the successor's complete_recovery().
-  void repeat_recoveries(std::uint32_t client_id) {
-    if (const auto entry = interrupted_recoveries_.extract(client_id)) {
-      for (const Incarnation incarnation : entry.mapped()) {
-        push_event({.type = EventType::recovery_requested, .incarnation = incarnation});
+    for (auto& [incarnation, holder] : unfinished_recoveries_) {
+      const auto is_request = [&, &failed = incarnation](const Event& event) {
+        return event.type == EventType::recovery_requested && event.incarnation == failed;
+      };
+      if (holder && holder->port == port.id && std::ranges::any_of(unread_events, is_request)) {
+        repeat_recovery(incarnation);
       }
     }
   }
+
+  // A client closes a queue only after that queue's disk operations have ended.
+  void remove_port(const Port& port) {
+    unsubscribe(port);
+    for (auto& [incarnation, holder] : unfinished_recoveries_) {
+      if (holder && holder->port == port.id) {
+        holder->port = 0;
+      }
+    }
+    repeat_subscriber_recoveries();
+  }
+
+  // Call it once the writes and the locks of the closed client have ended.
+  void remove_client(std::uint32_t client_id) { repeat_recoveries(client_id); }
 
   bool has_subscriber() const { return subscriber_.queue != 0; }
 
@@ -67,7 +82,9 @@ class MembershipFeed {
       return;
     }
     if (event.type == EventType::recovery_requested) {
-      unfinished_recoveries_.insert(event.incarnation);
+      unfinished_recoveries_[event.incarnation] =
+          has_subscriber() ? std::optional(RecoveryHolder{get_subscriber().id, subscriber_.queue})
+                           : std::nullopt;
     }
     if (has_subscriber()) {
       return ports_.push_event(subscriber_, event);
@@ -83,14 +100,14 @@ class MembershipFeed {
     retained_events_.push_back(event);
   }
 
-  void record_recovery(Incarnation incarnation) {
-    unfinished_recoveries_.erase(incarnation);
-    for (auto& [client_id, incarnations] : interrupted_recoveries_) {
-      incarnations.erase(incarnation);
-    }
-  }
+  void record_recovery(Incarnation incarnation) { unfinished_recoveries_.erase(incarnation); }
 
  private:
+  struct RecoveryHolder {
+    std::uint32_t client_id = 0;
+    PortId port = 0;  // The queue that got the request, until it is closed.
+  };
+
   // Without a subscriber, older events are dropped, except recovery_requested.
   static constexpr std::size_t kMaxRetainedEventCount = 4096;
 
@@ -98,11 +115,33 @@ class MembershipFeed {
     return client.is_closed || posix::wait_for_hangup(client.socket.get(), 0);
   }
 
+  const ClientState& get_subscriber() const { return ports_.find_port(subscriber_.queue)->owner; }
+
+  void repeat_recovery(Incarnation incarnation) {
+    push_event({.type = EventType::recovery_requested, .incarnation = incarnation});
+  }
+
+  // Of the closed queues of one client.
+  void repeat_recoveries(std::uint32_t client_id) {
+    for (const auto& [incarnation, holder] : unfinished_recoveries_) {
+      if (holder && holder->client_id == client_id && holder->port == 0) {
+        repeat_recovery(incarnation);
+      }
+    }
+  }
+
+  // An attached process that subscribes again gets its own recoveries again.
+  void repeat_subscriber_recoveries() {
+    if (has_subscriber() && get_subscriber().is_attached() && !get_subscriber().is_closed) {
+      repeat_recoveries(get_subscriber().id);
+    }
+  }
+
   PortTable& ports_;
   EventTarget subscriber_;
   std::deque<Event> retained_events_;
-  std::set<Incarnation> unfinished_recoveries_;
-  std::map<std::uint32_t, std::set<Incarnation>> interrupted_recoveries_;  // By client ID.
+  // One without a holder is in retained_events_.
+  std::map<Incarnation, std::optional<RecoveryHolder>> unfinished_recoveries_;
 };
 
 }  // namespace interlock::detail

@@ -287,6 +287,9 @@ Status OperationExecutor::request_lock() {
       .target = get_target(),
       .notice_target = client_.make_notice_target(handle, operation_.notice_port),
       .is_adoption = operation_.has_flag(kAdoptionFlag)};
+  if (request.is_adoption) [[unlikely]] {
+    context_.adopted_locks.record_adoption(client_, handle, operation_.transaction);
+  }
   // A lock that has failed at once has freed its binding.
   const auto complete_binding = [&](LockId new_lock) {
     HandleBinding* const binding = client_.find_binding(handle, BindingType::lock);
@@ -507,6 +510,7 @@ Status OperationExecutor::complete_recovery() {
   const auto member = static_cast<MemberId>(operation_.argument);
   INTERLOCK_RETURN_IF_ERROR(engine_.complete_recovery(member));
   context_.membership_feed.record_recovery(get_incarnation(member));
+  context_.adopted_locks.record_completion();
   return {};
 }
 

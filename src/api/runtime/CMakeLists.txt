@@ -9,7 +9,7 @@ interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluste
                            concurrency_test.cpp engine_features_test.cpp
                            fast_path_test.cpp host_process_test.cpp leave_test.cpp
                            node_test.cpp overload_test.cpp send_thread_test.cpp session_test.cpp
-                           wait_bound_test.cpp)
+                           recovery_handler_test.cpp wait_bound_test.cpp)
 interlock_add_test(api_model SOURCES api_model_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(allocation_failure SOURCES allocation_failure_test.cpp

@@ -1,5 +1,7 @@
 #include "runtime/leave_sequence.hpp"
 
+#include "posix/clock.hpp"
+
 namespace interlock::detail {
 namespace {
 
@@ -13,7 +15,7 @@ bool LeaveSequence::run_steps() {
   const MonotonicTime now = context_.now;
   if (phase_ == Phase::not_started) {
     context_.page.is_leaving = true;
-    begin_phase(Phase::ending_transactions, now + grace_period_);
+    begin_phase(Phase::ending_transactions, posix::read_boot_clock() + grace_period_);
     next_count_time_ = now;
   }
   if (phase_ == Phase::ending_transactions && now >= get_next_deadline()) {
@@ -53,7 +55,8 @@ void LeaveSequence::stop_clients() {
   context_.record_final_state();
   dispatcher_.stop_clients(NodeState::left, "this node left the cluster");
   context_.engine.return_revocable_grants();
-  const bool has_locks = context_.engine.get_statistics().lock_count != 0;
+  const bool has_locks =
+      context_.engine.get_statistics().lock_count != 0 || context_.engine.has_running_recovery();
   begin_phase(Phase::awaiting_lease_expiry, has_locks ? published_expiry : context_.now);
 }
 

@@ -94,6 +94,8 @@ class Engine {
   Status start_query(const LockQuery& query, std::shared_ptr<EncodedList<LockDetails>> locks,
                      std::function<void(StatusCode)> handle_end);
   Status complete_recovery(MemberId member);
+  // Whether a recovery_requested awaits complete_recovery(). That counts as a write lock.
+  bool has_running_recovery() const;
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();

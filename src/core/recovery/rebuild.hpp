@@ -40,6 +40,7 @@ class Rebuild {
   // Fails unless this node runs the recovery handler for `member`.
   Status validate_recovery(MemberId member) const;
   Status complete_recovery(MemberId member);
+  bool has_running_recovery() const { return !running_recoveries_.empty(); }
 
   // Takes every step whose condition now holds. Call it after each batch of input.
   void update_phase();
@@ -101,7 +102,9 @@ class Rebuild {
   bool are_departures_expired_ = false;
   std::bitset<kShardCount> unregistered_shards_;
   std::vector<MemberId> started_recoveries_;
-  // Of those, the ones that only wait until this node has inherited their persistent locks.
+  // Of those, the ones for which the recovery handler may be writing.
+  std::vector<MemberId> running_recoveries_;
+  // And the ones that only wait until this node has inherited their persistent locks.
   std::vector<MemberId> completed_recoveries_;
 };
 
