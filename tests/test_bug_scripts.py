@@ -24,7 +24,7 @@ def parse_case(line):
     """Returns the bug ID, the script with its arguments, and the set of tags."""
     bug_id, *words = line.split()
     tags = {word for word in words if word.startswith("@")}
-    assert tags <= {"@race", "@manual", "@loop"}, f"unknown tag in cases.txt: {line}"
+    assert tags <= {"@race", "@manual", "@slow", "@loop"}, f"unknown tag in cases.txt: {line}"
     return bug_id, [word for word in words if word not in tags], tags
 
 
@@ -32,7 +32,8 @@ def pytest_generate_tests(metafunc):
     if "command" not in metafunc.fixturenames:
         return
     cases = []
-    for line in (BUG_DIRECTORY / "cases.txt").read_text().splitlines():
+    lines = (BUG_DIRECTORY / "cases.txt").read_text().splitlines()
+    for line in sorted(lines, key=lambda line: "@slow" not in line):
         if not line.strip() or line.startswith("#"):
             continue
         bug_id, command, tags = parse_case(line)
