@@ -46,7 +46,7 @@ def nodes(create_cluster):
 
 
 def test_restart_in_a_new_mount_namespace_fails_no_flush(nodes):
-    nodes.stop_disk()
+    assert nodes.stop_disk(signal.SIGTERM) == 0
     nodes.start_disk("unshare", "--mount")  # As the systemd unit does.
     assert nodes.run_operation(0, "flush") == "ok"
 

@@ -227,6 +227,27 @@ def start_service_on_copy(create_cluster, cluster, node_ids):
     cluster.config_files.update({f"node-{node_id}": config_file for node_id in node_ids})
 
 
+def wait_for_log(cluster, node_id, text):
+    wait_until(lambda: text in cluster.read_log(f"node-{node_id}"), f"node {node_id} logs {text}")
+
+
+def wait_for_lease(cluster, node_id):
+    def has_lease():
+        with contextlib.suppress(OSError):
+            return cluster.get_info(node_id).get("lease_valid")
+
+    wait_until(has_lease, f"node {node_id} has a lease")
+
+
+def start_node_beside_kept_out_node(cluster):
+    """Starts node 1 on the copy, where it waits until an operator states that node 0 is stopped."""
+    cluster.spawn_node(1)
+    wait_for_log(cluster, 1, "`interlock evict 0 --keep-out`")
+    assert not (cluster.directory / "node-1.sock").exists()
+    run_successfully("evict", 0, "--keep-out", "--config", cluster.config_files["node-1"])
+    wait_for_lease(cluster, 1)
+
+
 def test_node_on_a_copy_is_refused_while_another_uses_the_original(start_cluster, create_cluster):
     cluster = start_cluster(2)
     cluster.stop_node(1)
@@ -236,9 +257,13 @@ def test_node_on_a_copy_is_refused_while_another_uses_the_original(start_cluster
     cluster.wait_for_members([0])
     assert cluster.get_info(0)["rejoin_count"] == 0
 
+    # Without a lease, node 0 could still resume on the original.
     stop_processes(cluster.disk)
-    cluster.start_node(1)
-    assert cluster.connect(1).can_lock("seat") and not cluster.get_info(0)["lease_valid"]
+    cluster.spawn_node(1)
+    wait_for_log(cluster, 1, "may still use the original")
+    stop_processes(cluster.nodes[0])
+    wait_for_lease(cluster, 1)
+    assert cluster.connect(1).can_lock("seat")
 
 
 def test_nodes_that_start_at_once_on_two_copies_do_not_both_serve(create_cluster):
@@ -251,17 +276,36 @@ def test_nodes_that_start_at_once_on_two_copies_do_not_both_serve(create_cluster
     stop_processes(*processes)
 
 
-def test_status_reports_a_split_that_began_during_a_pause(start_cluster, create_cluster):
+def test_status_reports_a_split_that_an_operator_has_allowed(start_cluster, create_cluster):
     cluster = start_cluster(2)
     cluster.stop_node(1)
     start_service_on_copy(create_cluster, cluster, [1])
     cluster.pause_node(0)
-    cluster.start_node(1)
+    start_node_beside_kept_out_node(cluster)
     cluster.resume_node(0)
     wait_until(lambda: "two copies of the disk image are in use, one by node 0 and one by node 1"
                in run_interlock("status", "--config", cluster.config_file).stdout,
                "status reports the split", 20)
     cluster.stop_node(1)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_lease_does_not_resume_while_a_node_uses_a_copy(start_cluster, create_cluster,
+                                                        signal_number):
+    cluster = start_cluster(2)
+    cluster.stop_node(1)
+    start_service_on_copy(create_cluster, cluster, [1])
+    cluster.disk.send_signal(signal_number)
+    start_node_beside_kept_out_node(cluster)
+    if signal_number == signal.SIGKILL:
+        cluster.disk.wait(TIMEOUT)
+        cluster.start_disk()
+    else:
+        cluster.disk.send_signal(signal.SIGCONT)
+    wait_for_log(cluster, 0, f"node 1 at {cluster.addresses[2]} uses another copy")
+    assert not cluster.get_info(0)["lease_valid"]
+    cluster.stop_node(1)
+    wait_for_lease(cluster, 0)
 
 
 def write_counters(cluster, node_id, offsets, stop_event):

@@ -104,12 +104,20 @@ TEST_F(DataClientTest, CompletesConcurrentDurableWritesAcrossRestarts) {
   EXPECT_EQ(client_.read_text(0, expected.size()), expected);
 }
 
-// The page cache outlives the service process, so no write was lost.
 TEST_F(DataClientTest, FlushesWritesFromBeforeRestart) {
+  EXPECT_EQ(client_.write_text(0, "cached", false), StatusCode::ok);
+  ASSERT_EQ(get_service().stop(60s), 0);
+  start_service();
+  EXPECT_EQ(client_.flush_writes(), StatusCode::ok);
+}
+
+// The page cache outlives the service process, but the report of a writeback error does not.
+TEST_F(DataClientTest, KeepsButDoesNotConfirmWritesOfKilledService) {
   EXPECT_EQ(client_.write_text(0, "cached", false), StatusCode::ok);
   kill_service();
   start_service();
-  EXPECT_EQ(client_.flush_writes(), StatusCode::ok);
+  EXPECT_EQ(client_.flush_writes(), StatusCode::io_error);
+  EXPECT_EQ(client_.read_text(0, 6), "cached");
 }
 
 TEST_F(DataClientTest, ExcludesWriteThatArrivesAfterItsRetry) {

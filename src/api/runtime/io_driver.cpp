@@ -53,8 +53,12 @@ IoDriver::IoDriver(NodeResources& resources, Engine& engine, transport::Poller& 
       std::move(resources.listening_socket), poller, send_queue, listener, log_.get_logger());
   const auto receive_reply = [this](ControlReply reply) {
     tasks_.post_task([this, reply = std::move(reply)] {
+      // The node may have told another one since that it has no lease.
+      const bool is_revoked = reply.outcome == ControlOutcome::ok &&
+                              disk_positions_->get_run_gate()->get_admitted_run_id() == 0;
       if (get_node_state(engine_) == NodeState::member) {
-        engine_.receive_control_reply(reply);
+        engine_.receive_control_reply(
+            is_revoked ? ControlReply{reply.id, ControlOutcome::unavailable} : reply);
       }
     });
   };

@@ -45,7 +45,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
                           Callback callback) override;
   // Thread-safe.
   std::uint64_t get_disk_run_id() const { return disk_positions_->get_connected_run_id(); }
-  std::uint64_t get_disk_sequence() const { return disk_positions_->get_position().sequence; }
+  disk::PositionTracker& get_disk_positions() const { return *disk_positions_; }
   std::uint64_t get_disk_size() const { return disk_positions_->get_data_size(); }
   fencing::ProcessList* get_processes() { return agents_.get_processes(); }
   // These two follow TaskQueue::close(). After the first, no operation's buffer is in use.

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "admin/history/wait_recorder.hpp"
-#include "admin/split_check.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "config/key_file.hpp"
@@ -119,15 +118,11 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
       std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
                                 current_keys.keys, *std::move(listener), std::move(connections));
   if (Status status = runtime->join(options); !status.is_ok()) {
-    return status;
+    Status verdict = runtime->inspector_.disk_positions.get_run_gate()->get_verdict();
+    return verdict.get_code() == StatusCode::io_error ? verdict : status;
   }
   get_page(*runtime->page_).is_admission_enabled = config->limits.is_load_control_enabled;
   get_page(*runtime->page_).disk_size = runtime->loop_.get_driver().get_disk_size();
-  if (Status status = admin::verify_common_disk(runtime->inspector_, current_keys.keys);
-      !status.is_ok()) {
-    static_cast<void>(runtime->leave());
-    return status;
-  }
   const auto record_process = std::bind_front(&Runtime::record_process, runtime.get());
   INTERLOCK_RETURN_IF_ERROR(runtime->connections_
                                 ? runtime->connections_->set_process_observer(record_process)
@@ -163,6 +158,7 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
       inspector_(make_inspector(engine_config.membership.node)),
       operator_endpoint_(inspector_, std::move(keys), log_.get_logger()),
       metrics_endpoint_(inspector_),
+      split_check_(inspector_, log_.get_logger()),
       engine_thread_(posix::start_thread_without_signals([this] { run_engine_thread(); })) {}
 
 Runtime::~Runtime() {
@@ -187,8 +183,7 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
           [this] { return loop_.get_dispatcher().get_context().membership_feed.has_subscriber(); },
           std::bind_front(&Runtime::describe_owner, this),
           std::bind_front(&Runtime::terminate_owner, this),
-          [this] { return loop_.get_driver().get_disk_run_id(); },
-          [this] { return loop_.get_driver().get_disk_sequence(); },
+          loop_.get_driver().get_disk_positions(),
           [this] { return connections_ || has_published_socket_; },
           std::bind_front(&NodeLog::log_operator_action, &log_),
           find_cpu_protection(!connections_)};
@@ -374,6 +369,7 @@ void Runtime::run_engine_thread() {
   const std::string_view reason = has_status ? status.reason.c_str() : threads_->get_failure();
   loop_.stop_clients(state, reason);
   log_.log_stop(state, reason);
+  split_check_.stop();
   metrics_endpoint_.stop();
   operator_endpoint_.stop();
   loop_.close();

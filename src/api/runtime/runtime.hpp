@@ -8,6 +8,7 @@
 #include "admin/connection_registry.hpp"
 #include "admin/metrics_endpoint.hpp"
 #include "admin/operator_endpoint.hpp"
+#include "admin/split_check.hpp"
 #include "client/client.hpp"
 #include "runtime/attach_listener.hpp"
 #include "runtime/engine_loop.hpp"
@@ -66,6 +67,7 @@ class Runtime {
   const admin::NodeInspector inspector_;
   admin::OperatorEndpoint operator_endpoint_;
   admin::MetricsEndpoint metrics_endpoint_;
+  admin::SplitCheck split_check_;
 
   std::mutex join_mutex_;
   std::condition_variable_any join_ended_;

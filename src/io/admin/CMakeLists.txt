@@ -6,7 +6,9 @@ interlock_add_component(admin
           queue_heads_task.cpp history/blockage_log.cpp history/blocker_lookup.cpp
           history/deadlock_log.cpp history/history_files.cpp history/history_task.cpp
           history/wait_recorder.cpp history/wait_sampling.cpp history/wait_summary.cpp
-  LIBRARIES interlock_engine interlock_metrics interlock_transport nlohmann_json::nlohmann_json)
+          client/record_client.cpp
+  LIBRARIES interlock_disk interlock_engine interlock_metrics interlock_transport
+            nlohmann_json::nlohmann_json)
 set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
                             INTERLOCK_VERSION="${PROJECT_VERSION}")
 
@@ -14,7 +16,7 @@ set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
 interlock_add_component(admin_client
   SOURCES client/activity_report.cpp client/blocker_graph.cpp client/blocker_tree.cpp
           client/cluster_client.cpp client/diagnosis.cpp client/formatting.cpp
-          client/record_client.cpp client/report_json.cpp
+          client/report_json.cpp
           client/settings_comparison.cpp client/text_table.cpp client/time_parser.cpp
   LIBRARIES interlock_admin interlock_disk nlohmann_json::nlohmann_json)
 

@@ -11,6 +11,7 @@
 
 #include "config/cluster_config.hpp"
 #include "deadlock/deadlock_report.hpp"
+#include "disk/image_position.hpp"
 #include "membership/membership.hpp"
 #include "protocol/session_description.hpp"
 #include "recovery/rebuild_progress.hpp"
@@ -102,13 +103,14 @@ struct NodeReport {
   Duration latency_sum{};
   std::string key_file_error;     // Empty if its key file is usable.
   std::vector<Setting> settings;  // With which it started.
-  std::uint64_t disk_run_id = 0;  // The start of the disk service that it last reached, or 0.
+  std::uint64_t disk_run_id = 0;  // The start of the disk service that it last used, or 0.
   CpuProtection cpu_protection = CpuProtection::none;
   std::string thrashing_deadlock;  // The one that began its thrashing period. Empty outside one.
   Duration thrashing_age{};
   bool has_membership_subscriber = false;
   std::uint64_t exhausted_descriptor_limit = 0;  // RLIMIT_NOFILE, if it refuses attachments.
-  std::uint64_t disk_sequence = 0;  // The highest metadata sequence that it has seen, or 0.
+  disk::ImagePosition disk_position;             // The newest that it has seen.
+  std::uint64_t requested_disk_run_id = 0;       // The run that it uses or is about to use, or 0.
   std::string missing_socket_file;  // Empty unless it should have a socket file, and has none.
 
   bool is_member() const { return state == MemberState::member; }
@@ -122,6 +124,9 @@ struct StatusQuery {
   using Report = NodeReport;
   // Also reads the key file, and lists the settings.
   bool includes_keys = true;
+  // Unless 0, the asking node is about to use this run of the disk service. A node without a lease
+  // then repeats its split check before it uses another run.
+  std::uint64_t claimed_disk_run_id = 0;
 };
 
 struct ResourceActivity {

@@ -57,12 +57,14 @@ class NodeExchange final : private transport::ConnectionOwner {
     ConnectionOwner& owner = *this;
     connection_.emplace(std::move(socket), transport::ConnectionRole::client, poller_, owner, now);
   } catch (const std::system_error& error) {
+    refusal_count_ += error.code() == std::errc::connection_refused ? 1 : 0;
     fail(error.code().message());
   }
 
   void handle_progress(MonotonicTime now, transport::Connection& connection) override try {
     last_progress_time_ = now;
     if (connection.has_failed()) {
+      refusal_count_ += connection.is_refused() ? 1 : 0;
       fail(connection.get_error());
       return;
     }
@@ -84,7 +86,8 @@ class NodeExchange final : private transport::ConnectionOwner {
 
   void fail(const std::string& cause) {
     if (!has_untried_address()) {
-      result_ = Status(StatusCode::io_error, cause);
+      const bool is_refused = refusal_count_ != 0 && refusal_count_ == addresses_.size();
+      result_ = Status(is_refused ? kConnectionRefusedCode : StatusCode::io_error, cause);
     }
     connection_.reset();
   }
@@ -94,6 +97,7 @@ class NodeExchange final : private transport::ConnectionOwner {
   transport::TlsContext& tls_;
   std::vector<SocketAddress> addresses_;
   std::size_t attempt_count_ = 0;
+  std::size_t refusal_count_ = 0;
   MonotonicTime next_attempt_time_;
   bool has_connected_ = false;
   std::optional<transport::Connection> connection_;

@@ -15,6 +15,10 @@ struct NodeRequest {
   std::string message;
 };
 
+// The code of a result if the node's host has refused the connection at each address. Every other
+// failure is io_error.
+inline constexpr StatusCode kConnectionRefusedCode = StatusCode::cancelled;
+
 // Returns one result per request, in order. A node fails when it makes no progress for `timeout`;
 // one that is scanning reports progress. A stop request ends the wait like a timeout.
 // Blocks the calling thread. Throws std::system_error.

@@ -72,6 +72,9 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
   Statistics statistics;
   run_on_engine([&](const Engine& engine) {
     read_membership(engine, report);
+    if (query.claimed_disk_run_id != 0 && !report.has_lease()) {
+      disk_positions.get_run_gate()->revoke_admission(query.claimed_disk_run_id);
+    }
     report.has_membership_subscriber = has_membership_subscriber();
     statistics = engine.get_statistics();
     if (const std::optional<ThrashingPeriod>& period = engine.get_thrashing_period()) {
@@ -90,8 +93,9 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
   if (!posix::is_client_descriptor(posix::FileDescriptor(::open("/", O_PATH | O_CLOEXEC)).get())) {
     report.exhausted_descriptor_limit = posix::get_descriptor_limit();
   }
-  report.disk_run_id = get_disk_run_id();
-  report.disk_sequence = get_disk_sequence();
+  report.disk_run_id = disk_positions.get_connected_run_id();
+  report.disk_position = disk_positions.get_position();
+  report.requested_disk_run_id = disk_positions.get_run_gate()->get_requested_run_id();
   report.cpu_protection = cpu_protection;
 #define INTERLOCK_REPORT_STATISTIC(name) report.statistics.push_back({#name, statistics.name});
   INTERLOCK_FOR_EACH_STATISTIC(INTERLOCK_REPORT_STATISTIC)

@@ -6,6 +6,7 @@
 
 #include "admin/messages.hpp"
 #include "config/cluster_config.hpp"
+#include "disk/position_tracker.hpp"
 #include "engine/engine.hpp"
 
 namespace interlock::admin {
@@ -14,7 +15,7 @@ namespace interlock::admin {
 // waits meanwhile. Thread-safe.
 using EngineRunner = std::function<void(const std::function<void(Engine&)>&)>;
 
-// Thread-safe. `config` outlives it.
+// Thread-safe. `config` and `disk_positions` outlive it.
 struct NodeInspector {
   const ClusterConfig& config;
   NodeId node = 0;
@@ -23,8 +24,7 @@ struct NodeInspector {
   std::function<bool()> has_membership_subscriber;
   OwnerDescriber describe_owner;
   std::function<void(LockId lock)> terminate_owner;
-  std::function<std::uint64_t()> get_disk_run_id;
-  std::function<std::uint64_t()> get_disk_sequence;
+  disk::PositionTracker& disk_positions;  // Has a RunGate.
   // False for an embedded node that could not create its socket, and runs without one.
   std::function<bool()> needs_socket_file;
   // Logs an operator's action. It is called within run_on_engine.

@@ -2,9 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <thread>
+#include <bit>
 
+#include "admin/client/record_client.hpp"
 #include "admin/node_exchange.hpp"
+#include "base/status_macros.hpp"
+#include "config/key_file.hpp"
+#include "posix/signals.hpp"
 #include "protocol/codec.hpp"
 
 namespace interlock::admin {
@@ -13,66 +17,200 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSplitCheckTimeout = 300ms;
-constexpr Duration kLeasePollInterval = 1ms;
-constexpr Duration kQueryInterval = 50ms;
-constexpr StatusQuery kQuery{.includes_keys = false};
+// For a node whose answer is required, which may be slow, and for the record.
+constexpr Duration kRequiredAnswerTimeout = 2s;
+// A running node reaches a restarted service within this time, and proves an older image older.
+constexpr Duration kReconnectionTime = 1s;
+constexpr Duration kQueryInterval = 10ms;
+constexpr Duration kWaitLogDelay = 2s;
 
-// Other nodes ignore this one until it has a lease. A provisional member gets none.
-void wait_for_lease(const NodeInspector& inspector) {
-  const MonotonicTime deadline = std::chrono::steady_clock::now() + kSplitCheckTimeout;
-  while (!inspector.make_report(kQuery).has_lease() &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kLeasePollInterval);
-  }
+// An acceptance leaves no member, and an eviction as the newest departure.
+bool may_be_newly_accepted(const MembershipRecord& record) {
+  return record.members.empty() && !record.departures.empty() &&
+         !record.departures.back().is_graceful;
 }
 
-std::optional<NodeId> find_node_on_other_disk(const NodeInspector& inspector,
-                                              const std::vector<PresharedKey>& keys) {
-  const ClusterConfig& config = inspector.config;
-  std::vector<NodeId> targets;
-  std::vector<NodeRequest> requests;
-  for (const NodeConfig& node : config.nodes) {
-    if (node.id != inspector.node) {
-      const QueryHeader header{.cluster_id = config.cluster_id, .node = node.id};
-      targets.push_back(node.id);
-      requests.push_back({node.address, encode(header) + encode(kQuery)});
+// Decides one request of the RunGate, in as many attempts as that needs.
+class RunVerifier {
+ public:
+  RunVerifier(const NodeInspector& inspector, const disk::RunGate::Request& request,
+              std::stop_token stop_token)
+      : inspector_(inspector), request_(request), stop_token_(std::move(stop_token)) {
+    for (const NodeConfig& node : inspector.config.nodes) {
+      undecided_nodes_ |= node.id != inspector.node ? get_node_bit(node.id) : 0;
     }
   }
-  const auto answers = exchange_messages(config.key_file, keys, requests, kSplitCheckTimeout);
-  const std::uint64_t own_run_id = inspector.get_disk_run_id();
-  for (std::size_t index = 0; index < targets.size(); ++index) {
-    const NodeReport report = decode_answer<NodeReport>(answers[index]);
-    if (report.has_lease() && report.disk_run_id != own_run_id) {
-      return targets[index];
+
+  std::uint64_t get_request_number() const { return request_.number; }
+  Duration get_age() const { return std::chrono::steady_clock::now() - start_time_; }
+
+  Status find_verdict() {
+    query_nodes(undecided_nodes_, 0);
+    INTERLOCK_RETURN_IF_ERROR(verify_reports());
+    INTERLOCK_RETURN_IF_ERROR(verify_required_answers());
+    // These nodes have no lease, and must not get one from their run without finding this node.
+    NodeMask reporting_nodes = 0;
+    for (const auto& [node, report] : reports_) {
+      reporting_nodes |= get_node_bit(node);
+    }
+    query_nodes(reporting_nodes, get_run_id());
+    return verify_reports();
+  }
+
+ private:
+  std::uint64_t get_run_id() const { return request_.identity.position.run_id; }
+
+  void query_nodes(NodeMask nodes, std::uint64_t claimed_run_id) {
+    const ClusterConfig& config = inspector_.config;
+    const StatusQuery query{.includes_keys = false, .claimed_disk_run_id = claimed_run_id};
+    reports_.clear();
+    if (nodes == 0) {
+      return;
+    }
+    std::vector<NodeRequest> requests;
+    visit_nodes(nodes, [&](NodeId node) {
+      const QueryHeader header{.cluster_id = config.cluster_id, .node = node};
+      requests.push_back({config.find_node(node)->address, encode(header) + encode(query)});
+    });
+    const auto answers = exchange_messages(config.key_file, load_current_keys(config.key_file).keys,
+                                           requests, answer_timeout_, stop_token_);
+    auto answer = answers.begin();
+    visit_nodes(nodes, [&](NodeId node) { record_answer(node, *answer++); });
+  }
+
+  // A node that does not run, or has reached no service, makes its own check later.
+  void record_answer(NodeId node, const Result<std::string>& answer) {
+    auto report = decode_answer<NodeReport>(answer);
+    const bool has_report = !report.version.empty();
+    is_run_in_use_ |= report.disk_run_id == get_run_id();
+    if (report.requested_disk_run_id != 0 && report.requested_disk_run_id != get_run_id()) {
+      reports_[node] = std::move(report);
+    } else if (has_report || answer.get_status().get_code() == kConnectionRefusedCode) {
+      undecided_nodes_ &= ~get_node_bit(node);
     }
   }
-  return std::nullopt;
+
+  Status verify_reports() {
+    for (const auto& [node, report] : reports_) {
+      if (report.has_lease()) {
+        return make_split_verdict(node, report);
+      }
+    }
+    lease_start_time_ = kNever;
+    for (const auto& [node, report] : reports_) {
+      if (!is_run_in_use_ && get_age() < kReconnectionTime &&
+          report.disk_position.image_id == request_.identity.position.image_id) {
+        return {StatusCode::retryable,
+                fmt::format("{} has not reached this run of the service", describe_node(node))};
+      }
+    }
+    return {};
+  }
+
+  // After a restart of a single service, a lease from its previous run lasts for one more period.
+  Status make_split_verdict(NodeId node, const NodeReport& report) {
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    lease_start_time_ = std::min(lease_start_time_, now);
+    const bool is_renewed =
+        now - lease_start_time_ >= 2 * report.record.timing.lease_period + answer_timeout_;
+    return {is_renewed ? StatusCode::io_error : StatusCode::retryable,
+            is_renewed
+                ? fmt::format("{} uses another copy of the disk image than the one at {}, so its "
+                              "locks would not exclude those of node {}. Correct disk.address, or "
+                              "stop the other copy's service and nodes. A separate cluster needs "
+                              "its own node addresses",
+                              describe_node(node), format_address(inspector_.config.disk.address),
+                              inspector_.node)
+                : fmt::format("{} has a lease from another run of a disk service",
+                              describe_node(node))};
+  }
+
+  // On an unchanged image, a single node must be able to continue. On a relocated one, the first
+  // node needs every answer, since the others may continue on the original.
+  Status verify_required_answers() {
+    const bool has_position = inspector_.disk_positions.get_position().image_id != 0;
+    if (undecided_nodes_ == 0 || is_run_in_use_ ||
+        (has_position && !request_.identity.is_relocated)) {
+      return {};
+    }
+    const Result<StoredRecord> stored =
+        RecordClient(inspector_.config, kRequiredAnswerTimeout).read_record();
+    if (!stored.is_ok()) {
+      return {StatusCode::retryable, stored.get_status().get_message()};
+    }
+    const NodeMask awaited_nodes = undecided_nodes_ & ~stored->record.excluded_nodes;
+    if (awaited_nodes == 0 || (!has_position && !may_be_newly_accepted(stored->record))) {
+      return {};
+    }
+    answer_timeout_ = kRequiredAnswerTimeout;
+    const auto node = static_cast<NodeId>(std::countr_zero(awaited_nodes));
+    return {StatusCode::retryable,
+            fmt::format("the image was copied or moved, and {} may still use the original. Restart "
+                        "that node with this disk.address and key, or make sure that it is stopped "
+                        "and run `interlock evict {} --keep-out`",
+                        describe_node(node), node)};
+  }
+
+  std::string describe_node(NodeId node) const {
+    return fmt::format("node {} at {}", node,
+                       format_address(inspector_.config.find_node(node)->address));
+  }
+
+  const NodeInspector& inspector_;
+  const disk::RunGate::Request request_;
+  const std::stop_token stop_token_;
+  const MonotonicTime start_time_ = std::chrono::steady_clock::now();
+  Duration answer_timeout_ = kSplitCheckTimeout;
+  NodeMask undecided_nodes_ = 0;             // They may use another run.
+  std::map<NodeId, NodeReport> reports_;     // The latest answers that name another run.
+  bool is_run_in_use_ = false;               // Another node has passed this check for the run.
+  MonotonicTime lease_start_time_ = kNever;  // Since when every attempt has found another lease.
+};
+
+void decide_requests(const NodeInspector& inspector, spdlog::logger& logger,
+                     const std::stop_token& stop_token) {
+  disk::RunGate& gate = *inspector.disk_positions.get_run_gate();
+  std::optional<RunVerifier> verifier;
+  std::string logged_message;
+  while (const std::optional<disk::RunGate::Request> request = gate.wait_for_request(stop_token)) {
+    if (!verifier || verifier->get_request_number() != request->number) {
+      verifier.emplace(inspector, *request, stop_token);
+      logged_message.clear();
+    }
+    Status verdict;
+    try {
+      verdict = verifier->find_verdict();
+    } catch (const std::system_error& error) {  // Such as a lack of descriptors.
+      verdict = {StatusCode::retryable, error.what()};
+    }
+    if (stop_token.stop_requested()) {  // It has ended the queries like a timeout.
+      return;
+    }
+    gate.report_verdict(*request, verdict);
+    if (!verdict.is_ok()) {
+      const bool is_lasting = verifier->get_age() >= kWaitLogDelay;
+      if (is_lasting &&
+          std::exchange(logged_message, verdict.get_message()) != verdict.get_message()) {
+        logger.warn("this node does not use the disk: {}", logged_message);
+      }
+      std::this_thread::sleep_for(is_lasting ? 10 * kQueryInterval : kQueryInterval);
+    }
+  }
 }
 
 }  // namespace
 
-Status verify_common_disk(const NodeInspector& inspector, const std::vector<PresharedKey>& keys) {
-  const ClusterConfig& config = inspector.config;
-  wait_for_lease(inspector);
-  // After a restart of a single service, a lease from its previous run lasts for one more period.
-  const MonotonicTime deadline = std::chrono::steady_clock::now() +
-                                 2 * inspector.make_report(kQuery).record.timing.lease_period;
-  while (true) {
-    const bool is_final_attempt = std::chrono::steady_clock::now() >= deadline;
-    const std::optional<NodeId> node = find_node_on_other_disk(inspector, keys);
-    if (!node) {
-      return {};
-    }
-    if (is_final_attempt) {
-      return {StatusCode::io_error,
-              fmt::format("node {} at {} uses another copy of the disk image than the one at {}, "
-                          "so its locks would not exclude those of node {}. Correct disk.address, "
-                          "or stop the other copy's service. A separate cluster needs its own "
-                          "node addresses",
-                          *node, format_address(config.find_node(*node)->address),
-                          format_address(config.disk.address), inspector.node)};
-    }
-    std::this_thread::sleep_for(kQueryInterval);
+SplitCheck::SplitCheck(const NodeInspector& inspector, spdlog::logger& logger)
+    : thread_(posix::start_thread_without_signals(
+          [&inspector, &logger, stop_token = stop_source_.get_token()] {
+            pthread_setname_np(pthread_self(), "interlock-split");
+            decide_requests(inspector, logger, stop_token);
+          })) {}
+
+void SplitCheck::stop() {
+  stop_source_.request_stop();
+  if (thread_.joinable()) {
+    thread_.join();
   }
 }
 

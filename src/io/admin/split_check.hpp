@@ -1,14 +1,34 @@
-// Detects that the nodes of one configuration are split between two copies of the disk image.
+// Keeps the nodes of one configuration from using two copies of the disk image.
 #pragma once
+
+#include <spdlog/logger.h>
+
+#include <stop_token>
+#include <thread>
 
 #include "admin/node_inspector.hpp"
 
 namespace interlock::admin {
 
-// Returns io_error if another configured node keeps a lease from a different disk service than the
-// node of `inspector`. That node has joined, and its application has no lock yet. Of two nodes that
-// start at once and can reach each other, at least one fails. A node that does not answer within
-// 300 ms is ignored. Blocks the calling thread. Throws std::runtime_error.
-Status verify_common_disk(const NodeInspector& inspector, const std::vector<PresharedKey>& keys);
+// Gives the verdicts of the node's RunGate, on a thread of its own. It asks the other configured
+// nodes before the node uses any run of the disk service, at a join and as a member.
+// docs/reference/disk-format.md has the rules.
+//
+// A node reports a run from before it asks. So of two nodes that can reach each other and request
+// different runs, at least one finds the other.
+class SplitCheck {
+ public:
+  // `inspector` and `logger` outlive it. Throws std::system_error.
+  SplitCheck(const NodeInspector& inspector, spdlog::logger& logger);
+  SplitCheck(const SplitCheck&) = delete;
+  SplitCheck& operator=(const SplitCheck&) = delete;
+  ~SplitCheck() { stop(); }
+
+  void stop();
+
+ private:
+  std::stop_source stop_source_;
+  std::thread thread_;
+};
 
 }  // namespace interlock::admin

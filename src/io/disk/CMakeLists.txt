@@ -1,9 +1,9 @@
 set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_service.cpp
                     host_identity.cpp image_file.cpp image_history.cpp image_metadata.cpp
-                    image_position.cpp image_snapshot.cpp state_file.cpp)
+                    image_position.cpp image_snapshot.cpp flush_witnesses.cpp state_file.cpp)
 interlock_add_component(disk
   SOURCES backup_format.cpp client_thread.cpp control_client.cpp data_client.cpp image_backup.cpp
-          nbd_channel.cpp partial_file.cpp position_tracker.cpp service_launcher.cpp
+          nbd_channel.cpp partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp
           ${service_sources}
   LIBRARIES interlock_config interlock_transport PkgConfig::libnbd Threads::Threads)
 

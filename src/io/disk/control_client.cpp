@@ -30,6 +30,7 @@ struct ControlConnection {
 
   NbdChannel channel;
   std::size_t read_size = kInitialReadSize;
+  bool is_witness = false;  // A read at kWitnessOffset is outstanding.
 };
 
 // The connections of one issuer.
@@ -132,12 +133,31 @@ class DiskControlClient::Implementation {
         return disk::is_observer(request.issuer) ? check_path_and_swap_record(connection, request)
                                                  : swap_record(connection, request);
       case ControlOperation::write_heartbeat:
+        if (!disk::is_observer(request.issuer) && !connection.is_witness) {
+          witness_flushes(connection);
+        }
         return write_value(connection, disk::kHeartbeatOffset, encode(request.bytes), reply);
       case ControlOperation::read_heartbeats:
         return read_value(connection, disk::kHeartbeatOffset, reply);
       case ControlOperation::fence:
         return write_value(connection, disk::kFenceOffset, encode(request.target), reply);
     }
+  }
+
+  // Each read acknowledges the result of the previous one. An error ends the loop.
+  void witness_flushes(ControlConnection& connection) {
+    const auto buffer = std::make_shared<std::string>(sizeof(disk::ImagePosition), '\0');
+    const auto complete = [this, &connection, buffer](int error) {
+      connection.is_witness = false;
+      if (error == 0) {
+        positions_->record_position(decode<disk::ImagePosition>(*buffer));
+        witness_flushes(connection);
+      }
+    };
+    connection.channel.submit({NbdCommand::Type::read,
+                               disk::kWitnessOffset + positions_->get_position().flush_count,
+                               std::as_writable_bytes(std::span(*buffer)), complete});
+    connection.is_witness = true;
   }
 
   void swap_record(ControlConnection& connection, const ControlRequest& request) {

@@ -265,6 +265,7 @@ class DiskDataClient::Implementation {
     const auto complete = [this, flush](int error) {
       if (error == 0) {
         positions_->record_position(decode<disk::ImagePosition>(flush->reply));
+        positions_->store_position();  // The process may be killed right after the confirmation.
       }
       flush->error = error;
       count_reply(*flush);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "posix/files.hpp"
 
@@ -16,12 +17,22 @@ constexpr std::string_view kRepeatedTokensCause =
     "a node has seen later epochs than its restore or acceptance skipped, so its fencing tokens "
     "could be too low";
 
-bool is_linked(int descriptor) {
+std::uint64_t read_link_count(int descriptor) {
   struct stat attributes {};
-  return ::fstat(descriptor, &attributes) != 0 || attributes.st_nlink != 0;
+  return ::fstat(descriptor, &attributes) == 0 ? attributes.st_nlink : 1;
 }
 
 }  // namespace
+
+PreviousImage inspect_previous_image(const ImageFile& file, const ImageOptions& options) {
+  const ImageMetadata& metadata = file.get_metadata();
+  if (!file.is_formatted() || metadata.cluster_id != options.cluster_id) {
+    return {};
+  }
+  const Result<ImageLocation> location =
+      read_image_location(file.get_descriptor(), options.file, options.address);
+  return {metadata, location.is_ok() && *location == metadata.history.location};
+}
 
 DiskImage::DiskImage(const ImageOptions& options)
     : options_(options),
@@ -30,7 +41,7 @@ DiskImage::DiskImage(const ImageOptions& options)
 
 Result<std::unique_ptr<DiskImage>> DiskImage::open(const ImageOptions& options) {
   std::unique_ptr<DiskImage> image(new DiskImage(options));
-  Status status = image->open_file(false);
+  Status status = image->open_file(FormatPolicy::without_position);
   status = status.is_ok() ? image->verify_history() : status;
   if (!status.is_ok()) {
     return status;
@@ -40,7 +51,12 @@ Result<std::unique_ptr<DiskImage>> DiskImage::open(const ImageOptions& options) 
     metadata.image_id = generate_random_id();
   }
   metadata.history.start_run(image->position_, 0);
+  if (const std::uint64_t address_hash = metadata.history.location.address_hash;
+      address_hash != 0 && address_hash != image->location_.address_hash) {
+    metadata.relocation_run_id = metadata.history.run_id;
+  }
   status = image->start_run(std::move(metadata));
+  status = status.is_ok() ? image->state_file_.store_position(image->position_) : status;
   if (!status.is_ok()) {
     return status;
   }
@@ -50,44 +66,68 @@ Result<std::unique_ptr<DiskImage>> DiskImage::open(const ImageOptions& options) 
 Status DiskImage::accept(const ImageOptions& options, bool should_format,
                          const MetadataEditor& edit_metadata) {
   DiskImage image(options);
-  if (Status status = image.open_file(should_format); !status.is_ok()) {
-    return status;
-  }
-  ImageMetadata metadata = image.get_metadata();
-  if (should_format && metadata.data_size != 0) {
+  INTERLOCK_RETURN_IF_ERROR(
+      image.open_file(should_format ? FormatPolicy::always : FormatPolicy::never));
+  if (should_format && image.file_.is_formatted()) {
     return make_image_error(StatusCode::invalid_argument, options.file,
                             "it is already formatted; omit --format, or move the file away");
   }
-  if (Status status = edit_metadata(metadata); !status.is_ok()) {
-    return status;
-  }
-  metadata.image_id = generate_random_id();
-  metadata.history.start_run(image.position_, image.recorded_position_.run_id);
-  metadata.history.acceptance_run_id = metadata.history.run_id;
-  metadata.history.finished_runs.clear();
-  metadata.cache = {};
-  return image.start_run(std::move(metadata));
+  INTERLOCK_RETURN_IF_ERROR(
+      image.start_accepted_run(inspect_previous_image(image.file_, options), edit_metadata));
+  return image.state_file_.store_position(image.position_);
 }
 
-Status DiskImage::open_file(bool may_format) {
-  const Result<ImagePosition> recorded_position = state_file_.load_position();
-  if (!recorded_position.is_ok()) {
-    return recorded_position.get_status();
+Status DiskImage::accept_replacement(const ImageOptions& options, const PreviousImage& previous,
+                                     const MetadataEditor& edit_metadata,
+                                     const FilePublisher& publish_file) {
+  DiskImage image(options);
+  INTERLOCK_RETURN_IF_ERROR(image.open_file(FormatPolicy::never));
+  INTERLOCK_RETURN_IF_ERROR(image.start_accepted_run(previous, edit_metadata));
+  INTERLOCK_RETURN_IF_ERROR(publish_file());
+  return image.state_file_.store_position(image.position_);
+}
+
+Status DiskImage::start_accepted_run(const PreviousImage& previous,
+                                     const MetadataEditor& edit_metadata) {
+  ImageMetadata metadata = get_metadata();
+  INTERLOCK_RETURN_IF_ERROR(edit_metadata(previous, metadata));
+  const ImageMetadata replaced =
+      previous.is_replaced_in_place ? previous.metadata : ImageMetadata{};
+  metadata.image_id = generate_random_id();
+  metadata.history.finished_runs = replaced.history.finished_runs;
+  metadata.history.start_run({replaced.image_id, replaced.history.run_id, replaced.sequence},
+                             std::max(recorded_position_.run_id, previous.metadata.history.run_id));
+  metadata.history.acceptance_run_id = metadata.history.run_id;
+  metadata.relocation_run_id = replaced.relocation_run_id;
+  metadata.is_flushed = false;
+  return start_run(std::move(metadata));
+}
+
+Status DiskImage::load_recorded_position() {
+  const Result<ImagePosition> position = state_file_.load_position();
+  if (position.is_ok()) {
+    recorded_position_ = *position;
   }
-  recorded_position_ = *recorded_position;
-  may_format = may_format || recorded_position_.image_id == 0;
+  return position.get_status();
+}
+
+Status DiskImage::open_file(FormatPolicy policy) {
+  const auto may_format = [&] {
+    return policy == FormatPolicy::always ||
+           (policy == FormatPolicy::without_position && recorded_position_.image_id == 0);
+  };
   // The volume may be mounted before the next attempt.
-  Status absence = make_refusal(
-      StatusCode::io_error,
-      "it is missing or empty, but this cluster has had an image; is its volume mounted",
-      " --format");
-  if (!may_format && ::access(options_.file.c_str(), F_OK) != 0 && errno == ENOENT) {
+  Status absence = make_refusal(StatusCode::io_error,
+                                "it is missing or empty; is its volume mounted", " --format");
+  INTERLOCK_RETURN_IF_ERROR(load_recorded_position());
+  if (!may_format() && ::access(options_.file.c_str(), F_OK) != 0 && errno == ENOENT) {
     return absence;
   }
-  if (Status status = file_.open(options_.file); !status.is_ok()) {
-    return status;
-  }
-  if (!file_.is_formatted() && !may_format) {
+  INTERLOCK_RETURN_IF_ERROR(file_.lock_file(options_.file));
+  // The previous holder of the lock may have changed the state file.
+  INTERLOCK_RETURN_IF_ERROR(load_recorded_position());
+  INTERLOCK_RETURN_IF_ERROR(file_.load_metadata(options_.file));
+  if (!file_.is_formatted() && !may_format()) {
     return absence;
   }
   if (const int error = file_.is_formatted() ? 0 : file_.format_image(options_.cluster_id)) {
@@ -105,14 +145,12 @@ Status DiskImage::open_file(bool may_format) {
         fmt::format("it has {} bytes of data, and cannot shrink to disk.size = {}",
                     metadata.data_size, options_.data_size));
   }
-  const Result<HostIdentity> host =
-      read_host_identity(file_.get_descriptor(), options_.file, options_.address);
-  if (!host.is_ok()) {
-    return host.get_status();
-  }
-  host_ = *host;
+  const Result<ImageLocation> location =
+      read_image_location(file_.get_descriptor(), options_.file, options_.address);
+  INTERLOCK_RETURN_IF_ERROR(location.get_status());
+  location_ = *location;
   acceptance_epoch_ = std::ranges::min(metadata.fences);
-  was_linked_ = is_linked(file_.get_descriptor());
+  link_count_ = read_link_count(file_.get_descriptor());
   FlushStamp stamp;
   if (const int error = file_.read_stamp(stamp)) {
     return posix::make_file_error("read", options_.file, error);
@@ -133,7 +171,7 @@ Status DiskImage::verify_history() const {
   if (may_repeat_tokens(recorded_position_)) {
     return make_refusal(StatusCode::invalid_argument, kRepeatedTokensCause);
   }
-  if (history.run_id != 0 && is_copy(history.location, host_.location)) {
+  if (history.run_id != 0 && is_copy(history.location, location_)) {
     return make_refusal(StatusCode::invalid_argument,
                         "it is a copy of the file that was last served, which may still be in use");
   }
@@ -149,38 +187,38 @@ bool DiskImage::may_repeat_tokens(const ImagePosition& seen) const {
 
 Status DiskImage::start_run(ImageMetadata metadata) {
   const int descriptor = file_.get_descriptor();
-  const std::uint64_t previous_cache_id = cache_id_ = metadata.cache.id;
-  if (::ftruncate(descriptor, static_cast<off_t>(kDataOffset + options_.data_size)) != 0) {
-    return posix::make_file_error("resize", options_.file);
+  if (const int error = file_.resize_file(options_.data_size)) {
+    return posix::make_file_error("resize", options_.file, error);
   }
   if (const int error = file_.write_stamp({metadata.history.run_id, position_.flush_count})) {
     return posix::make_file_error("write", options_.file, error);
   }
-  // Flushes the writes of a killed service, and reports a writeback error that it has not seen.
-  if (::fsync(descriptor) != 0) {
-    Status status = posix::make_file_error("synchronize", options_.file);
-    create_writeback_error_marker(cache_id_);
-    return status;
+  if (::fsync(descriptor) != 0) {  // Flushes the writes of a killed service.
+    return posix::make_file_error("synchronize", options_.file);
   }
-  const bool has_same_cache = metadata.cache.fingerprint == host_.cache_fingerprint;
-  if (!(metadata.cache.is_flushed || has_same_cache) || has_writeback_error_marker(cache_id_)) {
-    metadata.cache.id = generate_random_id();
+  // Only a descriptor that was open since before a write is certain to report its writeback error.
+  // So only the final flush of the previous run proves that its writes have reached the device.
+  if (!std::exchange(metadata.is_flushed, false)) {
+    metadata.cache_id = generate_random_id();
     // After a writeback error, clean pages hold bytes that the device lacks.
     ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   }
-  metadata.cache = {metadata.cache.id, host_.cache_fingerprint};
-  metadata.history.location = host_.location;
+  if (metadata.relocation_run_id != metadata.history.run_id &&
+      std::ranges::count(metadata.history.finished_runs, metadata.relocation_run_id,
+                         &ImagePosition::run_id) == 0) {
+    metadata.relocation_run_id = 0;
+  }
+  metadata.history.location = location_;
   metadata.data_size = options_.data_size;
   // This also repairs a damaged copy.
   if (const int error = file_.store_metadata(metadata)) {
     return posix::make_file_error("write", options_.file, error);
   }
-  remove_writeback_error_marker(previous_cache_id);
-  cache_id_ = metadata.cache.id;
+  cache_id_ = metadata.cache_id;
+  relocation_run_id_ = metadata.relocation_run_id;
   history_ = metadata.history;
   position_ = {metadata.image_id, history_.run_id, get_metadata().sequence, position_.flush_count};
-  const Status status = posix::sync_parent_directory(options_.file);
-  return status.is_ok() ? state_file_.store_position(position_) : status;
+  return posix::sync_parent_directory(options_.file);
 }
 
 Status DiskImage::make_refusal(StatusCode code, std::string_view cause,
@@ -198,7 +236,6 @@ int DiskImage::store_metadata(ImageMetadata metadata) {
     return error;
   }
   if (const int error = file_.store_metadata(std::move(metadata))) {
-    create_writeback_error_marker(cache_id_);  // The error may be that of a page of user data.
     return error;
   }
   advance_position(&ImagePosition::sequence, get_metadata().sequence);
@@ -226,6 +263,13 @@ std::string DiskImage::verify_client_position(const ImagePosition& seen) {
   return is_invalid_ ? invalidity_cause_ : "";
 }
 
+bool DiskImage::is_relocated_since(const ImagePosition& seen) const {
+  const bool was_served_here =
+      seen.image_id == get_position().image_id ||
+      std::ranges::count(history_.finished_runs, seen.image_id, &ImagePosition::image_id) != 0;
+  return seen.image_id != 0 && (!was_served_here || seen.run_id < relocation_run_id_);
+}
+
 int DiskImage::read_data(std::uint64_t offset, std::span<char> buffer) {
   const int read_error = file_.read_data(offset, buffer);
   const int verification_error = verify_file();
@@ -237,12 +281,27 @@ int DiskImage::write_data(std::uint64_t offset, std::string_view bytes) {
   if (const int error = verify_file()) {
     return error;
   }
-  for (const std::weak_ptr<ImageSnapshot>& entry : snapshots_) {
-    if (const std::shared_ptr<ImageSnapshot> snapshot = entry.lock()) {
-      snapshot->preserve_range(offset, bytes.size());
+  const auto visit_snapshots = [this](const auto& visit) {
+    for (const std::weak_ptr<ImageSnapshot>& entry : snapshots_) {
+      if (const std::shared_ptr<ImageSnapshot> snapshot = entry.lock()) {
+        visit(*snapshot);
+      }
     }
+  };
+  visit_snapshots([&](ImageSnapshot& snapshot) { snapshot.preserve_range(offset, bytes.size()); });
+  const int error = file_.write_data(offset, bytes);
+  if ((error != ENOSPC && error != EDQUOT) || snapshots_.empty()) {
+    return error;
   }
+  visit_snapshots([error](ImageSnapshot& snapshot) { snapshot.discard_blocks(error); });
   return file_.write_data(offset, bytes);
+}
+
+int DiskImage::read_snapshot(ImageSnapshot& snapshot, std::uint64_t file_offset,
+                             std::span<char> buffer) {
+  const int read_error = snapshot.read_range(file_offset, buffer);
+  const int verification_error = verify_file();
+  return read_error != 0 ? read_error : verification_error;
 }
 
 Result<std::shared_ptr<ImageSnapshot>> DiskImage::create_snapshot() {
@@ -256,12 +315,11 @@ Result<std::shared_ptr<ImageSnapshot>> DiskImage::create_snapshot() {
 }
 
 int DiskImage::close() {
-  write_mutex_.lock();
   if (const int error = flush_data()) {
     return error;
   }
   ImageMetadata metadata = get_metadata();
-  metadata.cache.is_flushed = true;
+  metadata.is_flushed = true;
   return store_metadata(std::move(metadata));
 }
 
@@ -275,7 +333,6 @@ int DiskImage::synchronize_data() {
   }
   if (error == 0 && ::fdatasync(file_.get_descriptor()) != 0) {
     error = errno;
-    create_writeback_error_marker(cache_id_);
   }
   if (error == 0) {
     advance_position(&ImagePosition::flush_count, flush_count);
@@ -286,16 +343,33 @@ int DiskImage::synchronize_data() {
 int DiskImage::verify_file() {
   const ImagePosition position = get_position();
   FlushStamp stamp;
-  if (const std::shared_lock lock(stamp_mutex_); const int error = file_.read_stamp(stamp)) {
+  const auto is_stamp_current = [&] {
+    return stamp.run_id == position.run_id && stamp.flush_count >= position.flush_count;
+  };
+  int error = file_.read_stamp(stamp);
+  if (error == 0 && !is_stamp_current()) {  // A concurrent flush can tear the first read.
+    const std::lock_guard lock(stamp_mutex_);
+    error = file_.read_stamp(stamp);
+  }
+  if (error != 0) {
     return error;
   }
-  if (stamp.run_id != position.run_id || stamp.flush_count < position.flush_count) {
+  if (!is_stamp_current()) {
     invalidate_image("it was overwritten with an older copy, or damaged, while it was served",
                      position);
-  } else if (was_linked_ && !is_linked(file_.get_descriptor())) {
+  } else if (is_unlinked()) {
     invalidate_image("it was deleted or replaced while it was served", position);
   }
   return is_invalid_ ? EIO : 0;
+}
+
+// The file may have further hard links, as after an interrupted restore.
+bool DiskImage::is_unlinked() const {
+  const std::uint64_t link_count = read_link_count(file_.get_descriptor());
+  struct stat attributes {};
+  return link_count < link_count_ &&
+         (link_count == 0 || ::stat(options_.file.c_str(), &attributes) != 0 ||
+          attributes.st_ino != location_.inode);
 }
 
 void DiskImage::advance_position(std::uint64_t ImagePosition::*counter, std::uint64_t value) {

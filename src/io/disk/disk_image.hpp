@@ -4,8 +4,8 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <shared_mutex>
 
+#include "disk/fair_shared_mutex.hpp"
 #include "disk/group_flusher.hpp"
 #include "disk/host_identity.hpp"
 #include "disk/image_file.hpp"
@@ -27,6 +27,17 @@ struct ImageOptions {
 // position bounds the fencing tokens that were issued up to it.
 inline constexpr std::uint64_t kMaxEpochsPerUpdate = 2;
 
+// The image that an acceptance supersedes.
+struct PreviousImage {
+  ImageMetadata metadata;  // Has the default values if the image is missing or unusable.
+  // It is the file that was served at this path and address. So the acceptance leaves no second
+  // image that a service would serve.
+  bool is_replaced_in_place = false;
+};
+
+// `file` is open on options.file, and has loaded its metadata.
+PreviousImage inspect_previous_image(const ImageFile& file, const ImageOptions& options);
+
 // Methods that return int return 0 or an error number. The caller serializes get_metadata(),
 // store_metadata(), create_snapshot() and close(). The other methods are thread-safe.
 //
@@ -34,7 +45,9 @@ inline constexpr std::uint64_t kMaxEpochsPerUpdate = 2;
 class DiskImage {
  public:
   // Advances the sequence, the record and the fences past the updates that the image may lack.
-  using MetadataEditor = std::function<Status(ImageMetadata&)>;
+  using MetadataEditor = std::function<Status(const PreviousImage&, ImageMetadata&)>;
+  // Gives the accepted file its final name.
+  using FilePublisher = std::function<Status()>;
 
   // Formats a missing or empty file unless the state file has a position, and grows the data area
   // to options.data_size. Refuses an image that is larger than that, another cluster's, a copy, or
@@ -44,6 +57,11 @@ class DiskImage {
   // image must instead be missing or empty.
   static Status accept(const ImageOptions& options, bool should_format,
                        const MetadataEditor& edit_metadata);
+  // Accepts options.file as the successor of another file. It stays locked during `publish_file`,
+  // and the state file changes only afterwards.
+  static Status accept_replacement(const ImageOptions& options, const PreviousImage& previous,
+                                   const MetadataEditor& edit_metadata,
+                                   const FilePublisher& publish_file);
 
   const ImageMetadata& get_metadata() const { return file_.get_metadata(); }
   int store_metadata(ImageMetadata metadata);
@@ -55,6 +73,9 @@ class DiskImage {
   // Returns why a client that has seen `seen` is refused, or an empty string. If `seen` proves that
   // this is an older copy, the image is invalid from then on, also after a restart.
   std::string verify_client_position(const ImagePosition& seen);
+  // Whether the image on which a client has seen `seen` may still be served elsewhere: this one was
+  // accepted as a copy since, or its address has changed.
+  bool is_relocated_since(const ImagePosition& seen) const;
   // An invalid image must serve nobody. The I/O methods also invalidate an image that another
   // program has overwritten or deleted.
   bool is_invalid() const { return is_invalid_; }
@@ -66,20 +87,28 @@ class DiskImage {
   // The snapshot has every write that completed before this call, and none that started after it.
   // It must not outlive this object.
   Result<std::shared_ptr<ImageSnapshot>> create_snapshot();
+  int read_snapshot(ImageSnapshot& snapshot, std::uint64_t file_offset, std::span<char> buffer);
 
-  // Blocks writes for ever, flushes, and records that the page cache holds no unflushed write.
+  // Returns when the running writes have ended. Later ones wait for ever.
+  void block_writes() { write_mutex_.lock(); }
+  // Flushes, and records that the page cache holds no unflushed write. No write may follow.
   int close();
 
  private:
   explicit DiskImage(const ImageOptions& options);
 
-  Status open_file(bool may_format);
+  enum class FormatPolicy : std::uint8_t { never, without_position, always };
+
+  Status open_file(FormatPolicy policy);
+  Status load_recorded_position();
+  Status start_accepted_run(const PreviousImage& previous, const MetadataEditor& edit_metadata);
   Status verify_history() const;
   bool may_repeat_tokens(const ImagePosition& seen) const;
   Status start_run(ImageMetadata metadata);
   Status make_refusal(StatusCode code, std::string_view cause, std::string_view options = "") const;
   int synchronize_data();
   int verify_file();
+  bool is_unlinked() const;
   void advance_position(std::uint64_t ImagePosition::*counter, std::uint64_t value);
   void invalidate_image(std::string_view cause, const ImagePosition& required_position);
 
@@ -87,15 +116,16 @@ class DiskImage {
   const ImageOptions options_;
   ImagePosition recorded_position_;     // Of the state file, before this run.
   std::uint32_t acceptance_epoch_ = 0;  // Every later join has a higher epoch.
-  HostIdentity host_;
+  ImageLocation location_;
   ImageHistory history_;
   std::uint64_t cache_id_ = 0;
-  bool was_linked_ = false;
+  std::uint64_t relocation_run_id_ = 0;
+  std::uint64_t link_count_ = 0;
 
   ImageFile file_;
   GroupFlusher flusher_;
-  std::shared_mutex stamp_mutex_;
-  std::shared_mutex write_mutex_;  // Shared by writes. Guards snapshots_.
+  std::mutex stamp_mutex_;       // Held while the stamp is written.
+  FairSharedMutex write_mutex_;  // Shared by writes. Guards snapshots_.
   std::vector<std::weak_ptr<ImageSnapshot>> snapshots_;
 
   std::mutex state_file_mutex_;  // Taken before position_mutex_.

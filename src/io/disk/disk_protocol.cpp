@@ -45,9 +45,9 @@ std::optional<ExportName> parse_export_name(std::string_view text) {
 }
 
 std::string format_identity(const ServiceIdentity& identity) {
-  return fmt::format("{}2 position {} cache {:016x} size {:016x} {}", kIdentityPrefix,
-                     format_position(identity.position), identity.cache_id, identity.data_size,
-                     kVersionNotice);
+  return fmt::format("{}3 position {} cache {:016x} size {:016x} relocated {:d} {}",
+                     kIdentityPrefix, format_position(identity.position), identity.cache_id,
+                     identity.data_size, identity.is_relocated, kVersionNotice);
 }
 
 std::optional<ServiceIdentity> parse_identity(const std::string& text) {
@@ -55,7 +55,7 @@ std::optional<ServiceIdentity> parse_identity(const std::string& text) {
   std::string label;
   std::string position;
   std::istringstream(text) >> std::hex >> label >> label >> position >> label >>
-      identity.cache_id >> label >> identity.data_size;
+      identity.cache_id >> label >> identity.data_size >> label >> identity.is_relocated;
   identity.position = parse_position(position).value_or(ImagePosition{});
   return format_identity(identity) == text ? std::optional(identity) : std::nullopt;
 }

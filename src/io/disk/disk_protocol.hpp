@@ -43,6 +43,8 @@ struct ServiceIdentity {
   // Changes when writes that were not flushed may have been lost.
   std::uint64_t cache_id = 0;
   std::uint64_t data_size = 0;
+  // The image on which the client saw its position may still be served elsewhere.
+  bool is_relocated = false;
 };
 
 std::string format_identity(const ServiceIdentity& identity);
@@ -60,7 +62,10 @@ inline constexpr std::uint64_t kRecordOffset = 0;                              /
 inline constexpr std::uint64_t kHeartbeatOffset = 1 * kMaxControlMessageSize;  // See below.
 inline constexpr std::uint64_t kFenceOffset = 2 * kMaxControlMessageSize;      // MemberId
 inline constexpr std::uint64_t kDiscardOffset = 3 * kMaxControlMessageSize;    // Any bytes.
-inline constexpr std::uint64_t kControlExportSize = 4 * kMaxControlMessageSize;
+// A member's read at kWitnessOffset + N acknowledges the flush count N, waits until the service
+// needs it to know a later one, and returns the encoded ImagePosition. See FlushWitnesses.
+inline constexpr std::uint64_t kWitnessOffset = std::uint64_t{1} << 60;
+inline constexpr std::uint64_t kControlExportSize = 2 * kWitnessOffset;
 
 // On a member's data export, a read at this offset flushes, and returns the encoded ImagePosition.
 // NBD_CMD_FLUSH cannot return a value. The offset is beyond the largest disk.

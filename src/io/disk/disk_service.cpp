@@ -62,12 +62,14 @@ Result<std::shared_ptr<ImageSnapshot>> DiskService::create_snapshot() {
 
 int DiskService::close_image() {
   metadata_mutex_.lock();
+  image_->block_writes();
   return image_->close();
 }
 
 int DiskService::read(const ExportName& connection, std::uint64_t offset, std::span<char> buffer) {
   if (connection.kind == ExportKind::control) {
-    return gate_.is_fenced(connection.member) ? kFencedError : read_control(offset, buffer);
+    return gate_.is_fenced(connection.member) ? kFencedError
+                                              : read_control(connection.member, offset, buffer);
   }
   if (offset < kFlushOffset) {
     return read_data(connection, offset, buffer);
@@ -122,11 +124,23 @@ int DiskService::read_owner_signature() {
 
 // A flush changes no data, so a fence need not drain it.
 int DiskService::flush(const ExportName& connection) {
-  return gate_.is_fenced(connection.member) ? kFencedError
-                                            : translate_file_error(image_->flush_data());
+  if (gate_.is_fenced(connection.member)) {
+    return kFencedError;
+  }
+  const int error = image_->flush_data();
+  if (error == 0) {
+    witnesses_.wait_for_acknowledgement(connection.member, image_->get_position().flush_count);
+  }
+  return translate_file_error(error);
 }
 
-int DiskService::read_control(std::uint64_t offset, std::span<char> buffer) {
+int DiskService::read_control(MemberId issuer, std::uint64_t offset, std::span<char> buffer) {
+  if (offset >= kWitnessOffset && !is_observer(issuer)) {
+    witnesses_.wait_for_flush(issuer, offset - kWitnessOffset);
+    std::ranges::fill(buffer, '\0');
+    encode(image_->get_position()).copy(buffer.data(), buffer.size());
+    return 0;
+  }
   if (offset != kRecordOffset && offset != kHeartbeatOffset) {
     return kMalformedRequestError;
   }
@@ -200,6 +214,7 @@ int DiskService::fence_member(MemberId issuer, MemberId target) {
   if (!gate_.fence_member(issuer, target)) {
     return kFencedError;
   }
+  witnesses_.remove_member(target);
   // Concurrent and repeated fences share one update of the image.
   const std::lock_guard lock(metadata_mutex_);
   if (image_->get_metadata().fences[get_node(target)] >= get_incarnation_number(target)) {

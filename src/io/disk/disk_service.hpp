@@ -8,6 +8,7 @@
 #include "base/time.hpp"
 #include "disk/access_gate.hpp"
 #include "disk/disk_image.hpp"
+#include "disk/flush_witnesses.hpp"
 
 namespace interlock::disk {
 
@@ -24,8 +25,9 @@ class DiskService {
 
   explicit DiskService(std::unique_ptr<DiskImage> image);
 
-  ServiceIdentity get_identity() const {
-    return {image_->get_position(), image_->get_cache_id(), data_size_};
+  ServiceIdentity get_identity(const ExportName& connection) const {
+    return {image_->get_position(), image_->get_cache_id(), data_size_,
+            image_->is_relocated_since(connection.seen_position)};
   }
   std::uint64_t get_export_size(const ExportName& connection) const;
   // While this holds, the caller ends every connection, and reports no command as successful.
@@ -35,6 +37,9 @@ class DiskService {
   // connections have drained.
   Status open_connection(const ExportName& connection);
   Result<std::shared_ptr<ImageSnapshot>> create_snapshot();
+  int read_snapshot(ImageSnapshot& snapshot, std::uint64_t offset, std::span<char> buffer) {
+    return image_->read_snapshot(snapshot, offset, buffer);
+  }
   // Flushes, and blocks every later change of the image. The process must end afterwards.
   int close_image();
 
@@ -46,7 +51,7 @@ class DiskService {
   int read_data(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
   int write_data(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
   int read_owner_signature();
-  int read_control(std::uint64_t offset, std::span<char> buffer);
+  int read_control(MemberId issuer, std::uint64_t offset, std::span<char> buffer);
   int write_control(MemberId issuer, std::uint64_t offset, std::string_view bytes);
   int swap_record(MemberId issuer, Record record);
   int write_heartbeat(MemberId issuer, std::string bytes);
@@ -58,6 +63,7 @@ class DiskService {
   std::mutex signature_mutex_;          // Orders the updates of is_owned_.
   std::atomic<bool> is_owned_ = false;  // The data starts with the SQLite extension's signature.
   AccessGate gate_;
+  FlushWitnesses witnesses_;
   std::mutex metadata_mutex_;  // Serializes the metadata methods of image_.
   std::mutex memory_mutex_;    // Guards record_ and heartbeats_.
   Record record_;

@@ -7,7 +7,6 @@
 #include "base/status_macros.hpp"
 #include "disk/backup_format.hpp"
 #include "disk/nbd_channel.hpp"
-#include "disk/partial_file.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::disk {
@@ -40,7 +39,8 @@ Result<std::string> read_snapshot(NbdChannel& channel, std::uint64_t offset, std
 }
 
 // Returns whether the backup had a checksum.
-Result<bool> copy_backup(const std::filesystem::path& backup_file, PartialFile& copy) {
+Result<bool> copy_backup(const std::filesystem::path& backup_file, FileOwner owner,
+                         PartialFile& copy) {
   const auto close_file = [](std::FILE* file) { std::fclose(file); };
   const std::unique_ptr<std::FILE, decltype(close_file)> backup(
       backup_file == kStandardStreamName ? ::fdopen(::dup(STDIN_FILENO), "r")
@@ -56,7 +56,7 @@ Result<bool> copy_backup(const std::filesystem::path& backup_file, PartialFile& 
     }
     return bytes;
   };
-  INTERLOCK_RETURN_IF_ERROR(copy.create_file());
+  INTERLOCK_RETURN_IF_ERROR(copy.create_file(owner));
   return decode_backup(read_backup, std::bind_front(&PartialFile::append_bytes, &copy),
                        backup_file);
 }
@@ -100,32 +100,40 @@ Result<std::uint64_t> create_backup(const ClusterConfig& config,
 }
 
 Result<RestoreResult> restore_backup(const ImageOptions& options,
-                                     const std::filesystem::path& backup_file,
+                                     const std::filesystem::path& backup_file, FileOwner owner,
                                      const DiskImage::MetadataEditor& edit_metadata) {
   const std::filesystem::path target = resolve_links(options.file);
-  // The existing image may be damaged, so it is only locked.
   ImageFile existing_image;
-  const bool has_image = exists(target);
+  bool has_image = exists(target);
   if (has_image) {
     INTERLOCK_RETURN_IF_ERROR(existing_image.lock_file(target));
   }
   PartialFile copy(target);
-  const Result<bool> is_verified = copy_backup(backup_file, copy);
+  const Result<bool> is_verified = copy_backup(backup_file, owner, copy);
   INTERLOCK_RETURN_IF_ERROR(is_verified.get_status());
   INTERLOCK_RETURN_IF_ERROR(copy.finish_writing());
   if (!has_image && exists(target)) {  // A service has started meanwhile.
+    has_image = true;
     INTERLOCK_RETURN_IF_ERROR(existing_image.lock_file(target));
   }
   ImageOptions copy_options = options;
   copy_options.file = copy.get_path();
-  INTERLOCK_RETURN_IF_ERROR(DiskImage::accept(copy_options, false, edit_metadata));
   RestoreResult result{.is_verified = *is_verified};
-  if (exists(target) && !std::filesystem::is_empty(target)) {
-    result.replaced_file =
-        fmt::format("{}.replaced-{:016x}", target.native(), generate_random_id());
-    INTERLOCK_RETURN_IF_ERROR(rename_file(target, result.replaced_file));
-  }
-  INTERLOCK_RETURN_IF_ERROR(copy.publish_file());
+  const auto publish_file = [&] {
+    if (has_image && !std::filesystem::is_empty(target)) {
+      result.replaced_file =
+          fmt::format("{}.replaced-{:016x}", target.native(), generate_random_id());
+      if (::link(target.c_str(), result.replaced_file.c_str()) != 0) {
+        return posix::make_file_error("create", result.replaced_file);
+      }
+      INTERLOCK_RETURN_IF_ERROR(posix::sync_parent_directory(target));
+    }
+    return has_image ? copy.replace_target() : copy.publish_file();
+  };
+  const bool is_readable = has_image && existing_image.load_metadata(target).is_ok();
+  INTERLOCK_RETURN_IF_ERROR(DiskImage::accept_replacement(
+      copy_options, is_readable ? inspect_previous_image(existing_image, options) : PreviousImage{},
+      edit_metadata, publish_file));
   return result;
 }
 

@@ -3,6 +3,7 @@
 
 #include "config/cluster_config.hpp"
 #include "disk/disk_image.hpp"
+#include "disk/partial_file.hpp"
 
 namespace interlock::disk {
 
@@ -20,9 +21,10 @@ struct RestoreResult {
 };
 
 // Makes a copy of `backup_file` the accepted image, once all of it has been verified. The service
-// must not run. An existing image is renamed.
+// must not run. An existing image is renamed. At every step, options.file is an image that the
+// service accepts, if it was one before.
 Result<RestoreResult> restore_backup(const ImageOptions& options,
-                                     const std::filesystem::path& backup_file,
+                                     const std::filesystem::path& backup_file, FileOwner owner,
                                      const DiskImage::MetadataEditor& edit_metadata);
 
 }  // namespace interlock::disk

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -26,6 +29,15 @@ Status make_refusal(const std::filesystem::path& path, std::string_view cause) {
   return make_image_error(StatusCode::invalid_argument, path, cause);
 }
 
+bool is_same_file(const posix::FileDescriptor& first, const posix::FileDescriptor& second) {
+  struct stat first_attributes {};
+  struct stat second_attributes {};
+  return ::fstat(first.get(), &first_attributes) == 0 &&
+         ::fstat(second.get(), &second_attributes) == 0 &&
+         first_attributes.st_dev == second_attributes.st_dev &&
+         first_attributes.st_ino == second_attributes.st_ino;
+}
+
 }  // namespace
 
 Status make_image_error(StatusCode code, const std::filesystem::path& path,
@@ -33,10 +45,7 @@ Status make_image_error(StatusCode code, const std::filesystem::path& path,
   return {code, fmt::format("disk image {}: {}", escape_bytes(path.native()), cause)};
 }
 
-Status ImageFile::open(const std::filesystem::path& path) {
-  if (Status status = lock_file(path); !status.is_ok()) {
-    return status;
-  }
+Status ImageFile::load_metadata(const std::filesystem::path& path) {
   struct stat attributes {};
   if (::fstat(file_.get(), &attributes) != 0) {
     return posix::make_file_error("read the attributes of", path);
@@ -46,14 +55,21 @@ Status ImageFile::open(const std::filesystem::path& path) {
   }
   const auto file_size = static_cast<std::uint64_t>(attributes.st_size);
   std::string copies(kDataOffset, '\0');
-  if (const int error =
-          posix::read_range(file_.get(), 0, {copies.data(), std::min(file_size, kDataOffset)})) {
-    return posix::make_file_error("read", path, error);
+  // A copy is decoded from the bytes that precede its first unreadable sector.
+  int read_error = 0;
+  for (std::uint64_t offset = 0; offset < std::min(file_size, kDataOffset);
+       offset += kMetadataCopySize) {
+    const std::span copy(&copies[offset], std::min(file_size - offset, kMetadataCopySize));
+    read_error = std::max(read_error, posix::read_range(file_.get(), offset, copy));
   }
-  if (file_size <= kDataOffset && copies.find_first_not_of('\0') == std::string::npos) {
+  if (read_error == 0 && file_size <= kDataOffset &&
+      copies.find_first_not_of('\0') == std::string::npos) {
     return {};
   }
   Status status = select_metadata(copies, path);
+  if (!status.is_ok() && read_error != 0) {
+    return posix::make_file_error("read", path, read_error);
+  }
   if (status.is_ok() && file_size < kDataOffset + metadata_.data_size) {
     return make_refusal(path, fmt::format("it was truncated from {} to {} bytes",
                                           kDataOffset + metadata_.data_size, file_size));
@@ -62,16 +78,23 @@ Status ImageFile::open(const std::filesystem::path& path) {
 }
 
 Status ImageFile::lock_file(const std::filesystem::path& path) {
-  file_ = posix::FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (file_.is_open()) {
-    synchronous_file_ = posix::FileDescriptor(::open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
-  }
-  if (!synchronous_file_.is_open()) {
-    return posix::make_file_error("open", path);
-  }
   const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (::flock(file_.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) {
+  while (true) {
+    file_ = posix::FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    if (!file_.is_open()) {
+      return posix::make_file_error("open", path);
+    }
+    if (::flock(file_.get(), LOCK_EX | LOCK_NB) == 0) {
+      synchronous_file_ =
+          posix::FileDescriptor(::open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+      if (!synchronous_file_.is_open()) {
+        return posix::make_file_error("open", path);
+      }
+      // The previous holder of the lock may have replaced the file.
+      if (is_same_file(file_, synchronous_file_)) {
+        return {};
+      }
+    } else if (errno != EWOULDBLOCK) {
       return posix::make_file_error("lock", path);
     }
     if (std::chrono::steady_clock::now() > deadline) {
@@ -79,7 +102,6 @@ Status ImageFile::lock_file(const std::filesystem::path& path) {
     }
     std::this_thread::sleep_for(kLockRetryInterval);
   }
-  return {};
 }
 
 // The zeros allocate the metadata area, so that updates succeed on a full file system. The first
@@ -87,6 +109,21 @@ Status ImageFile::lock_file(const std::filesystem::path& path) {
 int ImageFile::format_image(const std::string& cluster_id) {
   const int error = posix::write_range(synchronous_file_.get(), 0, std::string(kDataOffset, '\0'));
   return error != 0 ? error : store_metadata({.cluster_id = cluster_id});
+}
+
+int ImageFile::resize_file(std::uint64_t data_size) {
+  // The first truncation removes what follows the data, such as the checksum of a backup.
+  for (const std::uint64_t size : {metadata_.data_size, data_size}) {
+    if (::ftruncate(file_.get(), static_cast<off_t>(kDataOffset + size)) != 0) {
+      return errno;
+    }
+  }
+  // In a copied image, the metadata area may have holes or shared blocks. The service must also
+  // start on a full file system, so errors are ignored.
+  for (const int mode : {0, FALLOC_FL_UNSHARE_RANGE}) {
+    ::fallocate(file_.get(), mode, 0, kDataOffset);
+  }
+  return 0;
 }
 
 Status ImageFile::select_metadata(std::string_view copies, const std::filesystem::path& path) {
@@ -110,8 +147,10 @@ Status ImageFile::select_metadata(std::string_view copies, const std::filesystem
 int ImageFile::store_metadata(ImageMetadata metadata) {
   // A failed update also consumes its sequence number, so two values never share one.
   metadata.sequence = metadata_.sequence = std::max(metadata.sequence, metadata_.sequence) + 1;
-  const std::string bytes = encode_metadata(metadata);
+  std::string bytes = encode_metadata(metadata);
   INTERLOCK_CHECK(bytes.size() <= kMaxMetadataSize, "metadata too large: size={}", bytes.size());
+  // The kernel reads a partly written page first, which fails for an unreadable sector.
+  bytes.resize(std::min((bytes.size() + kPageSize - 1) / kPageSize * kPageSize, kMaxMetadataSize));
   for (std::uint64_t step = 0; step < kMetadataCopyCount; ++step) {
     const std::uint64_t index = (intact_copy_index_ + 1) % kMetadataCopyCount;
     if (const int error =
@@ -132,7 +171,9 @@ int ImageFile::read_stamp(FlushStamp& stamp) const {
 }
 
 int ImageFile::write_stamp(const FlushStamp& stamp) {
-  return posix::write_range(file_.get(), kStampOffset, encode_stamp(stamp));
+  std::string sector = encode_stamp(stamp);
+  sector.resize(kDataOffset - kStampOffset);  // This erases the marker of an accepted backup.
+  return posix::write_range(file_.get(), kStampOffset, sector);
 }
 
 int ImageFile::read_data(std::uint64_t offset, std::span<char> buffer) const {
@@ -147,6 +188,24 @@ int ImageFile::write_data(std::uint64_t offset, std::string_view bytes) {
   return error != 0 ? error : posix::write_range(file_.get(), kDataOffset + offset, bytes);
 }
 
+// Returns whether an overwrite of the range needs no new block.
+bool ImageFile::is_allocated(std::uint64_t offset, std::uint64_t size) const {
+  for (const std::uint64_t end = offset + size; offset < end;) {
+    alignas(fiemap) std::array<char, sizeof(fiemap) + sizeof(fiemap_extent)> buffer{};
+    auto* const request = reinterpret_cast<fiemap*>(buffer.data());
+    request->fm_start = offset;
+    request->fm_length = end - offset;
+    request->fm_extent_count = 1;
+    const fiemap_extent* const extent = request->fm_extents;
+    if (::ioctl(file_.get(), FS_IOC_FIEMAP, request) != 0 || request->fm_mapped_extents == 0 ||
+        extent->fe_logical > offset || (extent->fe_flags & FIEMAP_EXTENT_SHARED) != 0) {
+      return false;
+    }
+    offset = extent->fe_logical + extent->fe_length;
+  }
+  return true;
+}
+
 // On ext4, even a fallocate() that changes nothing makes the next fdatasync() commit the journal.
 int ImageFile::allocate_range(std::uint64_t offset, std::uint64_t size) {
   const std::uint64_t end_page = (offset + size + kPageSize - 1) / kPageSize;
@@ -158,7 +217,10 @@ int ImageFile::allocate_range(std::uint64_t offset, std::uint64_t size) {
       ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(page * kPageSize),
                   static_cast<off_t>((end_page - page) * kPageSize)) != 0 &&
       errno != EOPNOTSUPP) {
-    return errno;
+    // XFS needs free space even for a range that is allocated.
+    if (const int error = errno; !is_allocated(offset, size)) {
+      return error;
+    }
   }
   for (; page < end_page; ++page) {
     allocated_pages_[page % allocated_pages_.size()] = page;

@@ -14,22 +14,24 @@ namespace interlock::disk {
 // Returns an error with the message "disk image PATH: CAUSE".
 Status make_image_error(StatusCode code, const std::filesystem::path& path, std::string_view cause);
 
-// Holds an exclusive lock on the file from open() on. Methods that return int return 0 or an error
-// number. The data methods are thread-safe; the caller serializes the metadata methods, and the
-// stamp methods.
+// Holds an exclusive lock on the file from lock_file() on. Methods that return int return 0 or an
+// error number. The data methods are thread-safe; the caller serializes the metadata methods, and
+// the stamp methods.
 //
 // Invariant: at least one copy of the metadata is intact on the device at every moment.
 class ImageFile {
  public:
-  // Creates a missing file. Refuses an image that is in use, damaged or truncated.
-  Status open(const std::filesystem::path& path);
-  // The first step of open(): creates and locks the file, whatever its content.
+  // Creates a missing file, and locks the file that `path` names on return, whatever its content.
   Status lock_file(const std::filesystem::path& path);
+  // Follows lock_file(). Refuses an image that is damaged or truncated.
+  Status load_metadata(const std::filesystem::path& path);
   int get_descriptor() const { return file_.get(); }
 
   // False if the file is new, or its formatting was interrupted.
-  bool is_formatted() const { return metadata_.sequence != 0; }
+  bool is_formatted() const { return metadata_.data_size != 0; }
   int format_image(const std::string& cluster_id);
+  // Gives the data area `data_size` bytes, of which those beyond the metadata's size are zero.
+  int resize_file(std::uint64_t data_size);
 
   const ImageMetadata& get_metadata() const { return metadata_; }
   // Durably writes both copies, with a sequence above metadata.sequence and every earlier one. Does
@@ -46,6 +48,7 @@ class ImageFile {
 
  private:
   Status select_metadata(std::string_view copies, const std::filesystem::path& path);
+  bool is_allocated(std::uint64_t offset, std::uint64_t size) const;
   int allocate_range(std::uint64_t offset, std::uint64_t size);
 
   posix::FileDescriptor file_;

@@ -15,6 +15,8 @@ struct ImageLocation {
   std::uint64_t birth_time_ns = 0;  // 0 if the file system has none.
   std::uint64_t path_hash = 0;      // Of the host name and the canonical path.
   std::uint64_t address_hash = 0;
+
+  bool operator==(const ImageLocation&) const = default;
 };
 
 // Returns whether an image that stores `stored`, and is found at `actual`, is a copy.
@@ -24,7 +26,8 @@ struct ImageHistory {
   std::uint64_t run_id = 0;  // 0 until the first run.
   // The run in which an operator last accepted the image, or 0.
   std::uint64_t acceptance_run_id = 0;
-  // The final positions of the latest runs since then, oldest first.
+  // The final positions of the latest runs since then, oldest first. If the acceptance replaced an
+  // image at its location, the runs of that image precede them.
   std::vector<ImagePosition> finished_runs;
   ImageLocation location;
 

@@ -59,7 +59,9 @@ Result<ImageMetadata> decode_metadata(std::string_view bytes) {
     }
     std::string payload(envelope.payload);
     if (envelope.version == 1) {
-      payload += encode(ImageHistory{}) + encode(CacheState{});
+      const ImageMetadata defaults;
+      payload += encode(defaults.history) + encode(defaults.cache_id) +
+                 encode(defaults.relocation_run_id) + encode(defaults.is_flushed);
     }
     auto metadata = decode<ImageMetadata>(payload);
     if (metadata.fences.size() != kMaxNodeCount) {

@@ -22,13 +22,6 @@ inline constexpr std::size_t kStampSize = 24;
 // For each node, the highest fenced incarnation number, or 0.
 using FenceTable = std::vector<std::uint32_t>;
 
-// Describes the page cache that held the unflushed writes of the latest run.
-struct CacheState {
-  std::uint64_t id = 0;           // Changes when such writes may have been lost.
-  std::uint64_t fingerprint = 0;  // See HostIdentity.
-  bool is_flushed = false;        // The run ended with a successful flush.
-};
-
 struct ImageMetadata {
   std::uint64_t sequence = 0;  // Increases with every update.
   std::uint64_t image_id = 0;
@@ -38,7 +31,10 @@ struct ImageMetadata {
   Record record;
   // Format version 1 ends here.
   ImageHistory history;
-  CacheState cache;
+  std::uint64_t cache_id = 0;  // Changes when writes that were not flushed may have been lost.
+  // The run in which the service's address last changed. Ignored unless `history` has that run.
+  std::uint64_t relocation_run_id = 0;
+  bool is_flushed = false;  // The latest run ended with a successful flush.
 };
 
 // Each flush writes the stamp, and makes it durable together with the user data.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "posix/files.hpp"
 
@@ -48,6 +49,15 @@ void ImageSnapshot::preserve_range(std::uint64_t offset, std::size_t size) {
   }
   if (error_ != 0) {
     block_file_ = {};  // Returns its space to the image's file system.
+  }
+}
+
+void ImageSnapshot::discard_blocks(int error) {
+  const std::lock_guard lock(mutex_);
+  if (error_ == 0 && !preserved_blocks_.empty()) {
+    error_ = error;
+    // XFS frees the blocks of a closed file in the background.
+    std::ignore = ::ftruncate(block_file_.get(), 0);
   }
 }
 

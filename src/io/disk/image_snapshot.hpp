@@ -22,6 +22,8 @@ class ImageSnapshot {
 
   // Precedes each write of `size` bytes at `offset` of the user data.
   void preserve_range(std::uint64_t offset, std::size_t size);
+  // If the snapshot has preserved blocks, frees their space, and fails it with `error`.
+  void discard_blocks(int error);
   // `file_offset` is not below that of an earlier call. Returns 0 or an error number.
   int read_range(std::uint64_t file_offset, std::span<char> buffer);
 

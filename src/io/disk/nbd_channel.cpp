@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
 constexpr Duration kResolutionPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(2);
 // A refused key looks like a service that died during the TLS handshake, or like a key file that is
 // being rewritten. Only this many consecutive failures, about a second of them, are a refusal.
 constexpr std::size_t kMaxKeyFailureCount = 50;
@@ -44,8 +45,8 @@ NbdChannel::NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId me
 
 NbdChannel::~NbdChannel() {
   // Without NBD_CMD_DISC the service logs an error. With commands in flight libnbd would read their
-  // buffers, which may no longer exist.
-  if (is_open_ && in_flight_.empty()) {
+  // buffers, which may no longer exist. A control command owns its buffer.
+  if (is_open_ && (in_flight_.empty() || export_name_.kind == ExportKind::control)) {
     nbd_aio_disconnect(handle_.get(), 0);
   }
 }
@@ -67,6 +68,9 @@ MonotonicTime NbdChannel::get_next_deadline() const {
   if (!handle_) {
     return next_connection_time_;
   }
+  if (admission_poll_time_ != kNever) {
+    return admission_poll_time_;
+  }
   if (is_open_ && !queued_.empty() && in_flight_.size() < kMaxInFlightCount) {
     return {};
   }
@@ -82,6 +86,10 @@ void NbdChannel::run_iteration(MonotonicTime now, int poll_events) {
   }
   if (handle_ && !is_open_ && nbd_aio_is_ready(handle_.get()) == 1) {
     finish_handshake(now);
+  }
+  if (const RunGate* gate = positions_.get_run_gate();
+      is_open_ && gate != nullptr && gate->get_admitted_run_id() != identity_.position.run_id) {
+    fail_commands(now, kDisconnectedError, "another run of the service is in use");
   }
   if (is_open_) {
     collect_completions(now);
@@ -164,6 +172,9 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
     fail_commands(now, kFencedError, "an operator has accepted another image");
     return;
   }
+  if (!request_admission(now, *identity)) {
+    return;
+  }
   identity_ = *identity;
   export_size_ = nbd_get_size(handle_.get());
   positions_.record_position(identity_.position);
@@ -175,6 +186,19 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   sent_write_count_ = 0;
   key_failure_count_ = 0;
   is_open_ = true;
+}
+
+// A joining node is refused if it would split the cluster. A member waits without a lease.
+bool NbdChannel::request_admission(MonotonicTime now, const ServiceIdentity& identity) {
+  RunGate* const gate = positions_.get_run_gate();
+  const Status verdict = gate != nullptr ? gate->request_admission(identity) : Status();
+  admission_poll_time_ = verdict.is_ok() ? kNever : now + kAdmissionPollInterval;
+  if (verdict.get_code() == StatusCode::io_error && is_observer(export_name_.member)) {
+    fail_commands(now, kRefusedError, verdict.get_message());
+  } else if (!verdict.is_ok() && now >= last_activity_time_ + silence_timeout_) {
+    fail_commands(now, kDisconnectedError, verdict.get_message());
+  }
+  return verdict.is_ok();
 }
 
 void NbdChannel::process_events(MonotonicTime now, int poll_events) {
@@ -307,6 +331,7 @@ void NbdChannel::close_connection(MonotonicTime now) {
   handle_.reset();
   key_line_file_ = {};
   is_open_ = false;
+  admission_poll_time_ = kNever;
   is_probing_ = false;
 }
 

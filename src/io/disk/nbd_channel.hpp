@@ -39,7 +39,8 @@ struct NbdCommand {
 // Connects when it has commands. A connection that stays silent for silence_timeout while a reply
 // is due has failed; a probe at half that time tells a slow command from a silent connection.
 // Each connection presents the position of `positions`, which outlives the channel. Commands fail
-// only after every address of the disk's host has been tried.
+// only after every address of the disk's host has been tried. A connection carries commands only
+// while the RunGate of `positions` admits its run.
 //
 // Not thread-safe. The owner bounds the number of commands. Destruction drops them uncompleted.
 class NbdChannel {
@@ -73,6 +74,7 @@ class NbdChannel {
   bool create_handle(const PresharedKey& key);
   void handle_connection_failure(MonotonicTime now, std::string_view cause);
   void finish_handshake(MonotonicTime now);
+  bool request_admission(MonotonicTime now, const ServiceIdentity& identity);
   void process_events(MonotonicTime now, int poll_events);
   void collect_completions(MonotonicTime now);
   void send_commands(MonotonicTime now);
@@ -95,6 +97,7 @@ class NbdChannel {
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
   bool is_open_ = false;  // The handshake is complete.
   bool is_probing_ = false;
+  MonotonicTime admission_poll_time_ = kNever;  // Set while the handshake waits for the RunGate.
   MonotonicTime last_activity_time_;
   MonotonicTime next_connection_time_;
   std::size_t key_failure_count_ = 0;  // Consecutive.

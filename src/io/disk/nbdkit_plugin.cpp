@@ -174,7 +174,7 @@ void* open_connection(int /*is_read_only*/) {
     return new Connection{{}, snapshot.get_status().get_message()};
   }
   log_connection(*name, "opened");
-  return new Connection{name, format_identity(service->get_identity()), *snapshot};
+  return new Connection{name, format_identity(service->get_identity(*name)), *snapshot};
 }
 
 void close_connection(void* handle) {
@@ -231,7 +231,8 @@ int read_range(void* handle, void* buffer, std::uint32_t size, std::uint64_t off
     }
     const std::span bytes(static_cast<char*>(buffer), size);
     const std::shared_ptr<ImageSnapshot>& snapshot = get_connection(handle).snapshot;
-    return snapshot ? snapshot->read_range(offset, bytes) : service->read(name, offset, bytes);
+    return snapshot ? service->read_snapshot(*snapshot, offset, bytes)
+                    : service->read(name, offset, bytes);
   });
 }
 

@@ -22,7 +22,7 @@ PartialFile::~PartialFile() {
   }
 }
 
-Status PartialFile::create_file() {
+Status PartialFile::create_file(FileOwner owner) {
   ::unlink(path_.c_str());
   const std::filesystem::path directory = std::filesystem::absolute(path_).parent_path();
   int descriptor = ::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, 0600);
@@ -30,7 +30,9 @@ Status PartialFile::create_file() {
     descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
   }
   file_ = posix::FileDescriptor(descriptor);
-  return file_.is_open() ? Status() : posix::make_file_error("create", target_);
+  return file_.is_open() && ::fchown(descriptor, owner.user, owner.group) == 0
+             ? Status()
+             : posix::make_file_error("create", target_);
 }
 
 Status PartialFile::append_bytes(std::string_view bytes) {
@@ -49,19 +51,28 @@ Status PartialFile::finish_writing() {
 }
 
 Status PartialFile::publish_file() {
-  return owns_path() ? rename_file(path_, target_)
-                     : posix::make_file_error("rename", path_, ESTALE);
+  if (!owns_path()) {
+    return posix::make_file_error("rename", path_, ESTALE);
+  }
+  // NFS lacks RENAME_NOREPLACE. After link(), the destructor removes path_.
+  const bool is_published =
+      ::renameat2(AT_FDCWD, path_.c_str(), AT_FDCWD, target_.c_str(), RENAME_NOREPLACE) == 0 ||
+      (errno == EINVAL && ::link(path_.c_str(), target_.c_str()) == 0);
+  return is_published ? posix::sync_parent_directory(target_)
+                      : posix::make_file_error("create", target_);
+}
+
+Status PartialFile::replace_target() {
+  if (!owns_path()) {
+    return posix::make_file_error("rename", path_, ESTALE);
+  }
+  return std::rename(path_.c_str(), target_.c_str()) == 0 ? posix::sync_parent_directory(target_)
+                                                          : posix::make_file_error("rename", path_);
 }
 
 bool PartialFile::owns_path() const {
   std::error_code error;
   return std::filesystem::equivalent(get_descriptor_path(file_), path_, error);
-}
-
-Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
-  return std::rename(source.c_str(), target.c_str()) == 0
-             ? posix::sync_parent_directory(target)
-             : posix::make_file_error("rename", source);
 }
 
 }  // namespace interlock::disk

@@ -1,12 +1,19 @@
 // A large file that appears under its name only when it is complete.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <interlock/types.hpp>
 
 #include "posix/file_descriptor.hpp"
 
 namespace interlock::disk {
+
+struct FileOwner {
+  uid_t user = static_cast<uid_t>(-1);  // chown() ignores -1.
+  gid_t group = static_cast<gid_t>(-1);
+};
 
 // The file has no name until finish_writing(), so a killed process leaves nothing behind. NFS
 // cannot do that. There it has get_path() from the start, and the next attempt replaces it.
@@ -21,13 +28,15 @@ class PartialFile {
 
   const std::filesystem::path& get_path() const { return path_; }
 
-  Status create_file();
+  Status create_file(FileOwner owner = {});
   // Bytes that are all zero become a hole.
   Status append_bytes(std::string_view bytes);
   // Makes the content durable, and available as get_path().
   Status finish_writing();
-  // Durably renames the file to the target.
+  // Durably renames the file to the target, which must not exist.
   Status publish_file();
+  // Durably and atomically replaces the target.
+  Status replace_target();
 
  private:
   // False if another process with the same target has replaced the file at path_.
@@ -38,8 +47,5 @@ class PartialFile {
   posix::FileDescriptor file_;
   std::uint64_t size_ = 0;
 };
-
-// Renames durably.
-Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
 
 }  // namespace interlock::disk

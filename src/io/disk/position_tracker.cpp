@@ -11,16 +11,16 @@ constexpr Duration kStoreInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
-PositionTracker::PositionTracker(StateFile file, ErrorHandler handle_error) {
-  if (const Result<ImagePosition> position = file.load_position(); position.is_ok()) {
-    position_ = *position;
+PositionTracker::PositionTracker(StateFile file, ErrorHandler handle_error)
+    : handle_error_(std::move(handle_error)), file_(std::move(file)) {
+  if (const Result<ImagePosition> position = file_->load_position(); position.is_ok()) {
+    stored_position_ = position_ = *position;
   } else {
-    handle_error(position.get_status());
+    handle_error_(position.get_status());
   }
-  thread_ = posix::start_thread_without_signals([this, file = std::move(file), position = position_,
-                                                 handle_error = std::move(handle_error)]() mutable {
+  thread_ = posix::start_thread_without_signals([this] {
     pthread_setname_np(pthread_self(), "interlock-state");
-    store_positions(file, position, handle_error);
+    store_positions();
   });
 }
 
@@ -55,26 +55,35 @@ void PositionTracker::record_position(const ImagePosition& position) {
   }
 }
 
-void PositionTracker::store_positions(StateFile& file, ImagePosition stored_position,
-                                      const ErrorHandler& handle_error) {
-  bool has_failed = false;
+void PositionTracker::store_position() {
+  const std::lock_guard lock(file_mutex_);
+  const ImagePosition position = get_position();
+  if (!file_ || position == stored_position_) {
+    return;
+  }
+  try {
+    const Status status = file_->store_position(position);
+    stored_position_ = status.is_ok() ? position : stored_position_;
+    if (!std::exchange(has_store_failed_, !status.is_ok()) && has_store_failed_) {
+      handle_error_(status);
+    }
+  } catch (const std::bad_alloc&) {
+    has_store_failed_ = true;  // The next call repeats the attempt.
+  }
+}
+
+void PositionTracker::store_positions() {
+  ImagePosition handled_position;
   std::unique_lock lock(mutex_);
   while (true) {
     is_thread_idle_ = true;
-    state_changed_.wait(lock, [&] { return is_stopping_ || position_ != stored_position; });
+    state_changed_.wait(lock, [&] { return is_stopping_ || position_ != handled_position; });
     is_thread_idle_ = false;
-    if (std::exchange(stored_position, position_) == position_) {
+    if (std::exchange(handled_position, position_) == position_) {
       return;
     }
     lock.unlock();
-    try {
-      const Status status = file.store_position(stored_position);
-      if (!std::exchange(has_failed, !status.is_ok()) && has_failed) {
-        handle_error(status);
-      }
-    } catch (const std::bad_alloc&) {
-      has_failed = true;  // The next change repeats the attempt.
-    }
+    store_position();
     lock.lock();
     state_changed_.wait_for(lock, kStoreInterval, [this] { return is_stopping_; });
   }

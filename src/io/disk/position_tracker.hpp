@@ -7,17 +7,18 @@
 #include <mutex>
 #include <thread>
 
+#include "disk/run_gate.hpp"
 #include "disk/state_file.hpp"
 
 namespace interlock::disk {
 
 // Each connection presents the position, and the service refuses it unless its image contains the
-// position. Thread-safe. No method waits for a file.
+// position. Thread-safe. Only store_position() waits for a file.
 class PositionTracker {
  public:
   using ErrorHandler = std::function<void(const Status&)>;
 
-  // Starts with the empty position, and stores nothing.
+  // Starts with the empty position, stores nothing, and has no gate.
   PositionTracker() = default;
   // Starts with the position in `file`, which a thread keeps current within 50 ms. An unusable file
   // is reported to `handle_error`. Throws std::system_error.
@@ -29,13 +30,23 @@ class PositionTracker {
   std::uint64_t get_connected_run_id() const { return connected_run_id_; }
   // Calls may come out of order, since they report the replies of several connections.
   void record_position(const ImagePosition& position);
+  // Writes the newest position to the file, if it has changed.
+  void store_position();
+  // Returns null if the clients may use every run of the service.
+  RunGate* get_run_gate() { return file_ ? &run_gate_ : nullptr; }
   // The size that the service stated for the latest connection, or 0 before the first.
   std::uint64_t get_data_size() const { return data_size_; }
   void record_data_size(std::uint64_t size) { data_size_ = size; }
 
  private:
-  void store_positions(StateFile& file, ImagePosition stored_position,
-                       const ErrorHandler& handle_error);
+  void store_positions();
+
+  RunGate run_gate_;
+  const ErrorHandler handle_error_;
+  std::mutex file_mutex_;  // Guards the next three. Taken before mutex_.
+  std::optional<StateFile> file_;
+  ImagePosition stored_position_;
+  bool has_store_failed_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;

@@ -42,6 +42,13 @@ void activate_socket(const posix::FileDescriptor& listener) {
   ::setenv("LISTEN_PID", std::to_string(::getpid()).c_str(), 1);
 }
 
+// This is a run of the image. Unless it ends with close(), the next one changes the cache ID.
+Status verify_image(const ImageOptions& options) {
+  const Result<std::unique_ptr<DiskImage>> image = DiskImage::open(options);
+  const int error = image.is_ok() ? (*image)->close() : 0;
+  return error == 0 ? image.get_status() : posix::make_file_error("flush", options.file, error);
+}
+
 Status execute_nbdkit(const ClusterConfig& config, const ImageOptions& image,
                       const posix::FileDescriptor& listener,
                       const posix::FileDescriptor& metrics_listener) {
@@ -106,8 +113,8 @@ Status execute_service(const ClusterConfig& config, const std::filesystem::path&
   }
   // The plugin opens the image again. Opening it here gives a refusal the right exit status.
   const ImageOptions options = make_image_options(config, config_file);
-  if (const auto image = DiskImage::open(options); !image.is_ok()) {
-    return image.get_status();
+  if (Status status = verify_image(options); !status.is_ok()) {
+    return status;
   }
   const Result<posix::FileDescriptor> listener = transport::open_listener(config.disk.address);
   if (!listener.is_ok()) {

@@ -4,7 +4,8 @@ interlock_add_component(command_line SOURCES command.cpp main.cpp
 target_compile_definitions(interlock_command_line PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")
 
 file(GLOB command_sources CONFIGURE_DEPENDS *_command.cpp)
-add_executable(interlock_cli external_commands.cpp operator_support.cpp ${command_sources})
+add_executable(interlock_cli acceptance_survey.cpp accepted_record.cpp external_commands.cpp
+                             operator_support.cpp ${command_sources})
 set_target_properties(interlock_cli PROPERTIES OUTPUT_NAME interlock)
 target_link_libraries(interlock_cli PRIVATE interlock_command_line interlock_admin_client
                       interlock_cluster interlock_disk interlock_server PkgConfig::hiredis)

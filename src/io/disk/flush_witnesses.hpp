@@ -1,0 +1,51 @@
+// Passes the position of each flush to a second member before the flush is confirmed.
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/member_id.hpp"
+#include "base/time.hpp"
+
+namespace interlock::disk {
+
+// If the disk's host is reverted, only a node that knows a later position can prove it. The writer
+// may be silent then, so another member must know it too. Thread-safe.
+class FlushWitnesses {
+ public:
+  // A member that needs longer to acknowledge a position stops being a witness until it has.
+  static constexpr Duration kDefaultResponseTimeout = std::chrono::milliseconds(250);
+
+  explicit FlushWitnesses(Duration response_timeout = kDefaultResponseTimeout)
+      : response_timeout_(response_timeout) {}
+
+  // `member` acknowledges `seen_flush_count`. Returns when it must learn a later one, or after a
+  // timeout. Each member calls this in a loop.
+  void wait_for_flush(MemberId member, std::uint64_t seen_flush_count);
+  // Returns when a node other than that of `writer` has acknowledged `flush_count`, or after the
+  // response timeout. Returns at once if no other node is a witness.
+  void wait_for_acknowledgement(MemberId writer, std::uint64_t flush_count);
+  // `member` and the earlier incarnations of its node are fenced.
+  void remove_member(MemberId member);
+
+ private:
+  struct Witness {
+    MemberId member = MemberId::none;
+    std::uint64_t requested_flush_count = 0;
+    std::uint64_t seen_flush_count = 0;
+    std::size_t waiting_call_count = 0;
+    MonotonicTime response_deadline;  // For its next call of wait_for_flush().
+    std::condition_variable flush_requested;
+  };
+
+  // Returns whether any witness was asked.
+  bool request_acknowledgements(const Witness& writer, std::uint64_t flush_count);
+
+  const Duration response_timeout_;
+  std::mutex mutex_;
+  std::condition_variable flush_acknowledged_;
+  std::array<Witness, kMaxNodeCount> witnesses_;
+};
+
+}  // namespace interlock::disk

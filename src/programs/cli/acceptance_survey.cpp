@@ -1,0 +1,127 @@
+#include "cli/acceptance_survey.hpp"
+
+#include <fmt/core.h>
+
+#include "admin/client/formatting.hpp"
+#include "admin/messages.hpp"
+#include "admin/node_exchange.hpp"
+#include "base/status_macros.hpp"
+#include "base/text.hpp"
+
+namespace interlock::cli {
+namespace {
+
+constexpr Duration kNodeTimeout = std::chrono::seconds(3);
+
+// Returns the empty position if the process with `pid_file` has left no usable state file here.
+disk::ImagePosition load_stored_position(const ClusterConfig& config,
+                                         const std::filesystem::path& pid_file) {
+  const Result<disk::ImagePosition> position =
+      disk::StateFile(disk::get_state_file(pid_file), config.cluster_id).load_position();
+  return position.is_ok() ? *position : disk::ImagePosition{};
+}
+
+NodeMask find_nodes_on_host(const ClusterConfig& config, const std::string& host) {
+  NodeMask nodes = 0;
+  for (const NodeConfig& node : config.nodes) {
+    nodes |= node.address.host == host ? get_node_bit(node.id) : 0;
+  }
+  return nodes;
+}
+
+Status make_unknown_token_error(std::string_view cause) {
+  return {StatusCode::invalid_argument,
+          fmt::format("cannot tell which fencing tokens were issued: {}. To continue now, add "
+                      "`--highest-token TOKEN`, with the highest token that your storage has seen, "
+                      "or 0 if nothing checks tokens",
+                      cause)};
+}
+
+// Returns one answer for each of `nodes`.
+Result<std::vector<Result<std::string>>> request_node_reports(
+    const ClusterConfig& config, const std::vector<NodeConfig>& nodes) {
+  const Result<std::vector<PresharedKey>> keys = load_keys(config.key_file);
+  INTERLOCK_RETURN_IF_ERROR(keys.get_status());
+  std::vector<admin::NodeRequest> requests;
+  for (const NodeConfig& node : nodes) {
+    const admin::QueryHeader header{.cluster_id = config.cluster_id, .node = node.id};
+    requests.push_back(
+        {node.address, encode(header) + encode(admin::StatusQuery{.includes_keys = false})});
+  }
+  return admin::exchange_messages(config.key_file, *keys, requests, kNodeTimeout);
+}
+
+}  // namespace
+
+// The service's file is stale if the disk has since run on another host, and one node suffices to
+// issue tokens there. So each node must answer, or have its state directory on this host.
+Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
+                                                  bool has_highest_token) {
+  const auto answers = request_node_reports(config, config.nodes);
+  INTERLOCK_RETURN_IF_ERROR(answers.get_status());
+  const disk::ImagePosition service_position = load_stored_position(config, config.disk.pid_file);
+  AcceptanceSurvey survey{service_position.sequence, service_position.run_id,
+                          service_position.sequence != 0};
+  NodeMask stateless_nodes = 0;
+  NodeMask unreported_nodes = 0;
+  NodeMask local_nodes = 0;
+  for (std::size_t index = 0; index < config.nodes.size(); ++index) {
+    const NodeConfig& node = config.nodes[index];
+    const NodeMask bit = get_node_bit(node.id);
+    const Result<std::string>& answer = (*answers)[index];
+    const auto report = admin::decode_answer<admin::NodeReport>(answer);
+    const disk::ImagePosition stored = load_stored_position(config, node.pid_file);
+    const std::uint64_t sequence = std::max(report.disk_position.sequence, stored.sequence);
+    survey.highest_sequence = std::max(survey.highest_sequence, sequence);
+    survey.highest_run_id =
+        std::max({survey.highest_run_id, report.disk_position.run_id, stored.run_id});
+    if (report.record_revision > survey.newest_record.revision) {
+      survey.newest_record = {report.record_revision, report.record};
+    }
+    if (report.version.empty()) {
+      unreported_nodes |= bit;
+      survey.silent_nodes |=
+          answer.get_status().get_code() != admin::kConnectionRefusedCode ? bit : 0;
+    }
+    stateless_nodes |= sequence == 0 ? bit : 0;
+    local_nodes |= stored.sequence != 0 ? find_nodes_on_host(config, node.address.host) : 0;
+  }
+  if (has_highest_token) {
+    return survey;
+  }
+  if (const NodeMask nodes = unreported_nodes & ~local_nodes) {
+    return make_unknown_token_error(fmt::format(
+        "{} did not answer. Start every node, which needs no disk for this, and repeat the command",
+        admin::format_nodes(nodes)));
+  }
+  if (!survey.has_service_state && 2 * std::popcount(stateless_nodes) >= std::ssize(config.nodes)) {
+    return make_unknown_token_error(
+        fmt::format("{} is missing, and so is the state of {}",
+                    escape_bytes(disk::get_state_file(config.disk.pid_file).native()),
+                    admin::format_nodes(stateless_nodes)));
+  }
+  return survey;
+}
+
+Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record) {
+  std::vector<NodeConfig> nodes;
+  for (const MemberEntry& member : record.members) {
+    const Result<Address> address = parse_address(member.address);
+    if (address.is_ok() && config.find_node(get_node(member.id)) == nullptr) {
+      nodes.push_back({.id = get_node(member.id), .address = *address});
+    }
+  }
+  const auto answers = request_node_reports(config, nodes);
+  INTERLOCK_RETURN_IF_ERROR(answers.get_status());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if ((*answers)[index].get_status().get_code() != admin::kConnectionRefusedCode) {
+      return make_unknown_token_error(fmt::format(
+          "node {} at {} is a member that the configuration omits, and may still grant locks on "
+          "the original image. Add it to the configuration, or make sure that it is stopped",
+          nodes[index].id, format_address(nodes[index].address)));
+    }
+  }
+  return {};
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,156 @@
+#include "cli/accepted_record.hpp"
+
+#include <fmt/core.h>
+
+#include "base/status_macros.hpp"
+#include "membership/host_fence.hpp"
+#include "membership/record_changes.hpp"
+#include "protocol/codec.hpp"
+#include "protocol/fencing_clock.hpp"
+
+namespace interlock::cli {
+namespace {
+
+// Assumed to be lost in addition to the updates that the state files and the nodes know of.
+constexpr std::uint64_t kUnrecordedUpdateCount = 10'000;
+
+MembershipRecord decode_image_record(const ClusterConfig& config, const disk::Record& record) {
+  return record.revision != 0
+             ? decode_record(record.bytes)
+             : MembershipRecord{.cluster_id = config.cluster_id, .timing = config.timing};
+}
+
+MembershipRecord select_newest_record(const ClusterConfig& config, const AcceptanceSurvey& survey,
+                                      const disk::Record& previous, const disk::Record& accepted) {
+  const disk::Record& stored = previous.revision >= accepted.revision ? previous : accepted;
+  return survey.newest_record.revision > stored.revision ? survey.newest_record.record
+                                                         : decode_image_record(config, stored);
+}
+
+// Returns the nodes that may have joined after the newest known record.
+NodeMask find_unrecorded_nodes(const ClusterConfig& config, const AcceptanceSurvey& survey,
+                               const disk::PreviousImage& previous) {
+  if (survey.has_service_state && previous.metadata.sequence >= survey.highest_sequence) {
+    return survey.silent_nodes;
+  }
+  NodeMask nodes = 0;
+  for (const NodeConfig& node : config.nodes) {
+    nodes |= get_node_bit(node.id);
+  }
+  return nodes;
+}
+
+void evict_all_members(MembershipRecord& record) {
+  const WallTime time =
+      std::chrono::time_point_cast<WallTime::duration>(std::chrono::system_clock::now());
+  visit_nodes(record.get_member_nodes(), [&](NodeId node) { evict_node(record, node, time); });
+}
+
+// Makes the members wait for the lease of `departure`, and recover it. The node's newest departure
+// stands for it if there is one, which bounds their number. Returns the resulting incarnation.
+MemberId merge_departure(MembershipRecord& record, const Departure& departure) {
+  const auto has_same_node = [&](const Departure& entry) {
+    return get_node(entry.member) == get_node(departure.member);
+  };
+  std::vector<Departure>& departures = record.departures;
+  std::erase_if(departures, [&](const Departure& entry) {
+    return has_same_node(entry) && !entry.needs_recovery;
+  });
+  const auto newest = std::find_if(departures.rbegin(), departures.rend(), has_same_node);
+  Departure& merged = newest != departures.rend()
+                          ? *newest
+                          : departures.emplace_back(Departure{.member = departure.member});
+  merged.is_graceful = false;
+  merged.needs_recovery = true;
+  merged.is_repaired = false;
+  merged.had_recovery_handler |= departure.had_recovery_handler;
+  merged.lease_period = std::max(merged.lease_period, departure.lease_period);
+  return merged.member;
+}
+
+// `newest` has no members. `unused_member` is an incarnation of the node that no record has.
+void carry_over_node(const ClusterConfig& config, const MembershipRecord& newest,
+                     MemberId unused_member, bool is_unrecorded, MembershipRecord& record) {
+  const NodeId node = get_node(unused_member);
+  Departure departure{.member = unused_member};
+  for (const Departure& entry : newest.departures) {
+    if (get_node(entry.member) == node && entry.needs_recovery) {
+      departure.needs_recovery = true;
+      departure.had_recovery_handler |= entry.had_recovery_handler;
+      departure.lease_period = std::max(departure.lease_period, entry.lease_period);
+    }
+  }
+  std::optional<HostFence> fence;
+  if (const HostFence* entry = find_host_fence(newest, node)) {
+    fence = *entry;
+  }
+  if (is_unrecorded || is_host_fence_pending(newest, node)) {
+    departure.needs_recovery = true;
+    departure.lease_period =
+        std::max({departure.lease_period, config.timing.lease_period, newest.timing.lease_period});
+  }
+  if (is_unrecorded && !config.find_node(node)->fence_agent.empty()) {
+    const std::string address = format_address(config.find_node(node)->address);
+    fence = fence.value_or(HostFence{.address_hash = hash_address(address)});
+    fence->state = HostFenceState::pending;
+  }
+  const MemberId member =
+      departure.needs_recovery ? merge_departure(record, departure) : unused_member;
+  std::erase_if(record.host_fences,
+                [node](const HostFence& entry) { return get_node(entry.member) == node; });
+  if (fence) {
+    fence->member = member;
+    record.host_fences.push_back(*fence);
+  }
+}
+
+}  // namespace
+
+Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& survey,
+                        std::optional<FencingToken> highest_token,
+                        const disk::PreviousImage& previous, disk::ImageMetadata& metadata) try {
+  MembershipRecord record = decode_image_record(config, metadata.record);
+  MembershipRecord newest =
+      select_newest_record(config, survey, previous.metadata.record, metadata.record);
+  if (!highest_token && !previous.is_replaced_in_place) {
+    INTERLOCK_RETURN_IF_ERROR(verify_unlisted_members(config, newest));
+  }
+  const std::uint64_t used_epoch = std::max<std::uint64_t>(
+      record.epoch, highest_token.value_or(0) >> FencingClock::kCounterBitCount);
+  const std::uint64_t sequence =
+      std::max({metadata.sequence, previous.metadata.sequence, survey.highest_sequence,
+                used_epoch / disk::kMaxEpochsPerUpdate}) +
+      kUnrecordedUpdateCount;
+  const std::uint64_t lost_update_count = sequence - std::exchange(metadata.sequence, sequence);
+  const std::uint64_t safe_epoch = disk::kMaxEpochsPerUpdate * sequence;
+  record.epoch = std::min(safe_epoch, (used_epoch + kMaxEpoch) / 2);
+  if (!has_spare_epoch(record) || (record.epoch < safe_epoch && !highest_token)) {
+    return {StatusCode::invalid_argument,
+            fmt::format("epoch {} is too close to the limit of {}; give `--highest-token` the "
+                        "highest fencing token that your storage has seen",
+                        safe_epoch, kMaxEpoch)};
+  }
+  // More than kMaxNodeCount epochs were skipped, so each node can take one as an incarnation.
+  const std::uint32_t skipped_epoch = record.epoch;
+  evict_all_members(record);
+  evict_all_members(newest);
+  const NodeMask unrecorded_nodes = find_unrecorded_nodes(config, survey, previous);
+  visit_nodes(~NodeMask{0}, [&](NodeId node) {
+    carry_over_node(config, newest, make_member_id(node, skipped_epoch - node),
+                    (unrecorded_nodes & get_node_bit(node)) != 0, record);
+  });
+  record.excluded_nodes = newest.excluded_nodes;
+  record.drained_nodes = newest.drained_nodes;
+  record.node_histories = newest.node_histories;
+  validate_record(record);
+  metadata.fences.assign(kMaxNodeCount, record.epoch);
+  metadata.record = {metadata.record.revision + lost_update_count, encode_record(record)};
+  // This host's clock may be behind that of the previous one.
+  metadata.history.run_id = std::max(metadata.history.run_id, survey.highest_run_id);
+  return {};
+} catch (const ProtocolError& error) {
+  return {StatusCode::invalid_argument,
+          fmt::format("the image's membership record is invalid: {}", error.what())};
+}
+
+}  // namespace interlock::cli
