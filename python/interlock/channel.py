@@ -42,13 +42,12 @@ class Channel:
                 f"fork(); open a new Client in process {os.getpid()}")
 
     def read_input(self) -> None:
-        """Dispatches the input that has arrived."""
+        """Dispatches up to RECEIVE_SIZE bytes, so that a large reply delays no timer."""
         try:
-            while data := self.socket.recv(RECEIVE_SIZE):
+            if data := self.socket.recv(RECEIVE_SIZE):
                 self.dispatch_input(data)
-                if len(data) < RECEIVE_SIZE:
-                    return
-            self.protocol.close("the node closed the connection")
+            else:
+                self.protocol.close("the node closed the connection")
         except BlockingIOError:
             pass
         except OSError as error:

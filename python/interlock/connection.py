@@ -61,8 +61,11 @@ class Connection:
         self._channel.check_owner()
         if not self._thread.can_be_awaited():
             raise InterlockError("a finalizer can call only set_value, release, end and close")
+        call.delivery.thread_id = threading.get_ident()
         try:
             self._await_call(call)
+            if call.complete_delivery():
+                self._run_task(lambda protocol: protocol.wake_waiters(call.delivery.waiters))
             return make_handle(self, call.get_result())
         except BaseException as error:
             if error is not call.error:

@@ -32,6 +32,7 @@ class Lock(LockHandle[Connection]):
     @property
     def mode(self) -> Mode | None:
         """The held mode, or None unless the lock is held and the node's lease is valid."""
+        self._finish_exchange()
         return self._state.get_held_mode() if self._connection.is_lease_valid() else None
 
     def wait_for_grant(self, timeout: float | None = None) -> bool:
@@ -39,8 +40,11 @@ class Lock(LockHandle[Connection]):
 
         Returns False if it is still pending after `timeout` seconds, and does not cancel it.
         """
-        return self._connection.run_call(
+        is_granted = self._connection.run_call(
             lock_calls.wait_for_grant(self._state, timeout, self._connection.get_scope()))
+        if is_granted:
+            self._finish_exchange()
+        return is_granted
 
     def wait_until_queued(self) -> bool:
         """Returns True once the request has a queue position, and False if it has ended."""
@@ -60,6 +64,7 @@ class Lock(LockHandle[Connection]):
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         self._connection.run_call(lock_calls.request_conversion(
             self._state, request, self._connection.get_scope()))
+        self._finish_exchange()
 
     def cancel(self) -> bool:
         """Returns whether a request was pending. It then ends with CancelledError."""
@@ -85,6 +90,10 @@ class Lock(LockHandle[Connection]):
     def set_value(self, value: bytes) -> None:
         """Needs PW or EX. The value is written when the lock is released or converted down."""
         self._connection.run_finalizer_call(client_calls.run_command("VALUE.SET", self.id, value))
+
+    def _finish_exchange(self) -> None:
+        if call := lock_calls.finish_exchange(self._state):
+            self._connection.run_finalizer_call(call)
 
 
 @dataclass(frozen=True)

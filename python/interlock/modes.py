@@ -30,3 +30,15 @@ def is_at_least(mode: Mode, other: Mode) -> bool:
     """Whether `mode` excludes everything that `other` excludes. CW and PR are incomparable."""
     modes = list(Mode)
     return modes.index(mode) >= modes.index(other) and (mode, other) != (Mode.PR, Mode.CW)
+
+
+def intersect_modes(mode: Mode | None, other: Mode | None) -> Mode | None:
+    """Returns the strongest mode that both cover. None stands for no lock."""
+    if mode is None or other is None:
+        return None
+    return other if is_at_least(mode, other) else mode if is_at_least(other, mode) else Mode.CR
+
+
+def is_exchange(mode: Mode | None, other: Mode) -> bool:
+    """Whether a conversion between the two both gains and loses rights."""
+    return {mode, other} == {Mode.CW, Mode.PR}

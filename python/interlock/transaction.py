@@ -17,9 +17,9 @@ class Transaction(TransactionHandle[Connection]):
 
     @property
     def id(self) -> str:
-        if not self._state.id:  # The node had not answered when begin_transaction() returned.
-            self._connection.run_call(client_calls.run_command("DISK.SIZE"))
-        return self._state.id
+        # It is empty if the node had not answered when begin_transaction() returned.
+        return self._state.id or self._connection.run_call(
+            client_calls.get_transaction_id(self._state))
 
     @protect_entry
     def __enter__(self) -> Self:

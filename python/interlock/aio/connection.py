@@ -1,6 +1,8 @@
 """Calls on a connection that an event loop serves."""
 
 import asyncio
+import select
+import time
 import weakref
 
 from interlock.channel import Channel
@@ -76,7 +78,23 @@ class Connection:
         finally:
             if timer is not None:
                 timer.cancel()
+        if call.complete_delivery():
+            self._channel.protocol.wake_waiters(call.delivery.waiters)
+            self._watcher.flush_output()
         return call.get_result()
+
+    def run_without_suspending(self, call: Call[None], timeout: float) -> None:
+        """Blocks the loop for up to `timeout` seconds, so that no cancellation can intervene."""
+        self._channel.check_owner()
+        self._channel.protocol.start_call(call)
+        self._watcher.flush_output()
+        deadline = time.monotonic() + timeout
+        while not call.is_done and (remaining := deadline - time.monotonic()) > 0:
+            poller = select.poll()
+            poller.register(self._channel.socket, select.POLLIN)
+            poller.poll(remaining * 1000)
+            self._channel.read_input()
+            self._watcher.flush_output()
 
     async def run_release(self, call: Call[None], has_failed: bool) -> None:
         """has_failed says that a block has raised, whose exception nothing may hide."""

@@ -25,12 +25,15 @@ class Lock(LockHandle[Connection]):
 
     async def get_mode(self) -> Mode | None:
         """Returns the held mode, or None unless the lock is held and the lease is valid."""
+        self._finish_exchange()
         return self._state.get_held_mode() if await self._connection.is_lease_valid() else None
 
     async def wait_for_grant(self, timeout: float | None = None) -> bool:
-        # Cancelling this wait leaves the request pending, so the task's locks do not depend on it.
-        return await self._connection.run_call(
-            lock_calls.wait_for_grant(self._state, timeout, set()))
+        is_granted = await self._connection.run_call(
+            lock_calls.wait_for_grant(self._state, timeout, self._connection.get_scope()))
+        if is_granted:
+            self._finish_exchange()
+        return is_granted
 
     async def wait_until_queued(self) -> bool:
         return await self._connection.run_call(lock_calls.wait_until_queued(self._state))
@@ -48,6 +51,7 @@ class Lock(LockHandle[Connection]):
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         await self._connection.run_call(lock_calls.request_conversion(
             self._state, request, self._connection.get_scope()))
+        self._finish_exchange()
 
     async def cancel(self) -> bool:
         return await self._connection.run_call(client_calls.run_query(bool, "CANCEL", self.id))
@@ -64,6 +68,10 @@ class Lock(LockHandle[Connection]):
 
     async def set_value(self, value: bytes) -> None:
         await self._connection.run_call(client_calls.run_command("VALUE.SET", self.id, value))
+
+    def _finish_exchange(self) -> None:
+        if call := lock_calls.finish_exchange(self._state):
+            self._connection.run_without_suspending(call, lock_calls.EXCHANGE_TIMEOUT)
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Generator
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeVar
 
 from interlock.core.resp import Argument
-from interlock.core.state import Waiters
+from interlock.core.state import Delivery, Waiters
 
 if TYPE_CHECKING:
     from interlock.core.protocol import Protocol
@@ -35,22 +35,27 @@ class Call(Generic[Result]):
 
     A call is abandoned if its caller stops waiting. It then takes no further step, unless
     is_cancellable is false, and `undo` reverts its effect, even if it had finished.
+    Unless is_deferrable, its steps start at once, and call Protocol.wait_for_reverts() themselves.
     """
 
     def __init__(self, make_steps: Callable[[Protocol, Call[Result]], Steps[Result]], *,
                  timeout: float | None = None,
                  get_timeout_result: Callable[[Protocol], Any] = lambda protocol: None,
-                 is_cancellable: bool = True, fast_path: FastPath | None = None) -> None:
+                 is_cancellable: bool = True, is_deferrable: bool = True,
+                 fast_path: FastPath | None = None) -> None:
         self.fast_path = fast_path
         self.make_steps = make_steps
         self.timeout = None if timeout is None else max(timeout, 0)
         self.get_timeout_result = get_timeout_result
         self.is_cancellable = is_cancellable
+        self.is_deferrable = is_deferrable
+        self.delivery = Delivery()
         self.undo: Callable[[], Call[None] | None] = lambda: None
         self.notify_caller: Callable[[], object] = lambda: None
         self.steps: Steps[Result] | None = None  # None unless the call is running.
         self.waiters: Waiters | None = None
         self.is_abandoned = False
+        self.is_expired = False
         self.is_done = False
         self.error: Exception | None = None
         self._result: Any = None
@@ -61,6 +66,13 @@ class Call(Generic[Result]):
             self._result, self.error = result, error and copy.copy(error)
             self.is_done = True
             self.notify_caller()
+
+    def complete_delivery(self) -> bool:
+        """For the caller, once is_done. Returns whether it must wake delivery.waiters."""
+        if self.is_expired and self.is_cancellable:
+            return False  # The end of the revert completes it.
+        self.delivery.is_complete = True
+        return self.delivery.is_awaited
 
     def get_result(self) -> Result:
         if self.error is not None:

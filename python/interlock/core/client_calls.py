@@ -1,6 +1,7 @@
 """The calls that concern no single lock."""
 
 import contextlib
+import copy
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -12,8 +13,6 @@ from interlock.core.resp import Argument
 from interlock.core.state import TransactionState
 from interlock.errors import CommandError, ConnectionClosedError, FencedError, InterlockError
 
-# The node closes a connection that declares a longer argument.
-MAX_TRANSFER_SIZE = 16 << 20
 # Seconds after which a node that has not answered LEASE is taken to have no lease.
 LEASE_QUERY_TIMEOUT = 1.0
 INTEGER_PATTERN = re.compile(rb":(\d+)\r\n")
@@ -25,9 +24,23 @@ class Location:
     master: int | None
 
 
-def check_active(transaction: TransactionState | None) -> None:
-    if transaction is not None and transaction.has_ended:
-        raise CommandError(f"transaction {transaction.id} has ended")
+def wait_for_begin(transaction: TransactionState) -> Steps[None]:
+    if transaction.is_beginning:
+        yield transaction.begin_waiters
+
+
+def check_begun(transaction: TransactionState) -> Steps[None]:
+    yield from wait_for_begin(transaction)
+    if transaction.begin_error is not None:
+        raise copy.copy(transaction.begin_error)
+
+
+def check_active(transaction: TransactionState | None) -> Steps[None]:
+    """Precedes each command of `transaction`, which would otherwise run in another one."""
+    if transaction is not None:
+        yield from check_begun(transaction)
+        if transaction.has_ended:
+            raise CommandError(f"transaction {transaction.id} has ended")
 
 
 def run_query(decode_reply: Callable[[Any], Result], *arguments: Argument) -> Call[Result]:
@@ -40,7 +53,7 @@ def run_query(decode_reply: Callable[[Any], Result], *arguments: Argument) -> Ca
 def run_command(*arguments: Argument, transaction: TransactionState | None = None,
                 timeout: float | None = None) -> Call[None]:
     def make_steps(_protocol: Protocol, _call: Call[None]) -> Steps[None]:
-        check_active(transaction)
+        yield from check_active(transaction)
         yield arguments
 
     return Call(make_steps, timeout=timeout)
@@ -57,9 +70,6 @@ def open_session(name: str) -> Call[None]:
 
 
 def write_disk(offset: int, data: bytes) -> Call[None]:
-    if len(data) > MAX_TRANSFER_SIZE:
-        raise CommandError(f"data has {len(data)} bytes; the limit is {MAX_TRANSFER_SIZE}")
-
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         protocol.write_count += 1
         yield ("DISK.WRITE", offset, data)
@@ -119,29 +129,35 @@ def _restore_notice(key: object, notice: NoticeState) -> Call[None]:
 
 def begin_transaction(join_id: str | None, victim_cost: int,
                       timeout: float | None = None) -> Call[TransactionState]:
-    """After `timeout`, the result has no ID yet, and the remaining steps run in the background."""
+    """After `timeout` it continues in the background, and later calls raise its error."""
     if not (isinstance(victim_cost, int) and 0 <= victim_cost < 1 << 32):
         raise CommandError(f"victim_cost={victim_cost!r} is not an integer from 0 to 2^32 - 1")
     transaction = TransactionState()
 
     def make_steps(protocol: Protocol, _call: Call[TransactionState]) -> Steps[TransactionState]:
         try:
-            if protocol.transaction is not None and not protocol.transaction.has_ended:
-                raise CommandError(f"transaction {protocol.transaction.id} has not ended")
+            previous = protocol.transaction
+            if previous is not None and not previous.has_ended:
+                raise CommandError(f"transaction {previous.id} has not ended")
             protocol.transaction = transaction
             transaction.initial_write_count = protocol.write_count
             call.undo = lambda: end_transaction(transaction)
+            if previous is not None:
+                yield from wait_for_begin(previous)  # Its TXN.END waits there too, and is first.
             if join_id is not None:
                 yield ("TXN.JOIN", join_id)
             if victim_cost != 0:
                 yield ("TXN.COST", victim_cost)
             transaction.id = join_id.lower() if join_id else (yield ("TXN.BEGIN",)).decode()
         except Exception as error:
-            if not call.is_done:
+            transaction.begin_error = copy.copy(error)
+            # The end of a transaction that is in use reports the loss of the client's locks.
+            if not (call.is_done and isinstance(error, (FencedError, ConnectionClosedError))):
                 transaction.has_ended = True
-            elif not isinstance(error, FencedError):
-                protocol.close(f"a transaction that is in use could not begin: {error}")
             raise
+        finally:
+            transaction.is_beginning = False
+            protocol.wake_waiters(transaction.begin_waiters)
         return transaction
 
     def get_timeout_result(_protocol: Protocol) -> TransactionState:
@@ -153,6 +169,14 @@ def begin_transaction(join_id: str | None, victim_cost: int,
     return call
 
 
+def get_transaction_id(transaction: TransactionState) -> Call[str]:
+    def make_steps(_protocol: Protocol, _call: Call[str]) -> Steps[str]:
+        yield from check_begun(transaction)
+        return transaction.id
+
+    return Call(make_steps)
+
+
 def end_transaction(transaction: TransactionState, has_failed: bool = False,
                     orphan: bool = False) -> Call[None]:
     is_prepared = False
@@ -161,6 +185,7 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
         transaction.leave_scope()
         if not transaction.has_ended or is_prepared:
             transaction.has_ended = True
+            yield from wait_for_begin(transaction)
             yield ("TXN.END", *protocol.get_release_options(transaction, has_failed, orphan))
             remove_locks(protocol)
 
@@ -172,8 +197,9 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
         return ("TXN.END",) if is_prepared else None
 
     def remove_locks(protocol: Protocol) -> None:
-        for lock in list(transaction.locks):
-            protocol.remove_lock(lock)
+        for resource in list(transaction.resources.values()):
+            for lock in list(resource.locks):
+                protocol.remove_lock(lock)
 
     fast_path = None if has_failed or orphan else FastPath(
         prepare_command, INTEGER_PATTERN, lambda reply: None,

@@ -1,25 +1,31 @@
 """The calls on locks. Every request is sent with ASYNC, so a wait never blocks the connection."""
 
 import contextlib
-import copy
 import math
 import re
-from collections.abc import Callable
 from typing import NamedTuple, NoReturn
 
-from interlock.core.call import Call, FastPath, Result, Steps
+from interlock.core.call import Call, FastPath, Steps
 from interlock.core.client_calls import check_active, run_query
+from interlock.core.grant_waits import await_grant, end_group
 from interlock.core.protocol import Protocol
-from interlock.core.resp import Argument, encode_command
-from interlock.core.state import LockState, RequestState, Scope, TransactionState
+from interlock.core.request_order import (
+    begin_request,
+    can_lower_mode,
+    prepare_undo,
+    send_request,
+    wait_to_convert,
+    wait_to_hold,
+)
+from interlock.core.resp import Argument
+from interlock.core.state import Conversion, LockState, RequestState, Scope, TransactionState
 from interlock.errors import CommandError, InterlockError, LockTimeoutError
-from interlock.modes import Mode, is_at_least, parse_optional_mode
+from interlock.modes import Mode, intersect_modes, is_exchange, parse_optional_mode
 
 # Seconds by which the node's answer may be late. A node that is paused reports no timeout.
 ANSWER_GRACE_PERIOD = 0.5
-# The lock IDs of one LOCK.GROUP. A command has at most 256 arguments.
-MAX_GROUP_SIZE = 250
-UNANSWERED_LOCK_ID = 0
+# Seconds for which the caller, which nothing can cancel by then, awaits the end of an exchange.
+EXCHANGE_TIMEOUT = 0.1
 # A lock ID, and then the push that grants its mode.
 GRANT_PATTERN = re.compile(rb":(\d+)\r\n(?:>3\r\n\$7\r\ngranted\r\n:\1\r\n\$2\r\n(..)\r\n)?")
 OK_PATTERN = re.compile(rb"\+(OK)\r\n")
@@ -65,85 +71,124 @@ def request_lock(name: str | bytes, request: Request, transaction: TransactionSt
     command = ("LOCK", name, *request.encode_arguments(), *([] if transaction else ["NOTXN"]))
 
     def make_steps(protocol: Protocol, call: Call[LockState]) -> Steps[LockState]:
-        check_active(transaction)
-        lock = protocol.add_lock(LockState((yield command), name, transaction))
-        _begin_request(lock, call)
-        if request.adopt_orphan:
-            call.undo = lambda: release_lock(lock, orphan=True)
+        def add_requested_lock(lock_id: int) -> LockState:
+            lock = LockState(lock_id, name, transaction, RequestState(call.delivery))
+            add_lock(protocol, call, lock)
+            return lock
+
+        yield from check_active(transaction)
+        lock = yield from send_request(protocol, transaction, name, command, add_requested_lock)
         if scope is not None:
-            yield from _await_grant(lock, scope)
+            yield from await_grant(protocol, lock, scope)
         return lock
 
     def make_granted_lock(reply: tuple[bytes, ...]) -> LockState:
-        return LockState(int(reply[0]), name, transaction, Mode(reply[1].decode()),
-                         RequestState(is_pending=False))
+        return LockState(int(reply[0]), name, transaction,
+                         RequestState(delivery, is_pending=False), Mode(reply[1].decode()))
 
-    def add_granted_lock(protocol: Protocol, call: Call[LockState], lock: LockState) -> None:
+    def add_lock(protocol: Protocol, call: Call[LockState], lock: LockState) -> None:
         protocol.add_lock(lock)
-        call.undo = _prepare_undo(lock, None)
+        call.undo = prepare_undo(lock, lambda: release_lock(lock, orphan=request.adopt_orphan))
 
     fast_path = None if scope is None or request.adopt_orphan else FastPath(
         lambda: None if transaction and transaction.has_ended else command,
-        GRANT_PATTERN, make_granted_lock, add_granted_lock)
-    return Call(make_steps, timeout=request.get_call_timeout(),
-                get_timeout_result=request.raise_timeout, fast_path=fast_path)
+        GRANT_PATTERN, make_granted_lock, add_lock)
+    lock_call = Call(make_steps, timeout=request.get_call_timeout(),
+                     get_timeout_result=request.raise_timeout, fast_path=fast_path)
+    delivery = lock_call.delivery
+    return lock_call
 
 
 def request_conversion(lock: LockState, request: Request, scope: Scope | None = None) -> Call[None]:
     """With the caller's `scope`, also waits for the grant."""
-    arguments = request.encode_arguments()
-    has_lowered_mode = False
+    try:
+        conversion = Conversion(Mode(request.mode))
+    except ValueError as error:
+        raise CommandError(f"mode: {error}") from None
+    options = request.encode_arguments()[1:]
 
-    def make_steps(_protocol: Protocol, call: Call[None]) -> Steps[None]:
-        nonlocal has_lowered_mode
-        has_lowered_mode = _apply_down_conversion(lock, request.mode)
-        yield ("CONVERT", lock.id, *arguments)
-        _begin_request(lock, call)
+    def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
+        conversion.cannot_fail = not request.persistent and can_lower_mode(lock, conversion.mode)
+        lock.conversions.append(conversion)
+        try:
+            yield from wait_to_convert(protocol, lock, conversion)
+            mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
+            yield ("CONVERT", lock.id, mode, *options)
+            begin_request(lock, call, mode, request.persistent)
+            lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
+        finally:
+            lock.conversions.remove(conversion)
+            protocol.wake_waiters(lock.waiters)
         if scope is not None:
-            yield from _await_grant(lock, scope)
+            yield from await_grant(protocol, lock, scope)
 
     def get_timeout_result(protocol: Protocol) -> None:
-        is_deferred = call.steps is None
-        if not (_apply_down_conversion(lock, request.mode) if is_deferred else has_lowered_mode):
+        if not conversion.cannot_fail:
             request.raise_timeout(protocol)
         call.is_cancellable = False
 
     call: Call[None] = Call(make_steps, timeout=request.get_call_timeout(),
-                            get_timeout_result=get_timeout_result)
+                            get_timeout_result=get_timeout_result, is_deferrable=False)
+    return call
+
+
+def finish_exchange(lock: LockState) -> Call[None] | None:
+    """Follows each report of a grant. Returns the down-conversion from PW, if one is due."""
+    request = lock.request
+    mode = request.exchange_mode
+    if mode is None or request.is_pending or request.error is not None or request.is_reused:
+        return None
+    call = request_conversion(lock, Request(mode, no_wait=False, timeout=None, persistent=False,
+                                            fail_if_retained=False), set())
+    make_conversion_steps = call.make_steps
+
+    def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
+        if not request.is_reused and mode and can_lower_mode(lock, mode):
+            with contextlib.suppress(InterlockError):  # The grant was the outcome.
+                yield from make_conversion_steps(protocol, call)
+
+    call.make_steps = make_steps
+    call.timeout = EXCHANGE_TIMEOUT
+    call.is_cancellable = False
     return call
 
 
 def hold_at_least(name: str | bytes, request: Request, transaction: TransactionState,
                   scope: Scope) -> Call[HoldResult]:
-    arguments, key = request.encode_arguments(), encode_command(name)
+    command = ("LOCK.ATLEAST", name, *request.encode_arguments())
 
     def make_steps(protocol: Protocol, call: Call[HoldResult]) -> Steps[HoldResult]:
-        # The node refuses a second request for a lock, so calls for one name run in sequence.
-        while (earlier := transaction.latest_holds.get(key)) and earlier.request.is_pending:
-            yield earlier.waiters
-        check_active(transaction)
-        unanswered = LockState(UNANSWERED_LOCK_ID, name, transaction)
-        transaction.latest_holds[key] = unanswered
-        try:
-            lock_id, prior_mode, _ = yield ("LOCK.ATLEAST", name, *arguments)
-            lock = transaction.latest_holds[key] = (
-                protocol.locks.get(lock_id)
-                or protocol.add_lock(LockState(lock_id, name, transaction)))
-            _begin_request(lock, call)
-        finally:
-            unanswered.end_request(None, None)
-            protocol.wake_waiters(unanswered.waiters)
-        yield from _await_grant(lock, scope)
-        return lock, parse_optional_mode(prior_mode)
+        def record_hold(reply: tuple[int, bytes | None, bytes]) -> HoldResult:
+            lock_id, prior_mode = reply[0], parse_optional_mode(reply[1])
+            if lock := protocol.locks.get(lock_id):
+                begin_request(lock, call, Mode(reply[2].decode()))
+                savepoint = transaction.latest_savepoint
+                lock.rollback_modes[savepoint] = intersect_modes(
+                    prior_mode, lock.rollback_modes.get(savepoint, prior_mode))
+                return lock, prior_mode
+            new_lock = protocol.add_lock(
+                LockState(lock_id, name, transaction, RequestState(call.delivery)))
+            call.undo = prepare_undo(new_lock, lambda: release_lock(new_lock))
+            return new_lock, prior_mode
+
+        yield from check_active(transaction)
+        yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
+        yield from check_active(transaction)
+        hold = yield from send_request(protocol, transaction, name, command, record_hold)
+        yield from await_grant(protocol, hold[0], scope)
+        return hold
 
     return Call(make_steps, timeout=request.get_call_timeout(),
                 get_timeout_result=request.raise_timeout)
 
 
 def wait_for_grant(lock: LockState, timeout: float | None, scope: Scope) -> Call[bool]:
-    def make_steps(_protocol: Protocol, _call: Call[bool]) -> Steps[bool]:
-        # After a timeout the request is still pending, while the caller can release its locks.
-        yield from _await_grant(lock, scope if timeout is None else set())
+    def make_steps(protocol: Protocol, call: Call[bool]) -> Steps[bool]:
+        # The request outlasts an abandoned wait, after which the caller can release its locks.
+        kept_scope = scope - {lock} if call.timeout != 0 else set()
+        if kept_scope:
+            call.undo = lambda: end_group(lock)
+        yield from await_grant(protocol, lock, kept_scope)
         return True
 
     return Call(make_steps, timeout=timeout, get_timeout_result=lambda protocol: False)
@@ -187,91 +232,27 @@ def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False
 
 def create_savepoint(transaction: TransactionState) -> Call[int]:
     def make_steps(_protocol: Protocol, _call: Call[int]) -> Steps[int]:
-        check_active(transaction)
-        return int((yield ("TXN.SAVEPOINT",)))
+        yield from check_active(transaction)
+        transaction.latest_savepoint = int((yield ("TXN.SAVEPOINT",)))
+        return transaction.latest_savepoint
 
     return Call(make_steps)
 
 
 def roll_back_to(transaction: TransactionState, savepoint: int,
                  invalidate_value: bool) -> Call[None]:
+    if not isinstance(savepoint, int):
+        raise CommandError(f"savepoint={savepoint!r} is not an integer")
+
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
-        check_active(transaction)
         options = ["INVALIDATE"] if invalidate_value else []
-        for lock_id, mode_name in (yield ("TXN.ROLLBACK", savepoint, *options)):
-            if lock := protocol.locks.get(lock_id):
-                lock.mode = parse_optional_mode(mode_name)
-                if lock.mode is None:
-                    protocol.remove_lock(lock)
+        transaction.rollback_savepoints.append(savepoint)
+        try:
+            yield from protocol.wait_for_reverts()
+            yield from check_active(transaction)
+            for lock_id, mode_name in (yield ("TXN.ROLLBACK", savepoint, *options)):
+                protocol.apply_rollback(lock_id, mode_name)
+        finally:
+            transaction.rollback_savepoints.remove(savepoint)
 
-    return Call(make_steps, is_cancellable=False)
-
-
-def _apply_down_conversion(lock: LockState, mode: Mode | str) -> bool:
-    """Lowers the mode, if `mode` is not stronger: that takes effect before the node answers."""
-    with contextlib.suppress(ValueError):  # The node reports an unknown mode.
-        if lock.mode and not lock.request.is_pending and is_at_least(lock.mode, Mode(mode)):
-            lock.mode = Mode(mode)
-            return True
-    return False
-
-
-def _begin_request(lock: LockState, call: Call[Result]) -> None:
-    lock.request = RequestState()
-    call.undo = _prepare_undo(lock, lock.mode)
-
-
-def _prepare_undo(lock: LockState, prior_mode: Mode | None) -> Callable[[], Call[None] | None]:
-    request = lock.request
-
-    def make_undo_call() -> Call[None] | None:
-        if lock.request is not request or _has_unanswered_hold(lock):
-            return None  # Another call has reused the lock.
-        return _restore_mode(lock, prior_mode) if prior_mode else release_lock(lock)
-
-    return make_undo_call
-
-
-def _has_unanswered_hold(lock: LockState) -> bool:
-    hold = lock.transaction and lock.transaction.latest_holds.get(encode_command(lock.name))
-    return isinstance(hold, LockState) and hold.id == UNANSWERED_LOCK_ID
-
-
-def _restore_mode(lock: LockState, mode: Mode) -> Call[None]:
-    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
-        yield ("CANCEL", lock.id)
-        yield from _await_grant(lock, set())
-        if lock.mode is None or lock.mode == mode:
-            return
-        if is_at_least(lock.mode, mode):
-            yield ("CONVERT", lock.id, mode, "ASYNC")
-            lock.mode, lock.request = mode, RequestState()
-            yield from _await_grant(lock, set())
-        else:
-            protocol.close(f"a withdrawn conversion from {mode} to {lock.mode} was granted")
-
-    return Call(make_steps)
-
-
-def _await_grant(lock: LockState, scope: Scope) -> Steps[None]:
-    request = lock.request
-    while request.is_pending and not request.is_queued:
-        yield lock.waiters
-    if request.is_pending:
-        yield from _group_with_scope(lock, scope)
-    while request.is_pending:
-        yield lock.waiters
-    if request.error is not None:
-        raise copy.copy(request.error)
-
-
-def _group_with_scope(lock: LockState, scope: Scope) -> Steps[None]:
-    """Tells deadlock detection which locks the caller keeps while it waits for `lock`."""
-    members = scope - {lock}
-    lock_ids = [member.id for member in members
-                if isinstance(member, LockState) and member.transaction is None]
-    has_transaction = len(lock_ids) < len(members) and lock.transaction is None
-    arguments: list[Argument] = ["TXN", *lock_ids] if has_transaction else [*lock_ids]
-    for start in range(0, len(arguments), MAX_GROUP_SIZE):
-        with contextlib.suppress(InterlockError):  # The request has its own outcome.
-            yield ("LOCK.GROUP", lock.id, *arguments[start:start + MAX_GROUP_SIZE])
+    return Call(make_steps, is_cancellable=False, is_deferrable=False)

@@ -4,8 +4,8 @@ import time
 from collections import OrderedDict, deque
 from typing import Any
 
-from interlock.core.call import Call
-from interlock.core.resp import IncompleteMessageError, Push, encode_command, parse_message
+from interlock.core.call import Call, Steps
+from interlock.core.resp import MessageParser, Push, encode_command
 from interlock.core.state import LockState, ScopeMember, TransactionState, Waiters
 from interlock.errors import (
     CancelledError,
@@ -14,7 +14,7 @@ from interlock.errors import (
     InterlockError,
     create_error,
 )
-from interlock.modes import Mode
+from interlock.modes import Mode, parse_optional_mode
 from interlock.notices import AbortNotice, FencedNotice
 
 # The tuple is a lock and the mode that it blocks.
@@ -44,13 +44,13 @@ class Protocol:
         self.write_count = 0
         self.close_reason: str | None = None
         self._running_call_count = 0
-        self._input = bytearray()
+        self._parser = MessageParser()
         self._calls_awaiting_replies: deque[Call[Any]] = deque()
         self._reverting_calls: set[Call[Any]] = set()
-        self._deferred_calls: deque[Call[Any]] = deque()
+        self._deferred_calls: Waiters = {}
 
     def is_idle(self) -> bool:
-        return self._running_call_count == 0 and not self._input
+        return self._running_call_count == 0 and not self._parser.has_partial_message()
 
     def has_valid_lease(self) -> bool:
         return read_lease_clock() < self.lease_expiry
@@ -62,13 +62,21 @@ class Protocol:
         return [keyword for keyword, is_set in flags.items() if is_set]
 
     def start_call(self, call: Call[Any]) -> None:
+        if not call.is_abandoned:
+            self._run_call(call, self._make_deferrable_steps(call) if call.is_deferrable
+                           else call.make_steps(self, call))
+
+    def find_revert_waiters(self) -> Waiters | None:
+        """Returns the Waiters to wait among while an abandoned call is being reverted."""
+        return self._deferred_calls if self._reverting_calls else None
+
+    def wait_for_reverts(self) -> Steps[None]:
         if self._reverting_calls:
-            self._deferred_calls.append(call)
-        elif not call.is_abandoned:
-            self._run_call(call)
+            yield self._deferred_calls
 
     def expire_call(self, call: Call[Any]) -> None:
         if not call.is_done:
+            call.is_expired = True
             try:
                 call.set_outcome(call.get_timeout_result(self))
             except InterlockError as error:
@@ -93,19 +101,15 @@ class Protocol:
 
     def receive_data(self, data: bytes) -> None:
         """Raises an Exception if `data` violates the protocol."""
-        self._input += data
-        try:
-            while self._input and self.close_reason is None:
-                message, size = parse_message(self._input, 0)
-                del self._input[:size]
-                if isinstance(message, Push):
-                    self._handle_push(message)
-                elif self._calls_awaiting_replies:
-                    self._resume_call(self._calls_awaiting_replies.popleft(), message)
-                else:
-                    raise ValueError(f"the node sent a reply to no command: {message}")
-        except IncompleteMessageError:
-            pass
+        for message in self._parser.parse_messages(data):
+            if self.close_reason is not None:
+                return
+            if isinstance(message, Push):
+                self._handle_push(message)
+            elif self._calls_awaiting_replies:
+                self._resume_call(self._calls_awaiting_replies.popleft(), message)
+            else:
+                raise ValueError(f"the node sent a reply to no command: {message}")
 
     def close(self, reason: str) -> None:
         """Ends every call. The owner must then close the socket."""
@@ -121,15 +125,26 @@ class Protocol:
         self.locks[lock.id] = lock
         lock.initial_write_count = self.write_count
         if lock.transaction is not None:
-            lock.transaction.locks.add(lock)
+            lock.transaction.get_resource(lock.name).locks.add(lock)
+            lock.rollback_modes[lock.transaction.latest_savepoint] = None
         return lock
 
     def remove_lock(self, lock: LockState) -> None:
         error = lock.request.error or CancelledError(f"lock {lock.id} was released")
         self._end_request(lock, None, error)
 
-    def _run_call(self, call: Call[Any]) -> None:
-        call.steps = call.make_steps(self, call)
+    def apply_rollback(self, lock_id: int, mode_name: bytes | None) -> None:
+        if lock := self.locks.get(lock_id):
+            lock.mode = parse_optional_mode(mode_name)
+            if lock.mode is None:
+                self.remove_lock(lock)
+
+    def _make_deferrable_steps(self, call: Call[Any]) -> Steps[Any]:
+        yield from self.wait_for_reverts()
+        return (yield from call.make_steps(self, call))
+
+    def _run_call(self, call: Call[Any], steps: Steps[Any]) -> None:
+        call.steps = steps
         self._running_call_count += 1
         self._resume_call(call, None)
 
@@ -156,16 +171,24 @@ class Protocol:
 
     def _end_call(self, call: Call[Any]) -> None:
         steps, call.steps, call.waiters = call.steps, None, None
-        if call.is_abandoned and (undo := call.undo()):
+        undo = call.undo() if call.is_abandoned else None
+        if undo is not None:
+            undo.delivery = call.delivery
+            self._reverting_calls.remove(call)
             self._reverting_calls.add(undo)
-            self._run_call(undo)
         if steps is not None:
             self._running_call_count -= 1
             steps.close()
-        if call in self._reverting_calls:
+        if undo is not None:
+            self._run_call(undo, undo.make_steps(self, undo))
+        elif call in self._reverting_calls:
             self._reverting_calls.remove(call)
+            call.delivery.is_complete = True
             while self._deferred_calls and not self._reverting_calls:
-                self.start_call(self._deferred_calls.popleft())
+                deferred_call = next(iter(self._deferred_calls))
+                del self._deferred_calls[deferred_call]
+                self._resume_call(deferred_call, None)
+            self.wake_waiters(call.delivery.waiters)
 
     def _handle_push(self, push: Push) -> None:
         match push:
@@ -182,6 +205,8 @@ class Protocol:
             case (b"blocking", [lock_id, mode_name]) if lock_id in self.locks:
                 mode = Mode(mode_name.decode())
                 self._add_notice((lock_id, mode), (self.locks[lock_id], mode))
+            case (b"rolled_back", [lock_id, mode_name]):
+                self.apply_rollback(lock_id, mode_name)
             case (b"abort", [transaction_id]):
                 self._add_notice("abort", AbortNotice(transaction_id.decode()))
             case (b"terminated", [reason]):
@@ -201,7 +226,8 @@ class Protocol:
             self.locks.pop(lock.id, None)
             lock.leave_scope()
             if lock.transaction is not None:
-                lock.transaction.locks.discard(lock)
+                lock.transaction.get_resource(lock.name).locks.discard(lock)
+                lock.transaction.discard_unused_resource(lock.name)
             if self.notices:
                 for blocked_mode in Mode:
                     self.notices.pop((lock.id, blocked_mode), None)

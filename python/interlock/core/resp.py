@@ -1,10 +1,14 @@
 """The RESP3 encoding of commands, and of the replies and pushes that a node sends."""
 
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from interlock.errors import create_error
+from interlock.errors import CommandError, create_error
 
 Argument = str | bytes | int
+
+# The node closes a connection that declares a longer argument.
+MAX_ARGUMENT_SIZE = 16 << 20
 
 
 class Push(NamedTuple):
@@ -12,47 +16,82 @@ class Push(NamedTuple):
     arguments: list[Any]
 
 
-class IncompleteMessageError(Exception):
-    """The buffer ends within a message."""
-
-
 def encode_command(*arguments: Argument) -> bytes:
     parts = [b"*%d\r\n" % len(arguments)]
     for argument in arguments:
-        if isinstance(argument, (str, int)):
-            argument = str(argument).encode()
+        # Not str(argument), which is the member's name for an enumeration.
+        if isinstance(argument, str):
+            argument = str.encode(argument)
+        elif isinstance(argument, int):
+            argument = b"%d" % argument
         elif not isinstance(argument, bytes):
             raise TypeError(f"expected str, bytes or int, got {type(argument).__name__}")
+        if len(argument) > MAX_ARGUMENT_SIZE:
+            raise CommandError(
+                f"an argument has {len(argument)} bytes; the limit is {MAX_ARGUMENT_SIZE}")
         parts.append(b"$%d\r\n%b\r\n" % (len(argument), argument))
     return b"".join(parts)
 
 
-def parse_message(buffer: bytearray, start: int) -> tuple[Any, int]:
-    """Returns the value at index `start`, and the index after it.
+class _Aggregate(NamedTuple):
+    is_push: bool
+    item_count: int
+    items: list[Any]
 
-    An error reply is returned as an exception, and a map as a list. Raises IncompleteMessageError,
-    or ValueError for bytes that are not RESP.
-    """
-    line_end = buffer.find(b"\r\n", start)
+
+class MessageParser:
+    """Parses each element of a stream once, however the stream is split."""
+
+    def __init__(self) -> None:
+        self._buffer = bytearray()
+        self._open_aggregates: list[_Aggregate] = []  # Outermost first.
+
+    def has_partial_message(self) -> bool:
+        return bool(self._buffer or self._open_aggregates)
+
+    def parse_messages(self, data: bytes) -> Iterator[Any]:
+        """Yields the messages that `data` completes: an error as an exception, a map as a list.
+
+        Raises ValueError for bytes that are not RESP.
+        """
+        buffer, aggregates = self._buffer, self._open_aggregates
+        buffer += data
+        while element := _parse_element(buffer):
+            value, size = element
+            del buffer[:size]
+            if isinstance(value, _Aggregate):
+                aggregates.append(value)
+                continue
+            while aggregates:
+                is_push, item_count, items = aggregates[-1]
+                items.append(value)
+                if len(items) < item_count:
+                    break
+                aggregates.pop()
+                value = Push(items[0], items[1:]) if is_push else items
+            else:
+                yield value
+
+
+def _parse_element(buffer: bytearray) -> tuple[Any, int] | None:
+    """Returns the first scalar or aggregate header and its size, or None if it is incomplete."""
+    line_end = buffer.find(b"\r\n")
     if line_end < 0:
-        raise IncompleteMessageError
-    kind, text, end = chr(buffer[start]), buffer[start + 1:line_end], line_end + 2
+        return None
+    kind, text, end = chr(buffer[0]), buffer[1:line_end], line_end + 2
     match kind:
         case ":":
             return int(text), end
         case "$":
             data_end = end + int(text)
             if len(buffer) < data_end + 2:
-                raise IncompleteMessageError
+                return None
             return bytes(buffer[end:data_end]), data_end + 2
         case "+":
             return bytes(text), end
         case ">" | "*" | "%":
-            items = []
-            for _index in range(int(text) * (2 if kind == "%" else 1)):
-                item, end = parse_message(buffer, end)
-                items.append(item)
-            return Push(items[0], items[1:]) if kind == ">" else items, end
+            item_count = int(text) * (2 if kind == "%" else 1)
+            return _Aggregate(kind == ">", item_count, []) if item_count > 0 else [], end
         case "-":
             code, _, message = text.decode(errors="replace").partition(" ")
             return create_error(code, message), end

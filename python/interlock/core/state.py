@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
+from interlock.core.resp import encode_command
 from interlock.errors import InterlockError
-from interlock.modes import Mode
+from interlock.modes import Mode, intersect_modes, is_exchange
 
 # The calls that wait for a change of some state, as keys in arrival order.
 Waiters = dict[Any, None]
@@ -34,36 +36,107 @@ Scope = set[ScopeMember]
 
 
 @dataclass(eq=False)
+class Delivery:
+    """The hand-over of a call's outcome. Until it is complete, the call can still be reverted."""
+
+    thread_id: int | None = None  # Of a blocking caller.
+    # The caller sets is_complete and then reads is_awaited. The Protocol does the reverse.
+    is_complete: bool = False
+    is_awaited: bool = False
+    waiters: Waiters = field(default_factory=dict)
+
+
+@dataclass(eq=False)
+class ResourceState:
+    """The locks of one transaction on one name, any of which hold_at_least() may reuse."""
+
+    locks: set[LockState] = field(default_factory=set)
+    # The commands that may concern one of them, and whose replies have yet to say which.
+    unanswered_count: int = 0
+    waiters: Waiters = field(default_factory=dict)
+
+
+@dataclass(eq=False)
 class TransactionState(ScopeMember):
     id: str = ""
     has_ended: bool = False
-    locks: set[LockState] = field(default_factory=set)
-    # By encoded name: the lock of the latest hold_at_least().
-    latest_holds: dict[bytes, LockState] = field(default_factory=dict)
+    is_beginning: bool = True
+    begin_error: Exception | None = None
+    begin_waiters: Waiters = field(default_factory=dict)
+    resources: dict[bytes, ResourceState] = field(default_factory=dict)  # By encoded name.
+    latest_savepoint: int = 0
+    rollback_savepoints: list[int] = field(default_factory=list)  # Of the rollbacks in progress.
+
+    def get_resource(self, name: str | bytes) -> ResourceState:
+        return self.resources.setdefault(encode_command(name), ResourceState())
+
+    def discard_unused_resource(self, name: str | bytes) -> None:
+        resource = self.get_resource(name)
+        if not resource.locks and resource.unanswered_count == 0:
+            del self.resources[encode_command(name)]
 
 
-@dataclass
+@dataclass(eq=False)
 class RequestState:
+    delivery: Delivery
+    prior_mode: Mode | None = None  # Both modes are None for a new lock.
+    target_mode: Mode | None = None
+    is_down_conversion: bool = False  # To a lower mode, without an option that can fail.
+    # A conversion between CW and PR first requests PW, and then this mode once the application has
+    # received that grant.
+    exchange_mode: Mode | None = None
     is_pending: bool = True
     is_queued: bool = False
+    is_reused: bool = False  # A later request may rely on its grant.
     error: InterlockError | None = None
+    group_end_count: int = 0  # The number of its LOCK.UNGROUP commands.
+
+
+@dataclass(eq=False)
+class Conversion:
+    """A conversion from its call until the node has accepted or refused it."""
+
+    mode: Mode
+    cannot_fail: bool = False  # It is a down-conversion that the node has no reason to refuse.
 
 
 @dataclass(eq=False)
 class LockState(ScopeMember):
+    """Invariant: the node holds at least get_held_mode(), now and until a later call lowers it."""
+
     id: int
     name: str | bytes
     transaction: TransactionState | None
-    mode: Mode | None = None
-    request: RequestState = field(default_factory=RequestState)  # The latest one.
+    request: RequestState  # The latest one that the node has accepted.
+    mode: Mode | None = None  # As of the node's latest message.
+    conversions: list[Conversion] = field(default_factory=list)  # In call order.
+    # By the latest savepoint at the time: the lowest mode to which a rollback can return it.
+    rollback_modes: dict[int, Mode | None] = field(default_factory=dict)
     is_release_sent: bool = False
     waiters: Waiters = field(default_factory=dict)
     # Returns the application's object for this lock, if it still exists.
     find_handle: Callable[[], Any] = lambda: None
 
     def get_held_mode(self) -> Mode | None:
-        has_ended = self.transaction is not None and self.transaction.has_ended
-        return None if self.is_release_sent or has_ended else self.mode
+        """Any thread may call it: `mode` is read last, and changes before a limit is removed."""
+        target_modes = [conversion.mode for conversion in self.conversions[:]]
+        request = self.request
+        if request.is_pending and request.target_mode:
+            target_modes.append(request.target_mode)
+        limits: list[Mode | None] = [mode for mode in target_modes
+                                     if not is_exchange(self.mode, mode)]
+        if self.transaction is not None:
+            if self.transaction.has_ended:
+                return None
+            for target in self.transaction.rollback_savepoints[:]:
+                limits += [mode for savepoint, mode in self.rollback_modes.copy().items()
+                           if savepoint >= target]
+        if not request.delivery.is_complete:
+            limits.append(request.prior_mode)
+        mode = functools.reduce(intersect_modes, limits, self.mode)
+        if request is not self.request:
+            return self.get_held_mode()
+        return None if self.is_release_sent else mode
 
     def end_request(self, mode: Mode | None, error: InterlockError | None) -> None:
         self.mode, self.request.is_pending, self.request.error = mode, False, error

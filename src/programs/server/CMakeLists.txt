@@ -6,8 +6,8 @@ interlock_add_component(server
   SOURCES client_command.cpp client_lock_table.cpp client_session.cpp client_socket.cpp
           command_arguments.cpp command_table.cpp connection.cpp connection_commands.cpp
           connection_set.cpp disk_commands.cpp info_command.cpp io_thread_pool.cpp
-          lock_commands.cpp lock_set.cpp node_joiner.cpp node_server.cpp pending_reply.cpp
-          query_commands.cpp transaction_commands.cpp
+          lock_commands.cpp lock_groups.cpp lock_set.cpp node_joiner.cpp node_server.cpp
+          pending_reply.cpp query_commands.cpp transaction_commands.cpp
   LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)
 interlock_add_test(client_lock_table SOURCES client_lock_table_test.cpp LIBRARIES interlock_server)
 interlock_add_test(io_thread_pool SOURCES io_thread_pool_test.cpp LIBRARIES interlock_server)

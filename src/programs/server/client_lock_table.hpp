@@ -28,6 +28,7 @@ struct ClientLock : LockListHook {
   ConnectionId connection = 0;
   StoredName name;
   bool is_transactional = true;
+  bool is_adoption = false;
   std::optional<Mode> held_mode;
   bool permits_writes = false;  // It can guard a DISK.WRITE.
   bool is_indexed = false;      // It is in the table's index of names.

@@ -66,6 +66,13 @@ bool ClientSession::is_idle_in_transaction() const {
   return locks_.get_transaction_lock_count() != 0 && !is_busy() && !locks_.has_async_requests();
 }
 
+Duration ClientSession::observe_idle_time() {
+  if (idle_observation_time_ == kNever) {
+    idle_observation_time_ = std::chrono::steady_clock::now();
+  }
+  return server_.now - idle_observation_time_;
+}
+
 Progress ClientSession::await_event(const Status& status, PendingReply reply) {
   if (!status.is_ok()) {
     return reply_with_status(status);
@@ -76,7 +83,7 @@ Progress ClientSession::await_event(const Status& status, PendingReply reply) {
 
 Progress ClientSession::await_request(PendingReply reply, bool is_async) {
   if (is_async) {
-    locks_.get_async_requests().try_emplace(reply.lock);
+    locks_.add_async_request(reply.lock);
     write_reply(reply, writer_);
   } else {
     reply_ = std::move(reply);
@@ -100,7 +107,7 @@ Progress ClientSession::reply_with_error(std::string message) {
 TransactionOptions ClientSession::make_transaction_options() {
   return {.label = default_label_,
           .notice_queue = &get_service().queue,
-          .notice_context = get_context()};
+          .notice_context = make_event_context(id_, transaction_count_ + 1)};
 }
 
 Result<Transaction*> ClientSession::get_transaction() {
@@ -111,6 +118,7 @@ Result<Transaction*> ClientSession::get_transaction() {
       return transaction.get_status();
     }
     transaction_ = std::move(*transaction);
+    ++transaction_count_;
   }
   return &*transaction_;
 }
@@ -123,25 +131,35 @@ Status ClientSession::join_transaction(TransactionId id) {
   Result<Transaction> transaction =
       get_service().node.join_transaction(id, make_transaction_options());
   if (transaction.is_ok()) {
+    reset_transaction();
     transaction_ = std::move(*transaction);
-    transaction_label_.reset();
-    savepoints_ = {};
+    ++transaction_count_;
   }
   return transaction.get_status();
+}
+
+void ClientSession::reset_transaction() {
+  transaction_.reset();
+  transaction_label_.reset();
+  savepoints_ = {};
+  locks_.get_groups().record_transaction_end();
 }
 
 void ClientSession::begin_release(ClientLock& record, bool is_ended_with_transaction,
                                   PendingReply& reply) {
   const LockId lock = record.lock;
   reply.integer += record.held_mode ? 1 : 0;
+  ReleaseOptions options = release_options_;
+  // The engine may have granted an adoption that the client will see as cancelled.
+  options.orphan |= record.is_adoption && !record.held_mode;
   locks_.remove_lock(record);
   // The library's own event will find no record.
-  const bool has_async_request = locks_.get_async_requests().erase(lock) != 0;
+  const bool has_async_request = locks_.end_async_request(lock);
   if (has_async_request) {
     push_lock_event("failed", lock, get_error_code(StatusCode::cancelled));
   }
   if (has_async_request || !is_ended_with_transaction) {
-    count_release(get_service().queue.release(lock, release_options_, get_context()), reply);
+    count_release(get_service().queue.release(lock, options, get_context()), reply);
   }
 }
 
@@ -233,9 +251,7 @@ void ClientSession::run_release_slice() {
       count_release(
           get_service().queue.end_transaction(*transaction_, release_options_, get_context()),
           reply);
-      transaction_.reset();
-      savepoints_ = {};
-      transaction_label_.reset();
+      reset_transaction();
     } else if (task_ == Task::release_all && locks_.get_size() != 0) {
       begin_release(*locks_.find_any_lock(/*is_transactional=*/false),
                     /*is_ended_with_transaction=*/false, reply);
@@ -295,17 +311,16 @@ void ClientSession::finish_lock_query(PendingReply& reply, StatusCode status) {
 }
 
 void ClientSession::run_cancellation_slice() {
-  auto& requests = locks_.get_async_requests();
+  const auto& requests = locks_.get_async_requests();
   for (std::size_t count = 0; count < kMaxLocksPerSlice && !requests.empty(); ++count) {
-    static_cast<void>(get_service().node.cancel(requests.extract(requests.begin()).key()));
+    static_cast<void>(get_service().node.cancel(locks_.take_async_request()));
   }
 }
 
 void ClientSession::run_fence_report_slice() {
-  auto& requests = locks_.get_async_requests();
+  const auto& requests = locks_.get_async_requests();
   for (std::size_t count = 0; count < kMaxLocksPerSlice && !requests.empty(); ++count) {
-    push_lock_event("failed", requests.extract(requests.begin()).key(),
-                    get_error_code(StatusCode::fenced));
+    push_lock_event("failed", locks_.take_async_request(), get_error_code(StatusCode::fenced));
   }
   if (requests.empty()) {
     task_ = Task::none;
@@ -331,7 +346,8 @@ void ClientSession::handle_event(const Event& event) {
       }
       break;
     case EventType::abort_requested:
-      if (transaction_ && begin_push("abort", 1)) {
+      if (transaction_ && event.context == make_event_context(id_, transaction_count_) &&
+          begin_push("abort", 1)) {
         writer_.write_string(format_transaction_id(transaction_->get_id()));
       }
       break;
@@ -373,7 +389,7 @@ void ClientSession::handle_request_outcome(const Event& event) {
   } else {
     locks_.remove_lock(*record);
   }
-  const bool is_async = locks_.get_async_requests().erase(event.lock) != 0;
+  const bool is_async = locks_.end_async_request(event.lock);
   if (is_async) {
     push_lock_event(is_granted ? "granted" : "failed", event.lock,
                     is_granted ? get_mode_name(event.mode) : get_error_code(event.status),
@@ -394,8 +410,20 @@ void ClientSession::count_awaited_event(StatusCode status) {
   }
   if (--reply_->awaited_event_count == 0) {
     record_activity();
+    if (reply_->status != StatusCode::ok) {
+      push_changed_locks(*reply_);
+    }
     write_reply(*reply_, writer_);
     reply_.reset();
+  }
+}
+
+void ClientSession::push_changed_locks(const PendingReply& reply) {
+  for (const auto& [lock, mode] : reply.changed_locks) {
+    if (begin_push("rolled_back", 2)) {
+      writer_.write_lock_id(lock);
+      write_mode(mode, writer_);
+    }
   }
 }
 

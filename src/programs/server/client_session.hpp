@@ -20,9 +20,18 @@ enum class Progress : std::uint8_t {
   yielded,  // Until the connection's next time slice.
 };
 
+inline constexpr int kConnectionIdBitCount = 44;
+
+// A context is an ID, since an event may outlive its session. That of a transaction's notices also
+// has the low bits of the transaction's number, since a notice may outlive its transaction.
+inline void* make_event_context(ConnectionId id, std::uint64_t transaction_number = 0) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return reinterpret_cast<void*>(id | transaction_number << kConnectionIdBitCount);
+}
+
 // Returns the connection that `event` concerns, or 0 if it concerns none.
 inline ConnectionId get_event_connection(const Event& event) {
-  return reinterpret_cast<ConnectionId>(event.context);
+  return reinterpret_cast<ConnectionId>(event.context) % (ConnectionId{1} << kConnectionIdBitCount);
 }
 
 // The protocol state of one connection: its transaction, its locks and its reply. It does no socket
@@ -43,10 +52,8 @@ class ClientSession {
   ~ClientSession();
 
   ConnectionId get_id() const { return id_; }
-  // The context of its library calls. It is an ID, since an event may outlive the session.
-  void* get_context() const {
-    return reinterpret_cast<void*>(id_);  // NOLINT(performance-no-int-to-ptr)
-  }
+  // The context of its library calls.
+  void* get_context() const { return make_event_context(id_); }
   ServerState& get_server() { return server_; }
   // Needs an unfenced session on a node that is a member, as do all lock methods below.
   LockService& get_service() { return *server_.service; }
@@ -70,10 +77,16 @@ class ClientSession {
 
   Duration get_age() const { return server_.now - creation_time_; }
   // A command has started or ended, or a request has ended.
-  void record_activity() { activity_time_ = server_.now; }
+  void record_activity() {
+    activity_time_ = server_.now;
+    idle_observation_time_ = kNever;
+  }
   Duration get_idle_time() const { return server_.now - activity_time_; }
   // Whether its transaction has locks, and it waits for nothing but the client.
   bool is_idle_in_transaction() const;
+  // For a session whose output has been sent. Returns the time since the first such call after its
+  // latest activity, which therefore includes no time in which the client awaited the node.
+  Duration observe_idle_time();
 
   // Settings.
 
@@ -139,7 +152,9 @@ class ClientSession {
   enum class Task : std::uint8_t { none, end_transaction, release_all, roll_back, report_fence };
 
   void publish_label();
+  // Returns those of the next transaction.
   TransactionOptions make_transaction_options();
+  void reset_transaction();
   bool has_disk_operation() const { return reply_ && !reply_->bytes.empty(); }
   // Removes `record`, and releases its lock unless the end of the transaction will.
   void begin_release(ClientLock& record, bool is_ended_with_transaction, PendingReply& reply);
@@ -154,6 +169,8 @@ class ClientSession {
   void handle_request_outcome(const Event& event);
   // Writes the pending reply if this was the last event that it awaited.
   void count_awaited_event(StatusCode status);
+  // An error reply has no room for what a rollback has changed.
+  void push_changed_locks(const PendingReply& reply);
   bool begin_push(std::string_view name, std::int64_t argument_count);
   void push_lock_event(std::string_view name, LockId lock, std::string_view argument,
                        RetryCause cause = RetryCause::none);
@@ -163,6 +180,7 @@ class ClientSession {
   std::uint32_t process_id_;
   MonotonicTime creation_time_ = server_.now;
   MonotonicTime activity_time_ = server_.now;
+  MonotonicTime idle_observation_time_ = kNever;
   MonotonicTime lease_expiry_;
   MonotonicTime task_start_time_;
   RespWriter writer_;
@@ -170,6 +188,7 @@ class ClientSession {
   std::string default_label_;
   std::optional<std::string> transaction_label_;
   std::optional<Transaction> transaction_;
+  std::uint64_t transaction_count_ = 0;
   LockSet locks_;
   SavepointLog savepoints_;
   std::optional<PendingReply> reply_;

@@ -45,6 +45,7 @@ Progress run_transaction_cost(ClientSession& session, Arguments arguments);
 Progress run_transaction_attach(ClientSession& session, Arguments arguments);
 Progress run_transaction_detach(ClientSession& session, Arguments arguments);
 Progress run_lock_group(ClientSession& session, Arguments arguments);
+Progress run_lock_ungroup(ClientSession& session, Arguments arguments);
 
 // query_commands.cpp
 Progress run_lock_query(ClientSession& session, Arguments arguments);

@@ -161,9 +161,11 @@ void ConnectionSet::terminate_idle_transactions(Duration timeout) {
       fmt::format("its transaction was idle for idle_transaction_timeout_ms={}",
                   timeout / std::chrono::milliseconds(1));
   for (auto& [id, connection] : connections_) {
-    const ClientSession& session = connection->get_session();
-    if (!connection->is_runnable && session.is_idle_in_transaction() &&
-        session.get_idle_time() >= timeout) {
+    ClientSession& session = connection->get_session();
+    const bool awaits_node =
+        connection->is_runnable || connection->is_deferred || connection->is_writing();
+    if (!awaits_node && session.is_idle_in_transaction() &&
+        session.observe_idle_time() >= timeout) {
       terminate_connection(id, reason);
     }
   }

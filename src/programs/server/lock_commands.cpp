@@ -72,7 +72,9 @@ Progress submit_lock(ClientSession& session, std::string_view name,
   if (!lock.is_ok()) {
     return session.reply_with_status(lock.get_status());
   }
-  session.get_locks().add_lock(service.locks, *lock, name, request.is_transactional);
+  ClientLock& record =
+      session.get_locks().add_lock(service.locks, *lock, name, request.is_transactional);
+  record.is_adoption = request.options.adopt_orphan;
   if (request.is_transactional) {
     session.get_savepoints().record_request({*lock}, request.mode);
   }

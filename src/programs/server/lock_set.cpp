@@ -33,7 +33,19 @@ ClientLock& LockSet::add_lock(ClientLockTable& table, LockId lock, std::string_v
 
 void LockSet::remove_lock(ClientLock& record) {
   get_list(record.is_transactional).erase(List::s_iterator_to(record));
+  groups_.remove_lock(record.lock);
   table_->erase_record(record);
+}
+
+bool LockSet::end_async_request(LockId lock) {
+  groups_.end_group(lock);
+  return async_requests_.erase(lock) != 0;
+}
+
+LockId LockSet::take_async_request() {
+  const LockId lock = *async_requests_.begin();
+  end_async_request(lock);
+  return lock;
 }
 
 void LockSet::clear() {

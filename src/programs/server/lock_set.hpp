@@ -1,10 +1,11 @@
 #pragma once
 
 #include <interlock/interlock.hpp>
-#include <map>
 #include <optional>
+#include <set>
 
 #include "server/client_lock_table.hpp"
+#include "server/lock_groups.hpp"
 
 namespace interlock::server {
 
@@ -43,8 +44,14 @@ class LockSet {
   std::optional<bool> has_write_lock(std::string_view name);
 
   bool has_async_requests() const { return !async_requests_.empty(); }
-  // The pending ASYNC requests, each with the transaction that LOCK.GROUP has begun for it.
-  std::map<LockId, std::optional<Transaction>>& get_async_requests() { return async_requests_; }
+  // The locks that have a pending ASYNC request.
+  const std::set<LockId>& get_async_requests() const { return async_requests_; }
+  void add_async_request(LockId lock) { async_requests_.insert(lock); }
+  // Also ends the request's group. Returns whether there was such a request.
+  bool end_async_request(LockId lock);
+  // Ends one of the requests, of which there must be some, and returns its lock.
+  LockId take_async_request();
+  LockGroups& get_groups() { return groups_; }
 
  private:
   using List = boost::intrusive::list<ClientLock>;
@@ -59,7 +66,8 @@ class LockSet {
   ClientLockTable* table_ = nullptr;
   List transaction_locks_;
   List notxn_locks_;
-  std::map<LockId, std::optional<Transaction>> async_requests_;
+  std::set<LockId> async_requests_;
+  LockGroups groups_;
 };
 
 }  // namespace interlock::server

@@ -3,10 +3,6 @@
 namespace interlock::server {
 namespace {
 
-void write_mode(std::optional<Mode> mode, RespWriter& writer) {
-  mode ? writer.write_string(get_mode_name(*mode)) : writer.write_null();
-}
-
 void write_lock_details(const LockDetails& lock, RespWriter& writer) {
   const auto write_key = [&writer](std::string_view key) -> RespWriter& {
     writer.write_string(key);
@@ -26,6 +22,10 @@ void write_lock_details(const LockDetails& lock, RespWriter& writer) {
 }
 
 }  // namespace
+
+void write_mode(std::optional<Mode> mode, RespWriter& writer) {
+  mode ? writer.write_string(get_mode_name(*mode)) : writer.write_null();
+}
 
 void write_reply(const PendingReply& reply, RespWriter& writer) {
   if (reply.type == ReplyType::disk_write && reply.status == StatusCode::invalid_argument) {

@@ -41,6 +41,7 @@ struct PendingReply {
   std::vector<char> bytes;            // The buffer of a disk operation. A move keeps its address.
 };
 
+void write_mode(std::optional<Mode> mode, RespWriter& writer);
 void write_reply(const PendingReply& reply, RespWriter& writer);
 
 }  // namespace interlock::server

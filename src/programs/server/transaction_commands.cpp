@@ -41,6 +41,16 @@ Result<Transaction> begin_group(ClientSession& session, bool is_part) {
                              : transaction.get_status();
 }
 
+Progress change_attachment(ClientSession& session, std::string_view lock_id,
+                           Status (LockGroups::*method)(Transaction&, LockId)) {
+  const Result<LockId> lock = parse_own_lock(session, lock_id);
+  const Result<Transaction*> transaction =
+      lock.is_ok() ? session.get_transaction() : lock.get_status();
+  return session.reply_with_status(
+      transaction.is_ok() ? (session.get_locks().get_groups().*method)(**transaction, *lock)
+                          : transaction.get_status());
+}
+
 }  // namespace
 
 Progress run_unlock_all(ClientSession& session, Arguments arguments) {
@@ -110,43 +120,52 @@ Progress run_transaction_cost(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_transaction_attach(ClientSession& session, Arguments arguments) {
-  return update_transaction(session, &Transaction::attach, parse_own_lock(session, arguments[0]));
+  return change_attachment(session, arguments[0], &LockGroups::attach_lock);
 }
 
 Progress run_transaction_detach(ClientSession& session, Arguments arguments) {
-  return update_transaction(session, &Transaction::detach, parse_own_lock(session, arguments[0]));
+  return change_attachment(session, arguments[0], &LockGroups::detach_lock);
 }
 
 Progress run_lock_group(ClientSession& session, Arguments arguments) {
-  std::vector<LockId> locks;
+  LockSet& locks = session.get_locks();
+  std::optional<LockId> request_lock;
+  std::vector<LockId> notxn_locks;
   bool is_part = false;
   for (const std::string_view argument : arguments) {
-    if (!locks.empty() && matches_keyword(argument, "TXN")) {
+    if (request_lock && matches_keyword(argument, "TXN")) {
       is_part = true;
-    } else if (const Result<LockId> lock = parse_own_lock(session, argument); lock.is_ok()) {
-      is_part |= session.get_locks().find_lock(*lock)->is_transactional;
-      locks.push_back(*lock);
-    } else {
+      continue;
+    }
+    const Result<LockId> lock = parse_own_lock(session, argument);
+    if (!lock.is_ok()) {
       return session.reply_with_status(lock.get_status());
     }
-  }
-  auto& requests = session.get_locks().get_async_requests();
-  const auto request = requests.find(locks.front());
-  if (request != requests.end()) {
-    std::optional<Transaction>& group = request->second;
-    if (!group) {
-      Result<Transaction> transaction = begin_group(session, is_part);
-      if (!transaction.is_ok()) {
-        return session.reply_with_status(transaction.get_status());
-      }
-      group = std::move(*transaction);
-    }
-    for (const LockId lock : locks) {
-      static_cast<void>(group->attach(lock));  // A lock that is in a transaction stays there.
+    request_lock = request_lock.value_or(*lock);
+    if (locks.find_lock(*lock)->is_transactional) {
+      is_part = true;
+    } else {
+      notxn_locks.push_back(*lock);
     }
   }
-  session.get_writer().write_integer(request != requests.end() ? 1 : 0);
+  const bool is_pending = locks.get_async_requests().contains(*request_lock);
+  if (is_pending) {
+    const Status status = locks.get_groups().extend_group(
+        *request_lock, notxn_locks, is_part, std::bind_front(begin_group, std::ref(session)));
+    if (!status.is_ok()) {
+      return session.reply_with_status(status);
+    }
+  }
+  session.get_writer().write_integer(is_pending ? 1 : 0);
   return Progress::done;
+}
+
+Progress run_lock_ungroup(ClientSession& session, Arguments arguments) {
+  const Result<LockId> lock = parse_own_lock(session, arguments[0]);
+  if (lock.is_ok()) {
+    session.get_locks().get_groups().end_group(*lock);
+  }
+  return session.reply_with_status(lock.get_status());
 }
 
 }  // namespace interlock::server

@@ -1,0 +1,68 @@
+"""The wait for a grant, and what deadlock detection learns of the locks that the waiter keeps."""
+
+import copy
+
+from interlock.core.call import Call, Steps
+from interlock.core.protocol import Protocol
+from interlock.core.resp import Argument
+from interlock.core.state import LockState, Scope, TransactionState
+from interlock.errors import CancelledError, CommandError, InterlockError
+
+# The lock IDs of one LOCK.GROUP. A command has at most 256 arguments.
+MAX_GROUP_SIZE = 250
+
+
+def await_grant(protocol: Protocol, lock: LockState, scope: Scope) -> Steps[None]:
+    """If the node cannot count `scope` in deadlock detection, the request ends with that error."""
+    request, group_end_count = lock.request, None
+    while request.is_pending:
+        if not request.is_queued or group_end_count == request.group_end_count:
+            yield lock.waiters
+            continue
+        group_end_count = request.group_end_count
+        try:
+            yield from _group_with_scope(protocol, lock, scope)
+        except InterlockError as error:
+            if request.is_pending and (yield ("CANCEL", lock.id)):
+                if isinstance(request.error, CancelledError):
+                    request.error = copy.copy(error)
+    if request.error is not None:
+        raise copy.copy(request.error)
+
+
+def end_group(lock: LockState) -> Call[None]:
+    """The calls that still wait for `lock` then group it with their scopes again."""
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        request = lock.request
+        if request.is_pending and request.is_queued:
+            yield ("LOCK.UNGROUP", lock.id)
+            request.group_end_count += 1
+            protocol.wake_waiters(lock.waiters)
+
+    return Call(make_steps)
+
+
+def _list_group_arguments(protocol: Protocol, lock: LockState, scope: Scope) -> list[Argument]:
+    lock_ids, has_transaction = [], False
+    for member in scope - {lock}:
+        if isinstance(member, TransactionState):
+            has_transaction |= not member.has_ended
+        elif isinstance(member, LockState) and member.id in protocol.locks:
+            if member.transaction is not None:
+                has_transaction |= not member.transaction.has_ended
+            elif not member.is_release_sent:
+                lock_ids.append(member.id)
+    keywords = ["TXN"] if has_transaction and lock.transaction is None else []
+    return [*keywords, *sorted(lock_ids)]
+
+
+def _group_with_scope(protocol: Protocol, lock: LockState, scope: Scope) -> Steps[None]:
+    while arguments := _list_group_arguments(protocol, lock, scope):
+        try:
+            for start in range(0, len(arguments), MAX_GROUP_SIZE):
+                yield ("LOCK.GROUP", lock.id, *arguments[start:start + MAX_GROUP_SIZE])
+            return
+        except CommandError:
+            # The node refuses the ID of a lock that has just ended.
+            if arguments == _list_group_arguments(protocol, lock, scope):
+                raise

@@ -1,0 +1,145 @@
+"""The order of the requests for one lock, and their reverts.
+
+Invariant: a request is unsettled until its caller has received the outcome, or it has been
+reverted. No other request for that lock is sent meanwhile, so none depends on a revertible grant.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from interlock.core.call import Call, Result, Steps
+from interlock.core.grant_waits import await_grant
+from interlock.core.protocol import Protocol
+from interlock.core.resp import Argument, encode_command
+from interlock.core.state import (
+    Conversion,
+    LockState,
+    RequestState,
+    ResourceState,
+    TransactionState,
+    Waiters,
+)
+from interlock.errors import CommandError, ConflictError
+from interlock.modes import Mode, intersect_modes, is_at_least
+
+
+def send_request(protocol: Protocol, transaction: TransactionState | None, name: str | bytes,
+                 command: tuple[Argument, ...],
+                 record_reply: Callable[[Any], Result]) -> Steps[Result]:
+    """Sends a command whose reply names its lock, and returns record_reply(reply)."""
+    if transaction is None:
+        return record_reply((yield command))
+    resource = transaction.get_resource(name)
+    resource.unanswered_count += 1
+    try:
+        return record_reply((yield command))
+    finally:
+        resource.unanswered_count -= 1
+        transaction.discard_unused_resource(name)
+        protocol.wake_waiters(resource.waiters)
+
+
+def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionState,
+                 name: str | bytes, no_wait: bool) -> Steps[None]:
+    """Waits until each request of `transaction` for `name` is settled.
+
+    Raises for a queued one that no call awaits, since the caller may be the one to cancel it.
+    """
+    def find_waiters() -> Waiters | None:
+        resource = _find_resource(transaction, name)
+        if resource.unanswered_count != 0:
+            return resource.waiters
+        for lock in resource.locks:
+            if lock.request.is_pending and lock.request.is_queued:
+                if lock.request.delivery.is_complete:
+                    raise CommandError(f"lock {lock.id} already has a pending request")
+                if no_wait:
+                    raise ConflictError(f"an earlier request for {name!r} is queued")
+            if lock.conversions or lock.request.is_pending:
+                return lock.waiters
+            delivery = lock.request.delivery
+            delivery.is_awaited = True
+            # A signal handler cannot wait for the call that it has suspended.
+            is_suspended = delivery.thread_id is not None and (
+                delivery.thread_id == call.delivery.thread_id)
+            if not (delivery.is_complete or is_suspended):
+                return delivery.waiters
+        return protocol.find_revert_waiters()
+
+    while (waiters := find_waiters()) is not None:
+        yield waiters
+    for lock in _find_resource(transaction, name).locks:
+        lock.request.is_reused = True
+
+
+def can_lower_mode(lock: LockState, mode: Mode) -> bool:
+    """Whether `mode` is below the held one, and only down-conversions are in progress."""
+    return (_is_above(lock.get_held_mode(), mode)
+            and all(conversion.cannot_fail for conversion in lock.conversions)
+            and not _can_change_outcome(lock.request)
+            and _find_resource(lock.transaction, lock.name).unanswered_count == 0)
+
+
+def wait_to_convert(protocol: Protocol, lock: LockState, conversion: Conversion) -> Steps[None]:
+    """Waits only for what ends without another lock's release. Raises for any other request."""
+    while True:
+        yield from protocol.wait_for_reverts()
+        resource = _find_resource(lock.transaction, lock.name)
+        if resource.unanswered_count != 0:
+            yield resource.waiters
+        elif _can_change_outcome(lock.request):
+            raise CommandError(f"lock {lock.id} already has a pending request")
+        elif lock.conversions[0] is not conversion or lock.request.is_pending:
+            yield lock.waiters
+        else:
+            lock.request.is_reused = True
+            return
+
+
+def begin_request(lock: LockState, call: Call[Any], mode: Mode, persistent: bool = False) -> None:
+    """Records that the node has accepted a conversion of `lock` to `mode`."""
+    is_down_conversion = not persistent and _is_above(lock.mode, mode)
+    lock.request = RequestState(call.delivery, lock.mode, mode, is_down_conversion)
+    if is_down_conversion:
+        lock.mode = mode
+    else:
+        call.undo = prepare_undo(lock, lambda: _restore_mode(lock))
+
+
+def prepare_undo(lock: LockState,
+                 make_undo_call: Callable[[], Call[None]]) -> Callable[[], Call[None] | None]:
+    """The result reverts the lock's latest request, unless another call relies on its grant.
+
+    Only a signal handler can reuse a grant and then interrupt its call.
+    """
+    request = lock.request
+    return lambda: None if request.is_reused else make_undo_call()
+
+
+def _is_above(mode: Mode | None, other: Mode) -> bool:
+    return mode is not None and mode != other and is_at_least(mode, other)
+
+
+def _find_resource(transaction: TransactionState | None, name: str | bytes) -> ResourceState:
+    resources = {} if transaction is None else transaction.resources
+    return resources.get(encode_command(name)) or ResourceState()
+
+
+def _can_change_outcome(request: RequestState) -> bool:
+    return not request.is_down_conversion and (
+        request.is_pending or (request.error is None and not request.delivery.is_complete))
+
+
+def _restore_mode(lock: LockState) -> Call[None]:
+    request = lock.request
+
+    def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
+        yield ("CANCEL", lock.id)
+        yield from await_grant(protocol, lock, set())
+        mode = intersect_modes(lock.mode, request.prior_mode)  # A rollback may have lowered it.
+        if mode is not None and mode != lock.mode:
+            yield ("CONVERT", lock.id, mode, "ASYNC")
+            begin_request(lock, call, mode)
+            yield from await_grant(protocol, lock, set())
+
+    return Call(make_steps)

@@ -1,0 +1,81 @@
+#include "server/lock_groups.hpp"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "base/status_macros.hpp"
+
+namespace interlock::server {
+
+Status LockGroups::extend_group(LockId request_lock, std::span<const LockId> locks, bool is_part,
+                                const TransactionFactory& begin_transaction) {
+  for (const LockId lock : locks) {
+    if (const auto entry = request_locks_.find(lock);
+        entry != request_locks_.end() && entry->second != request_lock) {
+      return {
+          StatusCode::invalid_argument,
+          fmt::format("lock {} is in the group of the pending request of lock {}",
+                      static_cast<std::uint64_t>(lock), static_cast<std::uint64_t>(entry->second))};
+    }
+    is_part |= attached_locks_.contains(lock);
+  }
+  if (const auto entry = groups_.find(request_lock);
+      entry == groups_.end() || (is_part && !entry->second.is_part)) {
+    Result<Transaction> transaction = begin_transaction(is_part);
+    INTERLOCK_RETURN_IF_ERROR(transaction.get_status());
+    Group& group = groups_[request_lock];
+    group.transaction = std::move(*transaction);
+    group.is_part = is_part;
+    for (const LockId lock : group.locks) {
+      attach_to_group(lock);
+    }
+  }
+  for (const LockId lock : locks) {
+    if (request_locks_.emplace(lock, request_lock).second) {
+      groups_.at(request_lock).locks.push_back(lock);
+      attach_to_group(lock);
+    }
+  }
+  return {};
+}
+
+void LockGroups::end_group(LockId request_lock) {
+  if (const auto entry = groups_.extract(request_lock)) {
+    for (const LockId lock : entry.mapped().locks) {
+      request_locks_.erase(lock);
+    }
+  }
+}
+
+Status LockGroups::attach_lock(Transaction& transaction, LockId lock) {
+  INTERLOCK_RETURN_IF_ERROR(transaction.attach(lock));
+  attached_locks_.insert(lock);
+  return {};
+}
+
+Status LockGroups::detach_lock(Transaction& transaction, LockId lock) {
+  INTERLOCK_RETURN_IF_ERROR(transaction.detach(lock));
+  attached_locks_.erase(lock);
+  attach_to_group(lock);
+  return {};
+}
+
+void LockGroups::record_transaction_end() {
+  for (auto& [request_lock, group] : groups_) {
+    group.is_part = false;
+  }
+  for (const LockId lock : std::exchange(attached_locks_, {})) {
+    attach_to_group(lock);
+  }
+}
+
+void LockGroups::attach_to_group(LockId lock) {
+  if (const auto entry = request_locks_.find(lock);
+      entry != request_locks_.end() && !attached_locks_.contains(lock)) {
+    // It fails only if the lock has ended.
+    static_cast<void>(groups_.at(entry->second).transaction.attach(lock));
+  }
+}
+
+}  // namespace interlock::server

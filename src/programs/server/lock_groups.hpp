@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <interlock/interlock.hpp>
+#include <map>
+#include <set>
+#include <span>
+
+namespace interlock::server {
+
+// The transactions that one connection's NOTXN locks count toward in deadlock detection: the
+// connection's own after TXN.ATTACH, and that of a pending request after LOCK.GROUP.
+//
+// Invariant: the locks of a group all count toward one transaction ID. So a lock is in at most one
+// group, and a group with an attached lock is a part of the connection's transaction.
+//
+// Not thread-safe.
+class LockGroups {
+ public:
+  // Begins the transaction of a group, which is a part of the connection's if `is_part`.
+  using TransactionFactory = std::function<Result<Transaction>(bool is_part)>;
+
+  // Adds the NOTXN locks `locks` to the group of the pending request of `request_lock`.
+  Status extend_group(LockId request_lock, std::span<const LockId> locks, bool is_part,
+                      const TransactionFactory& begin_transaction);
+  void end_group(LockId request_lock);
+
+  // `transaction` is the connection's.
+  Status attach_lock(Transaction& transaction, LockId lock);
+  Status detach_lock(Transaction& transaction, LockId lock);
+  // The connection's transaction has ended, which has detached its locks.
+  void record_transaction_end();
+  void remove_lock(LockId lock) { attached_locks_.erase(lock); }
+
+ private:
+  struct Group {
+    Transaction transaction;
+    bool is_part = false;
+    std::vector<LockId> locks;
+  };
+
+  void attach_to_group(LockId lock);
+
+  std::map<LockId, Group> groups_;          // By the lock of the request.
+  std::map<LockId, LockId> request_locks_;  // For each lock of a group, the key of that group.
+  std::set<LockId> attached_locks_;
+};
+
+}  // namespace interlock::server

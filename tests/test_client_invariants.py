@@ -1,0 +1,77 @@
+"""No reply of the socket or the Python clients rests on a grant that can still be reverted."""
+
+import enum
+
+import pytest
+
+import interlock
+from interlock import Mode
+
+
+def test_two_down_conversions_in_a_pause_both_take_effect(cluster, name):
+    with interlock.Client(cluster.get_socket_file(0)) as client:
+        lock = client.acquire(f"@1/{name}", "EX")
+        cluster.pause_node(0)
+        try:
+            lock.convert("PR", timeout=0)
+            lock.convert("NL", timeout=0)
+        finally:
+            cluster.resume_node(0)
+        cluster.connect(1).acquire_lock(lock.name, "EX", "TIMEOUT", 10_000)
+
+
+def test_oversized_argument_is_refused_and_keeps_the_locks(cluster, name):
+    with interlock.Client(cluster.get_socket_file(0)) as client:
+        lock, argument = client.acquire(name, "EX"), bytes((16 << 20) + 1)
+        pytest.raises(interlock.CommandError, lock.set_value, argument)
+        pytest.raises(interlock.CommandError, client.acquire, argument, "EX")
+        assert client.query_resource(name)[0].held_mode is Mode.EX
+
+
+def test_expired_wait_for_grant_leaves_no_cycle(cluster, name):
+    with (interlock.Client(cluster.get_socket_file(0)) as client,
+          interlock.Client(cluster.get_socket_file(1)) as rival,
+          rival.begin_transaction() as transaction):
+        transaction.acquire(f"{name}/inner", "EX")
+        with client.acquire(f"{name}/outer", "EX"):
+            pending = client.request_lock(f"{name}/inner", "EX")
+            assert pending.wait_until_queued() and not pending.wait_for_grant(0.05)
+            client.get_disk_size()
+            waiter = transaction.request_lock(f"{name}/outer", "EX")
+            assert not waiter.wait_for_grant(1)
+        assert waiter.wait_for_grant() and not pending.wait_for_grant(0)
+
+
+@pytest.mark.parametrize("detaching_command", ["TXN.DETACH", "TXN.END"])
+def test_detached_lock_stays_in_its_group(cluster, name, detaching_command):
+    client, rival = cluster.connect(0), cluster.connect(1)
+    client.run_command("HELLO", 3)
+    held_id = client.acquire_lock(f"{name}/x", "EX", "NOTXN")
+    rival.run_command("TXN.COST", 9)
+    rival.acquire_lock(f"{name}/y", "EX")
+    client.run_command("TXN.ATTACH", held_id)
+    pending_id = client.run_command("LOCK", f"{name}/y", "EX", "NOTXN", "ASYNC")
+    assert client.run_command("LOCK.GROUP", pending_id, held_id) == 1
+    client.run_command(detaching_command, *[held_id] * (detaching_command == "TXN.DETACH"))
+    rival.send_command("LOCK", f"{name}/x", "EX")
+    while (push := client.read_push())[0] != "failed":
+        pass
+    assert list(push) == ["failed", pending_id, "DEADLOCK"]
+
+
+def test_enumeration_member_names_its_value(cluster, name):
+    tables = enum.Enum("Table", {"FARES": name}, type=str)
+    with interlock.Client(cluster.get_socket_file(0)) as client, client.acquire(tables.FARES, "EX"):
+        assert not cluster.connect(1).can_lock(name)
+
+
+@pytest.mark.parametrize("prior_mode, mode", [("CW", "PR"), ("PR", "CW")])
+def test_python_exchange_keeps_the_prior_mode_until_it_is_reported(cluster, name, prior_mode, mode):
+    with (interlock.Client(cluster.get_socket_file(0)) as client,
+          interlock.Client(cluster.get_socket_file(1)) as rival):
+        lock = client.acquire(name, prior_mode)
+        lock.request_conversion(mode)
+        assert not lock.wait_until_queued()
+        pytest.raises(interlock.ConflictError, rival.acquire, name, mode, no_wait=True)
+        assert lock.wait_for_grant() and lock.mode == mode
+        rival.acquire(name, mode, timeout=10)
