@@ -7,6 +7,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import random
+import time
 
 import pytest
 
@@ -14,7 +15,6 @@ import interlock
 from interlock import Mode, aio
 from interlock.core import lock_calls
 from interlock.modes import is_at_least
-from support.waiting import TIMEOUT
 
 ROUND_COUNT = 25
 STEP_COUNT = 30
@@ -126,9 +126,13 @@ async def run_round(application, relay, rival_lock, read_node_mode):
         assert is_at_least(read_node_mode(), application.told_mode), application.log
     relay.open_gates()
     await asyncio.to_thread(rival_lock.release)
+    if application.tasks:
+        assert not (await asyncio.wait(application.tasks, timeout=10))[1], application.log
     for outcome in await asyncio.gather(*application.tasks, return_exceptions=True):
         assert not isinstance(outcome, Exception), application.log
-    while (mode := await application.read_mode()) != read_node_mode():
+    deadline = time.monotonic() + 10
+    while (mode := await application.read_mode()) != (node_mode := read_node_mode()):
+        assert time.monotonic() < deadline, (mode, node_mode, application.log)
         await asyncio.sleep(0.001)
     assert is_at_least(mode, application.told_mode), application.log
     await application.call_client(application.transaction.end)
@@ -159,4 +163,4 @@ def test_node_mode_covers_the_reported_mode(cluster, name, monkeypatch, is_block
 
     monkeypatch.setattr(lock_calls, "ANSWER_GRACE_PERIOD", 0.002)
     with interlock.Client(cluster.get_socket_file(1)) as rival:
-        asyncio.run(asyncio.wait_for(run_rounds(rival), TIMEOUT))
+        asyncio.run(run_rounds(rival))

@@ -62,7 +62,7 @@ def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionSt
             # A signal handler cannot wait for the call that it has suspended.
             is_suspended = delivery.thread_id is not None and (
                 delivery.thread_id == call.delivery.thread_id)
-            if not (delivery.is_complete or is_suspended):
+            if _can_change_outcome(lock.request) and not is_suspended:
                 return delivery.waiters
         return protocol.find_revert_waiters()
 
