@@ -20,7 +20,7 @@
 namespace interlock::detail {
 
 // Rises with each change of a struct or an enumeration in this directory.
-inline constexpr std::uint32_t kLayoutVersion = 3;
+inline constexpr std::uint32_t kLayoutVersion = 4;
 
 // An attaching process sends kAttachRequest to the node's socket. kAttachReply carries three
 // descriptors: the NodePage, the Segment and the doorbell.
