@@ -86,7 +86,7 @@ def test_requests_end_on_time_and_are_undone_while_the_node_hangs(create_cluster
             ("hold held EX 100", "timeout"), ("hold new/1 EX 100", "timeout"),
             ("convert exchanged CW 100", "timeout"), ("convert lowered NL 100", "ok"),
             ("request_conversion polled EX 100", "ok"),
-            ("request_conversion polled NL 100", "timeout"), ("poll", "timeout"),
+            ("request_conversion polled NL 100", "invalid_argument"), ("poll", "timeout"),
             ("request new/2 EX 100", "ok"), ("select", "timeout"),
             ("request new/3 EX", "ok"), ("cancel new/3", "ok"), ("select", "cancelled")]:
         assert process.run_call(call, PROMPT_S) == expected, call

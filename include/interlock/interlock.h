@@ -482,7 +482,8 @@ interlock_status interlock_transaction_acquire(interlock_transaction* transactio
 interlock_status interlock_transaction_acquire_all(
     interlock_transaction* transaction, const interlock_lock_specification* specifications,
     size_t count, const interlock_request_options* options, interlock_lock_id* locks);
-/* Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock. */
+/* Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock, but no
+ * attached one. Fails with INVALID_ARGUMENT while that lock has a pending request. */
 interlock_status interlock_transaction_hold_at_least(interlock_transaction* transaction,
                                                      const char* name, size_t name_size,
                                                      interlock_mode mode,
@@ -521,6 +522,8 @@ interlock_status interlock_queue_request_locks(interlock_queue* queue,
                                                size_t count,
                                                const interlock_request_options* options,
                                                void* context, interlock_lock_id* locks);
+/* Fails with INVALID_ARGUMENT until the outcome of the lock's previous request has been polled,
+ * unless that was a cancelled up-conversion, or a plain conversion to the same or a lower mode. */
 interlock_status interlock_queue_request_conversion(interlock_queue* queue, interlock_lock_id lock,
                                                     interlock_mode mode,
                                                     const interlock_request_options* options,

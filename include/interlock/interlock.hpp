@@ -102,7 +102,8 @@ class INTERLOCK_API Transaction {
   // granted in any order, so two callers can deadlock even if both sort their names.
   Status acquire_all(std::span<const LockSpecification> specifications, std::span<LockId> locks,
                      const RequestOptions& options = {});
-  // Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock.
+  // Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock, but
+  // no attached one. Fails with `invalid_argument` while that lock has a pending request.
   Result<HoldResult> hold_at_least(std::string_view name, Mode mode,
                                    const RequestOptions& options = {});
 
@@ -179,6 +180,8 @@ class INTERLOCK_API CompletionQueue {
   // Accepts all the requests or none. Each then has its own events and outcome.
   Status request_locks(Transaction* transaction, std::span<const LockSpecification> specifications,
                        std::span<LockId> locks, const RequestOptions& options, void* context);
+  // Fails with `invalid_argument` until the outcome of the lock's previous request has been polled,
+  // unless that was a cancelled up-conversion, or a plain conversion to the same or a lower mode.
   Status request_conversion(LockId lock, Mode mode, const RequestOptions& options, void* context);
   // The asynchronous Transaction::hold_at_least(). Produces `granted` even if nothing changes.
   Result<HoldResult> request_at_least(Transaction& transaction, std::string_view name, Mode mode,

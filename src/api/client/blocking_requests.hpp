@@ -12,9 +12,9 @@ struct BlockingRequest {
   const RequestOptions& options;
 };
 
-// `type` is request_lock or request_at_least.
-Result<HoldResult> acquire_lock(const BlockingRequest& request, OperationType type,
-                                const LockSpecification& specification);
+// With `reuses_lock`, implements Transaction::hold_at_least().
+Result<HoldResult> acquire_lock(const BlockingRequest& request,
+                                const LockSpecification& specification, bool reuses_lock = false);
 // Implements Node::convert(), after prepare_lock_operation().
 Status convert_lock(ClientSession& session, LockId lock, Mode mode, const RequestOptions& options);
 // Implements Transaction::acquire_all().

@@ -11,6 +11,7 @@
 #include "client/client_session.hpp"
 #include "client/disk_block_pool.hpp"
 #include "client/handle_table.hpp"
+#include "client/lock_state_table.hpp"
 #include "client/reusable_list.hpp"
 #include "client/spare_sequences.hpp"
 #include "client/thread_role.hpp"
@@ -91,6 +92,7 @@ class Client : public std::enable_shared_from_this<Client> {
   ClientHeader& get_header() { return header_; }
   Segment& get_segment() { return channel_->segment; }
   HandleTable& get_handles() { return handles_; }
+  LockStateTable& get_lock_states() { return lock_states_; }
   CancelLog& get_cancels() { return cancels_; }
   SpareSequences& get_spare_sequences() { return spare_sequences_; }
   ValueCache& get_values() { return values_; }
@@ -185,6 +187,7 @@ class Client : public std::enable_shared_from_this<Client> {
   mutable std::atomic<NodeState> local_state_ = NodeState::member;
   mutable std::atomic<MonotonicTime> silence_detection_time_ = MonotonicTime::min();
   HandleTable handles_;
+  LockStateTable lock_states_;
   CancelLog cancels_;
   SpareSequences spare_sequences_;
   ValueCache values_;

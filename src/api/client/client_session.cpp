@@ -29,6 +29,8 @@ std::string describe_failure(StatusCode code) {
 
 }  // namespace
 
+Status make_request_error(StatusCode code) { return {code, describe_failure(code)}; }
+
 ClientSession::ClientSession(Client& client, std::uint32_t block_index)
     : client_(client),
       block_index_(block_index),
@@ -91,9 +93,6 @@ void ClientSession::write_operation(Operation operation, std::string_view payloa
 
 void ClientSession::submit_operation(const Operation& operation, std::string_view payload,
                                      const RequestLimit* limit) {
-  if (operation.type == OperationType::convert) {
-    client_.get_handles().set_conversion_flag(operation.lock, true);
-  }
   if (!writer_.has_space() && !wait_for_space(operation, payload, limit)) [[unlikely]] {
     return;
   }
@@ -106,15 +105,10 @@ void ClientSession::submit_operation(const Operation& operation, std::string_vie
 }
 
 bool ClientSession::try_upgrade_lock(Handle lock, Mode mode) {
-  HandleTable& handles = client_.get_handles();
-  // An earlier conversion that the engine has not run yet would follow this one.
-  if (handles.has_conversion(lock) || !writer_.has_space() ||
-      client_.get_lease_state() != LeaseState::valid ||
-      !block_.completions.header.upgrade_slot.try_upgrade(
-          lock, {client_.get_header().next_ticket, mode})) {
+  if (!writer_.has_space() || client_.get_lease_state() != LeaseState::valid ||
+      !block_.completions.header.upgrade_slot.try_upgrade(lock, mode)) {
     return false;
   }
-  handles.replace_held_mode(lock, mode);
   // It only has to precede this client's later operations, so it wakes no engine.
   write_operation({.type = OperationType::transfer_upgrade}, {});
   return true;
@@ -149,9 +143,9 @@ Status ClientSession::check_low_capacity(const Capacity& capacity, std::size_t c
           fmt::format("this node has reached {}={}", limit_name, capacity.max_count)};
 }
 
-void ClientSession::begin_call(Operation& operation) {
+void ClientSession::begin_call(Operation& operation, std::size_t context_count) {
   operation.port = kSessionPort;
-  operation.context = ++call_number_;
+  operation.context = first_context_ = std::exchange(next_context_, next_context_ + context_count);
 }
 
 Status ClientSession::run_call(Operation operation, std::string_view payload) {
@@ -183,7 +177,7 @@ void ClientSession::wait_for_completion(bool is_reply, const RequestLimit* limit
       completion_ = block_.completions.take_completion();
       if (completion_.kind == CompletionKind::reply
               ? completion_.ticket == static_cast<std::uint32_t>(call_ticket_)
-              : !is_reply && encode_context(completion_.event.context) == call_number_) {
+              : !is_reply && encode_context(completion_.event.context) >= first_context_) {
         writer_.rewind();
         return;
       }
@@ -238,8 +232,7 @@ Status ClientSession::get_outcome() const {
   if (completion_.kind == CompletionKind::reply) {
     return {code, {block_.reply.data(), strnlen(block_.reply.data(), block_.reply.size())}, cause};
   }
-  return code == StatusCode::retryable ? make_retryable_error(cause)
-                                       : Status(code, describe_failure(code));
+  return code == StatusCode::retryable ? make_retryable_error(cause) : make_request_error(code);
 }
 
 // Awaits no reply, since the ring may have events of the call in progress.
@@ -262,7 +255,7 @@ Status ClientSession::take_indexes(std::size_t count, const RequestLimit* limit)
     if (!poll_until(try_take_indexes, limit, LockId::none)) {
       INTERLOCK_RETURN_IF_ERROR(client_.check_running());
       return limit != nullptr && posix::read_boot_clock() >= limit->deadline
-                 ? Status(StatusCode::timeout, describe_failure(StatusCode::timeout))
+                 ? make_request_error(StatusCode::timeout)
                  : make_retryable_error(RetryCause::recovery);
     }
   }
@@ -274,6 +267,7 @@ Handle ClientSession::take_handle() {
     indexes_.push_back(0);  // The client has stopped, so the engine will not see the handle.
   }
   const Handle handle = client_.get_handles().make_next_handle(indexes_.back());
+  client_.get_lock_states().reserve_entry(handle);
   indexes_.pop_back();
   return handle;
 }

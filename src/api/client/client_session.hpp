@@ -14,6 +14,9 @@ namespace interlock::detail {
 
 class Client;
 
+// The error of a request that has ended with `code`.
+Status make_request_error(StatusCode code);
+
 // Submits operations, and waits for the outcomes of blocking calls. After the client's stop,
 // operations are dropped and waits end with `fenced`. A wait with a `limit` is abandoned at
 // RequestLimit::get_abandon_time(), and the caller then undoes its operation. Only the const
@@ -33,6 +36,7 @@ class ClientSession {
   void submit_operation(const Operation& operation, std::string_view payload = {},
                         const RequestLimit* limit = nullptr);
   // Converts `lock` without waiting, if the engine has offered this session its upgrade right.
+  // Needs that no conversion of `lock` has been submitted, since that would follow this one.
   bool try_upgrade_lock(Handle lock, Mode mode);
   // Submits `operation`, and waits until the engine has accepted or refused it. It discards the
   // events of a blocking call that is in progress.
@@ -60,14 +64,12 @@ class ClientSession {
   }
 
   // Starts a blocking call: directs the events of `operation` to wait_for_outcome(), which ignores
-  // those of earlier calls.
-  void begin_call(Operation& operation);
+  // those of earlier calls. The call may use `context_count` contexts from operation.context on.
+  void begin_call(Operation& operation, std::size_t context_count = 1);
   // Blocks until one operation of the call ends.
   Status wait_for_outcome(const RequestLimit* limit = nullptr, LockId lock = LockId::none);
   // Whether the latest wait has ended without the engine.
   bool is_call_abandoned() const { return is_call_abandoned_; }
-  // The ticket of the latest operation that has an event or a reply.
-  std::uint64_t get_call_ticket() const { return call_ticket_; }
   // Blocks until the engine has a valid lease, the client stops or limit.deadline has come.
   void wait_for_renewal(const RequestLimit& limit, LockId lock);
   // The event that ended the last wait_for_outcome().
@@ -117,8 +119,9 @@ class ClientSession {
   SessionBlock& block_;
   SubmissionWriter writer_{block_.submissions};
   std::uint64_t signalled_sleep_number_ = 0;
-  std::uint64_t call_number_ = 0;
-  std::uint64_t call_ticket_ = 0;
+  std::uint64_t first_context_ = 1;  // Of the latest call.
+  std::uint64_t next_context_ = 1;
+  std::uint64_t call_ticket_ = 0;      // Of the latest operation that has an event or a reply.
   std::uint64_t capacity_ticket_ = 0;  // The capacities reflect all operations with a lower ticket.
   bool is_call_abandoned_ = false;
   bool has_call_overflowed_ =

@@ -44,6 +44,7 @@ Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
       TransactionId{client.get_page().transaction_origin, session->take_transaction_sequence()});
   INTERLOCK_RETURN_IF_ERROR(client.check_running());  // After a stop, the sequence may repeat.
   transaction->handle_ = session->take_handle();
+  client.get_handles().store_record(transaction->handle_, HandleState::transaction);
   transaction->is_joined_ = joined_id.has_value();
   session->add_local_transactions(1);
   if (joined_id || !options.label.empty() || notice_target.port != 0 ||
@@ -72,7 +73,6 @@ void ClientTransaction::announce(ClientSession& session, std::string_view label)
     return;
   }
   session.add_local_transactions(-1);
-  get_client().get_handles().store_record(handle_, HandleState::transaction);
   session.submit_operation({.type = OperationType::begin_transaction,
                             .notice_port = notice_target_.port,
                             .notice_context = encode_context(notice_target_.context),
@@ -89,9 +89,7 @@ Status ClientTransaction::submit_operation(Operation operation, std::string_view
   const std::lock_guard lock(mutex_);
   INTERLOCK_RETURN_IF_ERROR(check_running());
   announce(session);
-  if (operation.type == OperationType::attach_lock) {
-    name_filter_.set();
-  }
+  is_admitted_ |= operation.type == OperationType::attach_lock;
   operation.transaction = handle_;
   if (operation.has_flag(kReplyFlag)) {
     return session.call_engine(operation, payload);
@@ -100,8 +98,30 @@ Status ClientTransaction::submit_operation(Operation operation, std::string_view
   return {};
 }
 
+Status ClientTransaction::change_attachment(OperationType type, LockId lock) {
+  INTERLOCK_RETURN_IF_ERROR(prepare_lock_operation(*get_client().get_session(), lock));
+  INTERLOCK_RETURN_IF_ERROR(
+      submit_operation({.type = type, .flags = kReplyFlag, .lock = static_cast<Handle>(lock)}));
+  const Client::FailureGuard failure_guard(get_client());
+  const std::lock_guard attachment_lock(attachment_mutex_);
+  if (type == OperationType::attach_lock) {
+    attached_locks_.insert(lock);
+  } else {
+    attached_locks_.erase(lock);
+  }
+  return {};
+}
+
 Result<bool> ClientTransaction::cancel_requests() {
   INTERLOCK_RETURN_IF_ERROR(check_running());
+  {
+    const std::lock_guard lock(attachment_mutex_);
+    for (const LockId attached_lock : attached_locks_) {
+      if (find_lock_transaction(get_client(), attached_lock)) {
+        get_client().get_cancels().record_cancel(static_cast<Handle>(attached_lock));
+      }
+    }
+  }
   return run_cancel(*get_client().get_session(),
                     {.type = OperationType::cancel_requests, .transaction = handle_});
 }
@@ -121,11 +141,7 @@ Status ClientTransaction::roll_back_to(Savepoint savepoint, const UndoFunction& 
   }
   INTERLOCK_RETURN_IF_ERROR(savepoints_->begin_rollback(savepoint));
   const Client::FailureGuard failure_guard(get_client());
-  while (!savepoints_->is_rollback_complete()) {
-    if (const std::optional<HoldResult> hold = savepoints_->take_undo()) {
-      undo(*hold, savepoints_->get_rollback_ticket());
-    }
-  }
+  undo(*savepoints_);
   return {};
 }
 
@@ -146,7 +162,10 @@ Handle ClientTransaction::find_fast_lock(const HashedName& name, Mode mode) {
   Handle found_lock = 0;
   visit_fast_locks([&](const FastSlotReference& reference, Handle lock) {
     const FastSlot& slot = reference.get_slot();
-    if (slot.get_token() == token && slot.load_state().state == FastState::held &&
+    // The slot's session may reuse it meanwhile, so the lock is compared after the token's load.
+    const bool has_token = slot.get_token() == token;
+    const FastSlot::Snapshot snapshot = slot.load_state();
+    if (has_token && snapshot.lock == lock && snapshot.state == FastState::held &&
         delegations.get_token_word(token) == token) {
       found_lock = lock;
     }

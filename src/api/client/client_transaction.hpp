@@ -4,6 +4,7 @@
 #include <bitset>
 #include <functional>
 #include <mutex>
+#include <set>
 
 #include "client/client.hpp"
 #include "lock/savepoint_log.hpp"
@@ -50,10 +51,12 @@ class ClientTransaction {
     announce(session);
     return {.type = OperationType::request_admission, .transaction = handle_};
   }
+  // `type` is attach_lock or detach_lock.
+  Status change_attachment(OperationType type, LockId lock);
   Result<bool> cancel_requests();
   Savepoint create_savepoint();
-  using UndoFunction = std::function<void(const HoldResult& hold, std::uint64_t savepoint_ticket)>;
-  // Calls `undo` for each result of SavepointLog::take_undo().
+  using UndoFunction = std::function<void(SavepointLog& savepoints)>;
+  // Calls `undo` after SavepointLog::begin_rollback(). No request is submitted meanwhile.
   Status roll_back_to(Savepoint savepoint, const UndoFunction& undo);
   // Ends the transaction with `operation`, which has the options and the port. Returns whether the
   // operation was submitted; otherwise the end is complete.
@@ -93,6 +96,8 @@ class ClientTransaction {
   // A Bloom filter of the names on which the transaction may have a lock.
   std::bitset<256> name_filter_;
   std::unique_ptr<SavepointLog> savepoints_;  // Null until the first savepoint.
+  std::mutex attachment_mutex_;  // Unlike mutex_, it is never held during a call of the engine.
+  std::set<LockId> attached_locks_;
 };
 
 // The error for a handle that cannot be used with another node. `owner` is null if it is empty.

@@ -91,7 +91,7 @@ EventQueue::EventQueue(std::shared_ptr<Client> client)
                  : posix::FileDescriptor()),
       block_entry_(client_->borrow_queue_block()),
       ring_(client_->get_segment().get_block<QueueBlock>(block_entry_.value)),
-      pending_(*client_, port_) {}
+      pending_(*client_) {}
 
 Status EventQueue::open() {
   client_->get_cancels().add_listener(this, [this] {
@@ -121,6 +121,7 @@ EventQueue::~EventQueue() {
     if (session.call_engine({.type = OperationType::close_queue, .argument = port_}).is_ok()) {
       port_ = 0;
     }
+    pending_.discard_outcomes();
   });
   // Only after a failure above. The node uses the buffers until it has stopped.
   while (pending_.has_disk_operations() && !client_->is_attached() && !client_->is_stopped()) {
@@ -153,6 +154,7 @@ std::size_t EventQueue::take_events(std::span<Event> events) {
   record_thread_role(ThreadRole::event_loop);
   const std::lock_guard lock(mutex_);
   const Client::FailureGuard failure_guard(*client_);
+  has_new_check_time_.store(false, std::memory_order_relaxed);
   if (epoll_.is_open() && (is_exported_ || client_->get_lease_state() == LeaseState::lapsed)) {
     client_->check_connection();
   }
@@ -175,7 +177,7 @@ std::size_t EventQueue::take_events(std::span<Event> events) {
       count += buffer_.take_events(events.subspan(count), client_->get_lease_state());
     }
   } while (count < events.size() && buffer_.get_deferred_count() != 0 && ring_.get_size() != 0);
-  pending_.confirm_conversions(events.first(count));
+  pending_.deliver_events(events.first(count));
   const MonotonicTime grant_deadline = pending_.expire_grants(buffer_);
   if (!buffer_.admit_transactions(get_unread_count()) || !client_->get_page().is_admission_enabled)
       [[likely]] {
@@ -220,9 +222,14 @@ void EventQueue::check_node() {
 }
 
 void EventQueue::advance_node_check(const RequestLimit& limit) {
-  if (epoll_.is_open()) {
-    set_node_check_time(
-        std::min(node_check_time_.load(), limit.get_abandon_time(*client_, LockId::none)));
+  const MonotonicTime time = limit.get_abandon_time(*client_, LockId::none);
+  if (time >= node_check_time_.load()) [[likely]] {
+    return;
+  }
+  set_node_check_time(time);
+  if (!is_exported_) {
+    has_new_check_time_ = true;
+    wake_consumer();
   }
 }
 
@@ -264,7 +271,7 @@ void EventQueue::read_ring(std::size_t max_count) {
 }
 
 bool EventQueue::has_input() const {
-  return has_buffered_events_ || is_interrupted_ ||
+  return has_buffered_events_ || is_interrupted_ || has_new_check_time_ || has_unanswered_cancel_ ||
          (!has_reported_stop_ &&
           (ring_.get_size() != 0 || ring_.header.overflow_count != 0 || client_->is_stopped()));
 }

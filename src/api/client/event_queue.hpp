@@ -101,6 +101,7 @@ class EventQueue {
   std::atomic<bool> is_exported_ = false;
   std::atomic<bool> has_reported_stop_ = false;
   std::atomic<MonotonicTime> node_check_time_ = kNever;
+  std::atomic<bool> has_new_check_time_ = false;      // A poll in progress must shorten its wait.
   std::optional<MonotonicTime> lease_wait_deadline_;  // Of an unanswered await_lease.
   OverloadDetector overload_;
 };

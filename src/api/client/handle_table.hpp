@@ -14,13 +14,10 @@ struct HandleRecord {
   static constexpr int kOwnerBitCount = 33;
 
   std::uint64_t generation : 25 = 0;  // That of a fast lock is in its slot.
-  HandleState state : 3 = HandleState::unused;
-  std::uint64_t has_pending_request : 1 = 0;  // On a completion queue.
+  HandleState state : 5 = HandleState::unused;
   std::uint64_t uses_value_cache : 1 = 0;
   // For a lock, the low bits of its transaction's handle. For a fast lock, its block and slot.
   std::uint64_t owner : kOwnerBitCount = 0;
-  // A conversion to PW or EX on a completion queue has an outcome that is not handed over yet.
-  std::uint64_t has_unreceived_upgrade : 1 = 0;
 
   bool operator==(const HandleRecord&) const = default;
 };
@@ -34,7 +31,6 @@ class HandleTable {
   // Returns the next handle with `index`.
   Handle make_next_handle(std::uint32_t index) {
     const HandleRecord record = get_record(index).load();
-    held_modes_.get_element<HeldMode>(index);  // A grant must not fail to map it.
     std::uint32_t last_index = last_index_.load(std::memory_order_relaxed);
     while (last_index < index && !last_index_.compare_exchange_weak(last_index, index)) {
     }
@@ -48,31 +44,14 @@ class HandleTable {
     return index <= last_index_.load(std::memory_order_relaxed) ? get_record(index).load()
                                                                 : HandleRecord{};
   }
-  void store_record(Handle handle, HandleState state, std::uint64_t owner = 0,
-                    bool has_pending_request = false) {
+  void store_record(Handle handle, HandleState state, std::uint64_t owner = 0) {
     get_record(get_handle_index(handle))
-        .store(HandleRecord{get_handle_generation(handle), state, has_pending_request, 0, owner},
+        .store(HandleRecord{get_handle_generation(handle), state, 0, owner},
                std::memory_order_release);
   }
   // Returns false if the record is no longer `expected`.
   bool replace_record(Handle handle, HandleRecord expected, HandleRecord record) {
     return get_record(get_handle_index(handle)).compare_exchange_strong(expected, record);
-  }
-
-  // Returns the mode that was recorded before. Writes nothing if it is the same.
-  Mode replace_held_mode(Handle lock, Mode mode) {
-    auto& held_mode = get_held_mode(lock).mode;
-    const Mode prior_mode = held_mode.load(std::memory_order_relaxed);
-    if (prior_mode != mode) {
-      held_mode.store(mode, std::memory_order_relaxed);
-    }
-    return prior_mode;
-  }
-
-  // Whether a conversion of `lock` has been submitted. Defined for the locks of blocking requests.
-  bool has_conversion(Handle lock) { return get_held_mode(lock).has_conversion; }
-  void set_conversion_flag(Handle lock, bool has_conversion) {
-    get_held_mode(lock).has_conversion.store(has_conversion, std::memory_order_release);
   }
 
   // Whether the transaction of a lock with `record`, if it has one, is still running.
@@ -89,14 +68,6 @@ class HandleTable {
  private:
   static_assert(std::atomic<HandleRecord>::is_always_lock_free);
 
-  struct HeldMode {
-    std::atomic<Mode> mode;
-    std::atomic<bool> has_conversion;
-  };
-
-  HeldMode& get_held_mode(Handle lock) {
-    return held_modes_.get_element<HeldMode>(get_handle_index(lock));
-  }
   std::atomic<HandleRecord>& get_record(std::uint32_t index) {
     return records_.get_element<std::atomic<HandleRecord>>(index);
   }
@@ -104,7 +75,6 @@ class HandleTable {
   const std::uint32_t first_generation_;
   std::atomic<std::uint32_t> last_index_ = 0;
   Segment records_;
-  Segment held_modes_;
 };
 
 }  // namespace interlock::detail

@@ -53,7 +53,7 @@ std::optional<Handle> find_lock_transaction(Client& client, LockId lock) {
              : Handle{record->owner};
 }
 
-Result<HandleRecord> prepare_lock_operation(ClientSession& session, LockId lock) {
+Status prepare_lock_operation(ClientSession& session, LockId lock) {
   const auto handle = static_cast<Handle>(lock);
   const std::optional<HandleRecord> record = find_lock(session.get_client(), handle);
   if (!record) {
@@ -62,7 +62,7 @@ Result<HandleRecord> prepare_lock_operation(ClientSession& session, LockId lock)
   if (record->state == HandleState::fast_lock) {
     FastSlotReference(session.get_client(), record->owner).transfer_lock(session, handle);
   }
-  return *record;
+  return {};
 }
 
 Result<bool> release_lock(ClientSession& session, LockId lock, Operation operation) {
@@ -116,25 +116,6 @@ Result<ValueBlock> read_value(ClientSession& session, LockId lock) {
 void invalidate_cached_value(Client& client, LockId lock) {
   if (client.get_handles().load_record(static_cast<Handle>(lock)).uses_value_cache) {
     client.get_values().invalidate_value(static_cast<Handle>(lock));
-  }
-}
-
-void record_pending_conversion(Client& client, LockId lock, Mode mode) {
-  update_lock(client, static_cast<Handle>(lock), [mode](HandleRecord& record) {
-    record.has_pending_request = 1;
-    record.has_unreceived_upgrade |= mode >= Mode::PW ? 1 : 0;
-  });
-}
-
-void clear_pending_request(Client& client, LockId lock) {
-  update_lock(client, static_cast<Handle>(lock),
-              [](HandleRecord& record) { record.has_pending_request = 0; });
-}
-
-void clear_unreceived_upgrade(Client& client, LockId lock) {
-  if (client.get_handles().load_record(static_cast<Handle>(lock)).has_unreceived_upgrade) {
-    update_lock(client, static_cast<Handle>(lock),
-                [](HandleRecord& record) { record.has_unreceived_upgrade = 0; });
   }
 }
 

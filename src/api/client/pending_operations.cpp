@@ -1,7 +1,5 @@
 #include "client/pending_operations.hpp"
 
-#include "client/lock_calls.hpp"
-
 namespace interlock::detail {
 namespace {
 
@@ -10,6 +8,14 @@ bool belongs_to_operation(EventType type) {
   return type == EventType::queued || type == EventType::granted || type == EventType::failed ||
          type == EventType::released || type == EventType::located ||
          type == EventType::disk_completed || type == EventType::admitted;
+}
+
+bool is_request_outcome(const Event& event) {
+  return event.type == EventType::granted || event.type == EventType::failed;
+}
+
+bool is_lock_request(const PendingOperation& operation) {
+  return get_failure_event_type(operation.type) == EventType::failed;
 }
 
 }  // namespace
@@ -32,33 +38,20 @@ PoolIndex PendingOperations::add_disk_operation(DiskTransfer transfer, void* con
   return index;
 }
 
+void PendingOperations::free_if_finished(PoolIndex index) {
+  if (operations_[index].is_answered && !operations_[index].is_buffered) {
+    operations_.free(index);
+    --answered_count_;
+  }
+}
+
 void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
   if (!belongs_to_operation(event.type)) {
     return buffer.push_event(event);
   }
   const auto index = static_cast<PoolIndex>(encode_context(event.context));
-  const PendingOperation operation = operations_[index];
-  if (event.type != EventType::queued) {
-    operations_.free(index);
-  }
-  if (operation.is_abandoned) [[unlikely]] {
-    return;
-  }
-  event.lock = operation.request.lock;
-  event.context = operation.context;
-  if (event.type == EventType::granted) {
-    if (event.mode != operation.request.mode) [[unlikely]] {
-      event.mode = operation.request.mode;
-      unconfirmed_conversions_.emplace(event.lock, event.mode);
-      event.fencing_token = 0;
-    }
-    grants_.emplace_back(client_, operation.request);
-  }
-  if (event.type == EventType::failed && operation.request.is_new_lock) {
-    forget_lock(client_, event.lock);
-  } else if (event.type == EventType::granted || event.type == EventType::failed) {
-    clear_pending_request(client_, event.lock);
-  } else if (event.type == EventType::disk_completed) {
+  PendingOperation& operation = operations_[index];
+  if (event.type == EventType::disk_completed) {
     const auto transfer = transfers_.extract(index);
     if (event.status == StatusCode::ok) {
       transfer.mapped().finish_read();
@@ -68,82 +61,127 @@ void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
       --client_.get_write_count();
     }
   }
-  buffer.push_event(event);
+  if (event.type != EventType::queued) {
+    operation.is_answered = true;
+    ++answered_count_;
+  }
+  if (!operation.is_abandoned) [[likely]] {
+    operation.is_buffered = is_request_outcome(event);
+    event.lock = operation.request.lock;
+    event.context = operation.is_buffered ? event.context : operation.context;
+    buffer.push_event(event);
+  }
+  free_if_finished(index);
 }
 
-void PendingOperations::confirm_conversions(std::span<const Event> events) {
-  for (const Event& event : events) {
-    if (event.mode >= Mode::PW &&
-        (event.type == EventType::granted || event.type == EventType::failed)) {
-      clear_unreceived_upgrade(client_, event.lock);
-    } else if (!unconfirmed_conversions_.empty() && event.type == EventType::granted &&
-               unconfirmed_conversions_.erase({event.lock, event.mode}) != 0) {
-      confirm_conversion(*client_.get_session(), event.lock);
+void PendingOperations::deliver_events(std::span<Event> events) {
+  for (Event& event : events) {
+    if (!is_request_outcome(event)) {
+      continue;
     }
+    const auto index = static_cast<PoolIndex>(encode_context(event.context));
+    PendingOperation& operation = operations_[index];
+    const LockRequestRecord& request = operation.request;
+    if (event.type == EventType::failed) {
+      receive_failure(client_, request);
+    } else if (!receive_grant(client_, request, event)) [[unlikely]] {
+      event = set_local_outcome(event, StatusCode::cancelled);
+    }
+    event.mode = request.mode;
+    event.context = operation.context;
+    if (event.type == EventType::failed || !can_write_value(request.mode)) {
+      event.fencing_token = 0;
+    }
+    operation.is_buffered = false;
+    free_if_finished(index);
   }
 }
 
+void PendingOperations::discard_outcomes() {
+  operations_.visit_all([this](PoolIndex index) {
+    const PendingOperation& operation = operations_[index];
+    if (is_lock_request(operation) && (operation.is_buffered || !operation.is_abandoned)) {
+      discard_outcome(client_, operation.request);
+    }
+  });
+}
+
+// The events of one lock keep their order, so a request that ends also ends the earlier ones.
 MonotonicTime PendingOperations::abandon_requests(EventBuffer& buffer) {
   const MonotonicTime now = posix::read_boot_clock();
+  const auto visit_requests = [this](auto&& visit) {
+    operations_.visit_all([&](PoolIndex index) {
+      const PendingOperation& operation = operations_[index];
+      if (is_lock_request(operation) && !operation.is_abandoned && !operation.is_answered) {
+        visit(index, operation.request);
+      }
+    });
+  };
   MonotonicTime next_time = kNever;
-  operations_.visit_all([&](PoolIndex index) {
-    PendingOperation& operation = operations_[index];
-    if (operation.is_abandoned || get_failure_event_type(operation.type) != EventType::failed) {
-      return;
-    }
-    const LockRequestRecord& request = operation.request;
+  std::map<LockId, std::uint32_t> last_numbers;
+  visit_requests([&](PoolIndex, const LockRequestRecord& request) {
     if (const MonotonicTime time = request.limit.get_abandon_time(client_, request.lock);
         now < time) {
       next_time = std::min(next_time, time);
-      return;
+    } else {
+      last_numbers[request.lock] = std::max(last_numbers[request.lock], request.number);
     }
-    operation.is_abandoned = true;
-    const Event event = set_local_outcome(
-        {.mode = request.mode, .lock = request.lock, .context = operation.context},
-        UndeliveredGrant(client_, request).abandon_request(*client_.get_session()));
-    clear_pending_request(client_, request.lock);
-    event.type == EventType::granted ? buffer.push_resolved_event(event) : buffer.push_event(event);
   });
+  if (last_numbers.empty()) {
+    return next_time;
+  }
+  std::multimap<std::uint32_t, PoolIndex> abandoned_requests;  // By request number.
+  visit_requests([&](PoolIndex index, const LockRequestRecord& request) {
+    if (const auto last = last_numbers.find(request.lock);
+        last != last_numbers.end() && request.number <= last->second) {
+      abandoned_requests.emplace(request.number, index);
+    }
+  });
+  for (const auto& [number, index] : abandoned_requests) {
+    PendingOperation& operation = operations_[index];
+    Event event = make_local_grant(operation.request);
+    event.context = decode_context(index);
+    buffer.push_event(set_local_outcome(
+        event, UndeliveredGrant(operation.request).end_request(*client_.get_session())));
+    operation.is_abandoned = operation.is_buffered = true;
+  }
   return next_time;
 }
 
+// An outcome that is due also ends the wait of the earlier grants of its lock.
 MonotonicTime PendingOperations::expire_grants(EventBuffer& buffer) {
-  const std::size_t event_count = buffer.get_size() + buffer.get_deferred_count();
-  if (grants_.size() > 2 * event_count) {
-    grants_.erase(grants_.begin(), grants_.end() - event_count);
-  }
   if (buffer.get_deferred_count() == 0 || buffer.get_size() != 0) [[likely]] {
     return kNever;
   }
   const MonotonicTime now = posix::read_boot_clock();
   MonotonicTime next_deadline = kNever;
   const PageVector<Event> events = buffer.take_deferred_events();
-  std::map<LockId, const UndeliveredGrant*> failed_grants;
-  std::vector<UndeliveredGrant> grants = std::exchange(grants_, {});
-  auto next_grant = grants.end() - std::ranges::count(events, EventType::granted, &Event::type);
+  std::map<LockId, const Event*> last_due_outcomes;
   for (const Event& event : events) {
+    if (!is_request_outcome(event)) {
+      continue;
+    }
+    const bool is_final =
+        event.type == EventType::failed || operations_[encode_context(event.context)].is_abandoned;
+    const MonotonicTime deadline =
+        is_final ? now : UndeliveredGrant(get_request(event)).get_deadline(client_);
+    if (now < deadline) {
+      next_deadline = std::min(next_deadline, deadline);
+    } else {
+      last_due_outcomes[event.lock] = &event;
+    }
+  }
+  for (const Event& event : events) {
+    const auto last_due = last_due_outcomes.find(event.lock);
     if (event.type != EventType::granted) {
       buffer.is_deferred(event.lock) ? buffer.defer_event(event)
                                      : buffer.push_resolved_event(event);
-      continue;
-    }
-    UndeliveredGrant& grant = *next_grant++;
-    if (const auto predecessor = failed_grants.extract(event.lock)) {
-      grant.inherit_prior_mode(*predecessor.mapped());
-    }
-    const MonotonicTime deadline =
-        buffer.is_deferred(event.lock) ? kNever : grant.get_deadline(client_);
-    if (now < deadline) {
+    } else if (last_due == last_due_outcomes.end() || last_due->second < &event) {
       buffer.defer_event(event);
-      grants_.push_back(grant);
-      next_deadline = std::min(next_deadline, deadline);
     } else {
-      const StatusCode outcome = grant.expire_grant(*client_.get_session());
+      const StatusCode outcome =
+          UndeliveredGrant(get_request(event)).end_request(*client_.get_session());
       buffer.push_resolved_event(set_local_outcome(event, outcome, RetryCause::disk_outage));
-      if (outcome != StatusCode::ok) {
-        failed_grants[event.lock] = &grant;
-        unconfirmed_conversions_.erase({event.lock, event.mode});
-      }
     }
   }
   return next_deadline;
@@ -153,7 +191,8 @@ void PendingOperations::fail_operations(EventBuffer& buffer) {
   buffer.reserve_events(get_size() + 1);
   const auto push_final_events = [&](EventType type) {
     operations_.visit_all([&](PoolIndex index) {
-      if (get_failure_event_type(operations_[index].type) == type) {
+      if (!operations_[index].is_answered &&
+          get_failure_event_type(operations_[index].type) == type) {
         translate_event({.type = type,
                          .status = StatusCode::fenced,
                          .mode = operations_[index].request.mode,

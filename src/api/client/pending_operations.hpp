@@ -1,8 +1,7 @@
-// The operations of a completion queue that still lack their final event.
+// The operations of a completion queue whose final event the application has not received.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "base/pool.hpp"
 #include "client/disk_transfer.hpp"
@@ -15,21 +14,24 @@ struct PendingOperation {
   OperationType type = OperationType::padding;
   void* context = nullptr;
   LockRequestRecord request;  // A release has only its lock.
-  bool is_abandoned =
-      false;  // The application has had its final event, so those of the engine are dropped.
+  bool is_abandoned = false;  // The client has ended it, so the engine's events are dropped.
+  bool is_answered = false;   // The engine's final event has been read.
+  bool is_buffered = false;   // Its `granted` or `failed` is in the EventBuffer.
 };
 
 // An operation's index is its context in the engine. Because the client keeps this table, each
-// operation ends with one event even if the engine fails or its process dies. Not thread-safe.
+// operation ends with one event even if the engine fails or its process dies. In the EventBuffer,
+// `granted` and `failed` still have that index as their context. Not thread-safe.
 class PendingOperations {
  public:
-  PendingOperations(Client& client, const PortId& port) : client_(client), port_(port) {}
+  explicit PendingOperations(Client& client) : client_(client) {}
   PendingOperations(const PendingOperations&) = delete;
   PendingOperations& operator=(const PendingOperations&) = delete;
   // Needs that the disk operations have ended.
   ~PendingOperations() { client_.get_write_count() -= write_count_; }
 
-  std::size_t get_size() const { return operations_.get_size(); }
+  // The number of operations that await the engine.
+  std::size_t get_size() const { return operations_.get_size() - answered_count_; }
   bool has_disk_operations() const { return !transfers_.empty(); }
   PendingOperation& operator[](PoolIndex index) { return operations_[index]; }
 
@@ -40,8 +42,10 @@ class PendingOperations {
 
   // Pushes the application's form of an event from the engine. A final event ends its operation.
   void translate_event(Event event, EventBuffer& buffer);
-  // The application receives `events`.
-  void confirm_conversions(std::span<const Event> events);
+  // Gives `events`, which have left the buffer, the form in which the application receives them.
+  void deliver_events(std::span<Event> events);
+  // For the destruction of the queue.
+  void discard_outcomes();
   // Ends the requests whose RequestLimit::get_abandon_time() has come, and returns the next such
   // time.
   MonotonicTime abandon_requests(EventBuffer& buffer);
@@ -52,11 +56,14 @@ class PendingOperations {
   MonotonicTime expire_grants(EventBuffer& buffer);
 
  private:
+  void free_if_finished(PoolIndex index);
+  const LockRequestRecord& get_request(const Event& outcome) {
+    return operations_[encode_context(outcome.context)].request;
+  }
+
   Client& client_;
-  const PortId& port_;
   Pool<PendingOperation> operations_;
-  std::vector<UndeliveredGrant> grants_;  // Ends with one for each `granted` in the buffer.
-  std::set<std::pair<LockId, Mode>> unconfirmed_conversions_;  // See confirm_conversion().
+  std::size_t answered_count_ = 0;
   std::map<PoolIndex, DiskTransfer> transfers_;
   std::uint64_t write_count_ = 0;
 };

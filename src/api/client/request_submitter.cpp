@@ -27,12 +27,15 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
     INTERLOCK_RETURN_IF_ERROR(validate_name(specification.name));
     INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(specification.mode, options));
   }
+  if (options.adopt_orphan && operation_.has_flag(kHoldFlag)) {
+    return make_adoption_error();
+  }
   operation_.set_options(options);
   allows_fast_path_ =
       !options.persistent && !options.adopt_orphan && !operation_.has_flag(kAdoptionFlag);
   // One handle remains, so that a transaction can still begin while the node hangs.
   INTERLOCK_RETURN_IF_ERROR(session_.reserve_handles(specifications.size() + 1, limit_));
-  return operation_.type == OperationType::request_at_least
+  return operation_.has_flag(kHoldFlag)
              ? Status()
              : session_.check_capacity(session_.get_client().get_page().lock_capacity,
                                        specifications.size(), "max_lock_count");
@@ -43,53 +46,70 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
   const HashedName name(specification.name);
   const Mode mode = specification.mode;
   Client& client = session_.get_client();
-  bool needs_reply = false;
+  operation_.context = context;
+  bool may_have_lock = false;
   if (transaction_ != nullptr) {
     auto filter_bit = transaction_->name_filter_[name.hash >> 56];
-    needs_reply = operation_.type == OperationType::request_at_least &&
-                  (filter_bit || client.get_page().lock_capacity.is_low());
+    may_have_lock = filter_bit;
     filter_bit = true;
   }
-  if (needs_reply) {
-    if (const Handle lock = allows_fast_path_ ? transaction_->find_fast_lock(name, mode) : 0) {
-      return SubmittedRequest{{LockId{lock}, mode}, true};
+  if (operation_.has_flag(kHoldFlag)) {
+    if (may_have_lock) {
+      if (const Handle lock = allows_fast_path_ ? transaction_->find_fast_lock(name, mode) : 0) {
+        return reuse_lock(lock, mode, /*is_fast_lock=*/true);
+      }
+      const Result<Handle> lock = find_lock(name.bytes);
+      INTERLOCK_RETURN_IF_ERROR(lock.get_status());
+      if (*lock != 0) {
+        return reuse_lock(*lock, mode, /*is_fast_lock=*/false);
+      }
     }
-    transaction_->transfer_fast_locks(session_);
-  } else if (const Handle lock = try_fast_path(name, mode)) {
-    return SubmittedRequest{{LockId{lock}}, true};
+    INTERLOCK_RETURN_IF_ERROR(
+        session_.check_capacity(client.get_page().lock_capacity, 1, "max_lock_count"));
+  }
+  if (const Handle lock = try_fast_path(name, mode)) {
+    return SubmittedRequest{add_new_lock(lock, mode), true};
   }
 
   Operation operation = operation_;
   operation.mode = mode;
-  operation.context = context;
   operation.lock = session_.take_handle();
   if (transaction_ != nullptr) {
     transaction_->announce(session_);
   }
-  client.get_handles().store_record(operation.lock, HandleState::lock, operation.transaction,
-                                    operation.port != kSessionPort);
-  if (needs_reply) {
-    return find_or_request_lock(operation, name.bytes);
-  }
-  operation.type = OperationType::request_lock;
+  const LockRequestRecord record = add_new_lock(operation.lock, mode);
+  client.get_handles().store_record(operation.lock, HandleState::lock, operation.transaction);
   session_.submit_operation(operation, name.bytes, &limit_);
-  return SubmittedRequest{{LockId{operation.lock}}};
+  return SubmittedRequest{record};
 }
 
-Result<SubmittedRequest> RequestSubmitter::find_or_request_lock(const Operation& operation,
-                                                                std::string_view name) {
-  Client& client = session_.get_client();
-  const Status status = session_.call_engine(operation, name, &limit_);
-  if (session_.is_call_abandoned()) [[unlikely]] {
-    // The engine will either convert a lock or create one.
-    session_.submit_operation(
-        {.type = OperationType::withdraw_conversion, .argument = session_.get_call_ticket()});
-    static_cast<void>(release_lock(session_, LockId{operation.lock}, {}));
-  }
-  INTERLOCK_RETURN_IF_ERROR(status);
-  const auto hold = session_.get_reply<HoldResult>();
-  invalidate_cached_value(client, hold.lock);
-  return SubmittedRequest{hold};
+LockRequestRecord RequestSubmitter::add_new_lock(Handle lock, Mode mode) {
+  session_.get_client().get_lock_states().add_lock(lock);
+  return {.lock = LockId{lock},
+          .mode = mode,
+          .is_adoption = operation_.is_adoption(),
+          .adds_persistence = (operation_.flags & (kPersistentFlag | kOrphanFlag)) != 0,
+          .limit = limit_};
+}
+
+Result<Handle> RequestSubmitter::find_lock(std::string_view name) {
+  transaction_->transfer_fast_locks(session_);
+  INTERLOCK_RETURN_IF_ERROR(session_.call_engine(
+      {.type = OperationType::find_lock, .transaction = operation_.transaction}, name, &limit_));
+  const auto lock = session_.get_reply<Handle>();
+  return find_lock_transaction(session_.get_client(), LockId{lock}) ? lock : 0;
+}
+
+Result<SubmittedRequest> RequestSubmitter::reuse_lock(Handle lock, Mode mode, bool is_fast_lock) {
+  LockRequestRecord record{
+      .lock = LockId{lock}, .mode = mode, .kind = RequestKind::hold, .limit = limit_};
+  INTERLOCK_RETURN_IF_ERROR(begin_conversion(session_, record, operation_.get_request_options()));
+  // On a queue, the event must follow those that the engine still has for this lock.
+  const bool is_granted = !record.raises_mode() && !record.adds_persistence &&
+                          (is_fast_lock || operation_.port == kSessionPort);
+  is_granted ? skip_conversion(session_.get_client(), record)
+             : submit_conversion(session_, record, operation_);
+  return SubmittedRequest{record, is_granted};
 }
 
 Handle RequestSubmitter::try_fast_path(const HashedName& name, Mode mode) {

@@ -2,12 +2,17 @@
 #pragma once
 
 #include "client/client_transaction.hpp"
+#include "client/lock_requests.hpp"
 
 namespace interlock::detail {
 
 struct SubmittedRequest {
-  HoldResult hold;
-  // The fast path has granted the lock, so no event follows. The caller checks the lease.
+  HoldResult get_hold() const {
+    return {record.lock, record.is_new_lock() ? std::nullopt : std::optional(record.prior_mode)};
+  }
+
+  LockRequestRecord record;
+  // The request needs no engine, so no event follows. The caller checks the lease.
   bool is_granted = false;
 };
 
@@ -26,14 +31,14 @@ class RequestSubmitter {
   // Precedes submit_request(). Fails if any of the requests would be refused.
   Status validate_requests(std::span<const LockSpecification> specifications,
                            const RequestOptions& options);
-  // Only request_at_least can fail, and it waits for the engine if the transaction may have a lock
-  // on the name.
+  // Only a request with kHoldFlag can fail, and it waits for the engine if the transaction may have
+  // a lock on the name.
   Result<SubmittedRequest> submit_request(const LockSpecification& specification,
                                           std::uint64_t context) {
     Result<SubmittedRequest> request = dispatch_request(specification, context);
     if (transaction_ != nullptr && transaction_->savepoints_ && request.is_ok()) [[unlikely]] {
       const Client::FailureGuard failure_guard(session_.get_client());
-      transaction_->savepoints_->record_request(request->hold, specification.mode);
+      transaction_->savepoints_->record_request(request->get_hold(), specification.mode);
     }
     return request;
   }
@@ -41,7 +46,10 @@ class RequestSubmitter {
  private:
   Result<SubmittedRequest> dispatch_request(const LockSpecification& specification,
                                             std::uint64_t context);
-  Result<SubmittedRequest> find_or_request_lock(const Operation& operation, std::string_view name);
+  // Returns the transaction's strongest lock on `name`, or 0.
+  Result<Handle> find_lock(std::string_view name);
+  Result<SubmittedRequest> reuse_lock(Handle lock, Mode mode, bool is_fast_lock);
+  LockRequestRecord add_new_lock(Handle lock, Mode mode);
   Handle try_fast_path(const HashedName& name, Mode mode);
 
   ClientSession& session_;

@@ -85,6 +85,7 @@ class ClientState {
   OperationReader reader;
   Pool<HandleBinding> bindings;
   ConversionLog conversions;
+  std::set<PoolIndex> unconfirmed_adoptions;  // The application has not received these locks.
   WriteBarrier write_barrier;
   std::set<PortId> queue_ports;
   std::size_t disk_operation_count = 0;

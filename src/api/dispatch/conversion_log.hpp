@@ -4,24 +4,22 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/pool.hpp"
-#include "session/upgrade_slot.hpp"
+#include "session/operation.hpp"
 
 namespace interlock::detail {
 
-struct Conversion : ModeChange {
+struct Conversion {
+  std::uint64_t number = 0;  // The client's request number.
+  Mode mode = Mode::NL;
+  // The mode that the application held. The engine's is higher while a down-conversion is deferred.
   Mode prior_mode = Mode::NL;
-  bool is_explicit = false;  // It comes from neither hold_at_least() nor a rollback.
-  PortId port = 0;
+  bool adds_persistence = false;
   bool needs_confirmation = false;  // The lock holds PW, for both `prior_mode` and `mode`.
-  bool precedes_rollback = false;   // The lock's next conversion is that of a rollback.
-  std::optional<ModeChange> earlier_explicit_grant;
-  Mode mode_before_upgrade = Mode::NL;  // The latest `prior_mode` below PW.
   bool is_confirmation_overdue = false;
-
-  // Returns the latest explicit conversion that was granted. Needs that this one has ended.
-  std::optional<ModeChange> find_explicit_grant(std::optional<Mode> held_mode) const {
-    return is_explicit && held_mode == mode ? *this : earlier_explicit_grant;
-  }
+  PortId port = 0;
+  // The lock's conversions in the WriteBarrier. They run in order, and only the last has a port.
+  std::uint32_t deferred_count = 0;
+  Operation* deferred_operation = nullptr;  // This conversion, while it is one of them.
 };
 
 // Locks are named by the index of their HandleBinding. Not thread-safe.
@@ -44,16 +42,7 @@ class ConversionLog {
     return locks;
   }
 
-  // Returns the entry that it has replaced, for restore_conversion().
-  Conversion add_conversion(PoolIndex lock, Conversion conversion) {
-    Conversion& entry = conversions_[lock];
-    conversion.is_explicit &= !std::exchange(entry.precedes_rollback, false);
-    conversion.earlier_explicit_grant = entry.find_explicit_grant(conversion.prior_mode);
-    conversion.mode_before_upgrade =
-        conversion.prior_mode < Mode::PW ? conversion.prior_mode : entry.mode_before_upgrade;
-    return std::exchange(entry, conversion);
-  }
-  void restore_conversion(PoolIndex lock, const Conversion& entry) { conversions_[lock] = entry; }
+  Conversion& find_or_add_conversion(PoolIndex lock) { return conversions_[lock]; }
   void remove_lock(PoolIndex lock) {
     if (!conversions_.empty() && conversions_.erase(lock) != 0 && conversions_.empty() &&
         conversions_.bucket_count() > kMaxIdleBucketCount) [[unlikely]] {

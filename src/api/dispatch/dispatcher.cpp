@@ -30,10 +30,9 @@ void update_wake_rank(MonotonicTime now, Port& session_port, const Operation& op
   if (operation.port != kSessionPort) {
     return;
   }
-  if (operation.type == OperationType::convert) {
+  if (operation.type == OperationType::convert && !operation.has_flag(kHoldFlag)) {
     session_port.wake_rank.record_conversion(now);
-  } else if (operation.type == OperationType::request_lock ||
-             operation.type == OperationType::request_at_least) {
+  } else if (get_failure_event_type(operation.type) == EventType::failed) {
     session_port.wake_rank.record_request(now, operation.transaction);
   }
 }
@@ -92,6 +91,7 @@ Dispatcher::Dispatcher(Engine& engine, NodePage& page, const RequesterLimits& li
     : context_{engine, page, DiskOperations(device)}, poller_(poller) {
   page.lock_capacity.max_count = limits.max_lock_count;
   page.transaction_capacity.max_count = limits.max_transaction_count;
+  context_.route_events = [this] { route_events(); };
   context_.publish_completions();
   engine.set_observer(*this);
 }
@@ -216,7 +216,7 @@ bool Dispatcher::prepare_sleep() {
 
 MonotonicTime Dispatcher::mark_overdue_conversions() {
   for (; !unconfirmed_conversions_.empty(); unconfirmed_conversions_.pop_front()) {
-    const auto [deadline, notice_context, ticket] = unconfirmed_conversions_.front();
+    const auto [deadline, notice_context, request_number] = unconfirmed_conversions_.front();
     if (context_.now < deadline) {
       return deadline;
     }
@@ -225,7 +225,8 @@ MonotonicTime Dispatcher::mark_overdue_conversions() {
     Conversion* const conversion =
         binding != nullptr ? context_.clients[client_id]->conversions.find_conversion(index)
                            : nullptr;
-    if (conversion != nullptr && conversion->ticket == ticket && conversion->needs_confirmation) {
+    if (conversion != nullptr && conversion->number == request_number &&
+        conversion->needs_confirmation) {
       conversion->is_confirmation_overdue = true;
       // This changes no flag, but starts a round of deadlock detection.
       static_cast<void>(context_.engine.set_deferred_down_conversion(binding->get_lock(), true));
@@ -391,7 +392,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
 }
 
 [[gnu::flatten]] void Dispatcher::route_events() {
-  for (const EngineEvent& event : events_) {
+  for (EngineEvent& event : events_) {
     if (event.queue == 0) [[unlikely]] {
       node_events_.push_back(event.event);
       context_.membership_feed.push_event(event.event);
@@ -401,7 +402,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
     } else {
       if (Port* const port = context_.ports.find_port(event.queue);
           port != nullptr && port->is_session() && event.event.type == EventType::granted) {
-        context_.upgrades.offer_upgrade(*port, event.event.lock);
+        context_.upgrades.offer_upgrade(*port, event.event);
       }
       context_.ports.push_completion(event.queue, {event.event});
     }
@@ -428,6 +429,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
     const auto [client_id, index] = BindingKey::decode(notice_context);
     context_.clients[client_id]->bindings.free(index);
     context_.clients[client_id]->conversions.remove_lock(index);
+    context_.clients[client_id]->unconfirmed_adoptions.erase(index);
     context_.upgrades.revoke_offer(notice_context);
   }
 }
@@ -441,7 +443,7 @@ bool Dispatcher::retain_both_modes(void* notice_context) {
     const MonotonicTime deadline =
         std::chrono::ceil<std::chrono::duration<std::int64_t, std::deci>>(context_.now +
                                                                           kConfirmationTimeout);
-    unconfirmed_conversions_.push_back({deadline, notice_context, conversion.ticket});
+    unconfirmed_conversions_.push_back({deadline, notice_context, conversion.number});
     context_.deferral_deadline = std::min(context_.deferral_deadline, deadline);
   }
   return conversion.needs_confirmation;
@@ -456,6 +458,11 @@ std::optional<Mode> Dispatcher::find_unconfirmed_mode(void* notice_context) {
     return std::nullopt;
   }
   return conversion->is_confirmation_overdue ? Mode::PW : conversion->mode;
+}
+
+bool Dispatcher::is_adoption_unconfirmed(void* notice_context) {
+  const auto [client_id, index] = BindingKey::decode(notice_context);
+  return index != 0 && context_.clients[client_id]->unconfirmed_adoptions.contains(index);
 }
 
 void Dispatcher::handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) {

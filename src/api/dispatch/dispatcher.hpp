@@ -74,12 +74,13 @@ class Dispatcher final : private RequesterObserver {
   struct UnconfirmedConversion {
     MonotonicTime deadline;
     void* notice_context = nullptr;
-    std::uint64_t ticket = 0;
+    std::uint64_t request_number = 0;
   };
 
   void handle_lock_end(void* notice_context) override;
   bool retain_both_modes(void* notice_context) override;
   std::optional<Mode> find_unconfirmed_mode(void* notice_context) override;
+  bool is_adoption_unconfirmed(void* notice_context) override;
   void handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) override;
   void revoke_delegation(LockId delegation) override;
   void revoke_upgrade_right(void* notice_context) override;

@@ -6,160 +6,229 @@
 
 namespace interlock::detail {
 
+namespace {
+
+bool lowers_mode(const Conversion& conversion) {
+  return conversion.mode != conversion.prior_mode &&
+         is_at_least(conversion.prior_mode, conversion.mode);
+}
+
+Status make_cancellation_error() { return {StatusCode::cancelled, "the request was cancelled"}; }
+
+}  // namespace
+
+// A client submits a conversion only if no earlier request of the lock can still raise its mode.
+// So nothing here refuses a down-conversion, which the client may already have reported as granted.
 Status OperationExecutor::convert_lock() {
+  if (was_deferred_) {
+    return resume_conversion();
+  }
   HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+  if (binding == nullptr || binding->has_deferred_end) {
+    return {StatusCode::cancelled, "the lock was released"};
+  }
   const PoolIndex index = get_handle_index(operation_.lock);
   context_.upgrades.revoke_offer(BindingKey{client_.id, index}.encode());
-  const Conversion* const latest = client_.conversions.find_conversion(index);
-  if (was_deferred_) {
-    if (binding == nullptr) {
-      return {StatusCode::cancelled, "the lock was released"};
-    }
-    if (const Duration timeout(operation_.argument); timeout > Duration::zero()) {
-      const Duration delay = context_.now - std::bit_cast<MonotonicTime>(operation_.size);
-      operation_.argument = std::max(timeout - delay, Duration(1)).count();
-    }
-    INTERLOCK_RETURN_IF_ERROR(
-        engine_.set_deferred_down_conversion(binding->get_lock(), binding->has_deferred_end));
-    return start_conversion(*binding);
+  Conversion& conversion = client_.conversions.find_or_add_conversion(index);
+  complete_conversion(*binding, conversion);
+  const LockRecord& record = engine_.get_lock_record(binding->get_lock());
+  if (conversion.needs_confirmation || record.request != 0) {
+    return make_pending_request_error(LockId{operation_.lock});
   }
-  if (binding == nullptr || binding->has_deferred_end) {
-    return make_unknown_lock_error(LockId{operation_.lock});
+  conversion = {.number = operation_.notice_context,
+                .mode = operation_.mode,
+                .prior_mode = get_application_mode(index),
+                .adds_persistence = operation_.has_flag(kPersistentFlag) && !record.is_persistent,
+                .port = operation_.port,
+                .deferred_count = conversion.deferred_count};
+  if (operation_.has_flag(kHoldFlag) && conversion.mode == conversion.prior_mode &&
+      !conversion.adds_persistence) {
+    context_.route_events();  // The lock's earlier events come first.
+    context_.ports.push_event(get_target(), {.type = EventType::granted,
+                                             .mode = operation_.mode,
+                                             .fencing_token = record.fencing_token});
+    return {};
   }
-  if (binding->has_deferred_conversion) {
-    // Without kReplyFlag, the application has had the outcome of that conversion.
-    return {operation_.has_flag(kReplyFlag) ? StatusCode::invalid_argument : StatusCode::retryable,
-            "an earlier conversion of the lock waits for disk writes", RetryCause::disk_outage};
+  if (operation_.has_flag(kInvalidateValueFlag)) {
+    static_cast<void>(
+        engine_.prepare_rollback(binding->get_lock(), operation_.mode, /*invalidate_value=*/true));
   }
-  // PR to EX and then to CW, or the reverse, would give up a mode that the application still holds,
-  // and that a failure of the first conversion must leave it.
-  const bool exchanges_unreceived_mode =
-      latest != nullptr && operation_.has_flag(kUnreceivedUpgradeFlag) &&
-      operation_.mode < Mode::PW &&
-      combine_modes(latest->mode_before_upgrade, operation_.mode) == Mode::PW &&
-      engine_.get_held_mode(binding->get_lock()) >= Mode::PW;
-  if (exchanges_unreceived_mode || (latest != nullptr && latest->needs_confirmation)) {
-    return {StatusCode::invalid_argument, "the lock already has a pending request"};
+  return defer_conversion(*binding, conversion) ? Status() : start_conversion(*binding);
+}
+
+Status OperationExecutor::resume_conversion() {
+  HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+  Conversion* const conversion =
+      client_.conversions.find_conversion(get_handle_index(operation_.lock));
+  if (binding == nullptr || conversion == nullptr || conversion->deferred_count == 0) {
+    return {StatusCode::cancelled, "the lock was released"};
   }
-  // The engine may grant the conversion, and look at its entry, before it returns.
-  const Conversion replaced = client_.conversions.add_conversion(
-      index, {{operation_.ticket, operation_.mode},
-              engine_.get_held_mode(binding->get_lock()).value_or(Mode::NL),
-              /*is_explicit=*/true,
-              operation_.port});
-  Status status = start_conversion(*binding);
-  if (!status.is_ok()) {
-    client_.conversions.restore_conversion(index, replaced);
+  if (const Duration timeout(operation_.argument); timeout > Duration::zero()) {
+    const Duration delay = context_.now - std::bit_cast<MonotonicTime>(operation_.size);
+    operation_.argument = std::max(timeout - delay, Duration(1)).count();
   }
-  return status;
+  end_deferral(*binding, *conversion);
+  static_cast<void>(engine_.end_acknowledgement(binding->get_lock()));
+  return start_conversion(*binding);
 }
 
 Status OperationExecutor::start_conversion(HandleBinding& binding) {
-  const LockId lock = binding.get_lock();
-  binding.has_deferred_conversion =
-      engine_.releases_write_mode(lock, operation_.mode) && defer_behind_writes(binding);
-  if (binding.has_deferred_conversion) {
-    if (binding.transaction != 0) {
-      client_.bindings[binding.transaction].has_deferred_conversion = true;
-    }
-    return engine_.set_deferred_down_conversion(lock, true);
-  }
   client_.raise_max_mode(binding, operation_.mode);
-  return engine_.request_conversion(lock, operation_.mode, operation_.get_request_options(),
-                                    get_target());
+  return engine_.request_conversion(binding.get_lock(), operation_.mode,
+                                    operation_.get_request_options(), get_target());
 }
 
-bool OperationExecutor::is_mode_exchange() const {
-  return operation_.type == OperationType::convert && operation_.mode == Mode::PR &&
-         get_lock() != LockId::none && engine_.get_held_mode(get_lock()) == Mode::CW;
+bool OperationExecutor::defer_conversion(HandleBinding& binding, Conversion& conversion) {
+  conversion.deferred_operation =
+      defer_behind_writes(binding, is_at_least(conversion.prior_mode, Mode::CW) &&
+                                       !is_at_least(conversion.mode, conversion.prior_mode));
+  if (conversion.deferred_operation == nullptr) [[likely]] {
+    return false;
+  }
+  ++conversion.deferred_count;
+  binding.has_deferred_conversion = true;
+  if (client_.bindings.contains(binding.transaction) &&
+      client_.bindings[binding.transaction].type == BindingType::transaction) {
+    client_.bindings[binding.transaction].has_deferred_conversion = true;
+  }
+  static_cast<void>(engine_.set_deferred_down_conversion(binding.get_lock(), true));
+  return true;
 }
 
-void OperationExecutor::fail_deferred_conversion(const Status& status) {
-  report_outcome(status);
-  HandleBinding& binding = *client_.find_binding(operation_.lock, BindingType::lock);
-  binding.has_deferred_conversion = false;
-  static_cast<void>(
-      engine_.set_deferred_down_conversion(binding.get_lock(), binding.has_deferred_end));
-  operation_.lock = 0;
+void OperationExecutor::end_deferral(HandleBinding& binding, Conversion& conversion) {
+  if (conversion.deferred_operation == &operation_) {
+    conversion.deferred_operation = nullptr;
+  }
+  binding.has_deferred_conversion = --conversion.deferred_count != 0;
+  static_cast<void>(engine_.set_deferred_down_conversion(
+      binding.get_lock(), binding.has_deferred_conversion || binding.has_deferred_end));
+}
+
+void OperationExecutor::complete_deferred_conversion(const Status& failure) {
+  const PoolIndex index = get_handle_index(operation_.lock);
+  Conversion* const conversion = client_.conversions.find_conversion(index);
+  if (conversion == nullptr || conversion->deferred_operation != &operation_) {
+    report_outcome(failure);  // The lock has ended, or this conversion has had its outcome.
+  } else if (HandleBinding& binding = client_.bindings[index]; lowers_mode(*conversion)) {
+    context_.ports.push_event(
+        get_target(), {.type = EventType::granted,
+                       .mode = operation_.mode,
+                       .fencing_token = engine_.get_lock_record(binding.get_lock()).fencing_token});
+  } else {
+    report_outcome(failure);
+    end_deferral(binding, *conversion);
+    operation_.lock = 0;
+  }
   operation_.port = 0;
+  operation_.set_flag(kAcknowledgeFlag, false);
+}
+
+void OperationExecutor::complete_conversion(const HandleBinding& binding,
+                                            const Conversion& conversion) {
+  if (conversion.deferred_operation != nullptr) {
+    OperationExecutor(context_, client_, *conversion.deferred_operation)
+        .complete_deferred_conversion(make_cancellation_error());
+  }
+  if (engine_.has_request(binding.get_lock())) {
+    static_cast<void>(engine_.end_acknowledgement(binding.get_lock()));
+  }
 }
 
 bool OperationExecutor::cancel_deferred_conversions(const HandleBinding* binding) {
-  if (binding == nullptr || !binding->has_deferred_conversion) [[likely]] {
+  if (binding == nullptr || !client_.write_barrier.has_writes(WriteBarrier::kAllQueues) ||
+      (!binding->has_deferred_conversion && operation_.type != OperationType::cancel_requests))
+      [[likely]] {
     return false;
   }
   bool had_conversion = false;
-  client_.write_barrier.visit_operations([&](Operation& deferred) {
-    OperationExecutor executor(context_, client_, deferred);
-    if (!executor.is_mode_exchange()) {
+  const auto cancel_conversion = [&](Handle lock) {
+    const Conversion* const conversion =
+        client_.conversions.find_conversion(get_handle_index(lock));
+    if (conversion != nullptr && conversion->deferred_operation != nullptr &&
+        !is_at_least(conversion->prior_mode, conversion->mode)) {
+      complete_conversion(client_.bindings[get_handle_index(lock)], *conversion);
+      had_conversion = true;
+    }
+  };
+  if (binding->type == BindingType::lock) {
+    cancel_conversion(operation_.lock);
+    return had_conversion;
+  }
+  // The end of a transaction leaves the requests of its attached locks.
+  client_.write_barrier.visit_operations([&](const Operation& deferred) {
+    const HandleBinding* const lock = client_.find_binding(deferred.lock, BindingType::lock);
+    if (deferred.type != OperationType::convert || lock == nullptr) {
       return;
     }
-    const HandleBinding& lock = client_.bindings[get_handle_index(deferred.lock)];
-    if (&lock == binding || (client_.bindings.contains(lock.transaction) &&
-                             &client_.bindings[lock.transaction] == binding)) {
-      executor.fail_deferred_conversion({StatusCode::cancelled, "the request was cancelled"});
-      had_conversion = true;
+    const LockRecord& record = engine_.get_lock_record(lock->get_lock());
+    if (record.transaction == get_record_index(binding->get_transaction()) &&
+        (!record.is_attached || operation_.type == OperationType::cancel_requests)) {
+      cancel_conversion(deferred.lock);
     }
   });
   return had_conversion;
 }
 
-void OperationExecutor::record_hold(PoolIndex index, Mode prior_mode) {
-  const Mode mode = combine_modes(prior_mode, operation_.mode);
-  // Even without a change, the caller now relies on the mode, so its grant cannot be withdrawn.
-  if (mode != prior_mode || client_.conversions.find_conversion(index) != nullptr) {
-    client_.conversions.add_conversion(index, {{operation_.ticket, mode}, prior_mode});
+Mode OperationExecutor::get_application_mode(PoolIndex index) {
+  const HandleBinding& binding = client_.bindings[index];
+  if (!binding.has_deferred_conversion) [[likely]] {
+    return engine_.get_held_mode(binding.get_lock()).value_or(Mode::NL);
   }
+  const Conversion& conversion = *client_.conversions.find_conversion(index);
+  return lowers_mode(conversion) ? conversion.mode : conversion.prior_mode;
 }
 
-Result<RollbackReply> OperationExecutor::prepare_rollback() {
-  const HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
-  Conversion* const latest = client_.conversions.find_conversion(get_handle_index(operation_.lock));
-  if (binding == nullptr || latest == nullptr || binding->has_deferred_end) {
-    return RollbackReply{};
+Result<LockStateReply> OperationExecutor::get_lock_state() {
+  if (get_lock() == LockId::none) {
+    return make_unknown_lock_error(LockId{operation_.lock});
   }
-  const LockId lock = binding->get_lock();
-  if (latest->is_explicit && (binding->has_deferred_conversion || latest->needs_confirmation ||
-                              engine_.has_request(lock))) {
-    return RollbackReply{};
-  }
-  const std::optional<ModeChange> grant = latest->find_explicit_grant(engine_.get_held_mode(lock));
-  const Mode mode = grant && grant->ticket >= operation_.argument ? grant->mode : operation_.mode;
-  const Result<bool> is_higher =
-      engine_.prepare_rollback(lock, mode, operation_.has_flag(kInvalidateValueFlag));
-  INTERLOCK_RETURN_IF_ERROR(is_higher.get_status());
-  if (*is_higher) {
-    latest->precedes_rollback = true;
-  }
-  return RollbackReply{mode, *is_higher};
+  const PoolIndex index = get_handle_index(operation_.lock);
+  const Conversion* const conversion = client_.conversions.find_conversion(index);
+  const bool is_deferred = conversion != nullptr && conversion->deferred_operation != nullptr &&
+                           !lowers_mode(*conversion);
+  const LockRecord& record = engine_.get_lock_record(get_lock());
+  return LockStateReply{record.fencing_token, get_application_mode(index), record.is_persistent,
+                        record.request != 0 || is_deferred};
 }
 
+// No write depends on a mode that the application has not received, so this needs no barrier.
 void OperationExecutor::withdraw_conversion() {
-  const auto has_ticket = [this](const Conversion& conversion) {
-    return conversion.ticket == operation_.argument;
-  };
-  for (const PoolIndex index : operation_.lock != 0
-                                   ? std::vector{get_handle_index(operation_.lock)}
-                                   : client_.conversions.select_locks(has_ticket)) {
-    Conversion* const conversion = client_.conversions.find_conversion(index);
-    if (conversion == nullptr || !has_ticket(*conversion) ||
-        is_at_least(conversion->prior_mode, conversion->mode) ||
-        client_.bindings[index].has_deferred_end) {
-      continue;
-    }
-    conversion->needs_confirmation = false;
-    cancel_deferred_conversions(&client_.bindings[index]);
-    static_cast<void>(
-        engine_.restore_mode(client_.bindings[index].get_lock(), conversion->prior_mode));
+  const HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+  Conversion* const conversion =
+      client_.conversions.find_conversion(get_handle_index(operation_.lock));
+  if (binding == nullptr || binding->has_deferred_end || conversion == nullptr ||
+      conversion->number != operation_.argument) {
+    return;
+  }
+  complete_conversion(*binding, *conversion);
+  if (binding->has_deferred_conversion) {
+    return;  // The engine has not seen the conversion.
+  }
+  conversion->needs_confirmation = false;
+  if (conversion->adds_persistence) {
+    static_cast<void>(engine_.remove_persistence(binding->get_lock()));
+  }
+  if (!is_at_least(conversion->prior_mode, conversion->mode)) {
+    static_cast<void>(engine_.restore_mode(binding->get_lock(), conversion->prior_mode));
   }
 }
 
+// The application has held CW until now, so the writes since its request count too.
 void OperationExecutor::confirm_conversion(PoolIndex index) {
   Conversion* const conversion = client_.conversions.find_conversion(index);
-  if (conversion != nullptr && std::exchange(conversion->needs_confirmation, false) &&
-      !client_.bindings[index].has_deferred_end) {
-    static_cast<void>(engine_.restore_mode(client_.bindings[index].get_lock(), conversion->mode));
+  if (conversion == nullptr || !std::exchange(conversion->needs_confirmation, false) ||
+      client_.bindings[index].has_deferred_end) {
+    return;
   }
+  HandleBinding& binding = client_.bindings[index];
+  Operation down_conversion{.type = OperationType::convert,
+                            .mode = conversion->mode,
+                            .lock = make_handle(binding.generation, index)};
+  if (!OperationExecutor(context_, client_, down_conversion)
+           .defer_conversion(binding, *conversion)) {
+    static_cast<void>(engine_.restore_mode(binding.get_lock(), conversion->mode));
+  }
+  conversion->prior_mode = Mode::PW;
 }
 
 }  // namespace interlock::detail

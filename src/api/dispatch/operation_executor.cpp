@@ -62,8 +62,9 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
 [[gnu::noinline]] Status OperationExecutor::run_operation() {
   switch (operation_.type) {
     case OperationType::request_lock:
-    case OperationType::request_at_least:
       return request_lock();
+    case OperationType::find_lock:
+      return write_reply(Result(find_lock()));
     case OperationType::convert:
       return convert_lock();
     case OperationType::release:
@@ -149,13 +150,16 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::discard_query_result:
       require_port(operation_.argument).get_query_results().erase(operation_.size);
       return {};
-    case OperationType::prepare_rollback:
-      return write_reply(prepare_rollback());
+    case OperationType::get_lock_state:
+      return write_reply(get_lock_state());
     case OperationType::withdraw_conversion:
       withdraw_conversion();
       return {};
-    case OperationType::confirm_conversion:
-      confirm_conversion(get_lock() != LockId::none ? get_handle_index(operation_.lock) : 0);
+    case OperationType::confirm_grant:
+      if (get_lock() != LockId::none) {
+        client_.unconfirmed_adoptions.erase(get_handle_index(operation_.lock));
+        confirm_conversion(get_handle_index(operation_.lock));
+      }
       return {};
     case OperationType::get_membership:
       return write_reply(Result(context_.get_membership()));
@@ -230,18 +234,30 @@ TransactionHandle OperationExecutor::get_transaction() const {
 }
 
 // A call on a queue waits for the writes of that queue, and any other call for those of all queues.
-bool OperationExecutor::defer_behind_writes(const HandleBinding& binding) {
+// An operation also follows the deferred conversions of its lock or transaction.
+Operation* OperationExecutor::defer_behind_writes(const HandleBinding& binding,
+                                                  bool ends_write_mode) {
   return client_.write_barrier.has_writes(WriteBarrier::kAllQueues) && !was_deferred_ &&
-         !operation_.has_flag(kUnorderedFlag) && is_at_least(binding.max_mode, Mode::CW) &&
-         defer_in_scope(binding);
+                 (ends_write_mode || binding.has_deferred_conversion)
+             ? defer_in_scope(binding)
+             : nullptr;
 }
 
-[[gnu::noinline]] bool OperationExecutor::defer_in_scope(const HandleBinding& binding) {
+bool OperationExecutor::defer_end(HandleBinding& binding) {
+  if (defer_behind_writes(binding, is_at_least(binding.max_mode, Mode::CW)) == nullptr) [[likely]] {
+    return false;
+  }
+  binding.has_deferred_end = true;
+  cancel_deferred_conversions(&binding);
+  return true;
+}
+
+[[gnu::noinline]] Operation* OperationExecutor::defer_in_scope(const HandleBinding& binding) {
   WriteBarrier& barrier = client_.write_barrier;
   const PortId scope =
       binding.has_deferred_conversion ? WriteBarrier::kAllQueues : operation_.notice_port;
   if (!barrier.has_writes(scope)) {
-    return false;
+    return nullptr;
   }
   Operation deferred = operation_;
   deferred.set_flag(kReplyFlag, false);
@@ -255,23 +271,18 @@ bool OperationExecutor::defer_behind_writes(const HandleBinding& binding) {
           : MonotonicTime(std::chrono::ceil<std::chrono::duration<std::int64_t, std::centi>>(
                 context_.now + timeout));
   context_.deferral_deadline = std::min(context_.deferral_deadline, deadline);
-  barrier.defer_operation(scope, deferred, deadline);
-  return true;
+  return &barrier.defer_operation(scope, deferred, deadline);
 }
 
 void OperationExecutor::expire_deferred() {
-  HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
-  if (operation_.type != OperationType::convert || binding == nullptr) {
-    report_outcome({RetryCause::disk_outage, "the release still waits for earlier disk writes"});
-  } else if (!is_mode_exchange()) {
-    context_.ports.push_event(get_target(), {.type = EventType::granted, .mode = operation_.mode});
-  } else {
-    fail_deferred_conversion(
+  if (operation_.type == OperationType::convert) {
+    return complete_deferred_conversion(
         {operation_.has_flag(kTimeoutFlag) && Duration(operation_.argument) <= kMaxDeferral
              ? StatusCode::timeout
              : StatusCode::retryable,
          "the conversion still waits for earlier disk writes", RetryCause::disk_outage});
   }
+  report_outcome({RetryCause::disk_outage, "the release still waits for earlier disk writes"});
   operation_.port = 0;
   operation_.set_flag(kAcknowledgeFlag, false);
 }
@@ -297,6 +308,7 @@ Status OperationExecutor::request_lock() {
       binding->engine_id = static_cast<std::uint64_t>(new_lock);
     } else if (binding != nullptr) {
       client_.bindings.free(get_handle_index(handle));
+      client_.unconfirmed_adoptions.erase(get_handle_index(handle));
     }
   };
   if (operation_.transaction != 0 && request.transaction == TransactionHandle::none) [[unlikely]] {
@@ -306,25 +318,21 @@ Status OperationExecutor::request_lock() {
                         "this node had reached max_transaction_count when the transaction began")
                : Status(StatusCode::fenced, "the node is leaving the cluster");
   }
-  if (operation_.type == OperationType::request_lock) [[likely]] {
-    const Result<LockId> lock = engine_.request_lock(request);
-    complete_binding(lock.is_ok() ? *lock : LockId::none);
-    return lock.is_ok() ? Status() : lock.get_status();
+  if (operation_.is_adoption()) [[unlikely]] {
+    client_.unconfirmed_adoptions.insert(get_handle_index(handle));
   }
-  // With a copy here, the case above need not store `request` in memory.
-  Result<HoldResult> hold = engine_.request_at_least(LockRequest(request));
-  const bool is_new_lock = hold.is_ok() && !hold->prior_mode;
-  complete_binding(is_new_lock ? hold->lock : LockId::none);
-  INTERLOCK_RETURN_IF_ERROR(hold.get_status());
-  if (is_new_lock) {
-    hold->lock = LockId{handle};
-  } else {
-    const PoolIndex index = BindingKey::decode(engine_.get_notice_context(hold->lock)).index;
-    client_.raise_max_mode(client_.bindings[index], operation_.mode);
-    record_hold(index, hold->prior_mode.value_or(Mode::NL));
-    hold->lock = LockId{make_handle(client_.bindings[index].generation, index)};
+  const Result<LockId> lock = engine_.request_lock(request);
+  complete_binding(lock.is_ok() ? *lock : LockId::none);
+  return lock.is_ok() ? Status() : lock.get_status();
+}
+
+Handle OperationExecutor::find_lock() {
+  const Result<LockId> lock = engine_.find_strongest_lock(get_transaction(), payload_);
+  if (!lock.is_ok() || *lock == LockId::none) {
+    return 0;
   }
-  return write_reply(hold);
+  const PoolIndex index = BindingKey::decode(engine_.get_notice_context(*lock)).index;
+  return make_handle(client_.bindings[index].generation, index);
 }
 
 Result<bool> OperationExecutor::cancel_requests() {
@@ -346,8 +354,9 @@ Status OperationExecutor::release_lock() {
   if (binding == nullptr) {
     return acknowledge_release();
   }
-  if (defer_behind_writes(*binding)) {
-    binding->has_deferred_end = true;
+  // A lock that was never granted covers no write.
+  if (client_.write_barrier.has_writes(WriteBarrier::kAllQueues) &&
+      engine_.get_held_mode(binding->get_lock()) && defer_end(*binding)) {
     static_cast<void>(engine_.prepare_release(binding->get_lock()));
     return {};
   }
@@ -407,8 +416,7 @@ Status OperationExecutor::acknowledge_release() {
     return acknowledge_release();
   }
   const TransactionHandle transaction = binding->get_transaction();
-  if (defer_behind_writes(*binding)) {
-    binding->has_deferred_end = true;
+  if (defer_end(*binding)) {
     static_cast<void>(engine_.prepare_end(transaction));
     return {};
   }
@@ -431,7 +439,7 @@ Status OperationExecutor::submit_disk_operation() {
     }
     executor.report_outcome(status);
     if (write_number != 0) {
-      client.write_barrier.end_write(completed.port, write_number, [&](Operation deferred) {
+      client.write_barrier.end_write(completed.port, write_number, [&](Operation& deferred) {
         OperationExecutor successor(context, client, deferred);
         successor.was_deferred_ = true;
         successor.run_internal();

@@ -31,11 +31,16 @@ class OperationExecutor {
   // These return `none` for a handle that is not bound, which the engine then refuses.
   LockId get_lock() const;
   TransactionHandle get_transaction() const;
-  // Returns whether the operation has to wait for earlier writes, and will then be run again.
-  bool defer_behind_writes(const HandleBinding& binding);
-  bool defer_in_scope(const HandleBinding& binding);
+  // The one check of every operation that ends or lowers a mode of `binding`, which is a lock or a
+  // transaction. If the operation has to wait for earlier writes, returns its copy that will be run
+  // after them. Otherwise returns null.
+  Operation* defer_behind_writes(const HandleBinding& binding, bool ends_write_mode);
+  Operation* defer_in_scope(const HandleBinding& binding);
+  // The same for a release or a transaction's end. Returns whether it is deferred.
+  bool defer_end(HandleBinding& binding);
 
   Status request_lock();
+  Handle find_lock();
   Result<bool> cancel_requests();
   Status release_lock();
   Status read_value();
@@ -53,17 +58,24 @@ class OperationExecutor {
 
   // These are in executor_conversions.cpp.
   Status convert_lock();
+  // Runs a conversion whose writes have completed.
+  Status resume_conversion();
   Status start_conversion(HandleBinding& binding);
-  // Whether this is a conversion from CW to PR. Unlike a down-conversion, it needs its master.
-  bool is_mode_exchange() const;
-  // Ends this deferred conversion, which then does nothing after its writes.
-  void fail_deferred_conversion(const Status& status);
-  // Cancels the deferred conversions from CW to PR of `binding`, which is a lock, a transaction or
-  // null. Returns whether there was one.
+  // Returns whether this conversion has to wait for earlier writes.
+  bool defer_conversion(HandleBinding& binding, Conversion& conversion);
+  // This conversion has left the WriteBarrier, or will do nothing there.
+  void end_deferral(HandleBinding& binding, Conversion& conversion);
+  // Gives this deferred conversion its outcome. A down-conversion is granted, and still runs after
+  // its writes. Any other fails with `failure`.
+  void complete_deferred_conversion(const Status& failure);
+  // Ends the wait of the lock's latest conversion, unless that is an up-conversion in the engine.
+  void complete_conversion(const HandleBinding& binding, const Conversion& conversion);
+  // Cancels the deferred up-conversions of `binding`, which is a lock, a transaction or null.
+  // Returns whether there was one.
   bool cancel_deferred_conversions(const HandleBinding* binding);
-  // Follows a request_at_least that has found the lock with the binding `index`.
-  void record_hold(PoolIndex index, Mode prior_mode);
-  Result<RollbackReply> prepare_rollback();
+  // The mode of the lock `index` once its deferred down-conversions have run.
+  Mode get_application_mode(PoolIndex index);
+  Result<LockStateReply> get_lock_state();
   void withdraw_conversion();
   void confirm_conversion(PoolIndex index);
 

@@ -2,7 +2,8 @@
 
 namespace interlock::detail {
 
-[[gnu::noinline]] void UpgradePublisher::offer_upgrade(Port& port, LockId lock) {
+[[gnu::noinline]] void UpgradePublisher::offer_upgrade(Port& port, Event& grant) {
+  const LockId lock = grant.lock;
   if (!engine_.try_share_upgrade_right(lock)) {
     return;
   }
@@ -16,6 +17,7 @@ namespace interlock::detail {
   port.upgrade_key = key;
   const Handle handle = make_handle(client.bindings[index].generation, index);
   offers_.emplace(key, Offer{&port, handle});
+  grant.fencing_token = engine_.get_lock_record(lock).fencing_token;
   port.get_upgrade_slot().offer_upgrade(handle);
 }
 
@@ -27,14 +29,12 @@ namespace interlock::detail {
   const auto [port, handle] = entry->second;
   offers_.erase(entry);
   port->upgrade_key = nullptr;
-  const std::optional<ModeChange> change = port->get_upgrade_slot().revoke_offer();
+  const std::optional<Mode> mode = port->get_upgrade_slot().revoke_offer();
   ClientState& client = port->owner;
   if (HandleBinding* const binding = client.find_binding(handle, BindingType::lock);
-      change && binding != nullptr) {
-    const Mode prior_mode = engine_.add_upgrade(binding->get_lock(), change->mode);
-    client.conversions.add_conversion(get_handle_index(handle),
-                                      {*change, prior_mode, /*is_explicit=*/true, port->id});
-    client.raise_max_mode(*binding, change->mode);
+      mode && binding != nullptr) {
+    engine_.add_upgrade(binding->get_lock(), *mode);
+    client.raise_max_mode(*binding, *mode);
   }
 }
 

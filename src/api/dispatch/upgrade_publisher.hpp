@@ -13,8 +13,9 @@ class UpgradePublisher {
  public:
   explicit UpgradePublisher(Engine& engine) : engine_(engine) {}
 
-  // `port` is a session's, and is about to receive the grant of `lock` in a shared mode.
-  void offer_upgrade(Port& port, LockId lock);
+  // `port` is a session's, and is about to receive `grant`. With an offer, `grant` gets the fencing
+  // token of the upgrade.
+  void offer_upgrade(Port& port, Event& grant);
   void revoke_offer(void* key) {
     if (!offers_.empty()) {
       end_offer(key);

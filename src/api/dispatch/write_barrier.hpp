@@ -26,9 +26,11 @@ class WriteBarrier {
     }
   }
 
-  // Needs has_writes(scope).
-  void defer_operation(PortId scope, const Operation& operation, MonotonicTime deadline) {
-    scopes_.at(scope).operations.push_back({last_write_number_, operation, deadline});
+  // Needs has_writes(scope). The result is valid until the operation has run.
+  Operation& defer_operation(PortId scope, const Operation& operation, MonotonicTime deadline) {
+    auto& operations = scopes_.at(scope).operations;
+    operations.push_back({last_write_number_, operation, deadline});
+    return operations.back().operation;
   }
 
   // Calls expire(operation) once for each operation whose deadline has come, and returns the next

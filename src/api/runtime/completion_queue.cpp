@@ -42,32 +42,18 @@ Status submit_requests(EventQueue& queue, const Transaction* transaction, Operat
   const detail::Client::FailureGuard failure_guard(client);
   detail::PendingOperations& pending = submission.get_pending();
   for (std::size_t index = 0; index < specifications.size(); ++index) {
-    const PoolIndex pending_index = submission.add_operation(
-        {OperationType::request_lock,
-         context,
-         {.mode = specifications[index].mode,
-          .adopts_orphan = options.adopt_orphan || operation.has_flag(detail::kAdoptionFlag),
-          .limit = limit}});
+    const PoolIndex pending_index =
+        submission.add_operation({OperationType::request_lock, context, {.limit = limit}});
     const auto request = submitter.submit_request(specifications[index], pending_index);
     if (!request.is_ok()) {
-      if (submission.get_session().is_call_abandoned()) {
-        pending[pending_index].is_abandoned = true;
-      } else {
-        pending.remove_operation(pending_index);
-      }
+      pending.remove_operation(pending_index);
       return request.get_status();
     }
-    detail::LockRequestRecord& record = pending[pending_index].request;
-    record.lock = request->hold.lock;
+    pending[pending_index].request = request->record;
     if (request->is_granted) {
       submission.complete_operation(pending_index, EventType::granted);
-    } else if (request->hold.prior_mode) {
-      record.is_new_lock = false;
-      record.mode = combine_modes(*request->hold.prior_mode, record.mode);
-      record.ticket = submission.get_session().get_call_ticket();
-      detail::record_pending_conversion(client, request->hold.lock, record.mode);
     }
-    store(index, request->hold);
+    store(index, request->get_hold());
   }
   return {};
 }
@@ -80,6 +66,16 @@ Result<HoldResult> submit_request(EventQueue& queue, const Transaction* transact
       submit_requests(queue, transaction, operation, {&specification, 1}, options, context,
                       [&](std::size_t, const HoldResult& hold) { result = hold; }));
   return result;
+}
+
+// `operation` has the options and the port.
+void submit_queue_conversion(EventQueue::Submission& submission,
+                             const detail::LockRequestRecord& request, Operation operation,
+                             void* context) {
+  const detail::Client::FailureGuard failure_guard(submission.get_session().get_client());
+  operation.notice_port = operation.port;
+  operation.context = submission.add_operation({OperationType::convert, context, request});
+  detail::submit_conversion(submission.get_session(), request, operation);
 }
 
 Result<LockId> get_lock_id(const Result<HoldResult>& hold) {
@@ -204,7 +200,8 @@ Status CompletionQueue::request_locks(Transaction* transaction,
 Result<HoldResult> CompletionQueue::request_at_least(Transaction& transaction,
                                                      std::string_view name, Mode mode,
                                                      const RequestOptions& options, void* context) {
-  return submit_request(*queue_, &transaction, {.type = OperationType::request_at_least},
+  return submit_request(*queue_, &transaction,
+                        {.type = OperationType::request_lock, .flags = detail::kHoldFlag},
                         {name, mode}, options, context);
 }
 
@@ -222,36 +219,15 @@ Status CompletionQueue::request_conversion(LockId lock, Mode mode, const Request
   EventQueue::Submission submission(*queue_);
   INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
   ClientSession& session = submission.get_session();
-  const Result<detail::HandleRecord> record = detail::prepare_lock_operation(session, lock);
-  INTERLOCK_RETURN_IF_ERROR(record.get_status());
-  const detail::RequestLimit limit = detail::get_request_limit(client, options);
-  // The call below cannot be abandoned, because a down-conversion cannot be undone.
-  if (record->has_pending_request && client.is_attached()) {
-    INTERLOCK_RETURN_IF_ERROR(session.wait_for_engine(detail::kSessionPort, &limit));
-  }
-  const detail::Client::FailureGuard failure_guard(client);
-  const PoolIndex index = submission.add_operation(
-      {OperationType::convert,
-       context,
-       {.lock = lock, .mode = mode, .is_new_lock = false, .limit = limit}});
-  Operation operation{.type = OperationType::convert,
-                      .mode = mode,
-                      .port = queue_->get_port(),
-                      .notice_port = queue_->get_port(),
-                      .context = index,
-                      .lock = static_cast<detail::Handle>(lock)};
+  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_operation(session, lock));
+  detail::LockRequestRecord request{.lock = lock,
+                                    .mode = mode,
+                                    .kind = detail::RequestKind::conversion,
+                                    .limit = detail::get_request_limit(client, options)};
+  INTERLOCK_RETURN_IF_ERROR(detail::begin_conversion(session, request, options));
+  Operation operation{.port = queue_->get_port()};
   operation.set_options(options);
-  operation.set_flag(detail::kUnreceivedUpgradeFlag, record->has_unreceived_upgrade);
-  // Only the engine knows whether an earlier request, whose event has not been polled, has ended.
-  if (!record->has_pending_request) {
-    session.submit_operation(operation);
-  } else if (Status status = session.call_engine(operation); !status.is_ok()) {
-    submission.get_pending().remove_operation(index);
-    return status;
-  }
-  submission.get_pending()[index].request.ticket = session.get_call_ticket();
-  detail::record_pending_conversion(client, lock, mode);
-  detail::invalidate_cached_value(client, lock);
+  submit_queue_conversion(submission, request, operation, context);
   return {};
 }
 
@@ -363,18 +339,24 @@ std::uint64_t get_next_ticket(CompletionQueue& queue) {
   return HandleAccess::get_queue(queue).get_client().get_header().next_ticket;
 }
 
-Result<detail::RollbackReply> prepare_rollback(CompletionQueue& queue, LockId lock, Mode mode,
-                                               std::uint64_t savepoint_ticket,
-                                               const ReleaseOptions& options) {
-  Operation operation{.type = OperationType::prepare_rollback,
-                      .mode = mode,
-                      .lock = static_cast<detail::Handle>(lock),
-                      .argument = savepoint_ticket};
-  operation.set_options(options);
-  return HandleAccess::get_queue(queue)
-      .get_client()
-      .get_session()
-      ->query_engine<detail::RollbackReply>(operation);
+LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
+                            std::uint64_t savepoint_ticket, const ReleaseOptions& options,
+                            void* context) {
+  EventQueue& events = HandleAccess::get_queue(queue);
+  EventQueue::Submission submission(events);
+  const auto request =
+      events.get_client().is_stopped()
+          ? std::nullopt
+          : detail::begin_rollback(submission.get_session(), hold, savepoint_ticket);
+  if (!request) {
+    return {};
+  }
+  if (request->lowers_mode()) {
+    Operation operation{.flags = detail::kAcknowledgeFlag, .port = events.get_port()};
+    operation.set_flag(detail::kInvalidateValueFlag, options.invalidate_value);
+    submit_queue_conversion(submission, *request, operation, context);
+  }
+  return {request->mode, request->lowers_mode()};
 }
 
 void disable_write_ordering(CompletionQueue& queue) {

@@ -25,7 +25,7 @@ std::invoke_result_t<Call, ClientSession&, Operation> call_with_lock(Client& cli
                                                                      LockId lock, Call&& call) {
   INTERLOCK_RETURN_IF_ERROR(client.check_running());
   ClientSession& session = *client.get_session();
-  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_operation(session, lock).get_status());
+  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_operation(session, lock));
   return call(session, Operation{.type = type, .lock = static_cast<detail::Handle>(lock)});
 }
 
@@ -155,8 +155,8 @@ Result<Lock> Node::acquire(std::string_view name, Mode mode, const RequestOption
                            CompletionQueue* notice_queue, void* notice_context) {
   const auto notice_target = HandleAccess::get_target(*client_, notice_queue, notice_context);
   INTERLOCK_RETURN_IF_ERROR(notice_target.get_status());
-  const Result<HoldResult> hold = detail::acquire_lock({*client_, nullptr, *notice_target, options},
-                                                       OperationType::request_lock, {name, mode});
+  const Result<HoldResult> hold =
+      detail::acquire_lock({*client_, nullptr, *notice_target, options}, {name, mode});
   INTERLOCK_RETURN_IF_ERROR(hold.get_status());
   Lock lock;
   lock.session_ = client_->share_session();

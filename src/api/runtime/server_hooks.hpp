@@ -45,10 +45,14 @@ void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 
 // The ticket of a savepoint that is created now.
 std::uint64_t get_next_ticket(CompletionQueue& queue);
-// Cancels the request of hold_at_least() on `lock`, which held `mode` before it. An explicit
-// conversion since the savepoint replaces `mode`.
-Result<detail::RollbackReply> prepare_rollback(CompletionQueue& queue, LockId lock, Mode mode,
-                                               std::uint64_t savepoint_ticket,
-                                               const ReleaseOptions& options);
+struct LockRollback {
+  std::optional<Mode> mode;    // After the rollback. Empty if that leaves the lock alone.
+  bool is_converting = false;  // An acknowledged down-conversion has been submitted.
+};
+// Cancels the request of hold_at_least() on hold.lock, and converts the lock down to
+// hold.prior_mode. An explicit conversion since the savepoint replaces that mode.
+LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
+                            std::uint64_t savepoint_ticket, const ReleaseOptions& options,
+                            void* context);
 
 }  // namespace interlock

@@ -73,7 +73,8 @@ TEST_F(SessionTest, LockThatAwaitsOnlyWriteIsPartOfNoDeadlock) {
                        .prior_mode);
     } else if (method == "convert") {
       EXPECT_OK(queue.request_conversion(lock, Mode::NL, {}, nullptr));
-      EXPECT_CODE(queue.request_at_least(first, "a", Mode::EX, {}, nullptr), invalid_argument);
+      EXPECT_EQ(get_value(queue.request_at_least(first, "a", Mode::NL, {}, nullptr)).prior_mode,
+                Mode::NL);
     } else {
       EXPECT_OK(queue.end_transaction(joined, {}, nullptr));
     }

@@ -27,10 +27,7 @@ detail::BlockingRequest make_request(ClientTransaction& transaction,
 Status change_attachment(const std::unique_ptr<ClientTransaction>& transaction, OperationType type,
                          LockId lock) {
   INTERLOCK_RETURN_IF_ERROR(check_running(transaction));
-  ClientSession& session = *transaction->get_client().get_session();
-  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_operation(session, lock).get_status());
-  return transaction->submit_operation(
-      {.type = type, .flags = detail::kReplyFlag, .lock = static_cast<detail::Handle>(lock)});
+  return transaction->change_attachment(type, lock);
 }
 
 }  // namespace
@@ -74,8 +71,8 @@ Status Transaction::detach(LockId lock) {
 Result<LockId> Transaction::acquire(std::string_view name, Mode mode,
                                     const RequestOptions& options) {
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
-  const Result<HoldResult> hold = detail::acquire_lock(make_request(*state_, options),
-                                                       OperationType::request_lock, {name, mode});
+  const Result<HoldResult> hold =
+      detail::acquire_lock(make_request(*state_, options), {name, mode});
   return hold.is_ok() ? Result(hold->lock) : hold.get_status();
 }
 
@@ -88,8 +85,7 @@ Status Transaction::acquire_all(std::span<const LockSpecification> specification
 Result<HoldResult> Transaction::hold_at_least(std::string_view name, Mode mode,
                                               const RequestOptions& options) {
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
-  return detail::acquire_lock(make_request(*state_, options), OperationType::request_at_least,
-                              {name, mode});
+  return detail::acquire_lock(make_request(*state_, options), {name, mode}, /*reuses_lock=*/true);
 }
 
 Result<bool> Transaction::cancel_requests() {

@@ -39,8 +39,8 @@ inline constexpr PortId kSessionPort = UINT32_MAX;
 enum class OperationType : std::uint8_t {
   padding,              // The next operation is at the start of the ring.
   request_lock,         // lock, transaction, mode, argument (timeout), notice_*, payload (name).
-  request_at_least,     // The same -> HoldResult.
-  convert,              // lock, mode, argument (timeout).
+  find_lock,            // transaction, payload (name) -> the Handle of its strongest lock, or 0.
+  convert,              // lock, mode, argument (timeout), notice_context (request number).
   release,              // lock.
   cancel,               // lock -> bool.
   get_value,            // lock -> ValueReply.
@@ -82,18 +82,17 @@ enum class OperationType : std::uint8_t {
   // payload (name).
   take_query_result,     // argument (port), size (key) -> QueryResultReply.
   discard_query_result,  // argument (port), size (key).
-  prepare_rollback,      // lock, mode, argument (the savepoint's ticket) -> RollbackReply.
-  withdraw_conversion,   // lock (0 if unknown), argument (the ticket of the conversion).
-  confirm_conversion,    // lock. The application has received a conversion between CW and PR.
-  get_membership,        // -> MembershipReply.
-  get_statistics,        // -> Statistics.
+  get_lock_state,        // lock -> LockStateReply.
+  withdraw_conversion,   // lock, argument (request number).
+  confirm_grant,   // lock. The application has an adoption, or a conversion between CW and PR.
+  get_membership,  // -> MembershipReply.
+  get_statistics,  // -> Statistics.
 };
 
 // Returns the event that ends a failed operation, or nothing if its type has no events.
 constexpr std::optional<EventType> get_failure_event_type(OperationType type) {
   switch (type) {
     case OperationType::request_lock:
-    case OperationType::request_at_least:
     case OperationType::convert:
       return EventType::failed;
     case OperationType::release:
@@ -128,8 +127,8 @@ enum OperationFlag : std::uint16_t {
   kBatchFlag = 1 << 9,  // A session's port also gets a refusal as an event.
   kPersistentFlag = 1 << 10,
   kFailIfRetainedFlag = 1 << 11,
-  kUnreceivedUpgradeFlag = 1 << 12,  // For a conversion. See HandleRecord.
-  kOrphanFlag = 1 << 14,             // A request adopts an orphan, and a release leaves one.
+  kHoldFlag = 1 << 12,    // The request comes from "hold at least".
+  kOrphanFlag = 1 << 14,  // A request adopts an orphan, and a release leaves one.
   kTransactionFilterFlag = 1 << 15,
 };
 
@@ -157,6 +156,8 @@ struct Operation {
   void set_flag(OperationFlag flag, bool is_set = true) {
     flags = is_set ? flags | flag : flags & ~flag;
   }
+  // For a new lock.
+  bool is_adoption() const { return has_flag(kAdoptionFlag) || has_flag(kOrphanFlag); }
 
   void set_options(const RequestOptions& options) {
     set_flag(kNoWaitFlag, options.no_wait);
@@ -203,10 +204,11 @@ struct ValueReply {
   bool has_pending_request = false;  // Its grant may change the value.
 };
 
-struct RollbackReply {
-  std::optional<Mode>
-      mode;  // The lock's mode after the rollback. Empty if that leaves the lock alone.
-  bool needs_conversion = false;
+struct LockStateReply {
+  FencingToken fencing_token = 0;
+  Mode mode = Mode::NL;
+  bool is_persistent = false;
+  bool has_request = false;
 };
 
 struct MembershipReply {

@@ -8,11 +8,6 @@
 
 namespace interlock::detail {
 
-struct ModeChange {
-  std::uint64_t ticket = 0;
-  Mode mode = Mode::NL;
-};
-
 // One word has either the offered lock or the session's conversion of it, so a conversion fails
 // unless the engine's revocation returns it. Zero is an empty slot.
 class UpgradeSlot {
@@ -22,17 +17,15 @@ class UpgradeSlot {
     word_.store(make_word(lock, Mode::NL), std::memory_order_release);
   }
   // For the engine. Empties the slot, and accepts any content.
-  std::optional<ModeChange> revoke_offer() {
-    const std::uint64_t word = word_.exchange(0);
-    const ModeChange change{word >> kModeBitCount, static_cast<Mode>(word % (1 << kModeBitCount))};
-    return is_upgrade(change.mode) ? std::optional(change) : std::nullopt;
+  std::optional<Mode> revoke_offer() {
+    const auto mode = static_cast<Mode>(word_.exchange(0) % (1 << kModeBitCount));
+    return is_upgrade(mode) ? std::optional(mode) : std::nullopt;
   }
 
-  // For the session. Returns whether `lock` now holds change.mode.
-  bool try_upgrade(Handle lock, ModeChange change) {
+  // For the session. Returns whether `lock` now holds `mode`.
+  bool try_upgrade(Handle lock, Mode mode) {
     std::uint64_t expected = make_word(lock, Mode::NL);
-    return is_upgrade(change.mode) &&
-           word_.compare_exchange_strong(expected, make_word(change.ticket, change.mode));
+    return is_upgrade(mode) && word_.compare_exchange_strong(expected, make_word(lock, mode));
   }
 
  private:

@@ -20,6 +20,7 @@
 #include "protocol/lock_query.hpp"
 #include "protocol/requester_observer.hpp"
 #include "recovery/rebuild_progress.hpp"
+#include "requester/records.hpp"
 #include "requester/request_monitor.hpp"
 #include "requester/request_types.hpp"
 
@@ -129,9 +130,15 @@ class Engine {
   // Cancels the lock's request, and lowers it to `mode` with no event. For a higher mode that the
   // application has not received.
   Status restore_mode(LockId lock, Mode mode);
-  // Whether a conversion of `lock` to `mode` would be accepted and end its CW, PW or EX.
-  bool releases_write_mode(LockId lock, Mode mode) const;
-  // These three need a lock that exists.
+  // The same for persistence that the application has not received.
+  Status remove_persistence(LockId lock);
+  // Ends the lock's request as its timeout would, if that only awaits the acknowledgement of the
+  // held mode.
+  Status end_acknowledgement(LockId lock);
+  // Returns the lock that request_at_least() would reuse, or LockId::none.
+  Result<LockId> find_strongest_lock(TransactionHandle transaction, std::string_view name);
+  // These four need a lock that exists.
+  const LockRecord& get_lock_record(LockId lock) const;
   std::optional<Mode> get_held_mode(LockId lock) const;
   bool has_request(LockId lock) const;
   void* get_notice_context(LockId lock) const;

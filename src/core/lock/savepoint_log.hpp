@@ -19,8 +19,10 @@ class SavepointLog {
   // `ticket` is the caller's position in its sequence of operations.
   Savepoint create_savepoint(std::uint64_t ticket = 0) {
     if (marks_.empty() || marks_.back().request_count != requests_.size()) {
-      marks_.push_back({Savepoint{++savepoint_count_}, requests_.size(), ticket});
+      marks_.push_back({Savepoint{++savepoint_count_}, requests_.size()});
     }
+    // A reused mark has no request to undo before `ticket`, so no earlier conversion counts.
+    marks_.back().ticket = ticket;
     return marks_.back().savepoint;
   }
   // `hold` has no prior mode for a new lock.

@@ -19,6 +19,9 @@ class RequesterObserver {
   virtual bool retain_both_modes(void* /*notice_context*/) { return false; }
   // Returns the requested mode of such a conversion, unless its lock is being released.
   virtual std::optional<Mode> find_unconfirmed_mode(void* /*notice_context*/) { return {}; }
+  // Whether the application has not received the adoption of this lock. Any end of the lock then
+  // leaves an orphan.
+  virtual bool is_adoption_unconfirmed(void* /*notice_context*/) { return false; }
   // A lock has been granted under `delegation`. Until that is revoked, the driver may grant `name`
   // in `mode` by itself while the lease is valid.
   virtual void handle_delegated_grant(LockId /*delegation*/, const HashedName& /*name*/,

@@ -26,6 +26,22 @@ inline Status validate_name(std::string_view name) {
              : Status();
 }
 
+inline Status make_lock_error(LockId lock, std::string_view predicate) {
+  return make_argument_error("lock {} {}", static_cast<std::uint64_t>(lock), predicate);
+}
+
+inline Status make_pending_request_error(LockId lock) {
+  return make_lock_error(lock, "already has a pending request");
+}
+
+inline Status make_persistence_error(LockId lock) {
+  return make_lock_error(lock, "must become persistent in its held mode before it converts down");
+}
+
+inline Status make_adoption_error() {
+  return make_argument_error("only a new lock can adopt an orphan");
+}
+
 inline Status validate_mode_and_options(Mode mode, const RequestOptions& options) {
   if (mode > Mode::EX) {
     return make_argument_error("mode {} is unknown", static_cast<int>(mode));

@@ -22,6 +22,12 @@ class Acknowledgements {
     return index;
   }
 
+  // For a record whose release is called later than its first parts began.
+  void set_target(PoolIndex index, EventTarget target) {
+    records_[index].target = target;
+    records_[index].start_time = context_.now;
+  }
+
   void add_part(PoolIndex index) {
     if (index != 0) {
       ++records_[index].part_count;

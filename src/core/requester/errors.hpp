@@ -7,10 +7,6 @@
 
 namespace interlock {
 
-inline Status make_lock_error(LockId lock, std::string_view predicate) {
-  return make_argument_error("lock {} {}", static_cast<std::uint64_t>(lock), predicate);
-}
-
 inline Status make_unknown_transaction_error() {
   return make_argument_error("the transaction has ended, or belongs to another node");
 }

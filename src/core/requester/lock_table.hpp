@@ -42,6 +42,7 @@ class LockTable {
     record.notice_queue = 0;
     context_.observer->handle_lock_end(std::exchange(record.notice_context, nullptr));
   }
+  void clear_persistence(PoolIndex lock) { locks_[lock].is_persistent = false; }
   void destroy_lock(LockIndex lock);
 
   RequestRecord& begin_request(LockIndex lock, Mode mode, const RequestOptions& options,

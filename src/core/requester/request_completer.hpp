@@ -35,6 +35,10 @@ class RequestCompleter {
   void fail_request(LockIndex lock, StatusCode status);
   // The same without a message.
   void report_failure(LockIndex lock, StatusCode status);
+  // Whether the lock's request only awaits the acknowledgement of a mode that it already holds.
+  bool awaits_acknowledgement(LockIndex lock) const {
+    return table_[lock].held_mode == table_.get_request(lock).request.mode;
+  }
   // Returns whether the lock had a request that can be cancelled.
   bool cancel_request(PoolIndex lock);
   // Ends the lock's request if LockTable::is_cancelled(), and returns whether it did.
@@ -58,10 +62,6 @@ class RequestCompleter {
   const RequestMonitor& get_monitor() const { return monitor_; }
 
  private:
-  // Whether the lock's request only awaits the acknowledgement of a mode that it already holds.
-  bool awaits_acknowledgement(LockIndex lock) const {
-    return table_[lock].held_mode == table_.get_request(lock).request.mode;
-  }
   void schedule_delivery(PoolIndex lock);
   void deliver_grant(LockIndex lock);
   void report_request_event(LockIndex lock, EventType type, StatusCode status,

@@ -10,8 +10,6 @@ bool adds_persistence(const LockRecord& record, const RequestOptions& options) {
   return options.persistent && !record.is_persistent;
 }
 
-Status make_adoption_error() { return make_argument_error("only a new lock can adopt an orphan"); }
-
 }  // namespace
 
 Status Requester::validate_request(const LockRequest& request) const {
@@ -183,21 +181,30 @@ RequestFlags Requester::predict_upgrade(Mode mode) {
   return is_expected ? kUpgradeExpected : 0;
 }
 
-Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
-  const PoolIndex transaction = table_.get_transactions().find_transaction(request.transaction);
+Result<LockId> Requester::find_strongest_lock(TransactionHandle handle, std::string_view name) {
+  const PoolIndex transaction = table_.get_transactions().find_transaction(handle);
   if (transaction == 0) {
     return make_unknown_transaction_error();
   }
+  PoolIndex lock = 0;
+  do {
+    lock = table_.get_transactions().find_strongest_lock(transaction, name);
+  } while (lock != 0 && completer_.finish_cancellation(lock));
+  return lock != 0 ? table_.get_lock_id(lock) : LockId::none;
+}
+
+Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   if (Status status = validate_request(request); !status.is_ok()) {
     return status;
   }
   if (request.options.adopt_orphan) {
     return make_adoption_error();
   }
-  PoolIndex lock = 0;
-  do {
-    lock = table_.get_transactions().find_strongest_lock(transaction, request.name);
-  } while (lock != 0 && completer_.finish_cancellation(lock));
+  const Result<LockId> strongest = find_strongest_lock(request.transaction, request.name);
+  if (!strongest.is_ok()) {
+    return strongest.get_status();
+  }
+  const PoolIndex lock = table_.find_lock(*strongest);
   if (lock == 0) {
     const Result<LockId> id = request_lock(request);
     return id.is_ok() ? Result(HoldResult{.lock = *id}) : id.get_status();
@@ -205,7 +212,7 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   grants_.collect_upgrade(lock);
   const HoldResult result{table_.get_lock_id(lock), table_[lock].held_mode};
   if (table_[lock].has_deferred_down_conversion) {
-    return make_lock_error(result.lock, "already has a pending request");
+    return make_pending_request_error(result.lock);
   }
   const Mode mode = combine_modes(result.prior_mode.value_or(Mode::NL), request.mode);
   if (mode == result.prior_mode && table_[lock].request == 0 && context_.is_lease_valid() &&
@@ -236,12 +243,12 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   grants_.collect_upgrade(lock);
   if (table_[lock].request != 0 &&
       !(table_[lock].held_mode && completer_.finish_cancellation(lock))) {
-    return make_lock_error(id, "already has a pending request");
+    return make_pending_request_error(id);
   }
   if (const Mode held_mode = table_[lock].held_mode.value_or(Mode::NL);
       adds_persistence(table_[lock], options) && mode != held_mode &&
       is_at_least(held_mode, mode)) {
-    return make_lock_error(id, "must become persistent in its held mode before it converts down");
+    return make_persistence_error(id);
   }
   completer_.count_request(lock);
   if (table_[lock].binding.get_state() == Binding::covered) {
@@ -301,11 +308,25 @@ Result<bool> Requester::cancel_request(LockId id) {
   return lock != 0 ? Result(completer_.cancel_request(lock)) : make_unknown_lock_error(id);
 }
 
-bool Requester::releases_write_mode(LockId id, Mode mode) const {
+Status Requester::end_acknowledgement(LockId id) {
   const PoolIndex lock = table_.find_lock(id);
-  const Mode held_mode = lock != 0 ? table_[lock].held_mode.value_or(Mode::NL) : Mode::NL;
-  return is_at_least(held_mode, Mode::CW) && !is_at_least(mode, held_mode) &&
-         table_[lock].request == 0;
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  if (table_[lock].request != 0 && completer_.awaits_acknowledgement(lock)) {
+    completer_.fail_request(lock, StatusCode::cancelled);
+  }
+  return {};
+}
+
+Status Requester::remove_persistence(LockId id) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0) {
+    return make_unknown_lock_error(id);
+  }
+  table_.clear_persistence(lock);
+  link_.get_publisher().update_mode(lock);
+  return {};
 }
 
 Status Requester::set_deferred_down_conversion(LockId id, bool has_deferred_down_conversion) {

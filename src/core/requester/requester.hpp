@@ -32,7 +32,9 @@ class Requester {
   Result<FencingToken> get_fencing_token(LockId id) const;
   Status prefetch_lock(std::string_view name_bytes, Mode mode);
   Status prefetch_release(LockId id);
-  bool releases_write_mode(LockId id, Mode mode) const;
+  Result<LockId> find_strongest_lock(TransactionHandle handle, std::string_view name);
+  Status end_acknowledgement(LockId id);
+  Status remove_persistence(LockId id);
   Status set_deferred_down_conversion(LockId id, bool has_deferred_down_conversion);
   Status prepare_release(LockId id);
   Status restore_mode(LockId id, Mode mode);

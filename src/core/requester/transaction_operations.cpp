@@ -69,8 +69,15 @@ Status TransactionOperations::prepare_end(TransactionHandle handle) {
   for (const PoolIndex lock : locks) {
     if (table_[lock].is_attached) {
       table_.set_attachment(lock, 0);
-    } else {
+    } else if (table_[lock].held_mode) {
       completer_.cancel_request(lock);
+    } else {
+      // The master may have granted the lock, so an acknowledged end awaits this release too.
+      PoolIndex& acknowledgement = transactions_[transaction].acknowledgement;
+      if (acknowledgement == 0) {
+        acknowledgement = acknowledgements_.create_record({.acknowledge = true}, {}, LockId::none);
+      }
+      completer_.release_lock(lock, {}, acknowledgement);
     }
   }
   return {};
@@ -82,7 +89,12 @@ Status TransactionOperations::end_transaction(TransactionHandle handle,
   if (index == 0) {
     return make_unknown_transaction_error();
   }
-  const PoolIndex acknowledgement = acknowledgements_.create_record(options, target, LockId::none);
+  PoolIndex acknowledgement = transactions_[index].acknowledgement;
+  if (acknowledgement == 0) [[likely]] {
+    acknowledgement = acknowledgements_.create_record(options, target, LockId::none);
+  } else if (options.acknowledge) {
+    acknowledgements_.set_target(acknowledgement, target);
+  }
   transactions_[index].is_ending = transactions_[index].is_ended = true;
   release_slice({index, acknowledgement, options});
   return {};

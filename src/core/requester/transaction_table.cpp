@@ -38,7 +38,8 @@ PoolIndex TransactionTable::find_strongest_lock(PoolIndex transaction,
                                                 std::string_view name) const {
   PoolIndex strongest = 0;
   const auto compare_lock = [&](PoolIndex lock) {
-    if (locks_[lock].transaction == transaction && locks_[lock].name.get_view() == name &&
+    if (locks_[lock].transaction == transaction && !locks_[lock].is_attached &&
+        locks_[lock].name.get_view() == name &&
         (strongest == 0 || locks_[lock].held_mode > locks_[strongest].held_mode)) {
       strongest = lock;
     }

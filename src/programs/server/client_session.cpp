@@ -284,20 +284,18 @@ void ClientSession::undo_request(const HoldResult& hold, PendingReply& reply) {
     reply.changed_locks.emplace_back(hold.lock, std::nullopt);
     return begin_release(*record, /*is_ended_with_transaction=*/false, reply);
   }
-  CompletionQueue& queue = get_service().queue;
-  const auto rollback = prepare_rollback(queue, hold.lock, *hold.prior_mode,
-                                         savepoints_.get_rollback_ticket(), release_options_);
-  const auto [mode, needs_conversion] = rollback.is_ok() ? *rollback : detail::RollbackReply{};
-  if (!mode || (!needs_conversion && !locks_.get_async_requests().contains(hold.lock))) {
+  const auto [mode, is_converting] =
+      roll_back_lock(get_service().queue, hold, savepoints_.get_rollback_ticket(), release_options_,
+                     get_context());
+  if (!mode || (!is_converting && !locks_.get_async_requests().contains(hold.lock))) {
     return;
   }
   // The reply awaits the push that ends an ASYNC request, and then the conversion.
   reply.converting_locks.insert(hold.lock);
   reply.awaited_event_count += locks_.get_async_requests().count(hold.lock);
-  if (needs_conversion) {
+  if (is_converting) {
     locks_.begin_conversion(*record, *mode);
-    count_release(queue.request_conversion(hold.lock, *mode, {.acknowledge = true}, get_context()),
-                  reply);
+    ++reply.awaited_event_count;
     reply.changed_locks.emplace_back(hold.lock, mode);
   }
 }

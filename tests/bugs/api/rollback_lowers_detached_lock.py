@@ -1,6 +1,6 @@
 """A rollback converts down a cached lock that another transaction now holds.
 
-A cached lock has NL. The first transaction attaches it, raises it to EX with hold_at_least() after
+A cached lock has NL. The first transaction attaches it, gets EX from hold_at_least() after
 a savepoint, and detaches it. The second attaches it, and gets EX from hold_at_least(). The first
 then rolls back. The second has released nothing, so node 1 must not get EX. There is no fault.
 
@@ -60,9 +60,13 @@ int main(int, char** arguments) {
 
   Transaction second = require_value(node.begin_transaction());
   require_ok(second.attach(cached_lock.get_id()));
-  require_value(second.hold_at_least("page", Mode::EX));
+  // This request waits if the EX of the first transaction is a lock of its own.
+  const bool is_granted = second.hold_at_least("page", Mode::EX, {.timeout = 200ms}).is_ok();
   if (!is_control) {
     require_ok(first.roll_back_to(savepoint));
+  }
+  if (!is_granted) {
+    require_value(second.hold_at_least("page", Mode::EX));
   }
   report_step("holds_EX");
 }

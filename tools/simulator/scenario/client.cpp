@@ -215,8 +215,9 @@ void Client::request_at_least(ClientTransaction& transaction, std::string_view n
                               const RequestOptions& options) {
   const LockRequest request = make_lock_request(&transaction, name, mode, options);
   const bool has_lock =
-      std::any_of(transaction.locks.begin(), transaction.locks.end(),
-                  [&](const ClientLock* lock) { return lock->model->resource->name == name; });
+      std::any_of(transaction.locks.begin(), transaction.locks.end(), [&](const ClientLock* lock) {
+        return !lock->own_number && lock->model->resource->name == name;
+      });
   call_engine(
       transaction.owner, "request_at_least",
       [&](Engine& engine) { return engine.request_at_least(request); },
@@ -227,7 +228,8 @@ void Client::request_at_least(ClientTransaction& transaction, std::string_view n
         }
         ClientLock& lock = event_recorder_.get_lock(transaction.owner, result->lock);
         if (!result->prior_mode || lock.model->held_mode != result->prior_mode ||
-            lock.transaction != &transaction || lock.model->resource->name != name) {
+            lock.transaction != &transaction || lock.own_number ||
+            lock.model->resource->name != name) {
           throw Violation("outcome", "request_at_least misreported {}", format_lock(*lock.model));
         }
         lock.outcome.reset();

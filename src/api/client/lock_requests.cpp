@@ -1,0 +1,279 @@
+#include "client/lock_requests.hpp"
+
+#include "client/lock_calls.hpp"
+#include "protocol/validation.hpp"
+
+namespace interlock::detail {
+namespace {
+
+enum class ConversionCheck : std::uint8_t {
+  accepted,
+  unknown_lock,
+  pending_request,
+  unreported_request,
+  not_persistent,
+};
+
+// Calls update(state) and returns true, if `request` is the latest one of its lock.
+template <typename Update>
+bool update_request(Client& client, const LockRequestRecord& request, Update&& update) {
+  bool is_latest = false;
+  client.get_lock_states().update_state(request.lock, [&](LockState& state) {
+    is_latest = state.request_number == request.number;
+    if (is_latest) {
+      update(state);
+    }
+  });
+  return is_latest;
+}
+
+void set_phase(Client& client, const LockRequestRecord& request, RequestPhase phase) {
+  update_request(client, request, [phase](LockState& state) { state.phase = phase; });
+}
+
+std::optional<LockState> load_state(Client& client, LockId lock) {
+  std::optional<LockState> copy;
+  client.get_lock_states().update_state(lock, [&](const LockState& state) { copy = state; });
+  return copy;
+}
+
+void start_request(Client& client, LockState& state, LockRequestRecord& request) {
+  request.number = ++state.request_number;
+  request.prior_fencing_token = state.fencing_token;
+  state.phase = RequestPhase::submitting;
+  state.cancel_count = request.limit.cancel_count;
+  state.is_explicit = request.kind == RequestKind::conversion;
+  state.is_cancellable = request.raises_mode();
+  if (request.lowers_mode()) {
+    state.set_mode(request.mode, client.get_header().next_ticket);
+  }
+}
+
+// Withdraws the request `request_number` of `lock`, unless the application has its outcome.
+void supersede_request(ClientSession& session, LockId lock, std::uint32_t request_number) {
+  Client& client = session.get_client();
+  bool is_superseded = false;
+  update_request(client, {.lock = lock, .number = request_number}, [&](LockState& state) {
+    is_superseded = state.phase >= RequestPhase::pending;
+    if (is_superseded) {
+      ++state.request_number;
+      state.phase = RequestPhase::submitting;
+    }
+  });
+  if (is_superseded) {
+    withdraw_conversion(session, lock, request_number);
+    set_phase(client, {.lock = lock, .number = request_number + 1}, RequestPhase::idle);
+  }
+}
+
+// After a cancel, the application need not wait for the outcome before its next request.
+void supersede_cancelled_request(ClientSession& session, LockId lock) {
+  const std::optional<LockState> state = load_state(session.get_client(), lock);
+  if (state && state->is_cancellable &&
+      RequestLimit{.cancel_count = state->cancel_count}.is_cancelled(session.get_client(), lock)) {
+    supersede_request(session, lock, state->request_number);
+  }
+}
+
+// Copies what the client cannot know from the engine: the outcome of an unreported request, and
+// whether adopt_lock() has taken over a persistent lock.
+Status refresh_state(ClientSession& session, LockId lock, const RequestLimit& limit) {
+  Client& client = session.get_client();
+  const std::optional<LockState> old_state = load_state(client, lock);
+  if (!old_state) {
+    return make_unknown_lock_error(lock);
+  }
+  INTERLOCK_RETURN_IF_ERROR(session.call_engine(
+      {.type = OperationType::get_lock_state, .lock = static_cast<Handle>(lock)}, {}, &limit));
+  const auto reply = session.get_reply<LockStateReply>();
+  if (reply.has_request ||
+      (old_state->phase != RequestPhase::idle && old_state->phase != RequestPhase::unreported)) {
+    return {};
+  }
+  update_request(client, {.lock = lock, .number = old_state->request_number},
+                 [&](LockState& state) {
+                   if (state.mode != reply.mode) {
+                     state.set_mode(reply.mode, client.get_header().next_ticket);
+                     state.fencing_token = reply.fencing_token;
+                   }
+                   state.is_persistent = reply.is_persistent;
+                   state.phase = RequestPhase::idle;
+                 });
+  return {};
+}
+
+ConversionCheck try_begin_conversion(Client& client, LockRequestRecord& request,
+                                     const RequestOptions& options) {
+  ConversionCheck check = ConversionCheck::unknown_lock;
+  client.get_lock_states().update_state(request.lock, [&](LockState& state) {
+    LockRequestRecord candidate = request;
+    candidate.prior_mode = state.mode;
+    candidate.adds_persistence = options.persistent && !state.is_persistent;
+    if (request.kind == RequestKind::hold) {
+      candidate.mode = combine_modes(state.mode, request.mode);
+    }
+    if (state.phase != RequestPhase::idle) {
+      check = state.phase == RequestPhase::unreported ? ConversionCheck::unreported_request
+                                                      : ConversionCheck::pending_request;
+    } else if (candidate.adds_persistence && candidate.lowers_mode()) {
+      check = ConversionCheck::not_persistent;
+    } else {
+      check = ConversionCheck::accepted;
+      request = candidate;
+      start_request(client, state, request);
+    }
+  });
+  return check;
+}
+
+// Whether `request` is pending until the application receives its outcome. The failure of any other
+// request changes nothing.
+bool awaits_master(const LockRequestRecord& request, const Operation& operation) {
+  return request.raises_mode() || request.adds_persistence ||
+         (request.kind != RequestKind::hold && operation.has_flag(kAcknowledgeFlag));
+}
+
+void confirm_grant(Client& client, const LockRequestRecord& request) {
+  const Client::FailureGuard failure_guard(client);
+  client.get_session()->submit_operation(
+      {.type = OperationType::confirm_grant, .lock = static_cast<Handle>(request.lock)});
+}
+
+}  // namespace
+
+Status begin_conversion(ClientSession& session, LockRequestRecord& request,
+                        const RequestOptions& options) {
+  if (options.adopt_orphan) {
+    return make_adoption_error();
+  }
+  ConversionCheck check = try_begin_conversion(session.get_client(), request, options);
+  if (check == ConversionCheck::accepted) [[likely]] {
+    return {};
+  }
+  if (check == ConversionCheck::pending_request) {
+    supersede_cancelled_request(session, request.lock);
+  } else {
+    INTERLOCK_RETURN_IF_ERROR(refresh_state(session, request.lock, request.limit));
+  }
+  check = try_begin_conversion(session.get_client(), request, options);
+  switch (check) {
+    case ConversionCheck::accepted:
+      return {};
+    case ConversionCheck::unknown_lock:
+      return make_unknown_lock_error(request.lock);
+    case ConversionCheck::not_persistent:
+      return make_persistence_error(request.lock);
+    default:
+      return make_pending_request_error(request.lock);
+  }
+}
+
+void submit_conversion(ClientSession& session, const LockRequestRecord& request,
+                       Operation operation) {
+  Client& client = session.get_client();
+  const Client::FailureGuard failure_guard(client);
+  operation.type = OperationType::convert;
+  operation.mode = request.mode;
+  operation.lock = static_cast<Handle>(request.lock);
+  operation.notice_context = request.number;
+  operation.set_flag(kHoldFlag, request.kind == RequestKind::hold);
+  session.submit_operation(operation, {}, &request.limit);
+  invalidate_cached_value(client, request.lock);
+  set_phase(client, request,
+            awaits_master(request, operation) ? RequestPhase::pending : RequestPhase::idle);
+}
+
+void skip_conversion(Client& client, const LockRequestRecord& request) {
+  set_phase(client, request, RequestPhase::idle);
+}
+
+std::optional<LockRequestRecord> begin_rollback(ClientSession& session, const HoldResult& hold,
+                                                std::uint64_t savepoint_ticket) {
+  Client& client = session.get_client();
+  if (!prepare_lock_operation(session, hold.lock).is_ok()) {
+    return std::nullopt;
+  }
+  if (const std::optional<LockState> state = load_state(client, hold.lock);
+      state && !state->is_explicit) {
+    supersede_request(session, hold.lock, state->request_number);
+  } else if (state && state->phase == RequestPhase::unreported) {
+    static_cast<void>(refresh_state(session, hold.lock, {}));
+  } else {
+    supersede_cancelled_request(session, hold.lock);
+  }
+  std::optional<LockRequestRecord> request;
+  client.get_lock_states().update_state(hold.lock, [&](LockState& state) {
+    if (state.phase != RequestPhase::idle) {
+      return;  // An explicit conversion is pending.
+    }
+    request = {.lock = hold.lock,
+               .mode = state.explicit_ticket_end > savepoint_ticket
+                           ? state.explicit_mode
+                           : hold.prior_mode.value_or(Mode::NL),
+               .kind = RequestKind::rollback,
+               .prior_mode = state.mode,
+               .limit = {.cancel_count = client.get_cancels().get_cancel_count()}};
+    if (request->lowers_mode()) {
+      start_request(client, state, *request);
+    }
+  });
+  return request;
+}
+
+void withdraw_conversion(ClientSession& session, LockId lock, std::uint32_t request_number) {
+  const Client::FailureGuard failure_guard(session.get_client());
+  session.submit_operation({.type = OperationType::withdraw_conversion,
+                            .lock = static_cast<Handle>(lock),
+                            .argument = request_number});
+  invalidate_cached_value(session.get_client(), lock);
+}
+
+bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant) {
+  if (request.is_adoption) [[unlikely]] {
+    // An end of the lock between these two steps leaves an orphan, which loses nothing.
+    if (!find_lock_transaction(client, request.lock)) {
+      return false;
+    }
+    confirm_grant(client, request);
+  }
+  // The engine grants a conversion between CW and PR as PW, so that it can still be withdrawn.
+  const bool holds_both_modes = grant.mode != request.mode;
+  bool is_held = true;
+  client.get_lock_states().update_state(request.lock, [&](LockState& state) {
+    if (state.request_number != request.number) {
+      is_held = !request.raises_mode() && !request.adds_persistence &&
+                (request.kind != RequestKind::hold || is_at_least(state.mode, request.mode));
+      return;
+    }
+    state.set_mode(request.mode, state.is_explicit ? client.get_header().next_ticket.load() : 0);
+    state.is_persistent |= request.adds_persistence;
+    state.fencing_token = grant.fencing_token != 0 ? grant.fencing_token : state.fencing_token;
+    state.phase = holds_both_modes ? RequestPhase::submitting : RequestPhase::idle;
+  });
+  if (holds_both_modes && is_held) [[unlikely]] {
+    confirm_grant(client, request);
+    set_phase(client, request, RequestPhase::idle);
+  }
+  return is_held;
+}
+
+void receive_failure(Client& client, const LockRequestRecord& request) {
+  if (request.is_new_lock()) {
+    forget_lock(client, request.lock);
+  } else {
+    set_phase(client, request, RequestPhase::idle);
+  }
+}
+
+void discard_outcome(Client& client, const LockRequestRecord& request) {
+  if (request.is_adoption && find_lock_transaction(client, request.lock)) {
+    confirm_grant(client, request);
+  }
+  update_request(client, request, [](LockState& state) {
+    if (state.phase == RequestPhase::pending) {
+      state.phase = RequestPhase::unreported;
+    }
+  });
+}
+
+}  // namespace interlock::detail
