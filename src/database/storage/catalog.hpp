@@ -18,6 +18,7 @@ class Catalog {
   // Returns the root page of the file `name`.
   PageId open_file(const std::string& name, bool may_create);
 
+  std::map<OwnerId, ExtentMap> read_all_extents() { return read_record().extents; }
   // The caller of the last two excludes other changes to the extents of `owner`.
   ExtentMap read_extents(OwnerId owner);
   // Durably gives `owner` at least `frame_count` frames, or throws.

@@ -1,13 +1,21 @@
 #include "storage/file_locks.hpp"
 
+#include <thread>
+
 namespace interlock::storage {
+namespace {
+
+constexpr int kMaxContentIdAttemptCount = 8;
+constexpr std::uint64_t kContentIdBackoffUs = 100;
+
+}  // namespace
 
 FileLocks::FileLocks(LockClient& client, Transaction& transaction, BusyHandler busy_handler,
                      PageId root_page)
     : client_(client),
       transaction_(transaction),
       busy_handler_(std::move(busy_handler)),
-      access_{std::to_string(root_page) + "/access"},
+      access_{get_access_lock_name(root_page)},
       writer_{std::to_string(root_page) + "/writer"},
       null_lock_(client.request_one(nullptr, {.name = access_.name}, {}).lock) {}
 
@@ -15,34 +23,37 @@ bool FileLocks::lock_for_read(Mode mode, bool may_wait) {
   if (read_mode_ >= mode) {
     return true;
   }
-  const StatusCode status =
-      raise_lock(access_, access_.mode == Mode::CW ? Mode::PW : mode, may_wait);
-  if (status == StatusCode::conflict && !may_wait) {
-    return false;
-  }
-  throw_if_error(status, "the wait for the database's writer");
-  read_mode_ = mode;
-  if (access_.mode == Mode::PR) {
-    content_id_ = read_content_id();
-    if (!content_id_ && raise_lock(access_, Mode::PW, /*may_wait=*/false) == StatusCode::ok) {
-      replace_content_id();
-      lower_access_lock(Mode::PR);
+  for (int attempt = 1;; ++attempt) {
+    const StatusCode status =
+        raise_lock(access_, access_.mode == Mode::CW ? Mode::PW : mode, may_wait);
+    if (status == StatusCode::conflict && !may_wait) {
+      return false;
     }
+    throw_if_error(status, "the wait for the database's writer");
+    if (access_.mode != Mode::PR || establish_content_id() ||
+        attempt == kMaxContentIdAttemptCount) {
+      read_mode_ = mode;
+      return true;
+    }
+    // Readers that start together block each other's PW. If they kept PR, the file would have no
+    // content ID until the last one ends.
+    lower_access_lock(read_mode_);
+    std::this_thread::sleep_for(
+        std::chrono::microseconds(random_() % (kContentIdBackoffUs << attempt)));
   }
-  return true;
 }
 
 bool FileLocks::lock_writer(Mode mode, bool may_wait) {
   return writer_.mode >= mode || raise_lock(writer_, mode, may_wait) == StatusCode::ok;
 }
 
-void FileLocks::lock_for_commit() {
+void FileLocks::lock_for_commit(bool excludes_readers) {
   const auto wait_for_readers = [this](Mode mode) {
     throw_if_error(raise_lock(access_, mode, /*may_wait=*/true),
                    "the wait for the database's readers");
   };
-  if (read_mode_ == Mode::PR) {
-    wait_for_readers(is_serial_writer() ? Mode::EX : Mode::PW);
+  if (excludes_readers || read_mode_ == Mode::PR) {
+    wait_for_readers(excludes_readers || is_serial_writer() ? Mode::EX : Mode::PW);
     return;
   }
   wait_for_readers(Mode::CW);
@@ -53,6 +64,25 @@ void FileLocks::lock_for_commit() {
     client_.clear_value(access_.id);
     lower_access_lock(Mode::CW);
   }
+}
+
+void FileLocks::try_run_exclusively(std::chrono::nanoseconds timeout,
+                                    const std::function<void()>& operation) {
+  const Mode prior_mode = access_.mode;
+  if (prior_mode == Mode::EX ||
+      client_
+          .request_one(&transaction_, {.lock = access_.id, .mode = Mode::EX}, {.timeout = timeout})
+          .is_granted()) {
+    access_.mode = Mode::EX;
+    operation();
+    lower_access_lock(prior_mode);
+  }
+}
+
+void FileLocks::verify_locks() {
+  const LockRequest request = client_.request_one(nullptr, {.name = access_.name}, {});
+  throw_if_error(request.status, "the check of the database's locks");
+  client_.release_lock(request.lock);
 }
 
 void FileLocks::replace_content_id() {
@@ -94,8 +124,14 @@ void FileLocks::lower_access_lock(Mode mode) {
   }
 }
 
-std::optional<std::uint64_t> FileLocks::read_content_id() {
-  return decode_value<std::uint64_t>(client_.get_value(access_.id));
+// The access lock is in PR. Returns whether the file has a content ID.
+bool FileLocks::establish_content_id() {
+  content_id_ = decode_value<std::uint64_t>(client_.get_value(access_.id));
+  if (!content_id_ && raise_lock(access_, Mode::PW, /*may_wait=*/false) == StatusCode::ok) {
+    replace_content_id();
+    lower_access_lock(Mode::PR);
+  }
+  return content_id_.has_value();
 }
 
 }  // namespace interlock::storage

@@ -6,6 +6,10 @@
 
 namespace interlock::storage {
 
+inline std::string get_access_lock_name(PageId root_page) {
+  return std::to_string(root_page) + "/access";
+}
+
 //               access lock to read   writer lock   access lock to commit
 //   serial      PR                    EX            EX
 //   concurrent  CR                    CW            CW, or PW after PR
@@ -37,7 +41,13 @@ class FileLocks {
   // `mode` is CW or EX. Returns whether it is held. A holder of the access lock must not wait,
   // since the present writer may be waiting for it.
   bool lock_writer(Mode mode, bool may_wait);
-  void lock_for_commit();
+  // With `excludes_readers`, a concurrent writer also takes the access lock in EX.
+  void lock_for_commit(bool excludes_readers = false);
+  // Runs `operation` with the access lock in EX, unless that is not granted within `timeout`.
+  void try_run_exclusively(std::chrono::nanoseconds timeout,
+                           const std::function<void()>& operation);
+  // Throws unless the session's locks are still in force. Waits while the node has no valid lease.
+  void verify_locks();
   // Call it after lock_for_commit(), before a commit reaches the disk.
   void replace_content_id();
   // Leaves only the lock of lock_for_read().
@@ -54,7 +64,7 @@ class FileLocks {
 
   StatusCode raise_lock(FileLock& lock, Mode mode, bool may_wait);
   void lower_access_lock(Mode mode);
-  std::optional<std::uint64_t> read_content_id();
+  bool establish_content_id();
 
   LockClient& client_;
   Transaction& transaction_;

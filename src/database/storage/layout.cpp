@@ -32,6 +32,12 @@ Superblock read_superblock(Disk& disk) {
   return superblock;
 }
 
+bool has_catalog(Disk& disk) {
+  std::uint64_t checksum = 0;
+  disk.read_bytes(kCatalogOffset, get_writable_bytes(checksum));
+  return checksum != 0;
+}
+
 // Zeros are an empty catalog and an empty log, so one sector is the whole format.
 void format_disk(Disk& disk) {
   require_blank_range(disk, 0, std::min(disk.get_size() - kMebibyte, kFormatCheckSize));
@@ -75,9 +81,12 @@ Layout open_layout(Disk& disk, LockClient& locks, bool may_format) {
                 fmt::format("the shared disk has {} bytes, and a database needs at least {}",
                             disk.get_size(), kMinDiskSize));
   }
+  // Only a catalog proves that the superblock is durable: its writer may not have flushed it.
+  const bool is_durable = has_catalog(disk);
   Superblock superblock = read_superblock(disk);
-  if (superblock.checksum != superblock.get_expected_checksum()) {
+  if (!is_durable || superblock.checksum != superblock.get_expected_checksum()) {
     Transaction transaction = lock_volume(locks);
+    disk.flush_writes();
     if (may_format && is_zero(get_bytes(read_superblock(disk)))) {
       format_disk(disk);
     }

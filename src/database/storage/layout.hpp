@@ -33,7 +33,8 @@ struct Layout {
 // The result rises when the disk grows.
 FrameNumber count_frames(const Disk& disk);
 
-// Reads the superblock. Formats a blank disk if `may_format`, and refuses any other content.
+// Reads the superblock, which is then durable. Formats a blank disk if `may_format`, and refuses
+// any other content.
 Layout open_layout(Disk& disk, LockClient& locks, bool may_format);
 
 // Throws unless the `size` bytes at `offset` are zero, as they are if no application wrote them.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "storage/file_locks.hpp"
+
 namespace interlock::storage {
 
 PageStore::PageStore(Node& node, Disk& disk, const StoreOptions& options)
@@ -11,7 +13,8 @@ PageStore::PageStore(Node& node, Disk& disk, const StoreOptions& options)
       reader_(disk, catalog_, layout_),
       log_(disk, client_, catalog_, reader_, layout_),
       cache_(disk, client_, reader_, options.cache_size),
-      locks_(client_, options.label, options.busy_handler) {}
+      locks_(client_, options.label, options.busy_handler),
+      validate_commit_(options.validate_commit) {}
 
 const Frame& PageStore::read_page(PageId page,
                                   const std::function<std::vector<PageId>()>& list_read_ahead) {
@@ -44,6 +47,7 @@ void PageStore::commit_pages(std::span<PageWrite> writes, std::uint64_t stamp, b
   std::vector<PageId> pages(writes.size());
   std::ranges::transform(writes, pages.begin(), &PageWrite::page);
   const std::vector<LockedPage*> locked_pages = locks_.lock_for_write(pages);
+  validate_commit_();
   Commit commit{.stamp = stamp, .read_page = std::move(read_content)};
   for (const PageId page : pages) {
     commit.pages.push_back({.page = page});
@@ -60,6 +64,36 @@ void PageStore::commit_pages(std::span<PageWrite> writes, std::uint64_t stamp, b
   }
   for (std::size_t index = 0; index < writes.size(); ++index) {
     writes[index].version = commit.pages[index].version;
+  }
+}
+
+void PageStore::trim_file(PageId root_page, const FrameCounter& get_frame_count) {
+  const Frame root = reader_.read_pages({&root_page, 1}).front().frame;
+  if (root.page == root_page && log_.checkpoint_all()) {
+    catalog_.shrink_extents(root_page, get_frame_count(root.bytes));
+  }
+}
+
+void PageStore::trim_other_files(PageId own_root_page, std::chrono::nanoseconds timeout,
+                                 const FrameCounter& get_frame_count) {
+  const std::map<OwnerId, ExtentMap> extents = catalog_.read_all_extents();
+  std::vector<PageId> root_pages;
+  for (const auto& [owner, map] : extents) {
+    if (owner >= layout_.get_first_root() && owner != own_root_page) {
+      root_pages.push_back(owner);
+    }
+  }
+  // These roots are read without a lock, and only select the files to lock.
+  for (const auto& [location, root] : reader_.read_pages(root_pages)) {
+    if (root.page == 0 || extents.at(root.page).get_frame_count() <= get_frame_count(root.bytes)) {
+      continue;
+    }
+    Transaction transaction = client_.begin_transaction();
+    const LockRequest request{.name = get_access_lock_name(root.page), .mode = Mode::EX};
+    if (client_.request_one(&transaction, request, {.timeout = timeout}).is_granted()) {
+      trim_file(root.page, get_frame_count);
+    }
+    throw_if_error(transaction.end());
   }
 }
 

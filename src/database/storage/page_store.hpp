@@ -14,6 +14,8 @@ struct StoreOptions {
   bool may_format = true;
   std::size_t cache_size = 8192;  // In pages. At least kMinCacheSize.
   BusyHandler busy_handler = [](std::chrono::nanoseconds) { return false; };
+  // Called when a commit has all its page locks, and has written nothing. It may throw Error.
+  std::function<void()> validate_commit = [] {};
 };
 
 struct PageWrite {
@@ -21,6 +23,9 @@ struct PageWrite {
   // The version from which the new content derives. Empty if the page was not read.
   std::optional<std::uint64_t> version;
 };
+
+// Returns the number of frames that a file with the root page `root` needs.
+using FrameCounter = std::function<std::uint64_t(const PageBytes& root)>;
 
 // One session's access to a volume: it joins the page locks, the cache and the redo log. Between
 // transactions it holds only NL locks, and it has no thread. Not thread-safe.
@@ -46,6 +51,12 @@ class PageStore {
   // ErrorKind::io. `has_peeked_page` says that other sessions call peek_version() on a page.
   void commit_pages(std::span<PageWrite> writes, std::uint64_t stamp, bool has_peeked_page,
                     std::function<void(std::size_t, PageBytes&)> read_content);
+  // Frees the extents of the file `root_page` beyond get_frame_count(its current root). The caller
+  // holds the file's access lock in EX, since any other transaction may still use those extents.
+  void trim_file(PageId root_page, const FrameCounter& get_frame_count);
+  // Trims each file but `own_root_page` whose access lock is granted within `timeout`.
+  void trim_other_files(PageId own_root_page, std::chrono::nanoseconds timeout,
+                        const FrameCounter& get_frame_count);
 
  private:
   void publish_commit(const Commit& commit, std::span<LockedPage* const> pages,
@@ -59,6 +70,7 @@ class PageStore {
   RedoLog log_;
   PageCache cache_;
   PageLocks locks_;
+  const std::function<void()> validate_commit_;
 };
 
 }  // namespace interlock::storage

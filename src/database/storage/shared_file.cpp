@@ -9,6 +9,8 @@ constexpr std::uint64_t kMaxReadAheadSize = kMinCacheSize - 1;
 // A scan skips the pages of other tables and indexes.
 constexpr std::uint64_t kMaxSequentialGap = 4;
 constexpr std::size_t kMaxPrefetchSize = 16;
+// On a full disk, the wait for the transactions of a file with unused extents. It delays new ones.
+constexpr std::chrono::milliseconds kTrimTimeout(100);
 
 // Calls visit(page index, offset in the page, part of `bytes`) for each page of the range.
 template <typename Byte, typename Visit>
@@ -60,6 +62,7 @@ void SharedFile::begin_transaction(bool may_release_root,
 
 void SharedFile::end_transaction() noexcept {
   discard_writes();
+  snapshot_.truncate_bytes(0);
   file_locks_.clear_locks();
   store_.get_locks().end_transaction();
 }
@@ -72,6 +75,13 @@ void SharedFile::lock_root() {
 
 void SharedFile::read_bytes(std::uint64_t offset, std::span<std::byte> buffer) {
   for_each_page(offset, buffer, std::bind_front(&SharedFile::read_page, this));
+}
+
+void SharedFile::load_snapshot() {
+  while (snapshot_.get_size() < committed_root_.size) {
+    snapshot_.write_bytes(snapshot_.get_size(),
+                          read_committed_page(snapshot_.get_size() / kPageSize).bytes);
+  }
 }
 
 void SharedFile::write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) {
@@ -117,7 +127,7 @@ void SharedFile::commit_writes(const MoveHandler& move_handler) {
           locks.record_conflict({&root_page_, 1});
         }
       } else if (kind == ErrorKind::full) {
-        reclaim_space();
+        reclaim_space(/*is_disk_full=*/true);
       }
       if (kind != ErrorKind::full || has_reclaimed) {
         throw;
@@ -125,7 +135,7 @@ void SharedFile::commit_writes(const MoveHandler& move_handler) {
     }
   }
   if (is_shrinking) {
-    reclaim_space();
+    reclaim_space(/*is_disk_full=*/false);
   }
 }
 
@@ -195,6 +205,14 @@ void SharedFile::read_page(std::uint64_t index, std::size_t offset, std::span<st
     std::ranges::fill(buffer, std::byte{0});
     return;
   }
+  if (index * kPageSize < snapshot_.get_size()) {
+    snapshot_.read_bytes(index * kPageSize + offset, buffer);
+    return;
+  }
+  std::copy_n(read_committed_page(index).bytes.begin() + offset, buffer.size(), buffer.begin());
+}
+
+const Frame& SharedFile::read_committed_page(std::uint64_t index) {
   const Frame& frame =
       store_.read_page(get_page_id(index), [this, index] { return list_read_ahead(index); });
   if (frame.stamp > root_version_) {
@@ -207,7 +225,10 @@ void SharedFile::read_page(std::uint64_t index, std::size_t offset, std::span<st
   }
   max_read_stamp_ = std::max(max_read_stamp_, frame.stamp);
   known_versions_.try_emplace(index, frame.version);
-  std::copy_n(frame.bytes.begin() + offset, buffer.size(), buffer.begin());
+  if (index == 0) {
+    header_commit_id_ = frame.commit_id;
+  }
+  return frame;
 }
 
 // The window doubles with each cache miss that continues the previous window.
@@ -311,7 +332,11 @@ void SharedFile::write_commit() {
   content_id_ = file_locks_.get_content_id();
   for (std::size_t position = 0; position < indexes.size(); ++position) {
     known_versions_[indexes[position]] = writes[position].version.value();
+    if (indexes[position] == 0) {
+      header_commit_id_ = store_.get_locks().find_page(pages[position])->version.value().commit_id;
+    }
   }
+  snapshot_.truncate_bytes(0);
   known_versions_.erase(known_versions_.lower_bound(root.get_page_count()), known_versions_.end());
   if (changes_root) {
     max_read_stamp_ = ++root_version_;
@@ -323,11 +348,22 @@ void SharedFile::write_commit() {
 
 // Frees the log's extents, and those beyond the end of the file. A failure leaves them allocated,
 // and must not look like a failure of the commit.
-void SharedFile::reclaim_space() try {
-  const bool has_root_lock = store_.get_locks().find_page(root_page_) != nullptr;
-  if (store_.get_log().checkpoint_all() && has_root_lock) {
-    store_.get_catalog().shrink_extents(root_page_, committed_root_.get_frame_count());
+void SharedFile::reclaim_space(bool is_disk_full) try {
+  const auto get_frame_count = [](const PageBytes& root) {
+    return load_value<Root>(root).get_frame_count();
+  };
+  if (is_disk_full) {
+    if (!store_.get_log().checkpoint_all()) {
+      return;
+    }
+    store_.trim_other_files(root_page_, kTrimTimeout, get_frame_count);
   }
+  file_locks_.try_run_exclusively(is_disk_full ? kTrimTimeout : std::chrono::milliseconds(0), [&] {
+    // This transaction continues with its copy of the root, which may be of a larger file.
+    store_.trim_file(root_page_, [&](const PageBytes& root) {
+      return std::max(get_frame_count(root), committed_root_.get_frame_count());
+    });
+  });
 } catch (const Error&) {
   return;
 }

@@ -22,6 +22,9 @@ using MoveHandler = std::function<void(std::uint64_t offset, std::uint64_t dista
 // release it, and continue with its copy. Each page is stamped with the version of the root that
 // its content depends on, and reading a page with a later stamp than the copy's is a conflict.
 //
+// Such a transaction also keeps the extents of its copy, and a waiting commit has extents that no
+// root covers yet. So extents are freed only under EX on the file's access lock.
+//
 // Writes stay private until commit_writes(). After an Error other than `busy`, the caller ends the
 // transaction. Not thread-safe.
 class SharedFile {
@@ -42,12 +45,18 @@ class SharedFile {
   void lock_root();
 
   std::uint64_t get_size() const { return root_.size; }
+  std::uint64_t get_committed_size() const { return committed_root_.size; }
+  // Of the version of the first page that this session last read or wrote. 0 if there is none.
+  std::uint64_t get_header_commit_id() const { return header_commit_id_; }
   const AllocationState& get_allocation_state() const { return root_.allocation_state; }
   const AllocationState& get_committed_allocation_state() const {
     return committed_root_.allocation_state;
   }
   // The range must end at or before get_size().
   void read_bytes(std::uint64_t offset, std::span<std::byte> buffer);
+  // Copies the committed pages, so that no read needs the node until a commit or the transaction's
+  // end.
+  void load_snapshot();
 
   void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes);
   // If the file grows again, the bytes that are not written have an unspecified value.
@@ -80,13 +89,14 @@ class SharedFile {
   bool is_root_copy_usable();
   PageId get_page_id(std::uint64_t index);
   void read_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer);
+  const Frame& read_committed_page(std::uint64_t index);
   std::vector<PageId> list_read_ahead(std::uint64_t index);
   std::vector<std::uint64_t> list_overwritten_indexes() const;
   std::vector<PageId> list_page_ids(std::span<const std::uint64_t> indexes);
   bool is_append_movable() const;
   void move_appended_pages(const MoveHandler& move_handler);
   void write_commit();
-  void reclaim_space();
+  void reclaim_space(bool is_disk_full);
   [[noreturn]] void throw_root_conflict();
 
   PageStore& store_;
@@ -100,10 +110,12 @@ class SharedFile {
   Root root_;
   std::uint64_t root_version_ = 0;
   std::uint64_t max_read_stamp_ = 0;
+  std::uint64_t header_commit_id_ = 0;
   ExtentMap extents_;  // A prefix of the frames of committed_root_. Later ones can be freed.
 
   std::map<std::uint64_t, std::uint64_t> written_pages_;  // Page index to offset in write_buffer_.
   SpillBuffer write_buffer_;
+  SpillBuffer snapshot_;  // A prefix of the committed pages, all of which are locked.
 
   std::uint64_t read_ahead_end_ = 0;
   std::uint64_t read_ahead_size_ = 0;

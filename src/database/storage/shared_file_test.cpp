@@ -229,6 +229,47 @@ TEST_F(SharedFileTest, FileRegrowsElsewhereAfterAnotherTookItsExtents) {
   EXPECT_EQ(open_session("other")->read_content(), Content(60, 'x'));
 }
 
+TEST_F(SharedFileTest, ExtentsStayAllocatedWhileATransactionMayUseThem) {
+  const auto stale = open_session();
+  stale->commit_content("", Content(100, 'a'));
+  EXPECT_EQ(stale->read_content(), Content(100, 'a'));
+  stale->begin_transaction(/*may_release_root=*/true);
+  open_session()->commit_content("a", "a");
+  open_session("other")->commit_content("", Content(60, 'x'));
+  PageBytes page;
+  stale->file.read_bytes(70 * kPageSize, page);
+  EXPECT_EQ(page[0], std::byte{'a'});
+  stale->file.write_bytes(70 * kPageSize, PageBytes{});
+  stale->file.get_file_locks().lock_for_commit();
+  stale->file.commit_writes();
+  stale->file.end_transaction();
+  EXPECT_EQ(open_session("other")->read_content(), Content(60, 'x'));
+}
+
+TEST_F(SharedFileTest, FullDiskFreesTheUnusedExtentsOfAnotherFile) {
+  const auto session = open_session();
+  session->commit_content("", "ab");
+  Catalog& catalog = session->store.get_catalog();
+  catalog.grow_extents(catalog.open_file("file", false), 448);  // As a killed commit leaves them.
+  open_session("other")->commit_content("", Content(150, 'x'));
+  EXPECT_EQ(open_session("other")->read_content(), Content(150, 'x'));
+  EXPECT_EQ(session->read_content(), "ab");
+}
+
+TEST_F(SharedFileTest, SuperblockOfADeadWriterIsDurableBeforeItsUse) {
+  for (std::uint32_t seed = 0; seed < 8; ++seed) {
+    fake_disk_ = FakeDisk(fake_disk_.get_size());
+    forget_lock_state();
+    fake_disk_.schedule_crash(0, FakeDisk::Progress::all_writes, seed);
+    EXPECT_THROW(open_session(), Error);
+    fake_disk_.clear_crash();
+    LockClient locks(nodes_[0], "layout/");
+    open_layout(fake_disk_, locks, /*may_format=*/false);
+    fake_disk_.lose_power();
+    EXPECT_NO_THROW(open_layout(fake_disk_, locks, /*may_format=*/false));
+  }
+}
+
 TEST_F(SharedFileTest, WriterDoesNotWaitForACommitOfTheRoot) {
   const auto session = open_session();
   session->commit_content("", "aa");

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "storage/error.hpp"
+#include "storage/standard_descriptors.hpp"
 
 namespace interlock::storage {
 namespace {
@@ -24,6 +25,7 @@ std::size_t get_size_in_memory(std::uint64_t offset, std::size_t size) {
 }
 
 int create_temporary_file() {
+  reserve_standard_descriptors();
   std::string path = std::filesystem::temp_directory_path() / "interlock-XXXXXX";
   const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);
   if (descriptor < 0) {
@@ -42,7 +44,8 @@ void SpillBuffer::read_bytes(std::uint64_t offset, std::span<std::byte> buffer) 
     offset += size;
   }
   if (!buffer.empty()) {
-    const ssize_t size = ::pread(descriptor_, buffer.data(), buffer.size(), offset - kMemorySize);
+    const ssize_t size =
+        ::pread(get_descriptor(), buffer.data(), buffer.size(), offset - kMemorySize);
     if (size != std::ssize(buffer)) {
       throw_file_error(size < 0 ? errno : EIO);
     }
@@ -60,8 +63,10 @@ void SpillBuffer::write_bytes(std::uint64_t offset, std::span<const std::byte> b
     if (descriptor_ < 0) {
       memory_.resize(kMemorySize);
       descriptor_ = create_temporary_file();
+      owner_pid_ = ::getpid();
     }
-    const ssize_t size = ::pwrite(descriptor_, bytes.data(), bytes.size(), offset - kMemorySize);
+    const ssize_t size =
+        ::pwrite(get_descriptor(), bytes.data(), bytes.size(), offset - kMemorySize);
     if (size != std::ssize(bytes)) {
       throw_file_error(size < 0 ? errno : ENOSPC);
     }
@@ -77,6 +82,14 @@ void SpillBuffer::truncate_bytes(std::uint64_t size) noexcept {
       ::close(std::exchange(descriptor_, -1));
     }
   }
+}
+
+// fork() copies the memory, but shares the file.
+int SpillBuffer::get_descriptor() const {
+  if (::getpid() != owner_pid_) {
+    throw Error(ErrorKind::disconnected, "the transaction was inherited through fork()");
+  }
+  return descriptor_;
 }
 
 }  // namespace interlock::storage

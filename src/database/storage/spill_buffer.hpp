@@ -1,6 +1,8 @@
 // Private storage for a transaction's uncommitted data.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -9,7 +11,7 @@
 namespace interlock::storage {
 
 // A byte array whose first 8 MiB are in memory. The rest is in a file without a name in the
-// temporary directory. Not thread-safe.
+// temporary directory, which a forked child cannot use. Not thread-safe.
 class SpillBuffer {
  public:
   SpillBuffer() = default;
@@ -24,8 +26,11 @@ class SpillBuffer {
   void truncate_bytes(std::uint64_t size) noexcept;
 
  private:
+  int get_descriptor() const;
+
   std::vector<std::byte> memory_;
   int descriptor_ = -1;
+  pid_t owner_pid_ = 0;  // Of the process that created the file.
   std::uint64_t size_ = 0;
 };
 
