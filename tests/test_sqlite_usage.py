@@ -90,7 +90,7 @@ def test_pages_are_not_renumbered_under_an_open_cursor(connect):
     insert_rows(first, "a", 1, 10000)
     cursor = first.execute("SELECT * FROM a")
     insert_rows(second, "b", 1, 10000)
-    with expect_code(sqlite3.SQLITE_BUSY_SNAPSHOT):
+    with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
         first.execute("COMMIT")
     cursor.close()
     assert not first.in_transaction
@@ -105,9 +105,11 @@ def test_read_of_pages_allocated_after_begin_is_busy(connect, query):
     insert_rows(first, "b", 1, 1)
     first.executescript("BEGIN; UPDATE a SET n = 1")
     insert_rows(second, "b", 50, 1000)
-    for statement in (query, query, "COMMIT"):
+    for _ in range(2):
         with expect_code(sqlite3.SQLITE_BUSY_SNAPSHOT):
-            first.execute(statement)
+            first.execute(query)
+    with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
+        first.execute("COMMIT")
     assert not first.in_transaction
     assert query_value(first, "SELECT n + (SELECT count(*) FROM b) FROM a") == 51
 
@@ -120,7 +122,7 @@ def test_write_skew_is_prevented(connect, journal_mode):
     assert query_value(first, f"PRAGMA journal_mode={journal_mode}") == journal_mode
     first.executescript("BEGIN; UPDATE a SET n = 1 WHERE (SELECT n FROM b) = 0")
     second.executescript("BEGIN; UPDATE b SET n = 1 WHERE (SELECT n FROM a) = 0")
-    with expect_code(sqlite3.SQLITE_BUSY_SNAPSHOT):
+    with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
         first.execute("COMMIT")
     assert not first.in_transaction
     second.execute("COMMIT")
@@ -187,9 +189,10 @@ def test_conflict_after_begin_immediate_is_busy_beside_a_temporary_database(conn
     assert query_value(first, "SELECT count(*) FROM temp.sqlite_schema") == 0
     first.execute("BEGIN IMMEDIATE")
     insert_rows(second, "t", 5, 9000)
-    for sql in (statement, "COMMIT"):
-        with pytest.raises(sqlite3.OperationalError, match="database is locked"):
-            first.execute(sql)
+    with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+        first.execute(statement)
+    with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
+        first.execute("COMMIT")
     first.rollback()
     assert query_value(first, "SELECT count(*) FROM temp.sqlite_schema") == 0
 

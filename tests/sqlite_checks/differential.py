@@ -15,7 +15,7 @@ from support.waiting import TIMEOUT
 CONNECTION_COUNT = 4
 CHANGE_COUNTER_OFFSETS = (24, 92)
 FIRST_TRUNK_PAGE_OFFSET = 32
-CONFLICT_CODES = ("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_LOCK")
+CONFLICT_CODES = ("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_BLOCKED", "SQLITE_IOERR_LOCK")
 # SQLite reports these if it gets no lock to check for a new schema, or to load it.
 SCHEMA_CODES = ("SQLITE_ERROR", "SQLITE_SCHEMA")
 DDL_KEYWORDS = ("CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX", "VACUUM")
@@ -105,6 +105,9 @@ class ConnectionPair:
             if (get_outcome(shared, run_statement, ["PRAGMA page_count"])[0] in CONFLICT_CODES
                     or (self.is_in_transaction() and not shared.in_transaction)):
                 code_name = "SQLITE_BUSY_SNAPSHOT"
+        if (target and self._is_concurrent and code_name == "SQLITE_IOERR"
+                and sql.startswith(("COMMIT", "END", "RELEASE"))):
+            code_name = "SQLITE_IOERR_BLOCKED"  # FTS5 drops this extended code too.
         if target and code_name == "SQLITE_BUSY":
             self._continue_after_timeout()
         elif target and self._is_concurrent and code_name in CONFLICT_CODES:
@@ -138,13 +141,10 @@ class ConnectionPair:
         code_name = None
         for sql in (generator.generate_write(), "ROLLBACK TO s0", "COMMIT"):
             code_name = shared.in_transaction and get_outcome(shared, run_statement, [sql])[0]
-        for _ in TABLES:  # Each FTS5 table can report the conflict once, without the extended code.
-            if code_name == "SQLITE_BUSY":
-                code_name = get_outcome(shared, run_statement, ["COMMIT"])[0]
         self.close_cursors()
         get_outcome(local, run_statement, ["COMMIT" if code_name == "SQLITE_OK" else "ROLLBACK"])
         if code_name == "SQLITE_BUSY":
-            raise Mismatch("COMMIT after a conflict keeps returning SQLITE_BUSY")
+            raise Mismatch("COMMIT after a conflict returns SQLITE_BUSY")
         shared.rollback()
         # This ends the aborted transaction if SQLite has kept its SHARED lock.
         get_outcome(shared, run_statement, ["SELECT count(*) FROM sqlite_schema"])

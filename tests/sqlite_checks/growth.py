@@ -9,7 +9,7 @@ import sqlite3
 
 from sqlite_checks.differential import register_functions
 from sqlite_checks.report import Report
-from support.sqlite import connect_uri, get_uri, query_value
+from support.sqlite import connect_uri, get_uri, is_lock_conflict, query_value
 
 TABLE_DEFINITIONS = [
     "CREATE TABLE {0}(k INTEGER PRIMARY KEY, v)",
@@ -28,11 +28,11 @@ class Writer:
         register_functions(self._local)
 
     def run_statement(self, sql):
-        """Returns false, after a rollback, if `sql` ends with SQLITE_BUSY."""
+        """Returns false, after a rollback, if `sql` has a lock conflict."""
         try:
             self._shared.execute(sql)
         except sqlite3.OperationalError as error:
-            if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
+            if not is_lock_conflict(error):
                 raise
             self._shared.rollback()
             self._local.rollback()

@@ -71,7 +71,9 @@ class Worker:
         self._random = random.Random(name)
         self._elements = (f"{name}.{number}" for number in itertools.count())
         self._is_isolated = is_isolated
-        self._busy_codes = ["SQLITE_BUSY"] + ["SQLITE_BUSY_SNAPSHOT"] * is_concurrent
+        self._busy_codes = ["SQLITE_BUSY"]
+        if is_concurrent:
+            self._busy_codes += ["SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_BLOCKED"]
         self._operations = []
 
     def run_transaction(self, active_keys):

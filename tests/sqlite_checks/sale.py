@@ -8,7 +8,7 @@ import random
 import sqlite3
 import time
 
-from support.sqlite import connect_uri, get_mode_parameter, query_value
+from support.sqlite import connect_uri, get_mode_parameter, is_lock_conflict, query_value
 from support.waiting import TIMEOUT
 
 # A sale in "growing" only appends pages. One in "reusing" also frees those of earlier documents.
@@ -134,9 +134,10 @@ class Seller:
                 if self._connection:
                     self._connection.rollback()
                 code = error.sqlite_errorcode & 0xFF
-                if code in FAULT_ERROR_CODES:
+                if code in FAULT_ERROR_CODES and not is_lock_conflict(error):
                     time.sleep(RECONNECT_DELAY)
-                elif (code if self._parameters else error.sqlite_errorcode) != sqlite3.SQLITE_BUSY:
+                elif not (is_lock_conflict(error) if self._parameters
+                          else error.sqlite_errorcode == sqlite3.SQLITE_BUSY):
                     raise
         self._connection.close()
 
@@ -169,7 +170,7 @@ class Seller:
             self._connection.execute("COMMIT")
             result = "confirmed"
         except sqlite3.OperationalError as error:
-            if error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_BUSY:
+            if is_lock_conflict(error):
                 result = "refused"
             raise
         finally:

@@ -44,8 +44,13 @@ def query_value(connection, sql, *parameters):
     return value
 
 
+def is_lock_conflict(error):
+    return (error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_BUSY
+            or error.sqlite_errorcode == sqlite3.SQLITE_IOERR_BLOCKED)
+
+
 def run_transaction(connection, run_body):
-    """Commits run_body(connection), which runs again after each SQLITE_BUSY. Returns its result."""
+    """Commits run_body(connection), which runs again after each conflict. Returns its result."""
     while True:
         try:
             connection.execute("BEGIN")
@@ -54,7 +59,7 @@ def run_transaction(connection, run_body):
             return result
         except sqlite3.OperationalError as error:
             connection.rollback()
-            if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
+            if not is_lock_conflict(error):
                 raise
 
 

@@ -67,7 +67,8 @@ def run_session(uri: str, workload: Workload, index: int,
                                    (seat, generator.randbytes(workload.ticket_size)))
                 connection.execute("COMMIT")
             except sqlite3.OperationalError as error:
-                if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
+                if (error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY
+                        and error.sqlite_errorcode != sqlite3.SQLITE_IOERR_BLOCKED):
                     raise
                 connection.rollback()
                 retry_count += time.monotonic() >= start_s

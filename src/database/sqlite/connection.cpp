@@ -2,16 +2,10 @@
 
 #include <algorithm>
 
-#include "sqlite/database_image.hpp"
+#include "storage/error.hpp"
 
 namespace interlock::sqlite {
 namespace {
-
-sqlite3_file* get_handle(sqlite3* connection, const char* schema, int operation) {
-  sqlite3_file* handle = nullptr;
-  sqlite3_file_control(connection, schema, operation, &handle);
-  return handle;
-}
 
 // A false match only makes the caller lock more.
 bool is_begin_exclusive(const std::string& sql) {
@@ -31,7 +25,7 @@ bool Connection::invoke_busy_handler() const {
 }
 
 Connection::Activity Connection::get_activity(const File& file) const {
-  const bool is_autocommit = sqlite3_get_autocommit(*handle_) != 0;
+  const bool is_autocommit = is_in_autocommit_mode();
   Activity activity;
   for (sqlite3_stmt* const statement : list_running_statements()) {
     if (sqlite3_data_count(statement) != 0) {
@@ -51,9 +45,8 @@ Connection::Activity Connection::get_activity(const File& file) const {
   activity.is_autocommit_query = is_autocommit && !activity.may_write;
   activity.needs_serial_locks |=
       !activity.has_statement || (is_autocommit && is_begin_exclusive(activity.sql)) ||
-      std::ranges::any_of(list_other_databases(file), [](const Database& other) {
-        return std::string_view(other.schema).starts_with("vacuum_") ||
-               (other.commits_earlier && other.is_in_wal_mode());
+      std::ranges::any_of(list_other_databases(file), [](const OpenDatabase& other) {
+        return other.is_vacuum_target() || (other.commits_earlier && other.is_in_wal_mode());
       });
   return activity;
 }
@@ -72,51 +65,121 @@ std::vector<sqlite3_stmt*> Connection::list_running_statements() const {
 bool Connection::has_partial_write_elsewhere(const File& file) const {
   const auto writer_count = std::ranges::count(list_running_statements(), 0, sqlite3_stmt_readonly);
   // In autocommit mode, the failure of the only writing statement rolls everything back.
-  return writer_count > (sqlite3_get_autocommit(*handle_) != 0 ? 1 : 0) &&
-         std::ranges::any_of(list_other_databases(file), &Database::is_writing);
+  return writer_count > (is_in_autocommit_mode() ? 1 : 0) &&
+         std::ranges::any_of(list_other_databases(file), &OpenDatabase::is_writing);
 }
 
-bool Connection::is_committing_with_other_file(const File& file) const {
-  bool has_other_file = false;
-  for (const Database& other : list_other_databases(file)) {
-    // BEGIN IMMEDIATE starts a write transaction everywhere. Only a change opens a rollback
-    // journal.
-    if (!other.is_writing || !other.is_persistent ||
-        get_handle(*handle_, other.schema, SQLITE_FCNTL_JOURNAL_POINTER)->pMethods == nullptr) {
-      continue;
-    }
-    // SQLite commits a file in WAL mode by itself, in the first phase.
-    const bool is_in_wal_mode = other.is_in_wal_mode();
-    if (other.commits_earlier && (is_in_wal_mode || find_file(other.handle) != nullptr)) {
-      return false;
-    }
-    has_other_file |= !is_in_wal_mode;
+const char* Connection::find_commit_sql() const {
+  if (handle_ == nullptr) {
+    return nullptr;
   }
-  return has_other_file;
+  // Both statements count as read-only, and enable autocommit mode before they commit.
+  for (sqlite3_stmt* const statement : list_running_statements()) {
+    if (sqlite3_stmt_readonly(statement) != 0 && sqlite3_column_count(statement) == 0 &&
+        sqlite3_sql(statement) != nullptr && is_in_autocommit_mode() &&
+        sqlite3_txn_state(*handle_, nullptr) == SQLITE_TXN_WRITE) {
+      return sqlite3_sql(statement);
+    }
+  }
+  return nullptr;
 }
 
-bool Connection::Database::is_in_wal_mode() const {
-  std::array<std::byte, kHeaderSize> header{};
-  return is_persistent && handle->pMethods != nullptr && find_file(handle) == nullptr &&
-         handle->pMethods->xRead(handle, header.data(), header.size(), 0) == SQLITE_OK &&
-         sqlite::is_in_wal_mode(header);
+bool Connection::has_changed_local_file() const {
+  return std::ranges::any_of(list_databases(), [](const OpenDatabase& database) {
+    return database.is_persistent() && find_file(database.handle) == nullptr &&
+           database.has_active_journal();
+  });
 }
 
-std::vector<Connection::Database> Connection::list_other_databases(const File& file) const {
-  std::vector<Database> databases;
+std::vector<File*> Connection::list_other_shared_files(const File& file) const {
+  std::vector<File*> files;
+  for (const OpenDatabase& other : list_other_databases(file)) {
+    if (File* const other_file = find_file(other.handle)) {
+      files.push_back(other_file);
+    }
+  }
+  return files;
+}
+
+void Connection::require_normal_locking_mode() const {
+  if (find_file(list_databases().front().handle) != nullptr) {
+    return;  // `main` refuses the pragma.
+  }
+  bool is_exclusive = false;
+  const auto store_mode = [](void* output, int, char** values, char**) {
+    *static_cast<bool*>(output) = values != nullptr && sqlite3_stricmp(values[0], "exclusive") == 0;
+    return 0;
+  };
+  // An authorizer may deny this. DatabaseFile then detects the mode after the first commit.
+  sqlite3_exec(*handle_, "PRAGMA locking_mode", store_mode, &is_exclusive, nullptr);
+  if (is_exclusive) {
+    throw storage::Error(storage::ErrorKind::unsupported, kExclusiveModeMessage);
+  }
+}
+
+Connection::CommitPlan Connection::prepare_commit(const File& file) const {
+  require_normal_locking_mode();
+  const std::vector<OpenDatabase> others = list_other_databases(file);
+  const OpenDatabase own =
+      list_databases().at(std::ranges::count(others, true, &OpenDatabase::commits_earlier));
+  if (!own.has_active_journal()) {
+    throw storage::Error(
+        storage::ErrorKind::unsupported,
+        "journal_mode=OFF is not supported; name the schema, as in PRAGMA main.journal_mode=OFF");
+  }
+  const bool has_later_write = std::ranges::any_of(others, [](const OpenDatabase& other) {
+    // A temporary database has no file until it exceeds its cache.
+    return !other.commits_earlier && other.handle->pMethods != nullptr && other.is_writing() &&
+           !other.is_vacuum_target() && (other.is_in_wal_mode() || other.has_active_journal());
+  });
+  const bool is_flushed = has_later_write && flush_caches(others);
+  const bool has_other_change = std::ranges::any_of(others, [&](const OpenDatabase& other) {
+    return other.is_persistent() && other.has_changes(is_flushed || other.commits_earlier);
+  });
+  if (has_other_change && own.has_changes(/*is_flushed=*/true)) {
+    throw storage::Error(
+        storage::ErrorKind::unsupported,
+        "a transaction that also changes another database file cannot commit atomically; "
+        "change each in a transaction of its own");
+  }
+  return {.is_reversible = has_later_write, .is_optional = has_other_change};
+}
+
+// Makes SQLite write the changed pages that no cursor uses, so that a lack of space shows before
+// anything is committed. Returns false if it cannot.
+bool Connection::flush_caches(std::span<const OpenDatabase> others) const {
+  // A temporary database keeps changed pages after its phase one, and must not write them then.
+  if (std::ranges::any_of(others, [](const OpenDatabase& other) {
+        return other.commits_earlier && !other.is_persistent() && other.has_active_journal();
+      })) {
+    return false;
+  }
+  if (const int code = sqlite3_db_cacheflush(*handle_); code != SQLITE_OK) {
+    throw storage::Error(code == SQLITE_FULL ? storage::ErrorKind::full : storage::ErrorKind::io,
+                         std::string("nothing was committed: cannot write another database: ") +
+                             sqlite3_errstr(code));
+  }
+  return true;
+}
+
+std::vector<OpenDatabase> Connection::list_databases(const File* file) const {
+  std::vector<OpenDatabase> databases;
   bool is_before_file = true;
   for (int index = 0; const char* const schema = sqlite3_db_name(*handle_, index); ++index) {
-    sqlite3_file* const handle = get_handle(*handle_, schema, SQLITE_FCNTL_FILE_POINTER);
-    if (handle != nullptr && find_file(handle) == &file) {
-      is_before_file = false;
-    } else if (handle != nullptr) {
-      databases.push_back({.schema = schema,
-                           .handle = handle,
-                           .commits_earlier = is_before_file,
-                           .is_writing = sqlite3_txn_state(*handle_, schema) == SQLITE_TXN_WRITE,
-                           .is_persistent = *sqlite3_db_filename(*handle_, schema) != '\0'});
+    sqlite3_file* handle = nullptr;
+    sqlite3_file_control(*handle_, schema, SQLITE_FCNTL_FILE_POINTER, &handle);
+    if (handle != nullptr) {
+      is_before_file &= find_file(handle) != file;
+      databases.push_back({*handle_, schema, handle, is_before_file});
     }
   }
+  return databases;
+}
+
+std::vector<OpenDatabase> Connection::list_other_databases(const File& file) const {
+  std::vector<OpenDatabase> databases = list_databases(&file);
+  std::erase_if(databases,
+                [&](const OpenDatabase& database) { return find_file(database.handle) == &file; });
   return databases;
 }
 

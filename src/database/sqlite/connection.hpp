@@ -4,9 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "sqlite/file_methods.hpp"
+#include "sqlite/open_database.hpp"
 
 namespace interlock::sqlite {
+
+inline constexpr const char* kExclusiveModeMessage =
+    "locking_mode=EXCLUSIVE is not supported; name the schema, as in PRAGMA "
+    "main.locking_mode=EXCLUSIVE";
 
 // Use it only inside a call from that connection.
 class Connection {
@@ -21,6 +25,13 @@ class Connection {
     bool has_statement = false;  // Otherwise it is a step of a backup, or the schema is loading.
   };
 
+  struct CommitPlan {
+    // Another file has yet to write, and its failure would make SQLite roll this one back.
+    bool is_reversible = false;
+    // The transaction changes another file, and only gives this empty one its page 1.
+    bool is_optional = false;
+  };
+
   // The arguments of SQLITE_FCNTL_PDB and SQLITE_FCNTL_BUSYHANDLER.
   void set_handle(void* argument) { handle_ = static_cast<sqlite3**>(argument); }
   void set_busy_handler(void* argument);
@@ -31,22 +42,23 @@ class Connection {
   std::vector<sqlite3_stmt*> list_running_statements() const;
   // Whether SQLite would keep the part of a failed statement that has changed another database.
   bool has_partial_write_elsewhere(const File& file) const;
-  // Whether the running commit is meant to be atomic over `file` and another one. False once an
-  // earlier file has committed, since a failure would then be a partial commit.
-  bool is_committing_with_other_file(const File& file) const;
+  bool is_in_autocommit_mode() const { return sqlite3_get_autocommit(*handle_) != 0; }
+  // Returns the text of the COMMIT or outermost RELEASE that is committing a write, or null.
+  const char* find_commit_sql() const;
+  bool has_changed_local_file() const;
+  // Returns the connection's files on a shared disk, except `file`.
+  std::vector<File*> list_other_shared_files(const File& file) const;
+
+  // SQLite shows a pragma without a schema only to `main`, but applies it to every file. This runs
+  // a statement, which resets the call count of the busy handler.
+  void require_normal_locking_mode() const;
+  // Call it in phase one of the commit of `file`. Throws if that could not be atomic.
+  CommitPlan prepare_commit(const File& file) const;
 
  private:
-  struct Database {
-    const char* schema = nullptr;
-    sqlite3_file* handle = nullptr;
-    bool commits_earlier = false;
-    bool is_writing = false;
-    bool is_persistent = false;  // It is neither temporary nor in memory.
-
-    bool is_in_wal_mode() const;
-  };
-
-  std::vector<Database> list_other_databases(const File& file) const;
+  std::vector<OpenDatabase> list_databases(const File* file = nullptr) const;
+  std::vector<OpenDatabase> list_other_databases(const File& file) const;
+  bool flush_caches(std::span<const OpenDatabase> others) const;
 
   sqlite3** handle_ = nullptr;
   int (*busy_handler_)(void*) = nullptr;

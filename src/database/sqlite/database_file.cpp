@@ -8,6 +8,7 @@
 #include "sqlite/errors.hpp"
 #include "sqlite/pragmas.hpp"
 #include "storage/node_disk.hpp"
+#include "storage/standard_descriptors.hpp"
 
 namespace interlock::sqlite {
 namespace {
@@ -24,6 +25,7 @@ constexpr auto kMinLockTimeout = 250ms;
 constexpr auto kMinReadTimeout = 3s;
 constexpr auto kSerialOperationTimeout = 30s;
 constexpr auto kMaxRetryDelay = 256ms;
+constexpr std::uint64_t kMaxSerializedSize = 1ULL << 31;  // SQLite allocates no larger buffer.
 
 thread_local storage::LockClient* waiting_client = nullptr;
 
@@ -41,12 +43,29 @@ Error get_current_error() {
   }
 }
 
+Node attach_node(const std::filesystem::path& socket_path) {
+  storage::reserve_standard_descriptors();
+  Result<Node> node = Node::attach(socket_path);
+  // SQLite would repeat the call after SQLITE_BUSY, and busy_timeout does not count its duration.
+  if (node.get_status().get_code() == StatusCode::timeout) {
+    throw Error(ErrorKind::io, node.get_status().get_message());
+  }
+  return storage::get_or_throw(std::move(node));
+}
+
+// Fails a statement with `code`, a kind of SQLITE_IOERR, after which SQLite ends the transaction.
+struct FailedReleaseError : std::exception {
+  explicit FailedReleaseError(int result_code) : code(result_code) {}
+
+  int code;
+};
+
 }  // namespace
 
 // Everything that ends with the node's incarnation.
 struct DatabaseFile::Attachment {
   Attachment(const DatabaseOptions& options, const storage::StoreOptions& store_options)
-      : node(storage::get_or_throw(Node::attach(options.socket_path))),
+      : node(attach_node(options.socket_path)),
         disk(node),
         store(node, disk, store_options),
         file(store, options.name, store_options.may_format) {}
@@ -58,7 +77,7 @@ struct DatabaseFile::Attachment {
 };
 
 DatabaseFile::DatabaseFile(const char* path, DatabaseOptions options)
-    : journal_registration_(path), options_(std::move(options)) {
+    : journal_registration_(path, connection_), options_(std::move(options)) {
   attach_to_node();
 }
 
@@ -68,7 +87,7 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> 
   std::size_t size = 0;
   const auto read = [&] {
     const std::span part = clip_to_file(buffer, offset, get_file().get_size());
-    read_image(get_file(), written_counter_, offset, part);
+    read_image(get_file(), written_counter_, schema_cookie_, offset, part);
     size = part.size();
   };
   if (lock_level_ == SQLITE_LOCK_NONE) {
@@ -81,22 +100,29 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> 
   }
   throw_if_aborted();
   run_page_access(read);
+  if (!are_commits_excluded_) {
+    verify_other_files();
+  }
   return size;
 }
 
 void DatabaseFile::write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) {
+  // SQLite has kept its lock. It would not increment the change counter for this commit.
+  if (commit_state_ == CommitState::ended) {
+    throw Error(ErrorKind::unsupported, kExclusiveModeMessage);
+  }
   has_uncommitted_writes_ = true;
   if (offset == 0) {
-    written_counter_ = get_change_counter(bytes);
+    record_header_write(bytes);
   }
   if (!abort_cause_) {  // Otherwise the write is part of a rollback, or its commit will fail.
-    run_page_access([&] { write_image(get_file(), offset, bytes); });
+    run_page_access([&] { write_image(get_file(), schema_cookie_, offset, bytes); });
   }
 }
 
 void DatabaseFile::truncate_bytes(std::uint64_t size) {
   if (size == 0) {
-    written_counter_ = change_counter_;
+    has_commit_header_ = false;
   }
   get_file().set_size(size);
 }
@@ -134,7 +160,8 @@ void DatabaseFile::lower_lock(int level) {
     return;
   }
   lock_level_ = level;
-  has_uncommitted_writes_ = was_exclusive_refused_ = false;
+  has_uncommitted_writes_ = has_commit_header_ = was_exclusive_refused_ = false;
+  commit_state_ = CommitState::none;
   get_file().discard_writes();
   try {
     get_file().get_file_locks().unlock_writer();
@@ -149,20 +176,15 @@ void DatabaseFile::lower_lock(int level) {
 int DatabaseFile::control_file(int operation, void* argument) {
   switch (operation) {
     case SQLITE_FCNTL_SYNC:
-      // A rollback ends with the same call, but has restored the change counter.
-      if (written_counter_ != change_counter_) {
-        commit_transaction();
-      }
+      min_wait_time_ = kMinLockTimeout;
+      synchronize_file();
       return SQLITE_OK;
     case SQLITE_FCNTL_COMMIT_PHASETWO:
-      // With locking_mode=EXCLUSIVE, only the first commit increments the change counter.
-      if (has_uncommitted_writes_) {
-        commit_transaction();
-      }
+      finish_commit();
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
       if (announces_full_scan(argument)) {
-        prepare_full_scan();
+        prepare_full_scan(may_start_serialization(argument));
       }
       return check_pragma(argument);
     case SQLITE_FCNTL_PDB:
@@ -180,8 +202,30 @@ int DatabaseFile::control_file(int operation, void* argument) {
 }
 
 int DatabaseFile::handle_exception(int io_code) noexcept try {
+  try {
+    throw;
+  } catch (const FailedReleaseError& error) {
+    return report_error(error.code, options_.name,
+                        "the transaction of a failed RELEASE may still have been open, and is now "
+                        "rolled back; run the transaction again");
+  } catch (const std::exception&) {
+    const int code = report_failure(io_code);
+    was_lock_busy_ = (code & 0xFF) == SQLITE_BUSY;
+    const char* const sql = (code & 0xFF) == SQLITE_IOERR ? connection_.find_commit_sql() : nullptr;
+    if (sql != nullptr && sqlite3_strlike("%release%", sql, 0) == 0) {
+      failed_release_code_ = code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK;
+    }
+    return code;
+  }
+} catch (const std::bad_alloc&) {
+  abort_transaction(std::current_exception());
+  return SQLITE_IOERR_NOMEM;
+}
+
+int DatabaseFile::report_failure(int io_code) {
   const Error error = get_current_error();
   if (!is_lock_refusal(error)) {
+    is_cache_stale_ |= error.get_kind() != ErrorKind::full;
     abort_transaction(std::current_exception());
     return report_current_exception(io_code, options_.name);
   }
@@ -195,6 +239,9 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
     return SQLITE_BUSY;
   }
   abort_transaction(std::current_exception());
+  if (connection_.find_commit_sql() != nullptr) {
+    return report_error(kCommitConflictCode, options_.name, error.what());
+  }
   // SQLite does not undo the part of a statement that ran before a busy code. This file can refuse
   // the commit only if that asks it for the EXCLUSIVE lock or writes to it.
   if (io_code == SQLITE_IOERR_READ && lock_level_ != SQLITE_LOCK_RESERVED &&
@@ -205,9 +252,6 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
         "run the transaction again");
   }
   return report_error(SQLITE_BUSY_SNAPSHOT, options_.name, error.what());
-} catch (const std::bad_alloc&) {
-  abort_transaction(std::current_exception());
-  return SQLITE_IOERR_NOMEM;
 }
 
 bool DatabaseFile::sleep_in_lock_wait(std::chrono::microseconds duration) {
@@ -234,17 +278,30 @@ bool DatabaseFile::should_keep_waiting(std::chrono::nanoseconds wait_time) {
 storage::SharedFile& DatabaseFile::get_file() { return attachment_->file; }
 
 void DatabaseFile::attach_to_node() {
+  if (attachment_ != nullptr) {
+    schema_cookie_.record_reattachment(get_file().get_header_commit_id());
+  }
+  const auto validate_commit = [this] {
+    if (commit_state_ == CommitState::none) {  // Otherwise it reverses or truncates a stored one.
+      verify_other_files();
+    }
+  };
   attachment_ = std::make_unique<Attachment>(
       options_, storage::StoreOptions{
                     .lock_prefix = "sqlite/",
                     .label = fmt::format("sqlite pid={} database={}", ::getpid(), options_.name),
                     .may_format = options_.may_create && attachment_ == nullptr,
                     .cache_size = options_.cache_size,
-                    .busy_handler = std::bind_front(&DatabaseFile::should_keep_waiting, this)});
+                    .busy_handler = std::bind_front(&DatabaseFile::should_keep_waiting, this),
+                    .validate_commit = validate_commit});
 }
 
 void DatabaseFile::begin_transaction() {
   const Connection::Activity activity = connection_.get_activity(*this);
+  end_failed_release(activity);
+  if (!std::exchange(was_lock_busy_, false)) {
+    connection_.require_normal_locking_mode();
+  }
   const bool is_full_scan = activity.has_statement && expects_full_scan_;
   are_commits_excluded_ = !options_.is_concurrent || activity.needs_serial_locks || is_full_scan;
   const bool was_refused = std::exchange(refused_sql_, std::nullopt) == activity.sql;
@@ -271,13 +328,56 @@ void DatabaseFile::begin_transaction() {
     attach_to_node();
     get_file().begin_transaction(may_release_root, lock_file);
   }
+  verify_other_files();
+  if (is_full_scan && is_serialization_statement(activity.sql.c_str())) {
+    load_snapshot();
+  }
   expects_full_scan_ &= !is_full_scan;
   // A counter that SQLite has not seen makes it drop its own cache, so that it reads, and thereby
   // locks, every page that the transaction uses.
-  if (std::exchange(abort_cause_, nullptr) || !get_file().is_unchanged()) {
+  if (std::exchange(abort_cause_, nullptr) || is_cache_stale_ || !get_file().is_unchanged()) {
     change_counter_ += change_counter_ + 1 == written_counter_ ? 2 : 1;
   }
   written_counter_ = change_counter_;
+  is_cache_stale_ = false;
+}
+
+// After a failed outermost RELEASE, SQLite has rolled back but stays out of autocommit mode, so
+// later statements would never commit. No call tells whether the program has since ended that
+// transaction and begun another.
+void DatabaseFile::end_failed_release(const Connection::Activity& activity) {
+  if (!activity.has_statement) {
+    return;  // Only the failure of a statement ends a transaction.
+  }
+  int code = std::exchange(failed_release_code_, SQLITE_OK);
+  for (File* const file : connection_.list_other_shared_files(*this)) {
+    code = std::max(
+        code, std::exchange(static_cast<DatabaseFile*>(file)->failed_release_code_, SQLITE_OK));
+  }
+  if (code != SQLITE_OK && !connection_.is_in_autocommit_mode()) {
+    throw FailedReleaseError(code);
+  }
+}
+
+// Each file has its own attachment. Call this after taking locks: the transaction is serializable
+// only if it held those of all its files at one time.
+void DatabaseFile::verify_other_files() {
+  for (File* const file : connection_.list_other_shared_files(*this)) {
+    auto& other = static_cast<DatabaseFile&>(*file);
+    if (other.lock_level_ == SQLITE_LOCK_NONE) {
+      continue;
+    }
+    try {
+      other.throw_if_aborted();
+      if (!other.attachment_->node.is_lease_valid()) {
+        other.get_file().get_file_locks().verify_locks();
+      }
+    } catch (const Error& error) {
+      throw Error(ErrorKind::io,
+                  fmt::format("the transaction has lost its locks of database {:?}: {}",
+                              other.options_.name, error.what()));
+    }
+  }
 }
 
 // As in stock SQLite, this fails at once. SQLite then releases SHARED if it can, and starts again.
@@ -315,32 +415,6 @@ void DatabaseFile::end_transaction() {
     // The commit is durable, and the next writer of the segment repeats the checkpoint.
     report_current_exception(SQLITE_IOERR_WRITE, options_.name);
   }
-}
-
-void DatabaseFile::commit_transaction() {
-  throw_if_aborted();
-  if (connection_.is_committing_with_other_file(*this)) {
-    throw Error(ErrorKind::unsupported,
-                "a transaction that also changes another database file cannot commit atomically; "
-                "change each in a transaction of its own");
-  }
-  min_wait_time_ = kMinLockTimeout;
-  if (get_file().get_file_locks().is_serial_writer()) {
-    run_serial_operation([this] { commit_image(get_file(), {}); });
-  } else {
-    // An open cursor would continue on SQLite's copies of the pages.
-    std::function<void()> report_move;
-    if (connection_.list_running_statements().size() <= 1) {
-      report_move = [this] {
-        abort_cause_ = std::make_exception_ptr(
-            Error(ErrorKind::conflict, "the commit has renumbered the transaction's pages"));
-      };
-    }
-    get_file().get_file_locks().lock_for_commit();
-    commit_image(get_file(), report_move);
-  }
-  has_uncommitted_writes_ = false;
-  change_counter_ = written_counter_;
 }
 
 // Takes only page locks, and so waits for no more than a commit that is being written.
@@ -388,13 +462,23 @@ void DatabaseFile::run_serial_operation(const std::function<void()>& operation) 
 }
 
 // After a failed read, an integrity check reports damage, and sqlite3_serialize() stores zeros.
-void DatabaseFile::prepare_full_scan() {
+void DatabaseFile::prepare_full_scan(bool needs_snapshot) {
   expects_full_scan_ = true;  // Also for the retry after a conflict.
   if (lock_level_ != SQLITE_LOCK_NONE) {
     throw_if_aborted();
     min_wait_time_ = kMinLockTimeout;
     exclude_commits();
     expects_full_scan_ = false;
+    if (needs_snapshot) {
+      load_snapshot();
+    }
+  }
+}
+
+// sqlite3_serialize() reports the failure of its pragma, so that reads every page in advance.
+void DatabaseFile::load_snapshot() {
+  if (get_file().get_committed_size() < kMaxSerializedSize) {
+    run_serial_operation([this] { get_file().load_snapshot(); });
   }
 }
 

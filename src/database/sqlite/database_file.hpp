@@ -14,7 +14,7 @@ struct DatabaseOptions {
   std::string name;
   std::filesystem::path socket_path;
   bool may_create = false;
-  // Raises the commit rate on disjoint pages, but programs must retry after SQLITE_BUSY_SNAPSHOT.
+  // Raises the commit rate on disjoint pages, but programs must retry after a conflict.
   // See journal/sqlite-concurrency.md.
   bool is_concurrent = false;
   std::size_t cache_size = storage::StoreOptions().cache_size;
@@ -27,6 +27,8 @@ struct DatabaseOptions {
 //   1. Only raise_lock() fails with SQLITE_BUSY, and it has then changed nothing.
 //   2. Any other failure aborts the transaction, which can then neither read nor commit.
 //   3. A serial transaction has no conflict, and so never fails with SQLITE_BUSY_SNAPSHOT.
+//   4. A commit is stored in SQLite's phase one, since SQLite may discard the errors of phase two.
+//   5. A transaction reads and commits only while its other shared files have their locks.
 class DatabaseFile : public File {
  public:
   // `path` is the argument of xOpen.
@@ -49,30 +51,54 @@ class DatabaseFile : public File {
  private:
   struct Attachment;
 
+  enum class CommitState : std::uint8_t {
+    none,
+    reversible,    // Stored, but not truncated. No other transaction can see it yet.
+    irreversible,  // Stored.
+    ended,         // Phase two is over, and SQLite is about to unlock the file.
+  };
+
   storage::SharedFile& get_file();
   void attach_to_node();
   void begin_transaction();
   void lock_writer();
   void exclude_commits();
   void end_transaction();
+  void verify_other_files();
+  void end_failed_release(const Connection::Activity& activity);
+  int report_failure(int io_code);
+
+  // database_commit.cpp
+  void record_header_write(std::span<const std::byte> header);
+  void synchronize_file();
   void commit_transaction();
+  void finish_commit();
+
   void run_without_lock(const std::function<void()>& operation);
   void run_page_access(const std::function<void()>& operation);
   void run_serial_operation(const std::function<void()>& operation);
-  void prepare_full_scan();
+  void prepare_full_scan(bool needs_snapshot);
+  void load_snapshot();
   void abort_transaction(std::exception_ptr cause);
   void throw_if_aborted() const;
   bool should_keep_waiting(std::chrono::nanoseconds wait_time);
 
+  Connection connection_;
   const JournalRegistration journal_registration_;
   const DatabaseOptions options_;
-  Connection connection_;
   std::unique_ptr<Attachment> attachment_;
   int lock_level_ = SQLITE_LOCK_NONE;
   bool are_commits_excluded_ = false;  // Those of other connections.
   std::exception_ptr abort_cause_;
   std::uint32_t change_counter_ = 0;   // As SQLite reads it.
   std::uint32_t written_counter_ = 0;  // As SQLite last wrote it.
+  SchemaCookie schema_cookie_;
+  CommitState commit_state_ = CommitState::none;
+  bool has_commit_header_ = false;  // SQLite has written page 1 for a commit, and not restored it.
+  bool is_cache_stale_ = false;     // SQLite's copies of the pages may differ from the stored ones.
+  // The result of an outermost RELEASE whose SQL transaction may still be open.
+  int failed_release_code_ = SQLITE_OK;
+  bool was_lock_busy_ = false;  // SQLite may be repeating the call under its busy handler.
   // The statement that was refused RESERVED in the previous transaction.
   std::optional<std::string> refused_sql_;
   // How long a lock request of the running call stays queued before the busy handler is asked.

@@ -14,7 +14,10 @@ constexpr std::size_t kReservedSizeOffset = 20;
 constexpr std::size_t kChangeCounterOffset = 24;
 constexpr std::size_t kAllocationOffset = 28;  // Page count, first trunk page, free page count.
 constexpr std::size_t kAllocationSize = 12;
+constexpr std::size_t kSchemaCookieOffset = 40;
 constexpr std::size_t kAutoVacuumOffset = 52;
+constexpr std::size_t kUserVersionOffset = 60;
+constexpr std::size_t kApplicationIdOffset = 68;
 constexpr std::size_t kValidForOffset = 92;  // A copy of the change counter.
 constexpr std::byte kRollbackVersion{1};
 constexpr std::byte kWalVersion{2};
@@ -22,10 +25,6 @@ constexpr std::byte kWalVersion{2};
 constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite leaves the page at this offset unused.
 
 using Header = std::array<std::byte, kHeaderSize>;
-
-std::uint64_t get_page_count(const storage::SharedFile& file) {
-  return load_big_endian(file.get_allocation_state(), 0);
-}
 
 std::uint64_t get_first_trunk_page(const storage::AllocationState& state) {
   return load_big_endian(state, 4);
@@ -42,11 +41,18 @@ std::uint64_t get_page_size(const Header& header) {
   return field == 1 ? 65536 : field;
 }
 
+std::uint64_t get_image_size(const storage::AllocationState& state, const Header& header) {
+  return load_big_endian(state, 0) * get_page_size(header);
+}
+
 // Then every written page is a b-tree or overflow page, and only those refer to the new pages. A
-// new table's root page is named in the schema, whose cookie is in page 1.
+// new table's root page is named in the schema, whose cookie is in page 1. The file is longer than
+// its image if the truncation after a reversible commit has failed.
 bool can_renumber_pages(storage::SharedFile& file) {
   const Header header = read_header(file);
-  return get_first_trunk_page(file.get_committed_allocation_state()) == 0 &&
+  return get_image_size(file.get_committed_allocation_state(), header) ==
+             file.get_committed_size() &&
+         get_first_trunk_page(file.get_committed_allocation_state()) == 0 &&
          get_first_trunk_page(file.get_allocation_state()) == 0 &&
          load_big_endian(header, kAutoVacuumOffset) == 0 &&
          get_page_size(header) >= storage::kPageSize &&
@@ -85,8 +91,8 @@ void set_changing_fields(std::span<std::byte> header, std::uint32_t change_count
 
 }  // namespace
 
-void read_image(storage::SharedFile& file, std::uint32_t change_counter, std::uint64_t offset,
-                std::span<std::byte> buffer) {
+void read_image(storage::SharedFile& file, std::uint32_t change_counter, SchemaCookie& cookie,
+                std::uint64_t offset, std::span<std::byte> buffer) {
   if (buffer.empty()) {
     return;
   }
@@ -99,11 +105,14 @@ void read_image(storage::SharedFile& file, std::uint32_t change_counter, std::ui
   if (offset < kHeaderSize) {
     Header header = read_header(file);
     set_changing_fields(header, change_counter, file.get_allocation_state());
+    store_big_endian(header, kSchemaCookieOffset,
+                     cookie.translate_read(load_big_endian(header, kSchemaCookieOffset),
+                                           file.get_header_commit_id()));
     std::copy_n(&header[offset], std::min(buffer.size(), kHeaderSize - offset), buffer.begin());
   }
 }
 
-void write_image(storage::SharedFile& file, std::uint64_t offset,
+void write_image(storage::SharedFile& file, SchemaCookie& cookie, std::uint64_t offset,
                  std::span<const std::byte> bytes) {
   if (offset != 0) {
     file.write_bytes(offset, bytes);
@@ -114,6 +123,9 @@ void write_image(storage::SharedFile& file, std::uint64_t offset,
   file.set_allocation_state(state);
   std::vector<std::byte> page(bytes.begin(), bytes.end());
   set_changing_fields(page, 0, {});
+  store_big_endian(page, kSchemaCookieOffset,
+                   cookie.translate_write(load_big_endian(page, kSchemaCookieOffset),
+                                          file.get_committed_size() == 0));
   // An imported file may be in WAL mode.
   std::replace(&page[kWriteVersionOffset], &page[kReadVersionOffset + 1], kWalVersion,
                kRollbackVersion);
@@ -132,8 +144,22 @@ void commit_image(storage::SharedFile& file, const std::function<void()>& report
       renumber_pages(file, offset, distance);
     };
   }
-  file.set_size(std::min(file.get_size(), get_page_count(file) * get_page_size(read_header(file))));
+  file.set_size(
+      std::min(file.get_size(), get_image_size(file.get_allocation_state(), read_header(file))));
   file.commit_writes(move_handler);
+}
+
+void commit_image_reversibly(storage::SharedFile& file) {
+  const std::uint64_t image_size = get_image_size(file.get_allocation_state(), read_header(file));
+  file.set_size(std::min(file.get_size(), std::max(image_size, file.get_committed_size())));
+  file.commit_writes();
+}
+
+bool is_initial_header(std::span<const std::byte> header) {
+  return load_big_endian(header, kAllocationOffset) <= 1 &&
+         load_big_endian(header, kSchemaCookieOffset) == 0 &&
+         load_big_endian(header, kUserVersionOffset) == 0 &&
+         load_big_endian(header, kApplicationIdOffset) == 0;
 }
 
 bool is_in_wal_mode(std::span<const std::byte> header) {

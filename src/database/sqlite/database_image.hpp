@@ -1,6 +1,7 @@
 // Maps SQLite's file format to a SharedFile.
 #pragma once
 
+#include "sqlite/schema_cookie.hpp"
 #include "storage/shared_file.hpp"
 
 namespace interlock::sqlite {
@@ -12,15 +13,20 @@ inline constexpr std::size_t kHeaderSize = 100;
 // the change counter is private to the connection.
 
 // The range must end at or before file.get_size().
-void read_image(storage::SharedFile& file, std::uint32_t change_counter, std::uint64_t offset,
-                std::span<std::byte> buffer);
+void read_image(storage::SharedFile& file, std::uint32_t change_counter, SchemaCookie& cookie,
+                std::uint64_t offset, std::span<std::byte> buffer);
 // `bytes` is a whole page.
-void write_image(storage::SharedFile& file, std::uint64_t offset, std::span<const std::byte> bytes);
+void write_image(storage::SharedFile& file, SchemaCookie& cookie, std::uint64_t offset,
+                 std::span<const std::byte> bytes);
 // Commits with the size that the header states. SQLite itself truncates only after the commit.
 // With `report_move`, the commit may renumber the transaction's new pages instead of having a
 // conflict. It calls that function first, since SQLite's own copies of the pages become wrong.
 void commit_image(storage::SharedFile& file, const std::function<void()>& report_move);
+// Commits without shrinking the file, since SQLite's journal lacks the pages beyond the new end.
+void commit_image_reversibly(storage::SharedFile& file);
 
+// Whether `header` is as SQLite initializes it at the start of an empty file's write transaction.
+bool is_initial_header(std::span<const std::byte> header);
 bool is_in_wal_mode(std::span<const std::byte> header);
 std::uint32_t get_change_counter(std::span<const std::byte> header);
 

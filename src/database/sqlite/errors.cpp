@@ -5,7 +5,6 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "sqlite/api.hpp"
 #include "storage/error.hpp"
 
 namespace interlock::sqlite {
@@ -33,7 +32,7 @@ int report_error(int code, std::string_view database_name, std::string_view caus
   const std::string message = fmt::format("interlock: database {:?}: {}", database_name, cause);
   sqlite3_log(code, "%s", message.c_str());
   const char* const log_level = std::getenv("INTERLOCK_LOG_LEVEL");
-  if ((code & 0xFF) != SQLITE_BUSY &&
+  if ((code & 0xFF) != SQLITE_BUSY && code != kCommitConflictCode &&
       (log_level == nullptr || sqlite3_stricmp(log_level, "off") != 0)) {
     std::fprintf(stderr, "%s\n", message.c_str());
   }

@@ -3,10 +3,16 @@
 
 #include <string_view>
 
+#include "sqlite/api.hpp"
+
 namespace interlock::sqlite {
 
+// The result of a COMMIT or RELEASE that a lock conflict has rolled back. Any kind of SQLITE_BUSY
+// would invite the caller to repeat only that statement. SQLite itself never returns this code.
+inline constexpr int kCommitConflictCode = SQLITE_IOERR_BLOCKED;
+
 // A VFS cannot set the message of a result code. So the cause goes to SQLite's error log and,
-// unless `code` is a kind of SQLITE_BUSY, to standard error. Returns `code`.
+// unless `code` reports a lock conflict, to standard error. Returns `code`.
 int report_error(int code, std::string_view database_name, std::string_view cause) noexcept;
 
 // Reports the exception that is being handled. `io_code` is the result for an I/O failure.

@@ -9,6 +9,7 @@
 #include "sqlite/database_file.hpp"
 #include "sqlite/errors.hpp"
 #include "sqlite/journal_file.hpp"
+#include "sqlite/super_journal.hpp"
 
 SQLITE_EXTENSION_INIT1
 
@@ -54,10 +55,28 @@ DatabaseOptions parse_options(const char* path, int flags) {
   return options;
 }
 
+int open_super_journal(sqlite3_vfs* local_vfs, const char* path, sqlite3_file* handle, int flags,
+                       int* output_flags) try {
+  if (!SubstituteSuperJournal::has_path(path)) {
+    const int code = local_vfs->xOpen(local_vfs, path, handle, flags, output_flags);
+    if (handle->pMethods != nullptr) {
+      return code;
+    }
+  }
+  install_file(handle, std::make_unique<SubstituteSuperJournal>(path));
+  return SQLITE_OK;
+} catch (const std::bad_alloc&) {
+  return SQLITE_NOMEM;
+}
+
 int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flags,
               int* output_flags) {
   constexpr int kFileTypes = SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_MAIN_JOURNAL | SQLITE_OPEN_WAL;
   handle->pMethods = nullptr;
+  if ((flags & SQLITE_OPEN_SUPER_JOURNAL) != 0 &&
+      ((flags & SQLITE_OPEN_CREATE) != 0 || SubstituteSuperJournal::has_path(path))) {
+    return open_super_journal(get_local_vfs(vfs), path, handle, flags, output_flags);
+  }
   if ((flags & kFileTypes) == 0 || !is_on_shared_disk(path)) {
     return (flags & SQLITE_OPEN_MAIN_DB) != 0 && is_substitute_path(path)
                ? SQLITE_CANTOPEN
@@ -81,14 +100,18 @@ int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flag
 }
 
 int delete_file(sqlite3_vfs* vfs, const char* path, int must_sync) {
+  if (SubstituteSuperJournal::has_path(path)) {
+    SubstituteSuperJournal::delete_file();
+    return SQLITE_OK;
+  }
   return is_journal_on_shared_disk(path)
              ? SQLITE_OK
              : get_local_vfs(vfs)->xDelete(get_local_vfs(vfs), path, must_sync);
 }
 
 int check_access(sqlite3_vfs* vfs, const char* path, int flags, int* result) {
-  *result = 0;
-  return is_journal_on_shared_disk(path)
+  *result = SubstituteSuperJournal::has_path(path) ? 1 : 0;
+  return *result != 0 || is_journal_on_shared_disk(path)
              ? SQLITE_OK
              : get_local_vfs(vfs)->xAccess(get_local_vfs(vfs), path, flags, result);
 }

@@ -45,6 +45,10 @@ int truncate_file(sqlite3_file* handle, sqlite3_int64 size) {
   return call_file(handle, SQLITE_IOERR_TRUNCATE, [&](File& file) { file.truncate_bytes(size); });
 }
 
+int sync_file(sqlite3_file* handle, int /*flags*/) {
+  return call_file(handle, SQLITE_IOERR_FSYNC, [](File& file) { return file.sync_file(); });
+}
+
 int get_file_size(sqlite3_file* handle, sqlite3_int64* size) {
   return call_file(handle, SQLITE_IOERR_FSTAT, [&](File& file) { *size = file.get_size(); });
 }
@@ -73,8 +77,7 @@ constexpr sqlite3_io_methods kMethods = {
     .xRead = read_file,
     .xWrite = write_file,
     .xTruncate = truncate_file,
-    // A database commits in SQLITE_FCNTL_SYNC, which synchronous=OFF does not omit.
-    .xSync = [](sqlite3_file*, int) { return SQLITE_OK; },
+    .xSync = sync_file,
     .xFileSize = get_file_size,
     .xLock = lock_file,
     .xUnlock = unlock_file,

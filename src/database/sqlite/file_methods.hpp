@@ -20,6 +20,8 @@ class File {
   virtual void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) = 0;
   virtual void truncate_bytes(std::uint64_t size) = 0;
   virtual std::uint64_t get_size() = 0;
+  // A database commits in SQLITE_FCNTL_SYNC instead, which synchronous=OFF does not omit.
+  virtual int sync_file() { return SQLITE_OK; }
   virtual void raise_lock(int /*level*/) {}
   virtual void lower_lock(int /*level*/) {}
   virtual int control_file(int /*operation*/, void* /*argument*/) { return SQLITE_NOTFOUND; }

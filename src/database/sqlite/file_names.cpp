@@ -1,10 +1,13 @@
 #include "sqlite/file_names.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <mutex>
-#include <unordered_set>
+#include <unordered_map>
 
+#include "storage/bytes.hpp"
 #include "storage/error.hpp"
 
 namespace interlock::sqlite {
@@ -20,7 +23,7 @@ thread_local ResolvedName latest_name;
 
 struct JournalTable {
   std::mutex mutex;
-  std::unordered_set<const char*> paths;
+  std::unordered_map<const char*, const Connection*> paths;
 };
 
 // Never destroyed, since a program's static destructors may close connections.
@@ -37,6 +40,17 @@ std::string escape_name(std::string_view name) {
   return text;
 }
 
+// Connections may share a cache only if they use the same node in the same locking mode.
+std::string make_path_suffix(const char* name) {
+  const char* const socket_path = sqlite3_uri_parameter(name, "socket");
+  std::error_code ignored_error;  // xOpen reports a wrong socket.
+  const std::string identity = fmt::format(
+      "{} {}",
+      std::filesystem::absolute(socket_path != nullptr ? socket_path : "", ignored_error).string(),
+      sqlite3_uri_boolean(name, "concurrent", 0));
+  return fmt::format("@{:016x}", storage::compute_checksum(std::as_bytes(std::span(identity))));
+}
+
 }  // namespace
 
 int resolve_name(sqlite3_vfs* local_vfs, const char* name, std::span<char> output) {
@@ -46,16 +60,19 @@ int resolve_name(sqlite3_vfs* local_vfs, const char* name, std::span<char> outpu
   if ((code & 0xFF) == SQLITE_OK &&
       is_directory(std::filesystem::path(output.data()).parent_path(), ignored_error)) {
     latest_name = {escape_name(name), output.data()};
-    return code;
+  } else {
+    latest_name = {escape_name(name),
+                   std::filesystem::current_path(ignored_error) / escape_name(name),
+                   /*is_substitute=*/true};
   }
-  latest_name = {escape_name(name),
-                 std::filesystem::current_path(ignored_error) / escape_name(name),
-                 /*is_substitute=*/true};
+  if (is_on_shared_disk(name)) {
+    latest_name.path += make_path_suffix(name);
+  }
   if (latest_name.path.size() >= output.size()) {
     throw storage::Error(storage::ErrorKind::unsupported, "the name is too long");
   }
   std::copy_n(latest_name.path.c_str(), latest_name.path.size() + 1, output.begin());
-  return SQLITE_OK;
+  return latest_name.is_substitute ? SQLITE_OK : code;
 }
 
 bool is_on_shared_disk(const char* path) {
@@ -70,19 +87,27 @@ bool is_substitute_path(const char* path) {
 std::string get_database_name(const char* path) {
   // A journal is opened long after its database, and needs the name only for messages.
   const std::string_view text = sqlite3_filename_database(path);
-  return text == latest_name.path ? latest_name.escaped_name
-                                  : std::string(text.substr(text.rfind('/') + 1));
+  return text == latest_name.path
+             ? latest_name.escaped_name
+             : std::string(text.substr(0, text.rfind('@')).substr(text.rfind('/') + 1));
 }
 
 bool is_journal_on_shared_disk(const char* path) {
-  const std::lock_guard lock(get_journal_table().mutex);
-  return get_journal_table().paths.contains(path);
+  return find_journal_connection(path) != nullptr;
 }
 
-JournalRegistration::JournalRegistration(const char* database_path)
+const Connection* find_journal_connection(const char* path) {
+  const std::lock_guard lock(get_journal_table().mutex);
+  const auto entry = get_journal_table().paths.find(path);
+  return entry == get_journal_table().paths.end() ? nullptr : entry->second;
+}
+
+JournalRegistration::JournalRegistration(const char* database_path, const Connection& connection)
     : paths_{sqlite3_filename_journal(database_path), sqlite3_filename_wal(database_path)} {
   const std::lock_guard lock(get_journal_table().mutex);
-  get_journal_table().paths.insert(paths_.begin(), paths_.end());
+  for (const char* const path : paths_) {
+    get_journal_table().paths[path] = &connection;
+  }
 }
 
 JournalRegistration::~JournalRegistration() {

@@ -20,11 +20,9 @@ class JournalFile : public File {
     content_.read_bytes(offset, buffer);
     return buffer.size();
   }
-  void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) override {
-    content_.write_bytes(offset, bytes);
-  }
-  void truncate_bytes(std::uint64_t size) override { content_.truncate_bytes(size); }
-  std::uint64_t get_size() override { return content_.get_size(); }
+  void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) override;
+  void truncate_bytes(std::uint64_t size) override;
+  std::uint64_t get_size() override;
   int handle_exception(int io_code) noexcept override {
     return report_current_exception(io_code, database_name_);
   }
@@ -32,6 +30,7 @@ class JournalFile : public File {
  private:
   const std::string database_name_;
   storage::SpillBuffer content_;
+  std::string super_journal_path_;  // Empty unless the journal ends with one.
 };
 
 }  // namespace interlock::sqlite

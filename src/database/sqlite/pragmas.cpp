@@ -54,4 +54,12 @@ bool announces_full_scan(void* argument) {
          sqlite3_stricmp(name, "writable_schema") == 0;
 }
 
+bool may_start_serialization(void* argument) {
+  return std::strcmp(static_cast<char**>(argument)[1], "page_count") == 0;
+}
+
+bool is_serialization_statement(const char* sql) {
+  return sqlite3_strglob("*PRAGMA \"*\".page_count*", sql) == 0;
+}
+
 }  // namespace interlock::sqlite

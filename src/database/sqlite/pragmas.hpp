@@ -11,4 +11,8 @@ int check_pragma(void* argument);
 // `.dump` starts with writable_schema, and sqlite3_serialize() with page_count.
 bool announces_full_scan(void* argument);
 
+// Whether the pragma, or the statement `sql`, may be the one that sqlite3_serialize() runs first.
+bool may_start_serialization(void* argument);
+bool is_serialization_statement(const char* sql);
+
 }  // namespace interlock::sqlite

@@ -6,7 +6,7 @@
 4. The first transaction deletes its row, and commits. It reads a page of `tickets` as its pointer
 map.
 
-Step 4 must succeed or return SQLITE_BUSY_SNAPSHOT. --control omits step 3.
+Step 4 must succeed or report a conflict. --control omits step 3.
 """
 
 import sqlite3
@@ -64,10 +64,11 @@ def reproduce_bug():
             result_code = error.sqlite_errorname
             editor.rollback()
         integrity = query_value(cleaner, "PRAGMA integrity_check")
+    expected_codes = ("SQLITE_OK", "SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_BLOCKED")
     return (
-        result_code not in ("SQLITE_OK", "SQLITE_BUSY_SNAPSHOT") or integrity != "ok",
+        result_code not in expected_codes or integrity != "ok",
         (
-            "DELETE and COMMIT: expected SQLITE_OK or SQLITE_BUSY_SNAPSHOT, actual"
+            f"DELETE and COMMIT: expected one of {expected_codes}, actual"
             f" {result_code} (integrity_check: {integrity})"
         ),
     )

@@ -1,0 +1,76 @@
+#include "sqlite/open_database.hpp"
+
+#include "sqlite/big_endian.hpp"
+#include "sqlite/database_image.hpp"
+
+namespace interlock::sqlite {
+namespace {
+
+// The header of a rollback journal, from SQLite's "Database File Format".
+constexpr std::size_t kJournalPageCountOffset = 16;
+constexpr std::size_t kJournalHeaderSize = 28;
+
+// The result has zeros beyond the end of the file, and for a file that is not open.
+template <std::size_t kSize>
+std::array<std::byte, kSize> read_file_prefix(sqlite3_file* handle) {
+  std::array<std::byte, kSize> bytes{};
+  if (handle != nullptr && handle->pMethods != nullptr) {
+    const int code = handle->pMethods->xRead(handle, bytes.data(), bytes.size(), 0);
+    if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ) {
+      throw storage::Error(
+          storage::ErrorKind::io,
+          std::string("cannot read the header of one of the connection's files: ") +
+              sqlite3_errstr(code));
+    }
+  }
+  return bytes;
+}
+
+}  // namespace
+
+bool OpenDatabase::is_writing() const {
+  return sqlite3_txn_state(connection, schema) == SQLITE_TXN_WRITE;
+}
+
+bool OpenDatabase::is_persistent() const {
+  return *sqlite3_db_filename(connection, schema) != '\0';
+}
+
+bool OpenDatabase::is_vacuum_target() const {
+  return std::string_view(schema).starts_with("vacuum_");
+}
+
+bool OpenDatabase::is_in_wal_mode() const {
+  return is_persistent() && find_file(handle) == nullptr &&
+         sqlite::is_in_wal_mode(read_file_prefix<kHeaderSize>(handle));
+}
+
+bool OpenDatabase::has_changes(bool is_flushed) const {
+  const std::optional<std::uint32_t> page_count = read_original_page_count();
+  if (page_count != 0U || !is_flushed) {
+    return page_count.has_value();
+  }
+  sqlite3_int64 size = 0;
+  if (handle->pMethods->xFileSize(handle, &size) != SQLITE_OK) {
+    return true;
+  }
+  // SQLite writes page 1 only in the file's own commit. Until then, zeros precede the other pages.
+  const auto header = read_file_prefix<kHeaderSize>(handle);
+  return header.front() == std::byte{0} ? size != 0 : !is_initial_header(header);
+}
+
+// With locking_mode=EXCLUSIVE, a journal stays open between transactions, without a header.
+std::optional<std::uint32_t> OpenDatabase::read_original_page_count() const {
+  if (!is_writing() || is_in_wal_mode()) {
+    return std::nullopt;
+  }
+  sqlite3_file* journal = nullptr;
+  sqlite3_file_control(connection, schema, SQLITE_FCNTL_JOURNAL_POINTER, &journal);
+  const auto header = read_file_prefix<kJournalHeaderSize>(journal);
+  if (storage::is_zero(header)) {
+    return std::nullopt;
+  }
+  return load_big_endian(header, kJournalPageCountOffset);
+}
+
+}  // namespace interlock::sqlite

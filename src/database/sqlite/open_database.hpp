@@ -1,0 +1,32 @@
+// What the files of one of a connection's databases reveal about its transaction.
+#pragma once
+
+#include <optional>
+
+#include "sqlite/file_methods.hpp"
+
+namespace interlock::sqlite {
+
+// `main`, `temp` or an attached database, of any VFS. Valid during one call from `connection`.
+struct OpenDatabase {
+  sqlite3* connection = nullptr;
+  const char* schema = nullptr;
+  sqlite3_file* handle = nullptr;
+  bool commits_earlier = false;  // Than the file that the connection is calling.
+
+  bool is_writing() const;
+  // It is neither temporary nor in memory.
+  bool is_persistent() const;
+  bool is_vacuum_target() const;
+  bool is_in_wal_mode() const;
+  // Whether the transaction has changed a page. Always false with journal_mode=OFF or WAL.
+  bool has_active_journal() const { return read_original_page_count().has_value(); }
+  // The same, but not for the page 1 that BEGIN IMMEDIATE gives an empty file. That case is
+  // recognized only if `is_flushed`, which says that SQLite has written its other changed pages.
+  bool has_changes(bool is_flushed) const;
+
+ private:
+  std::optional<std::uint32_t> read_original_page_count() const;
+};
+
+}  // namespace interlock::sqlite

@@ -1,0 +1,184 @@
+"""A confirmed commit is stored whole, and a failed one changes nothing."""
+
+import contextlib
+import signal
+import sqlite3
+
+import pytest
+
+from support.sqlite import connect_uri, get_mode_parameter, get_uri, query_value
+from support.sqlite_fixtures import (  # noqa: F401
+    assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
+    insert_rows, make_connector, start_small_cluster)
+
+# Python cannot load a library that needs a sanitizer's runtime.
+pytestmark = pytest.mark.release_only
+
+
+@pytest.fixture(name="local")
+def attach_to_local_file(connect, cluster, name, tmp_path):
+    """A connection to a local file, with the test's database attached as `shared`."""
+    create_counters(connect(), "a")
+    with contextlib.closing(connect_uri(f"file:{tmp_path}/local.db")) as local:
+        create_counters(local, "b")
+        local.execute("ATTACH ? AS shared", (get_uri(cluster, 1, name),))
+        yield local
+
+
+@both_modes
+def test_each_attempt_at_a_first_commit_reports_its_error(connect, tmp_path):
+    connection = connect()
+    connection.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
+    create_counters(connection, "local.b")
+    for _ in range(4):
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.executescript("BEGIN; CREATE TABLE a(n); UPDATE b SET n = 1; COMMIT")
+        assert query_value(connection, "SELECT n FROM b") == 0
+    create_counters(connect(1), "c")
+    assert query_value(connection, "SELECT name FROM sqlite_schema") == "c"
+
+
+@pytest.mark.parametrize("pragma, reset", [("locking_mode=EXCLUSIVE", "locking_mode=NORMAL"),
+                                           ("journal_mode=OFF", "journal_mode=DELETE")])
+def test_unqualified_pragma_inside_a_transaction_fails_the_commit(connect, local, pragma, reset):
+    local.executescript(f"BEGIN; SELECT * FROM a; PRAGMA {pragma}; UPDATE a SET n = 1")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        local.execute("COMMIT")
+    connect().execute("UPDATE a SET n = n + 2")
+    local.execute(f"PRAGMA {reset}")
+    with contextlib.suppress(sqlite3.OperationalError):  # SQLite unlocks at the next access.
+        local.execute("SELECT * FROM a").fetchall()
+    local.execute("UPDATE a SET n = n + 4")
+    assert query_value(connect(), "SELECT n FROM a") == 6
+
+
+def test_exclusive_mode_that_an_authorizer_hides_loses_no_commit(connect, local):
+    local.execute("PRAGMA locking_mode=EXCLUSIVE")
+    local.set_authorizer(lambda action, *_: sqlite3.SQLITE_DENY * (action == sqlite3.SQLITE_PRAGMA))
+    local.execute("UPDATE a SET n = 1")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        local.execute("UPDATE a SET n = 2")
+    assert query_value(connect(), "SELECT n FROM a") == 1
+
+
+@pytest.mark.parametrize("begin", ["IMMEDIATE", "EXCLUSIVE"])
+def test_busy_timeout_of_an_attached_database_expires(connect, local, begin):
+    connect().execute(f"BEGIN {begin}")
+    local.execute("PRAGMA busy_timeout=50")
+    with expect_code(sqlite3.SQLITE_BUSY):
+        local.execute("UPDATE a SET n = 1")
+
+
+@concurrent_mode
+@pytest.mark.parametrize("change", ["UPDATE a SET n = 1", "DROP TABLE a"])
+@pytest.mark.parametrize("table", ["a", "b"])
+def test_statement_after_a_failed_release_ends_the_transaction(connect, cluster, name, change,
+                                                               table):
+    writer, reader = connect(0), connect(1)
+    writer.execute("ATTACH ? AS other", (get_uri(cluster, 0, name + "-other"),))
+    create_counters(writer, "a", "other.b")
+    reader.executescript("BEGIN; SELECT * FROM a")
+    writer.executescript(f"SAVEPOINT s; {change}; PRAGMA busy_timeout=0")
+    with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
+        writer.execute("RELEASE s")
+    reader.execute("COMMIT")
+    writer.execute("PRAGMA busy_timeout=60000")
+    with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
+        writer.execute(f"UPDATE {table} SET n = n + 2")
+    assert not writer.in_transaction
+    writer.execute(f"UPDATE {table} SET n = n + 4")
+    assert query_value(writer, f"SELECT n FROM {table}") == 4
+
+
+@concurrent_mode
+def test_conflict_in_one_database_prevents_the_commit_of_another(connect, cluster, name):
+    first, second = connect(0), connect(1)
+    first.execute("ATTACH ? AS other", (get_uri(cluster, 0, name + "-other"),))
+    create_counters(first, "a", "other.b")
+    insert_rows(first, "t", 1, 1)
+    first.executescript("BEGIN; UPDATE b SET n = 1 WHERE (SELECT n FROM a) = 0")
+    insert_rows(second, "t", 50, 1000)
+    with expect_code(sqlite3.SQLITE_BUSY_SNAPSHOT):
+        first.execute("SELECT count(*) FROM t")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        first.execute("COMMIT")
+    assert query_value(first, "SELECT n FROM b") == 0
+
+
+@pytest.mark.parametrize("mode, statement", [("default", "COMMIT"), ("concurrent", "COMMIT"),
+                                             ("concurrent", "SELECT * FROM c")])
+def test_transaction_fails_after_the_node_of_another_database_stops(create_cluster, mode,
+                                                                    statement):
+    cluster = create_cluster(2).start()
+    parameter = get_mode_parameter(mode, 0)
+    with contextlib.closing(connect_uri(get_uri(cluster, 0, "db") + parameter)) as connection:
+        connection.execute("ATTACH ? AS other", (get_uri(cluster, 1, "other") + parameter,))
+        create_counters(connection, "a", "other.b", "c")
+        connection.executescript("BEGIN; UPDATE a SET n = 1 WHERE (SELECT n FROM b) = 0")
+        cluster.stop_node(1, signal.SIGKILL)
+        cluster.wait_for_members([0])
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute(statement)
+        assert query_value(connection, "SELECT n FROM a") == 0
+
+
+def test_shared_cache_keeps_a_local_file_of_the_same_name_apart(connect, name, tmp_path,
+                                                                monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    create_counters(connect(parameters="&cache=shared"), "a")
+    other = connect(suffix="-other")
+    other.execute("ATTACH ? AS local", (f"file:{name}?cache=shared",))
+    assert query_value(other, "SELECT count(*) FROM local.sqlite_schema") == 0
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_commit_needs_no_writable_working_directory(connect, cluster, name, tmp_path, monkeypatch,
+                                                    is_local):
+    monkeypatch.chdir("/proc")
+    connection = connect()
+    path = str(tmp_path / "local.db") if is_local else get_uri(cluster, 0, name + "-other")
+    connection.execute("ATTACH ? AS other", (path,))
+    create_counters(connection, "a", "other.b")
+    connection.executescript("BEGIN IMMEDIATE; UPDATE a SET n = 1; COMMIT")
+    # A changed local file needs the super-journal for its recovery after a crash.
+    with expect_code(sqlite3.SQLITE_CANTOPEN if is_local else sqlite3.SQLITE_IOERR):
+        connection.executescript("BEGIN; UPDATE a SET n = 2; UPDATE b SET n = 2; COMMIT")
+    assert connection.execute("SELECT * FROM a, b").fetchall() == [(1, 0)]
+
+
+@both_modes
+@pytest.mark.parametrize("has_open_cursor", [False, True])
+def test_shrinking_commit_is_reversed_after_a_later_file_fails(connect, cluster, name, tmp_path,
+                                                               mode, has_open_cursor):
+    """A change to only page 1 of an empty file shows in its own commit, after that of `shared`."""
+    observer = connect(1)
+    observer.execute("PRAGMA auto_vacuum=FULL")
+    for table in "ab":
+        insert_rows(observer, table, 80, 3000)
+    expected = list(observer.iterdump())
+    with contextlib.closing(connect_uri(f"file:{tmp_path}/empty.db")) as connection:
+        for schema, suffix in (("shared", ""), ("empty", "-empty")):
+            connection.execute(f"ATTACH ? AS {schema}",
+                               (get_uri(cluster, 0, name + suffix) + get_mode_parameter(mode, 0),))
+        cursor = connection.execute("SELECT id FROM b WHERE ?", (has_open_cursor,))
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.executescript(
+                "BEGIN IMMEDIATE; DELETE FROM a; PRAGMA empty.user_version=1; COMMIT")
+        assert query_value(connection, "SELECT count(*) FROM a") == 80
+        assert list(observer.iterdump()) == expected
+        cursor.close()
+    assert_intact(observer)
+
+
+@both_modes
+def test_empty_attached_database_does_not_fail_a_commit_on_a_full_disk(create_cluster, mode):
+    cluster = start_small_cluster(create_cluster, "4MiB")
+    parameter = get_mode_parameter(mode, 0)
+    with contextlib.closing(connect_uri(get_uri(cluster, 0, "db") + parameter)) as connection:
+        connection.execute("ATTACH ? AS empty", (get_uri(cluster, 0, "empty") + parameter,))
+        with expect_code(sqlite3.SQLITE_FULL):
+            while True:
+                insert_rows(connection, "t", 1, 100_000)
+        connection.executescript("BEGIN IMMEDIATE; DROP TABLE t; COMMIT; VACUUM")
+        create_counters(connection, "empty.a")
+        assert_intact(connection)
