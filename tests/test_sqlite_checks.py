@@ -100,6 +100,17 @@ def test_random_sql_matches_stock_sqlite_under_lock_faults(mode, code):
     assert f"statements with SQLITE_{code}\n" in result.stdout
 
 
+@pytest.mark.parametrize("mode", ["default", "concurrent"])
+def test_databases_match_the_reported_outcome_under_io_faults(mode):
+    """It needs a new process, which has not loaded the extension."""
+    result = subprocess.run([REPOSITORY / "scripts/check-sqlite", "io-faults", f"--mode={mode}",
+                             "--seeds=1", "--nodes=2", "--rounds=8"],
+                            stdout=subprocess.PIPE, text=True)
+    assert result.returncode == 0, result.stdout
+    for code in ("OK", "FULL", "IOERR_FSYNC"):
+        assert f"transactions with SQLITE_{code}\n" in result.stdout
+
+
 def test_comparison_finds_an_ignored_rollback(cluster):
     class FaultyConnection(sqlite3.Connection):
         def execute(self, sql, *parameters):

@@ -10,7 +10,8 @@ import pathlib
 import sys
 import traceback
 
-from sqlite_checks import differential, growth, kill_campaign, list_append, sale, sale_audit
+from sqlite_checks import (atomicity, differential, growth, kill_campaign, list_append, sale,
+                           sale_audit)
 from sqlite_checks.lock_faults import FAULTS, LockFaults
 from sqlite_checks.report import Report
 from support.cluster import TOLERANT_TIMING
@@ -60,6 +61,8 @@ def parse_options():
     random_sql.add_argument("--lock-faults", type=parse_fault_pattern, default="*", metavar="GLOB",
                             help="refusals to inject, like page/EX/timeout, or none (default: *)")
     add_seeded_command("growth", "interleave transactions that append pages", "rounds", 100)
+    io_faults = add_seeded_command(
+        "io-faults", "fail each I/O call of transactions on several databases", "rounds", 20)
     histories = add_seeded_command("histories", "check serializability", "transactions", 2000)
     histories.add_argument("--without-isolation", action="store_true",
                            help="omit BEGIN and COMMIT, so that the check must fail")
@@ -71,7 +74,7 @@ def parse_options():
                       help="sleep after each confirmed sale (default: 0)")
     sell.add_argument("--create", action="store_true", help="create the database if it is missing")
     add_sale_command("audit-sale", "compare the databases with the records of all sellers")
-    for command in (kills, random_sql, histories, sell):
+    for command in (kills, random_sql, io_faults, histories, sell):
         command.add_argument("--mode", choices=LOCKING_MODES, default="mixed",
                              help="how the connections lock (default: mixed)")
     return parser.parse_args()
@@ -80,6 +83,8 @@ def parse_options():
 def run_check(options, seed):
     if options.command == "kills":
         return kill_campaign.run_campaign(seed, options.nodes, options.faults, options.mode)
+    if options.command == "io-faults":
+        return atomicity.check_atomicity(seed, options.nodes, options.rounds, options.mode)
     with start_fault_cluster(options.nodes, TOLERANT_TIMING) as cluster:
         if options.command == "random-sql":
             pattern = options.lock_faults

@@ -1,5 +1,5 @@
-// Refuses chosen lock requests of the extension. tests/sqlite_checks/lock_faults.py loads this
-// library first, so that its two methods take precedence over those of libinterlock.
+// Refuses chosen lock requests and disk operations of the extension. tests/sqlite_checks loads this
+// library first, so that its methods take precedence over those of libinterlock.
 #include <dlfcn.h>
 
 #include <interlock/interlock.hpp>
@@ -24,13 +24,19 @@ struct LockState {
 thread_local Schedule schedule;
 thread_local std::map<std::pair<const CompletionQueue*, LockId>, LockState> lock_states;
 
-Status inject_fault(const std::string& kind, Mode mode, const RequestOptions& options) {
-  if (schedule.refusal_count == schedule.refusal_limit ||
-      kind + "/" + std::string(get_mode_name(mode)) != schedule.target ||
+bool take_refusal(const std::string& target) {
+  if (schedule.refusal_count == schedule.refusal_limit || target != schedule.target ||
       schedule.skip_count-- > 0) {
-    return {};
+    return false;
   }
   ++schedule.refusal_count;
+  return true;
+}
+
+Status inject_fault(const std::string& kind, Mode mode, const RequestOptions& options) {
+  if (!take_refusal(kind + "/" + std::string(get_mode_name(mode)))) {
+    return {};
+  }
   const bool is_conflict = options.no_wait && schedule.status != StatusCode::retryable;
   return {is_conflict ? StatusCode::conflict : schedule.status, "an injected fault"};
 }
@@ -73,6 +79,23 @@ Status CompletionQueue::request_conversion(LockId lock, Mode mode, const Request
   }
   state.mode = mode;
   return original(this, lock, mode, options, context);
+}
+
+Status CompletionQueue::read_disk(std::uint64_t offset, std::span<std::byte> buffer,
+                                  void* context) {
+  using Method = Status (*)(CompletionQueue*, std::uint64_t, std::span<std::byte>, void*);
+  const auto original = reinterpret_cast<Method>(find_original_method());
+  return take_refusal("disk/read") ? Status(StatusCode::io_error, "an injected fault")
+                                   : original(this, offset, buffer, context);
+}
+
+Status CompletionQueue::write_disk(std::uint64_t offset, std::span<const std::byte> bytes,
+                                   bool is_durable, void* context) {
+  using Method =
+      Status (*)(CompletionQueue*, std::uint64_t, std::span<const std::byte>, bool, void*);
+  const auto original = reinterpret_cast<Method>(find_original_method());
+  return take_refusal("disk/write") ? Status(StatusCode::io_error, "an injected fault")
+                                    : original(this, offset, bytes, is_durable, context);
 }
 
 // After `skip_count` requests for `target` on this thread, the next `refusal_limit` ones get the
