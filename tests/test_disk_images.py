@@ -14,6 +14,7 @@ import pytest
 from support.cluster import TOLERANT_TIMING, run_interlock
 from support.disk_access import create_volume, read_bytes, write_bytes
 from support.fault_cluster import FAULT_TIMING
+from support.known_issues import BugReproducedError
 from support.namespaces import Namespace
 from support.operator_commands import list_membership_events
 from support.resp import get_error_code
@@ -306,6 +307,76 @@ def test_lease_does_not_resume_while_a_node_uses_a_copy(start_cluster, create_cl
     assert not cluster.get_info(0)["lease_valid"]
     cluster.stop_node(1)
     wait_for_lease(cluster, 0)
+
+
+@pytest.mark.parametrize("command", [None, "accept-image", "restore"])
+def test_one_node_continues_where_no_second_copy_exists(start_cluster, command):
+    cluster = start_cluster(3)
+    backup_file = cluster.directory / "backup"
+    write_bytes(cluster, 0, "sold")
+    run_successfully("backup", backup_file, "--config", cluster.config_file)
+    stop_processes(cluster.disk)
+    cluster.pause_node(1)
+    cluster.pause_node(2)
+    if command:
+        run_successfully(command, *([backup_file] if command == "restore" else []), "--config",
+                         cluster.config_file)
+    cluster.start_disk()
+    cluster.wait_for_members([0])
+    assert cluster.connect(0).can_lock("seat") and read_bytes(cluster, 0) == b"sold"
+
+
+def test_node_waits_for_a_silent_node_after_the_address_has_changed(start_cluster):
+    cluster = start_cluster(2)
+    cluster.stop_node(1)
+    cluster.pause_node(0)
+    stop_processes(cluster.disk)
+    address = cluster.addresses[0].replace("127.0.0.1", "localhost")
+    cluster.write_settings(f'[disk]\naddress = "{address}"\nsize = {DATA_SIZE}\n')
+    cluster.config_files["node-1"] = cluster.config_file
+    cluster.start_disk()
+    start_node_beside_kept_out_node(cluster)
+
+
+# The starting node has the same evidence as the sole survivor of a crash, which must continue.
+INDISTINGUISHABLE_FROM_A_CRASH = pytest.mark.xfail(
+    reason="docs/reference/disk-format.md states this limit", raises=BugReproducedError,
+    strict=True)
+
+
+@INDISTINGUISHABLE_FROM_A_CRASH
+def test_node_on_the_original_notices_a_copy_whose_nodes_are_silent(start_cluster, create_cluster):
+    cluster = start_cluster(2)
+    for node_id in (0, 1):
+        cluster.stop_node(node_id)
+    start_service_on_copy(create_cluster, cluster, [1])
+    cluster.start_node(1)
+    cluster.pause_node(1)
+    cluster.start_node(0)
+    cluster.resume_node(1)
+    for node_id in (0, 1):
+        wait_for_lease(cluster, node_id)
+    cluster.connect(0).acquire_lock("seat", "EX")
+    is_granted_twice = cluster.connect(1).can_lock("seat")
+    cluster.stop_node(1)
+    if is_granted_twice:
+        raise BugReproducedError("two nodes hold EX")
+
+
+@INDISTINGUISHABLE_FROM_A_CRASH
+def test_node_notices_a_reverted_host_whose_only_writer_is_silent(start_cluster):
+    cluster = start_cluster(2)
+    cluster.stop_node(1)
+    revert_host = save_disk_files(cluster)
+    write_bytes(cluster, 0, "sold")
+    cluster.pause_node(0)
+    stop_processes(cluster.disk)
+    revert_host()
+    (cluster.directory / "disk.state").unlink()  # It may have been saved later than the image.
+    cluster.start_disk()
+    cluster.start_node(1)
+    if read_bytes(cluster, 1) == bytes(4):
+        raise BugReproducedError("the image lacks a confirmed write")
 
 
 def write_counters(cluster, node_id, offsets, stop_event):

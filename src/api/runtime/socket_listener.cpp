@@ -1,9 +1,12 @@
 #include "runtime/socket_listener.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <grp.h>
+#include <linux/magic.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/un.h>
 
 #include <climits>
@@ -37,6 +40,42 @@ Result<gid_t> find_group(const std::string& name) {
                               escape_bytes(name)));
   }
   return entry.gr_gid;
+}
+
+// XFS needs some hundred KiB of free space to create any file, even in place of a deleted one.
+// Takes as much of kReserveSize as is free.
+void reserve_space_on_xfs(const std::string& socket_file, const std::string& reserve_file) {
+  constexpr off_t kReserveSize = 2 << 20;
+  constexpr off_t kStepSize = 16 << 10;
+  struct statfs file_system {};
+  if (::statfs(socket_file.c_str(), &file_system) != 0 || file_system.f_type != XFS_SUPER_MAGIC) {
+    return;
+  }
+  const posix::FileDescriptor file(
+      ::open(reserve_file.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  off_t size = 0;
+  while (size < kReserveSize && ::fallocate(file.get(), 0, size, kStepSize) == 0) {
+    size += kStepSize;
+  }
+}
+
+// Also works on a full file system. After a failure, errno has the cause.
+bool bind_socket_file(const posix::FileDescriptor& socket, const sockaddr_un& address) {
+  const auto try_bind = [&] {
+    return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+  };
+  const std::string reserve_file = std::string(address.sun_path) + ".reserve";
+  bool is_bound = try_bind();
+  if (!is_bound && (errno == ENOSPC || errno == EDQUOT)) {
+    // unlink() would free the space only in the background.
+    const posix::FileDescriptor truncated_file(
+        ::open(reserve_file.c_str(), O_WRONLY | O_TRUNC | O_NOFOLLOW | O_CLOEXEC));
+    is_bound = try_bind();
+  }
+  if (is_bound) {
+    reserve_space_on_xfs(address.sun_path, reserve_file);
+  }
+  return is_bound;
 }
 
 }  // namespace
@@ -76,8 +115,8 @@ Status SocketListener::publish_socket(const std::filesystem::path& socket_file,
   // The file gets the socket's mode, so only its owner can connect until chmod(). The kernel lowers
   // the backlog to net.core.somaxconn.
   if (!socket_.is_open() || ::fchmod(socket_.get(), S_IRUSR | S_IWUSR) != 0 ||
-      ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
-      ::listen(socket_.get(), INT_MAX) != 0 || ::chown(address.sun_path, -1, *group) != 0 ||
+      !bind_socket_file(socket_, address) || ::listen(socket_.get(), INT_MAX) != 0 ||
+      ::chown(address.sun_path, -1, *group) != 0 ||
       ::chmod(address.sun_path, config.parse_socket_mode().value_or(0)) != 0) {
     Status error = posix::make_file_error(config.socket_group.empty()
                                               ? "listen on"

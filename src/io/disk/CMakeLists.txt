@@ -47,5 +47,6 @@ if(INTERLOCK_BUILD_TESTS)
 
   interlock_add_test(disk_service LIBRARIES interlock_disk
                      SOURCES access_gate_test.cpp disk_image_test.cpp group_flusher_test.cpp
-                             disk_service_test.cpp image_history_test.cpp write_counter_test.cpp)
+                             disk_service_test.cpp image_history_test.cpp write_counter_test.cpp
+                             fair_shared_mutex_test.cpp flush_witnesses_test.cpp run_gate_test.cpp)
 endif()

@@ -103,6 +103,27 @@ TEST_F(DiskImageTest, SnapshotHasNoLaterWrite) {
   EXPECT_EQ(snapshot->read_range(0, actual), ESPIPE);
 }
 
+TEST_F(DiskImageTest, KeepsCacheIdOnlyAfterFinalFlush) {
+  std::unique_ptr<DiskImage> image = *DiskImage::open(options_);
+  const std::uint64_t cache_id = image->get_cache_id();
+  ASSERT_EQ(image->close(), 0);
+  image.reset();
+  EXPECT_EQ((*DiskImage::open(options_))->get_cache_id(), cache_id);
+  EXPECT_NE((*DiskImage::open(options_))->get_cache_id(), cache_id);
+}
+
+TEST_F(DiskImageTest, NoticesDeletionOfItsPathAndNotOfAnotherHardLink) {
+  store_record("record");
+  for (const char* name : {"first", "second"}) {
+    create_hard_link(options_.file, directory_.get_path() / name);
+  }
+  const std::unique_ptr<DiskImage> image = *DiskImage::open(options_);
+  std::filesystem::remove(directory_.get_path() / "first");
+  EXPECT_EQ(image->write_data(0, "sold"), 0);
+  std::filesystem::remove(options_.file);
+  EXPECT_EQ(image->write_data(0, "lost"), EIO);
+}
+
 TEST_F(DiskImageTest, RefusesImageOfAnotherCluster) {
   store_record("record");
   options_.cluster_id = "cluster-b";
