@@ -64,7 +64,7 @@ inline constexpr std::uint64_t kFenceOffset = 2 * kMaxControlMessageSize;      /
 inline constexpr std::uint64_t kDiscardOffset = 3 * kMaxControlMessageSize;    // Any bytes.
 // A member's read at kWitnessOffset + N acknowledges the flush count N, waits until the service
 // needs it to know a later one, and returns the encoded ImagePosition. See FlushWitnesses.
-inline constexpr std::uint64_t kWitnessOffset = std::uint64_t{1} << 60;
+inline constexpr std::uint64_t kWitnessOffset = std::uint64_t{1} << 59;
 inline constexpr std::uint64_t kControlExportSize = 2 * kWitnessOffset;
 
 // On a member's data export, a read at this offset flushes, and returns the encoded ImagePosition.
@@ -73,6 +73,7 @@ inline constexpr std::uint64_t kControlExportSize = 2 * kWitnessOffset;
 // sends no further write until those N are answered, so they are exactly the first N.
 inline constexpr std::uint64_t kFlushOffset = std::uint64_t{1} << 60;
 inline constexpr std::uint64_t kMemberExportSize = 2 * kFlushOffset;
+static_assert(kControlExportSize <= kFlushOffset, "a control read would wait for writes");
 
 // In a write, `revision` is the expected revision.
 struct Record {
