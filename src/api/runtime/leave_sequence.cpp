@@ -33,6 +33,11 @@ bool LeaveSequence::run_steps() {
     stop_clients();
   }
   if (phase_ == Phase::awaiting_lease_expiry && now >= phase_end_time_) {
+    begin_phase(Phase::transferring_persistent_locks, kNever);
+  }
+  // Each reply of the disk runs this again.
+  if (phase_ == Phase::transferring_persistent_locks &&
+      !context_.engine.must_transfer_persistent_locks()) {
     begin_phase(Phase::departing, kNever);
     context_.engine.leave();
   }

@@ -5,8 +5,6 @@
 namespace interlock {
 namespace {
 
-// With the longest names and labels, a part stays below kMaxPayloadSize.
-constexpr std::size_t kMaxSnapshotPartSize = 256;
 constexpr LockReference kLastHolder{static_cast<MemberId>(UINT32_MAX)};
 
 void validate_entry(const PersistentLock& lock, MemberId owner) {
@@ -34,7 +32,8 @@ void PersistentLockRegistry::publish_end(const PersistentLockEnd& end) {
 
 void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLockChange& change) {
   validate_entry(change.lock, sender);
-  Copy& copy = copies_[sender];
+  const auto snapshot = incomplete_snapshots_.find({sender, sender});
+  Copy& copy = snapshot != incomplete_snapshots_.end() ? snapshot->second : copies_[sender];
   ++copy.version;
   const auto tombstones = tombstones_.find(sender);
   if (tombstones == tombstones_.end() || !tombstones->second.contains(change.lock.key)) {
@@ -44,33 +43,18 @@ void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLoc
   }
 }
 
-bool PersistentLockRegistry::needs_snapshot(MemberId owner, std::uint64_t version) const {
-  const auto copy = copies_.find(owner);
-  return owner != context_.self && is_unrecovered(owner) &&
-         (copy == copies_.end() || version > copy->second.version);
-}
-
 void PersistentLockRegistry::handle_message(MemberId sender,
                                             const PersistentLockSnapshot& snapshot) {
   for (const PersistentLock& lock : snapshot.locks) {
     validate_entry(lock, snapshot.owner);
   }
-  const std::pair id(sender, snapshot.owner);
-  if (needs_snapshot(snapshot.owner, snapshot.version)) {
-    Copy& copy = incomplete_snapshots_[id];
-    const auto tombstones = tombstones_.find(snapshot.owner);
-    for (const PersistentLock& lock : snapshot.locks) {
-      if (tombstones == tombstones_.end() || !tombstones->second.contains(lock.key)) {
-        copy.locks->apply_change(lock);
-      }
-    }
-    if (!snapshot.is_last) {
-      return;
-    }
-    copy.version = snapshot.version;
-    copies_.insert_or_assign(snapshot.owner, std::move(copy));
+  if (receive_part(sender, snapshot)) {
+    context_.send(sender, PersistentLockDemand{snapshot.owner, /*is_acknowledgement=*/true});
+  } else {
+    incomplete_snapshots_.erase({sender, snapshot.owner});
   }
-  incomplete_snapshots_.erase(id);
+  update_progress();
+  barrier_.run_continuations();
 }
 
 void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLockEnd& end) {
@@ -98,62 +82,45 @@ void PersistentLockRegistry::apply_end(MemberId sender, const PersistentLockKey&
   }
 }
 
-// The offer precedes its sender's reply to any barrier of the epoch. With the restart, the snapshot
-// does too.
-void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLockOffer& offer) {
-  if (!needs_snapshot(offer.owner, offer.version)) {
-    return;
-  }
-  AcceptedOffer& accepted = accepted_offers_[offer.owner];
-  if (!context_.view.contains(accepted.sender) || offer.version > accepted.version) {
-    accepted = {sender, offer.version};
-    context_.send(sender, PersistentLockDemand{offer.owner});
-    barrier_.restart_rounds();
-  }
-}
-
-void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLockDemand& demand) {
-  if (const auto copy = copies_.find(demand.owner); copy != copies_.end()) {
-    send_snapshot(get_node_bit(get_node(sender)), demand.owner, copy->second);
-  }
-}
-
 void PersistentLockRegistry::install_view(const View& previous_view) {
   const View& view = context_.view;
   const auto is_recovered = [this](const auto& entry) { return !is_unrecovered(entry.first); };
   std::erase_if(copies_, is_recovered);
   std::erase_if(accepted_offers_, is_recovered);
   std::erase_if(tombstones_, is_recovered);
-  std::erase_if(incomplete_snapshots_,
-                [&](const auto& entry) { return !view.contains(entry.first.first); });
-  if (previous_view.epoch == view.epoch) {
-    return;
+  const auto is_obsolete = [&](const auto& entry) {
+    const auto [peer, owner] = entry.first;
+    return !view.contains(peer) || (owner != MemberId::none && !is_unrecovered(owner));
+  };
+  std::erase_if(incomplete_snapshots_, is_obsolete);
+  std::erase_if(outgoing_transfers_, is_obsolete);
+  if (previous_view.epoch != view.epoch) {
+    begin_transfers(previous_view);
   }
-  NodeMask joined_nodes = 0;
-  visit_nodes(get_peers(), [&](NodeId node) {
-    joined_nodes |= previous_view.contains(view.members[node]) ? 0 : get_node_bit(node);
-  });
-  send_snapshot(joined_nodes, context_.self, copies_[context_.self]);
-  repeat_ends(joined_nodes);
-  for (const auto& [owner, copy] : copies_) {
-    if (!view.contains(owner)) {
-      context_.outbox.broadcast(get_peers(), PersistentLockOffer{owner, copy.version});
-    }
+  const bool was_suspended = barrier_.is_suspended();
+  update_progress();
+  if (was_suspended && previous_view.epoch == view.epoch) {
+    barrier_.restart_rounds();  // No further part or reply may arrive.
+  }
+  if (previous_view.epoch == 0 && !is_complete_) {
+    // It is possible that no member has the copy of a departed owner.
+    barrier_.start_barrier([this] { is_complete_ = true; });
   }
 }
 
-// A member that has failed during a broadcast may have reached only some of the others.
-void PersistentLockRegistry::repeat_ends(NodeMask joined_nodes) {
-  for (auto& [owner, tombstones] : tombstones_) {
-    tombstones.visit_senders([&](const PersistentLockKey& key, MemberId& sender) {
-      if (!context_.view.contains(sender)) {
-        sender = context_.self;
-        context_.outbox.broadcast(get_peers(), PersistentLockEnd{key});
-      } else if (sender == context_.self && joined_nodes != 0) {
-        context_.outbox.broadcast(joined_nodes, PersistentLockEnd{key});
-      }
-    });
+bool PersistentLockRegistry::has_entries() const {
+  return std::ranges::any_of(
+      copies_, [](const auto& entry) { return !entry.second.locks->get_entries().empty(); });
+}
+
+bool PersistentLockRegistry::has_tombstone(MemberId owner, const PersistentLockKey& key) const {
+  const auto tombstones = tombstones_.find(owner);
+  if (tombstones == tombstones_.end()) {
+    return false;
   }
+  const PersistentLockTable::Entries& entries = tombstones->second.get_entries();
+  const auto entry = entries.lower_bound({key.name, key.id});
+  return entry != entries.end() && entry->key.id == key.id;
 }
 
 void PersistentLockRegistry::trim_memory(TrimBudget& budget) {
@@ -163,22 +130,6 @@ void PersistentLockRegistry::trim_memory(TrimBudget& budget) {
   for (auto& [owner, tombstones] : tombstones_) {
     tombstones.trim_memory(budget);
   }
-}
-
-void PersistentLockRegistry::send_snapshot(NodeMask nodes, MemberId owner, const Copy& copy) const {
-  if (nodes == 0) {
-    return;
-  }
-  PersistentLockSnapshot part{owner, copy.version};
-  for (const PersistentLock& lock : copy.locks->get_entries()) {
-    if (part.locks.size() == kMaxSnapshotPartSize) {
-      context_.outbox.broadcast(nodes, part);
-      part.locks.clear();
-    }
-    part.locks.push_back(lock);
-  }
-  part.is_last = true;
-  context_.outbox.broadcast(nodes, part);
 }
 
 const PersistentLockTable& PersistentLockRegistry::get_locks(MemberId owner) const {
@@ -218,14 +169,19 @@ PersistentLockRegistry::Entries PersistentLockRegistry::list_orphans(
                                            PersistentLockKey{cursor.name, cursor.id, kLastHolder});
   Entries orphans;
   for (const auto& [owner, copy] : copies_) {
-    const std::size_t max_size = orphans.size() + max_count;
-    copy.locks->visit_orphans(filter.transaction, first, [&](const PersistentLock& orphan) {
+    std::size_t max_size = orphans.size() + max_count;
+    const auto select_orphan = [&](const PersistentLock& orphan) {
       const bool is_match = matches_name(filter, orphan.key.name);
       if (is_match && is_selected(orphan)) {
         orphans.push_back(&orphan);
       }
       return is_match && orphans.size() < max_size;
-    });
+    };
+    copy.locks->visit_orphans(filter.transaction, first, select_orphan);
+    if (!context_.view.contains(owner)) {
+      max_size = orphans.size() + max_count;
+      copy.locks->visit_held_locks(filter.transaction, first, select_orphan);
+    }
   }
   std::ranges::sort(orphans, {}, &PersistentLock::key);
   const auto end = std::unique(

@@ -17,6 +17,9 @@ namespace interlock {
 // such end, and the longest prefix of each departed owner, that any member had when the epoch
 // began. Handlers throw ProtocolError. A pointer to an entry, and its name and label, are valid
 // until the next message or view, or a change of that entry.
+//
+// Snapshots and repeated ends are transfers of acknowledged parts. persistent_lock_transfers.cpp
+// has their methods.
 class PersistentLockRegistry {
  public:
   using Entries = std::vector<const PersistentLock*>;
@@ -43,6 +46,9 @@ class PersistentLockRegistry {
   bool has_delivered_locks(MemberId owner) const {
     return owner > context_.self || copies_.contains(owner);
   }
+  // Whether this member has had every persistent lock that any member knew. It stays true.
+  bool is_complete() const { return is_complete_; }
+  bool has_entries() const;
   // Returns the entries with the name and the ID of `key`.
   Entries list_holders(const PersistentLockKey& key) const;
   // Whether one of those awaits the recovery of its owner.
@@ -52,10 +58,14 @@ class PersistentLockRegistry {
              return !context_.view.contains(entry->key.holder.owner);
            });
   }
+  // Whether another holder has replaced `owner` as the holder of the lock of `key`, or a recovery
+  // handler has released it, and `owner` has not removed its entry.
+  bool has_tombstone(MemberId owner, const PersistentLockKey& key) const;
   // Whether a departed owner has an entry on `name`.
   bool has_departed_lock(std::string_view name) const;
   // Returns the first `max_count` orphans that `filter` and `is_selected` accept, in the order of
-  // name and ID, after those of `cursor`. Each ID appears once.
+  // name and ID, after those of `cursor`. Each ID appears once. Every entry of a departed owner
+  // counts as an orphan, since its recovery may make it one.
   Entries list_orphans(const OrphanFilter& filter, const PersistentLockKey& cursor,
                        std::size_t max_count,
                        const std::function<bool(const PersistentLock&)>& is_selected) const;
@@ -70,6 +80,16 @@ class PersistentLockRegistry {
     std::uint64_t version = 0;
   };
 
+  // The peer, and PersistentLockSnapshot::owner.
+  using TransferId = std::pair<MemberId, MemberId>;
+  struct Transfer {
+    PersistentLockCursor cursor;  // The last entry or tombstone that it has passed.
+    std::uint64_t version = 0;    // Of a snapshot's latest part.
+    // These two are for repeated ends.
+    MemberId cursor_owner = MemberId::none;
+    bool includes_own_ends = false;
+  };
+
   bool is_unrecovered(MemberId owner) const {
     return context_.view.contains(owner) || context_.view.has_departure(owner);
   }
@@ -78,8 +98,17 @@ class PersistentLockRegistry {
     return context_.view.nodes & ~get_node_bit(context_.get_local_node());
   }
   void apply_end(MemberId sender, const PersistentLockKey& key);
-  void repeat_ends(NodeMask joined_nodes);
-  void send_snapshot(NodeMask nodes, MemberId owner, const Copy& copy) const;
+  void begin_transfers(const View& previous_view);
+  void begin_snapshot(MemberId receiver, MemberId owner);
+  void repeat_ends(MemberId receiver, bool includes_own_ends);
+  // These two return whether they have sent the last part.
+  bool send_entries(TransferId id, Transfer& transfer) const;
+  bool send_ends(MemberId receiver, Transfer& transfer) const;
+  void send_next_part(TransferId id);
+  // Returns whether this member needs further parts.
+  bool receive_part(MemberId sender, const PersistentLockSnapshot& part);
+  // Follows the beginning or the end of a transfer.
+  void update_progress();
 
   NodeContext& context_;
   MemberBarrier& barrier_;
@@ -87,11 +116,12 @@ class PersistentLockRegistry {
   std::map<MemberId, Copy> copies_;
   // By owner, so that one member sends each version.
   std::map<MemberId, AcceptedOffer> accepted_offers_;
-  // By sender and owner.
-  std::map<std::pair<MemberId, MemberId>, Copy> incomplete_snapshots_;
-  // By owner: each ended entry, until its owner removes it or is recovered. Its sender is a member
-  // that has told all others.
+  std::map<TransferId, Transfer> outgoing_transfers_;
+  std::map<TransferId, Copy> incomplete_snapshots_;
+  // By owner: each ended entry, until its owner removes it or is recovered. Its sender tells all
+  // others while it is a member.
   std::map<MemberId, PersistentLockTable> tombstones_;
+  bool is_complete_ = false;
 };
 
 }  // namespace interlock

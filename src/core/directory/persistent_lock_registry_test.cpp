@@ -88,5 +88,32 @@ TEST_F(PersistentLockRegistryTest, PendingBarrierFollowsDemand) {
   EXPECT_TRUE(barrier_.has_passed(number));
 }
 
+TEST_F(PersistentLockRegistryTest, BarrierWaitsForLastPart) {
+  const std::uint64_t number = barrier_.start_barrier([] {});
+  receive_part(kFirstPeer, 5, "ab", false);
+  for (const MemberId member : {kSelf, kFirstPeer, kSecondPeer}) {
+    barrier_.handle_message(member, BarrierReply{number});
+  }
+  EXPECT_FALSE(barrier_.has_passed(number));
+  receive_part(kFirstPeer, 7, "bc", true);  // The sender has started again with a later version.
+  EXPECT_TRUE(barrier_.has_passed(number));
+  EXPECT_EQ(list_names(), "bc");
+}
+
+TEST_F(PersistentLockRegistryTest, RepeatsEndsOfDepartedSenderInSlices) {
+  context_.slice_size = 1;
+  for (const char name : std::string_view("abcde")) {
+    registry_.handle_message(kSecondPeer, PersistentLockEnd{make_key(name)});
+  }
+  const View previous_view = view_;
+  ++view_.epoch;
+  view_.nodes = 0b011;
+  view_.members[get_node(kSecondPeer)] = MemberId::none;
+  registry_.install_view(previous_view);
+  EXPECT_EQ(outbox_.get_sent_message_count(PersistentLockEnd::kType), 4);
+  registry_.handle_message(kFirstPeer, PersistentLockDemand{.is_acknowledgement = true});
+  EXPECT_EQ(outbox_.get_sent_message_count(PersistentLockEnd::kType), 5);
+}
+
 }  // namespace
 }  // namespace interlock

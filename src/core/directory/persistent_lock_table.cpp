@@ -30,6 +30,12 @@ void PersistentLockTable::apply_change(const PersistentLock& lock, MemberId send
       node.lock = &entry;
       orphans_.insert(node);
     }
+  } else {
+    entry.orphan_nodes = held_nodes_.allocate();
+    OrphanNode& node = held_nodes_[entry.orphan_nodes];
+    node.transaction = lock.transaction;
+    node.lock = &entry;
+    held_locks_.insert(node);
   }
   position == entries_.end() ? entries_.push_back(entry)
                              : static_cast<void>(entries_.insert_before(position, entry));
@@ -54,6 +60,9 @@ void PersistentLockTable::erase_at(const Entries::iterator& position) {
       orphans_.erase(orphans_.iterator_to(node));
     }
     orphan_nodes_.free(entry.orphan_nodes);
+  } else {
+    held_locks_.erase(held_locks_.iterator_to(held_nodes_[entry.orphan_nodes]));
+    held_nodes_.free(entry.orphan_nodes);
   }
   texts_.clear(entry.stored_name);
   texts_.clear(entry.stored_label);
@@ -63,22 +72,34 @@ void PersistentLockTable::erase_at(const Entries::iterator& position) {
 void PersistentLockTable::trim_memory(TrimBudget& budget) {
   records_.trim_memory(budget);
   orphan_nodes_.trim_memory(budget);
+  held_nodes_.trim_memory(budget);
   texts_.trim_memory(budget);
 }
 
-void PersistentLockTable::visit_senders(
-    const std::function<void(const PersistentLockKey&, MemberId&)>& visit) {
-  for (Entry& entry : entries_) {
-    visit(entry.key, entry.sender);
+void PersistentLockTable::visit_index(const Tree<OrphanNode>& index,
+                                      std::optional<TransactionId> transaction,
+                                      const PersistentLockKey& first_key, const Visitor& visit) {
+  auto node = index.lower_bound({transaction, first_key});
+  while (node != index.end() && node->transaction == transaction && visit(*node->lock)) {
+    ++node;
   }
 }
 
-void PersistentLockTable::visit_orphans(
-    std::optional<TransactionId> transaction, const PersistentLockKey& first_key,
-    const std::function<bool(const PersistentLock&)>& visit) const {
-  auto node = orphans_.lower_bound({transaction, first_key});
-  while (node != orphans_.end() && node->transaction == transaction && visit(*node->lock)) {
-    ++node;
+void PersistentLockTable::visit_orphans(std::optional<TransactionId> transaction,
+                                        const PersistentLockKey& first_key,
+                                        const Visitor& visit) const {
+  visit_index(orphans_, transaction, first_key, visit);
+}
+
+void PersistentLockTable::visit_held_locks(std::optional<TransactionId> transaction,
+                                           const PersistentLockKey& first_key,
+                                           const Visitor& visit) const {
+  if (transaction) {
+    return visit_index(held_locks_, transaction, first_key, visit);
+  }
+  auto entry = entries_.lower_bound(first_key);
+  while (entry != entries_.end() && visit(*entry)) {
+    ++entry;
   }
 }
 

@@ -28,12 +28,13 @@ class PersistentLockTable {
     };
 
     PoolIndex index = 0;
-    PoolIndex orphan_nodes = 0;
+    PoolIndex orphan_nodes = 0;        // In held_nodes_, unless it is an orphan.
     MemberId sender = MemberId::none;  // See apply_change().
     StoredName stored_name;
     StoredName stored_label;
   };
   using Entries = Tree<Entry>;
+  using Visitor = std::function<bool(const PersistentLock&)>;
 
   // Replaces the entry with the key of `lock`, or removes it if the mode is NL. An entry keeps
   // its first `sender`. `lock` must not refer to the bytes of an entry that it replaces.
@@ -46,12 +47,13 @@ class PersistentLockTable {
   // Whether the holder of any entry differs from its ID.
   bool has_successor() const { return successor_count_ != 0; }
   const Entries& get_entries() const { return entries_; }
-  // Calls visit(key, sender) for each entry. `visit` may change the sender.
-  void visit_senders(const std::function<void(const PersistentLockKey&, MemberId&)>& visit);
   // Visits the orphans of `transaction`, or all orphans, in the order of their keys from
   // `first_key`, while `visit` returns true.
   void visit_orphans(std::optional<TransactionId> transaction, const PersistentLockKey& first_key,
-                     const std::function<bool(const PersistentLock&)>& visit) const;
+                     const Visitor& visit) const;
+  // The same for the other entries. Without `transaction`, it visits the orphans too.
+  void visit_held_locks(std::optional<TransactionId> transaction,
+                        const PersistentLockKey& first_key, const Visitor& visit) const;
 
  private:
   struct OrphanNode : Hook {
@@ -64,14 +66,18 @@ class PersistentLockTable {
     const PersistentLock* lock = nullptr;
   };
 
+  static void visit_index(const Tree<OrphanNode>& index, std::optional<TransactionId> transaction,
+                          const PersistentLockKey& first_key, const Visitor& visit);
   void erase_at(const Entries::iterator& position);
 
   Pool<Entry> records_;
   // Each orphan has two nodes: one with its transaction, and one without.
   Pool<std::array<OrphanNode, 2>> orphan_nodes_;
+  Pool<OrphanNode> held_nodes_;  // Each other entry has one, with its transaction.
   NameStore texts_;
   Entries entries_;
   Tree<OrphanNode> orphans_;
+  Tree<OrphanNode> held_locks_;
   std::size_t successor_count_ = 0;
 };
 

@@ -100,6 +100,9 @@ class Engine {
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();
+  // Whether a joiner still lacks persistent locks that this node knows. The driver delays leave()
+  // meanwhile.
+  bool must_transfer_persistent_locks() const;
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();
 

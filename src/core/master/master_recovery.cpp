@@ -209,7 +209,19 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
            message.orphan != LockReference{holder.owner, holder.id} &&
            (is_member || request.has_flag(kFailIfRetained));
   };
-  if (queues_.find_holder(resource.queues, conflicting_modes, blocks_adoption) != 0) {
+  // A recovery handler must not replace a persistent lock when it may mean a plain one. Of the
+  // retained modes, only CW can be held twice.
+  const auto is_plain_match = [&](const MasterLock& holder) {
+    return !context_.view.contains(holder.owner) && !holder.is_persistent &&
+           is_at_least(holder.held_mode.value_or(Mode::NL), request.mode);
+  };
+  const bool is_ambiguous =
+      request.has_flag(kPersistent) && !request.has_flag(kFailIfRetained) &&
+      message.orphan != LockReference() &&
+      ((resource.is_frozen && request.mode == Mode::CW) ||
+       queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
+  if (is_ambiguous ||
+      queues_.find_holder(resource.queues, conflicting_modes, blocks_adoption) != 0) {
     refuse_request(lock, request);
   } else {
     queues_.visit_holders(resource.queues, kWriterModes,

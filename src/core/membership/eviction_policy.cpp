@@ -52,6 +52,7 @@ class EvictionDecider {
   void add_report(NodeId reporter, const HeartbeatSlot& slot) {
     const NodeMask reporter_bit = get_node_bit(reporter);
     established_nodes_ |= slot.is_established ? reporter_bit : 0;
+    nodes_with_state_ |= slot.has_replicated_state ? reporter_bit : 0;
     const bool is_running =
         reporter == own_node_ || input_.heartbeats.get_running_duration(reporter).has_value();
     const NodeMask reported_nodes = slot.silent_nodes | slot.refusing_nodes;
@@ -145,10 +146,12 @@ class EvictionDecider {
     return unstable_nodes == 0 || failure_duration >= kMaxDeferralTimeoutCount * timeout;
   }
 
-  // The established members decide among themselves, so no number of others displaces one.
+  // The established members decide among themselves, so no number of others displaces one. Without
+  // one, those with the replicated state decide.
   NodeMask find_winning_group() const {
-    const NodeMask core = find_largest_connected_group(broken_links_, established_nodes_);
-    NodeMask unestablished_nodes = nodes_ & ~established_nodes_;
+    const NodeMask candidates = established_nodes_ != 0 ? established_nodes_ : nodes_with_state_;
+    const NodeMask core = find_largest_connected_group(broken_links_, candidates);
+    NodeMask unestablished_nodes = nodes_ & ~candidates;
     visit_nodes(core, [&](NodeId node) { unestablished_nodes &= ~broken_links_[node]; });
     return core | find_largest_connected_group(broken_links_, unestablished_nodes);
   }
@@ -177,6 +180,7 @@ class EvictionDecider {
   const NodeMask own_bit_;
   const NodeMask nodes_;
   NodeMask established_nodes_ = 0;
+  NodeMask nodes_with_state_ = 0;
   BrokenLinks broken_links_{};
   std::array<NodeMask, kMaxNodeCount> refused_nodes_{};  // Element i: those that node i refused.
   bool has_timed_out_link_ = false;

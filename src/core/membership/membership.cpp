@@ -211,6 +211,14 @@ bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
   return now >= fencer_.get_expiry_time();
 }
 
+bool MembershipAgent::has_peer_without_state(MonotonicTime now) const {
+  const auto lacks_state = [this](NodeId node) {
+    return node != config_.node && !heartbeats_.get_slot(node).has_replicated_state;
+  };
+  return now < lease_.get_expiry() + kLeaveTimeoutCount * config_.timing.suspicion_timeout &&
+         select_nodes(view_.nodes, lacks_state) != 0;
+}
+
 NodeMask MembershipAgent::get_silent_nodes(MonotonicTime now, Duration duration) const {
   return peers_.get_silent_nodes(now, view_.nodes & ~get_node_bit(config_.node), duration);
 }
@@ -282,7 +290,8 @@ HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
           .silent_nodes = get_silent_nodes(now, timing_.suspicion_timeout / 2),
           .timed_out_nodes = get_silent_nodes(now, timing_.suspicion_timeout),
           .refusing_nodes = peers_.get_refusing_nodes(),
-          .lapsed_duration = lease_.get_lapsed_duration()};
+          .lapsed_duration = lease_.get_lapsed_duration(),
+          .has_replicated_state = listener_.has_replicated_state()};
 }
 
 void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& request,
@@ -323,12 +332,11 @@ void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_t
 }
 
 bool MembershipAgent::has_contacted_older_members() const {
-  bool has_contact = true;
+  bool has_contact = listener_.has_replicated_state();
   visit_nodes(view_.nodes, [&](NodeId node) {
     const HeartbeatSlot& slot = heartbeats_.get_slot(node);
     has_contact &=
         view_.members[node] >= self_ || ((peers_.get_contacted_nodes() & get_node_bit(node)) != 0 &&
-                                         listener_.has_state_of(view_.members[node]) &&
                                          slot.epoch >= get_incarnation_number(self_) &&
                                          (slot.contacted_nodes & get_node_bit(config_.node)) != 0);
   });
@@ -410,7 +418,7 @@ void MembershipAgent::install_view(MonotonicTime now) {
     channel_.set_issuer(self_);
     state_ = state_ == MemberState::joining ? MemberState::member : state_;
     state_reason_.clear();
-    is_established_ = has_contacted_older_members();
+    is_established_ = view_.nodes == get_node_bit(config_.node);
     heartbeats_.restart_observation();  // Ages from before the join rest on no renewals.
     exchange_disk_heartbeats(now);
   }

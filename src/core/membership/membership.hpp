@@ -49,8 +49,9 @@ class MembershipListener {
   virtual void handle_member_fenced(MemberId member) = 0;
   // get_state() became final.
   virtual void handle_stop() = 0;
-  // Whether this node has received the state that it must keep if it outlives `member`.
-  virtual bool has_state_of(MemberId /*member*/) const { return true; }
+  // Whether this node has received the state that it must keep if it outlives the other members.
+  // It never becomes false again.
+  virtual bool has_replicated_state() const { return true; }
 };
 
 // One member, as this node sees it.
@@ -135,9 +136,13 @@ class MembershipAgent {
   }
   // Grants may be handed over strictly before this time.
   MonotonicTime get_lease_expiry() const {
-    return state_ == MemberState::member && !is_provisional_ ? lease_.get_expiry()
-                                                             : MonotonicTime{};
+    return state_ == MemberState::member && !is_provisional_ && listener_.has_replicated_state()
+               ? lease_.get_expiry()
+               : MonotonicTime{};
   }
+  // Whether another member lacks MembershipListener::has_replicated_state(). False once the disk,
+  // which would show a change, has been unreachable for as long as leave() waits for it.
+  bool has_peer_without_state(MonotonicTime now) const;
   // Whether this node has fenced every departure of the view, and has since waited out the lease
   // of each one that is not graceful. get_next_deadline() covers the moment when that becomes true.
   bool are_departures_expired(MonotonicTime now) const;

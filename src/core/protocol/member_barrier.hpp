@@ -47,6 +47,17 @@ class MemberBarrier {
   }
   void handle_message(MemberId sender, const BarrierReply& reply) {
     replied_numbers_[get_node(sender)] = reply.number >= first_epoch_number_ ? reply.number : 0;
+    run_continuations();
+  }
+
+  // No barrier passes meanwhile. For transfers in slices, which count as sent when they begin.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  bool is_suspended() const { return is_suspended_; }
+  // Of the barriers that have passed. Only for a message handler.
+  void run_continuations() {
+    if (is_suspended_) {
+      return;
+    }
     std::uint64_t passed_number = last_number_;
     visit_nodes(context_.view.nodes, [&](NodeId node) {
       passed_number = std::min(passed_number, replied_numbers_[node]);
@@ -72,6 +83,7 @@ class MemberBarrier {
   std::uint64_t last_number_ = 0;
   std::uint64_t first_epoch_number_ = 0;  // Of the first request in the current epoch.
   bool is_round_unsent_ = false;
+  bool is_suspended_ = false;
 };
 
 }  // namespace interlock

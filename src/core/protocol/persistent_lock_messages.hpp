@@ -46,7 +46,8 @@ struct PersistentLockChange {
   PersistentLock lock;
 };
 
-// A part of the sender's copy of the entries of `owner`.
+// A part of the sender's copy of the entries of `owner`. With MemberId::none it has no entry, and
+// follows a slice of repeated PersistentLockEnd messages.
 struct PersistentLockSnapshot {
   static constexpr MessageType kType = 49;
   MemberId owner = MemberId::none;
@@ -68,10 +69,11 @@ struct PersistentLockOffer {
   std::uint64_t version = 0;
 };
 
-// Accepts a PersistentLockOffer. Answered by a PersistentLockSnapshot.
+// Accepts a PersistentLockOffer. Answered by the first parts of a PersistentLockSnapshot.
 struct PersistentLockDemand {
   static constexpr MessageType kType = 56;
   MemberId owner = MemberId::none;
+  bool is_acknowledgement = false;  // It acknowledges one part instead, and asks for another.
 };
 
 // Asks the keeper of `orphan` to reserve it for the sender's lock `adopter`.

@@ -106,22 +106,7 @@ Result<LockId> OrphanLocks::request_adoption(const LockRequest& request) {
     schedule_after_barrier([this, id] { claim_orphan(id); });
     return id;
   }
-  const PersistentLock* predecessor = nullptr;
-  for (const auto& [departed, recovery] : recoveries_) {
-    for (const PersistentLock* entry : list_locks(departed, request.name)) {
-      if (!entry->is_orphan && is_at_least(request.mode, entry->mode) && !has_adopter(*entry) &&
-          (predecessor == nullptr || entry->mode > predecessor->mode)) {
-        predecessor = entry;
-      }
-    }
-  }
-  if (predecessor == nullptr) {
-    return requester_.request_lock(request);
-  }
-  const PoolIndex lock = create_unsent_lock(request);
-  publisher_.set_predecessor(lock, *predecessor, /*is_orphan=*/false);
-  send_acquire(lock);
-  return table_.get_lock_id(lock);
+  return adopt_retained_lock(request);
 }
 
 void OrphanLocks::claim_orphan(LockId id) {
@@ -221,7 +206,8 @@ bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view nam
 
 bool OrphanLocks::inherit_locks(MemberId departed) {
   const PersistentLockTable::Entries& locks = registry_.get_locks(departed).get_entries();
-  auto& [cursor, pending_slices] = recoveries_.at(departed);
+  auto& [cursor, pending_slices, is_completed] = recoveries_.at(departed);
+  is_completed = true;
   if (locks.empty() || !try_synchronize_locks(departed) || !can_inherit_slice_) {
     return locks.empty();
   }
@@ -237,6 +223,8 @@ bool OrphanLocks::inherit_locks(MemberId departed) {
                                                              kMaxPendingSliceCount * slice_size)) {
     return false;
   }
+  bool has_requested_lock = false;
+  bool has_blocked_lock = false;
   for (std::uint32_t count = 0; next != locks.end() && count < slice_size; ++count) {
     if (const PersistentLock& entry = *next++; !has_adopter(entry)) {
       // A recovery handler that has failed too may have adopted the lock in a higher mode.
@@ -244,6 +232,11 @@ bool OrphanLocks::inherit_locks(MemberId departed) {
       for (const PersistentLock* holder : registry_.list_holders(entry.key)) {
         mode = combine_modes(mode, holder->mode);
       }
+      if (has_conflicting_adoption(entry.key.name, mode)) {
+        has_blocked_lock = true;
+        continue;
+      }
+      has_requested_lock = true;
       const PoolIndex lock = create_unsent_lock({.name = entry.key.name, .mode = mode});
       publisher_.set_predecessor(lock, entry, /*is_orphan=*/true);
       send_acquire(lock);
@@ -252,7 +245,9 @@ bool OrphanLocks::inherit_locks(MemberId departed) {
   cursor.set_key(std::prev(next)->key);
   pending_slices.push_back(cursor.get_key().id);
   can_inherit_slice_ = false;
-  schedule_task([this] { can_inherit_slice_ = true; });
+  const Task allow_slice = [this] { can_inherit_slice_ = true; };
+  has_blocked_lock && !has_requested_lock ? schedule_retry(allow_slice)
+                                          : schedule_task(allow_slice);
   return false;
 }
 
@@ -268,7 +263,14 @@ void OrphanLocks::schedule_retry(Task task) {
 
 void OrphanLocks::run_timers() {
   for (const LockId id : std::exchange(publisher_.get_refused_adopters(), {})) {
-    schedule_retry([this, id] { claim_orphan(id); });
+    const PoolIndex lock = table_.find_lock(id);
+    if (lock != 0 && !table_.get_request(lock).request.has_flag(kFailIfRetained)) {
+      // adopt_retained_lock() then takes over no persistent lock.
+      table_.get_request(lock).request.flags &= ~kPersistent;
+      send_acquire(lock);
+    } else {
+      schedule_retry([this, id] { claim_orphan(id); });
+    }
   }
   if (retry_time_ <= context_.now) {
     retry_time_ = kNever;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "requester/requester.hpp"
@@ -54,8 +55,11 @@ class OrphanLocks {
   // Returns false if `departed` also kept an orphan there, which must stay retained.
   bool discard_retained_locks(MemberId departed, std::string_view name);
   // Makes orphans of the next slice of the persistent locks of `departed`. Returns whether none is
-  // left. Call it again after each batch of input.
+  // left. One that conflicts with a lock of the recovery handler stays retained until that ends.
+  // Call it again after each batch of input.
   bool inherit_locks(MemberId departed);
+  // No departure remains.
+  void finish_recoveries() { handler_locks_.clear(); }
 
   // These run `task` from run_timers(): at its next call, after a barrier, or after a short delay
   // and a barrier. Tasks wait for a valid lease: the only member of an outdated view passes
@@ -74,6 +78,7 @@ class OrphanLocks {
   struct Recovery {
     PersistentLockCursor cursor;               // The last entry that inherit_locks() has requested.
     std::deque<LockReference> pending_slices;  // The key.id of each slice's last entry.
+    bool is_completed = false;  // The recovery handler can no longer adopt its locks.
   };
 
   bool has_runnable_task() const { return !ready_tasks_.empty() && context_.is_lease_valid(); }
@@ -86,6 +91,13 @@ class OrphanLocks {
   PoolIndex create_unsent_lock(LockRequest request);
   void send_acquire(PoolIndex lock);
   void claim_orphan(LockId id);
+  Result<LockId> adopt_retained_lock(const LockRequest& request);
+  // Returns the outcome of `request` if an entry of a departed owner rules it out.
+  StatusCode check_retained_entries(const LockRequest& request);
+  PersistentLockRegistry::Entries list_adoptable_locks(MemberId departed, std::string_view name);
+  // Returns null unless `request` identifies a persistent lock.
+  const PersistentLock* select_predecessor(const LockRequest& request);
+  bool has_conflicting_adoption(std::string_view name, Mode mode) const;
   PersistentLockRegistry::Entries list_locks(MemberId owner, std::string_view name) const;
 
   NodeContext& context_;
@@ -98,6 +110,8 @@ class OrphanLocks {
   PersistentLockCursor last_claimed_orphan_;
   std::map<MemberId, std::uint64_t> barrier_numbers_;  // Of a barrier that follows each departure.
   std::map<MemberId, Recovery> recoveries_;
+  // The results of adopt_retained_lock(), each with the hash of its name.
+  std::set<std::pair<std::uint64_t, LockId>> handler_locks_;
   bool can_inherit_slice_ = true;  // One slice per call of run_timers().
   std::deque<Task> ready_tasks_;
   std::vector<Task> retried_tasks_;

@@ -162,9 +162,10 @@ bool PersistentLockPublisher::has_claim(PoolIndex lock) const {
   return std::nullopt;
 }
 
-// The release of an earlier holder or of a cancelled adopter may still be in flight.
+// The release of an earlier holder or of a cancelled adopter may still be in flight. A recovery
+// handler's request may match a plain lock too.
 bool PersistentLockPublisher::handle_refusal(PoolIndex lock) {
-  const bool is_repeated = has_claim(lock);
+  const bool is_repeated = find_predecessor(lock) != nullptr && !find_entry(lock)->is_orphan;
   if (is_repeated) {
     erase_publication(lock);
     refused_adopters_.push_back(table_.get_lock_id(lock));

@@ -312,6 +312,18 @@ void History::record_renewal(MemberId member) {
   get_member(member).renewal_time = model_.now.time;
 }
 
+void History::record_lease(MemberId member) {
+  MemberId& founder = get_member(member).founder;
+  if (founder != MemberId::none) {
+    return;
+  }
+  const auto other = std::ranges::find_if(model_.members, [](const auto& entry) {
+    return entry.second.is_live() && entry.second.founder != MemberId::none;
+  });
+  founder = other != model_.members.end() && get_member(member).is_live() ? other->second.founder
+                                                                          : member;
+}
+
 void History::record_fence(MemberId member) {
   begin_step();
   get_member(member);

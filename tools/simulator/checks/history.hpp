@@ -55,6 +55,8 @@ class History {
   void record_eviction(MemberId member);
   void record_lease_lapse(MemberId member);
   void record_renewal(MemberId member);
+  // `member` may hand over grants, so it must keep the persistent locks of all such members.
+  void record_lease(MemberId member);
   void record_fence(MemberId member);
   void record_pause(MemberId member, bool is_paused);
   void record_leave(MemberId member);

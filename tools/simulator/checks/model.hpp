@@ -41,6 +41,8 @@ struct Member {
   bool is_demoted = false;
   std::uint32_t role_epoch = 0;       // Of its latest join, demotion or promotion.
   std::uint32_t installed_epoch = 0;  // Of its own view.
+  // The first member since the last stop of all. MemberId::none until its own first lease.
+  MemberId founder = MemberId::none;
 
   bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
   bool is_serving() const { return !is_demoted && installed_epoch >= role_epoch; }
@@ -124,7 +126,6 @@ struct PersistentHold {
   bool is_orphaned = false;  // By its application.
   bool is_certain = true;    // False once an operation with an unknown outcome may have ended it.
   TrueTime change_time{};
-  std::uint32_t known_epoch = 0;       // Every member that had joined by then has a copy.
   std::optional<Step> confirmed_step;  // Since then it is an orphan, if it exists.
   std::optional<Instant> ended;
   bool is_end_visible = false;  // No master records it for a request submitted after `ended`.

@@ -105,7 +105,6 @@ bool OrphanModel::take_orphan(const ReportedOrphan& orphan, bool is_retained) {
     if (hold->confirmed_step) {
       hold->confirmed_step = std::max(hold->confirmed_step, taken.confirmed_step);
     }
-    hold->known_epoch = std::min(hold->known_epoch, taken.known_epoch);
   }
   taken.ended = model_.now;
   taken.is_end_visible = model_.has_propagated({}, model_.now.time);
@@ -139,7 +138,6 @@ void OrphanModel::record_grant(Lock& lock, const Request& request) {
       (lock.is_persistent || request.options.persistent)) {
     hold->mode = request.mode;
     hold->change_time = model_.now.time;
-    hold->known_epoch = std::max(hold->known_epoch, request.epoch);
   }
 }
 
@@ -196,7 +194,7 @@ bool OrphanModel::is_being_purged(const PersistentHold& hold) const {
 
 bool OrphanModel::has_survivor(const PersistentHold& hold) const {
   return std::ranges::any_of(model_.members, [&](const auto& entry) {
-    return entry.second.is_live() && get_incarnation_number(entry.first) <= hold.known_epoch;
+    return entry.second.is_live() && entry.second.founder == hold.lock->owner->founder;
   });
 }
 
@@ -295,7 +293,6 @@ void OrphanModel::record_stability() {
       continue;
     }
     hold.is_certain &= has_survivor(hold);
-    hold.known_epoch = model_.epoch;
     if (hold.lock->request) {
       hold.change_time = model_.now.time + kDeadlineCheckInterval;
     } else if (!hold.lock->owner->is_live()) {

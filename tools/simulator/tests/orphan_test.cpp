@@ -13,9 +13,10 @@ constexpr NodeId kAdopter = 4;
 
 class OrphanCluster : public ScriptedCluster {
  public:
-  OrphanCluster()
-      : ScriptedCluster(
-            {.node_count = 5, .engine = {.membership = {.demotes_automatically = false}}}) {}
+  explicit OrphanCluster(bool has_recovery_handler = false)
+      : ScriptedCluster({.node_count = 5,
+                         .engine = {.membership = {.has_recovery_handler = has_recovery_handler,
+                                                   .demotes_automatically = false}}}) {}
 
   // kKeeper keeps the orphans. Returns their transaction.
   ClientTransaction& create_orphans(std::string_view name, Mode mode = Mode::EX, int count = 1) {
@@ -23,7 +24,12 @@ class OrphanCluster : public ScriptedCluster {
     for (int index = 0; index < count; ++index) {
       wait_for_outcome(request_lock(transaction, name, mode, {.persistent = true}));
     }
+    const MemberId owner = get_member(1);
     get_injector().crash_node(1, true);
+    if (get_history().get_model().options.has_recovery_handlers) {
+      run_for(1s);
+      get_client().complete_recovery(kKeeper, owner);
+    }
     wait_until_converged();
     get_injector().start_node(1);
     wait_until_converged();
@@ -48,6 +54,8 @@ class OrphanCluster : public ScriptedCluster {
 
 class OrphanTest : public testing::Test {
  protected:
+  explicit OrphanTest(bool has_recovery_handler = false) : cluster_(has_recovery_handler) {}
+
   OrphanCluster cluster_;
   Client& client_ = cluster_.get_client();
   FaultInjector& injector_ = cluster_.get_injector();
@@ -73,7 +81,12 @@ TEST_F(OrphanTest, OutlastsAdopterWhoseLastMessagesReachOnlyDemotedMember) {
   EXPECT_EQ(cluster_.try_lock(2, "@2/row", Mode::EX), StatusCode::conflict);
 }
 
-TEST_F(OrphanTest, RecoveryHandlerDoesNotAdoptEntryOfCancelledAdoption) {
+class OrphanHandlerTest : public OrphanTest {
+ protected:
+  OrphanHandlerTest() : OrphanTest(/*has_recovery_handler=*/true) {}
+};
+
+TEST_F(OrphanHandlerTest, RecoveryHandlerDoesNotAdoptEntryOfCancelledAdoption) {
   cluster_.create_orphans("@2/row", Mode::PR);
   injector_.demote_node(3);
   cluster_.run_for(300ms);

@@ -1,0 +1,119 @@
+// The methods of OrphanLocks through which a recovery handler takes over a retained lock.
+//
+// Its request has only a name, a mode and a transaction. It replaces a persistent lock only if
+// those identify one. Otherwise it gets a plain lock, and each persistent lock stays retained and
+// becomes an orphan later: an extra orphan can be purged, but a lost lock cannot be restored.
+#include "recovery/orphan_locks.hpp"
+
+namespace interlock {
+
+Result<LockId> OrphanLocks::adopt_retained_lock(const LockRequest& request) {
+  const StatusCode status = check_retained_entries(request);
+  const PersistentLock* const predecessor =
+      status == StatusCode::ok ? select_predecessor(request) : nullptr;
+  const bool is_plain = status == StatusCode::ok && predecessor == nullptr;
+  Result<LockId> id = is_plain ? requester_.request_lock(request)
+                               : Result(table_.get_lock_id(create_unsent_lock(request)));
+  if (id.is_ok() && !context_.view.departures.empty()) {
+    handler_locks_.emplace(HashedName(request.name).hash, *id);
+  }
+  if (is_plain) {
+    return id;
+  }
+  const PoolIndex lock = table_.find_lock(*id);
+  if (predecessor == nullptr) {
+    requester_.get_completer().fail_request(lock, status);
+  } else if (const LockReference holder = predecessor->key.holder;
+             context_.view.contains(holder.owner)) {
+    publisher_.set_predecessor(lock, *predecessor, /*is_orphan=*/false);
+    context_.send(holder.owner, OrphanClaim{holder.lock, *id});
+  } else {
+    PersistentLock retained_lock = *predecessor;
+    retained_lock.is_orphan = false;  // The recoverer of its keeper needs no claim.
+    publisher_.set_predecessor(lock, retained_lock, /*is_orphan=*/false);
+    send_acquire(lock);
+  }
+  return id;
+}
+
+// Only its recoverer can keep a conflicting entry from becoming an orphan beside the adopted lock.
+StatusCode OrphanLocks::check_retained_entries(const LockRequest& request) {
+  for (const Departure& departure : context_.view.departures) {
+    for (const PersistentLock* entry : list_locks(departure.member, request.name)) {
+      if ((get_conflict_mask(request.mode) & get_mode_bit(entry->mode)) == 0) {
+        continue;
+      }
+      if (has_adopter(*entry)) {
+        return StatusCode::conflict;
+      }
+      if (!recoveries_.contains(departure.member) ||
+          (entry->is_orphan && !try_synchronize_locks(departure.member))) {
+        return StatusCode::retryable;
+      }
+    }
+  }
+  return StatusCode::ok;
+}
+
+PersistentLockRegistry::Entries OrphanLocks::list_adoptable_locks(MemberId departed,
+                                                                  std::string_view name) {
+  PersistentLockRegistry::Entries entries = list_locks(departed, name);
+  std::erase_if(entries, [&](const PersistentLock* entry) {
+    return entry->is_orphan &&
+           (!try_synchronize_locks(departed) || registry_.list_holders(entry->key).size() != 1);
+  });
+  // An earlier handler of this recovery has adopted these, and has ended.
+  const auto was_adopted = [&](const PersistentLock& orphan) {
+    return registry_.has_tombstone(departed, orphan.key) &&
+           !registry_.has_departed_holder(orphan.key);
+  };
+  const PersistentLockRegistry::Entries orphans =
+      registry_.list_orphans({name}, {}, UINT32_MAX, was_adopted);
+  entries.insert(entries.end(), orphans.begin(), orphans.end());
+  return entries;
+}
+
+// Master::adopt_lock() refuses the result if a plain lock matches `request` too.
+const PersistentLock* OrphanLocks::select_predecessor(const LockRequest& request) {
+  const TransactionTable& transactions = table_.get_transactions();
+  const PoolIndex transaction = transactions.find_transaction(request.transaction);
+  const PersistentLock* own_lock = nullptr;
+  const PersistentLock* other_lock = nullptr;
+  bool is_ambiguous = false;
+  for (const auto& [departed, recovery] : recoveries_) {
+    if (recovery.is_completed) {
+      continue;
+    }
+    for (const PersistentLock* entry : list_adoptable_locks(departed, request.name)) {
+      if (!is_at_least(request.mode, entry->mode) || has_adopter(*entry)) {
+        continue;
+      }
+      if (transaction != 0 && transactions[transaction].id == entry->transaction) {
+        own_lock = own_lock == nullptr || entry->mode > own_lock->mode ? entry : own_lock;
+      } else if (entry->mode == request.mode) {
+        is_ambiguous |= other_lock != nullptr && other_lock->transaction != entry->transaction;
+        other_lock = entry;
+      }
+    }
+  }
+  return own_lock != nullptr || is_ambiguous ? own_lock : other_lock;
+}
+
+bool OrphanLocks::has_conflicting_adoption(std::string_view name, Mode mode) const {
+  const std::uint64_t hash = HashedName(name).hash;
+  for (auto entry = handler_locks_.lower_bound({hash, LockId::none});
+       entry != handler_locks_.end() && entry->first == hash; ++entry) {
+    const PoolIndex lock = table_.find_lock(entry->second);
+    if (lock == 0 || table_[lock].name.get_view() != name || publisher_.is_orphan(lock)) {
+      continue;
+    }
+    const std::optional<Mode> held_mode = table_[lock].held_mode;
+    if ((get_conflict_mask(held_mode ? *held_mode : table_.get_request(lock).request.mode) &
+         get_mode_bit(mode)) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace interlock

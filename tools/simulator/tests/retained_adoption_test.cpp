@@ -1,0 +1,119 @@
+// A persistent lock ends only through a call that identifies it, and is never reported as absent.
+#include "simulator/tests/takeover_fixture.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+class RetainedAdoptionTest : public TakeoverTest {
+ protected:
+  static constexpr std::string_view kName = "@1/table";
+
+  ClientTransaction& prepare_transaction(NodeId node, Mode mode, std::string_view name = kName) {
+    ClientTransaction& transaction = cluster_.begin_transaction(node);
+    cluster_.wait_for_outcome(cluster_.request_lock(transaction, name, mode, {.persistent = true}));
+    return transaction;
+  }
+  ClientLock& adopt_lock(Mode mode, std::string_view name = kName,
+                         ClientTransaction* transaction = nullptr) {
+    ClientLock& lock = *client_.request_lock(0, transaction, name, mode, {}, true);
+    EXPECT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+    return lock;
+  }
+  // Returns the transaction of each orphan.
+  std::vector<TransactionId> list_orphans() {
+    const auto orphans = client_.query_locks(1, LockQueryType::list_orphans);
+    cluster_.wait_until([this] { return !client_.has_unanswered_query(); });
+    std::vector<TransactionId> transactions;
+    std::ranges::transform(*orphans, std::back_inserter(transactions), &LockDetails::transaction);
+    return transactions;
+  }
+  // Recovers both members under `lock`, and releases it.
+  void recover_members(MemberId first, MemberId second, ClientLock& lock) {
+    client_.complete_recovery(0, first);
+    client_.release_lock(lock);
+    recover_member(second);
+  }
+};
+
+TEST_F(RetainedAdoptionTest, PlainLockMatchesBeforePersistentOne) {
+  acquire_lock(3, kName, Mode::CW);
+  const TransactionId prepared = prepare_transaction(2, Mode::CW).started.id;
+  const std::array members{crash_node(3), crash_node(2)};
+  cluster_.run_for(1s);
+  recover_members(members[0], members[1], adopt_lock(Mode::CW));
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
+TEST_F(RetainedAdoptionTest, OnlyTransactionIdentifiesOneOfTwoPersistentLocks) {
+  const ClientTransaction& adopted = prepare_transaction(3, Mode::PR);
+  const TransactionId prepared = prepare_transaction(2, Mode::PR).started.id;
+  const std::array members{crash_node(3), crash_node(2)};
+  cluster_.run_for(1s);
+  client_.release_lock(adopt_lock(Mode::PR));
+  recover_members(members[0], members[1],
+                  adopt_lock(Mode::PR, kName, client_.begin_transaction(0, &adopted)));
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
+TEST_F(RetainedAdoptionTest, PersistentLockStaysRetainedBesideConflictingAdoption) {
+  const TransactionId prepared = prepare_transaction(3, Mode::PR, "@3/row").started.id;
+  const MemberId member = crash_node();
+  ClientLock& lock = adopt_lock(Mode::EX, "@3/row");
+  client_.complete_recovery(0, member);
+  cluster_.run_for(500ms);
+  EXPECT_EQ(cluster_.get_engine(0).get_statistics().orphan_count, 0);
+  client_.release_lock(lock);
+  cluster_.wait_until_stable();
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
+TEST_F(RetainedAdoptionTest, TakesOverOrphanOfFailedKeeper) {
+  client_.end_transaction(prepare_transaction(3, Mode::EX), {.orphan = true});
+  cluster_.run_for(10ms);
+  const MemberId member = crash_node();
+  adopt_lock(Mode::EX);
+  recover_member(member);
+  EXPECT_TRUE(list_orphans().empty());
+}
+
+TEST_F(RetainedAdoptionTest, TakesOverOrphanOfEarlierHandler) {
+  prepare_transaction(3, Mode::EX);
+  const MemberId member = crash_node();
+  client_.release_lock(adopt_lock(Mode::EX), {.orphan = true});
+  adopt_lock(Mode::EX);
+  recover_member(member);
+  EXPECT_TRUE(list_orphans().empty());
+}
+
+TEST_F(RetainedAdoptionTest, LockThatAwaitsInheritanceIsNotAbsent) {
+  const TransactionId prepared = prepare_transaction(3, Mode::EX).started.id;
+  crash_node();
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
+  EXPECT_EQ(cluster_.wait_for_outcome(
+                request_lock(1, kName, Mode::EX, {.persistent = true, .adopt_orphan = true})),
+            StatusCode::retryable);
+}
+
+// The survivors cannot tell whether the adoption was delivered.
+TEST_F(RetainedAdoptionTest, UnannouncedAdoptionIsRetainedForBothHolders) {
+  prepare_transaction(3, Mode::EX);
+  const MemberId owner = crash_node();
+  const MemberId adopter = cluster_.get_member(0);
+  adopt_lock(Mode::EX);
+  for (const NodeId node : {1, 2}) {
+    cluster_.get_network().truncate_link(0, node, 0);
+  }
+  injector_.crash_node(0, true);
+  cluster_.run_for(1s);
+  client_.release_retained_lock(1, adopter, kName);
+  EXPECT_EQ(list_orphans().size(), 1);
+  client_.release_retained_lock(1, owner, kName);
+  cluster_.run_for(10ms);
+  client_.complete_recovery(1, adopter);
+  client_.complete_recovery(1, owner);
+  cluster_.wait_until_stable();
+  EXPECT_TRUE(list_orphans().empty());
+}
+
+}  // namespace
+}  // namespace interlock::simulator
