@@ -12,8 +12,8 @@ pytestmark = pytest.mark.release_only
 
 
 @pytest.mark.parametrize("seed, check_name", [
-    pytest.param(817164, "notice", marks=mark_known_issue("ORDER-6")),
-    pytest.param(763158, "deadlock", marks=mark_known_issue("TEST-2")),
+    pytest.param(817164, "notice", marks=mark_known_issue("ORDER-6", is_deterministic=False)),
+    pytest.param(763158, "deadlock", marks=mark_known_issue("TEST-2", is_deterministic=False)),
 ])
 def test_simulator_seed_passes(seed, check_name):
     """A protocol change can alter a seed's schedule, so a pass alone does not prove a fix."""
