@@ -7,7 +7,9 @@ import re
 import shlex
 import shutil
 import signal
+import statistics
 import threading
+import timeit
 
 import pytest
 
@@ -140,6 +142,30 @@ def test_restarted_node_notices_a_reverted_or_empty_host(start_cluster, cause):
     cluster.start_disk()
     cluster.spawn_node(0)
     verify_node_stops(cluster, 0, cause)
+
+
+@pytest.mark.parametrize("cause", ["older", "no node has ever joined"])
+def test_backup_refuses_a_reverted_or_empty_host(start_cluster, cause):
+    cluster = start_cluster(1)
+    older_content = cluster.image_file.read_bytes()
+    write_bytes(cluster, 0, "sold")
+    stop_processes(cluster.nodes[0], cluster.disk)
+    (cluster.directory / "disk.state").unlink()
+    cluster.image_file.write_bytes(older_content if cause == "older" else b"")
+    if cause != "older":  # As on a host without a node.
+        (cluster.directory / "node-0.state").unlink()
+    cluster.start_disk()
+    result = run_interlock("backup", cluster.directory / "backup", "--config", cluster.config_file)
+    assert result.returncode == 1 and cause in result.stderr, result
+    assert not (cluster.directory / "backup").exists()
+
+
+def test_durable_write_waits_for_no_heartbeat_of_another_node(start_cluster):
+    cluster = start_cluster(2, TOLERANT_TIMING + "renewal_interval_ms = 500\n")
+    client = cluster.connect(0).allow_unguarded_writes()
+    durations = timeit.repeat(lambda: client.run_command("DISK.WRITE", 0, "sold"), number=1,
+                              repeat=60)
+    assert statistics.median(durations) < 0.1 and read_bytes(cluster, 1) == b"sold"
 
 
 @pytest.mark.parametrize("replace_file, cause",

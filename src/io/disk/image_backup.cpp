@@ -74,6 +74,13 @@ std::filesystem::path resolve_links(std::filesystem::path path) {
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
                                     const std::filesystem::path& backup_file) {
   PositionTracker positions;
+  // The service refuses the backup if a node of this host has seen a later image.
+  for (const NodeConfig& node : config.nodes) {
+    const StateFile file(get_state_file(node.pid_file), config.cluster_id);
+    if (const Result<ImagePosition> position = file.load_position(); position.is_ok()) {
+      positions.record_position(*position);
+    }
+  }
   NbdChannel channel(config, ExportKind::snapshot, MemberId::none, kSilenceTimeout, positions);
   std::uint64_t offset = 0;
   const auto read_image = [&](std::size_t size) {
