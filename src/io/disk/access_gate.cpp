@@ -30,22 +30,26 @@ FenceTable AccessGate::get_fences() const {
 }
 
 void AccessGate::open_connection(MemberId member, std::uint64_t generation) {
-  std::unique_lock lock(mutex_);
-  if (!is_fenced_locked(member)) {
-    Writer& writer = writers_[member];
-    writer.generation = std::max(writer.generation, generation);
+  const std::lock_guard lock(mutex_);
+  if (is_fenced_locked(member) && !writers_.contains(member)) {
+    return;
   }
-  // A fenced incarnation waits too: the error that it gets next completes its earlier writes.
-  writer_drained_.wait(lock, [&] {
-    const auto writer = writers_.find(member);
-    return writer == writers_.end() || writer->second.active_operation_count == 0 ||
-           writer->second.generation > generation;
-  });
+  if (Writer& writer = writers_[member]; generation > writer.generation) {
+    writer.generation = generation;
+    writer.superseded_operation_count = writer.active_operation_count;
+    writer_drained_.notify_all();  // Ends the waits of the superseded connections.
+  }
 }
 
 int AccessGate::run_operation(MemberId member, std::uint64_t generation,
                               const std::function<int()>& operation) {
   std::unique_lock lock(mutex_);
+  // A fenced incarnation waits too: the error that it gets completes its earlier writes.
+  writer_drained_.wait(lock, [&] {
+    const auto entry = writers_.find(member);
+    return entry == writers_.end() || entry->second.superseded_operation_count == 0 ||
+           entry->second.generation != generation;
+  });
   if (is_fenced_locked(member)) {
     return kFencedError;
   }
@@ -57,7 +61,9 @@ int AccessGate::run_operation(MemberId member, std::uint64_t generation,
   lock.unlock();
   const int error = operation();
   lock.lock();
-  if (--writer.active_operation_count == 0) {
+  const bool is_superseded = writer.generation != generation;
+  writer.superseded_operation_count -= is_superseded ? 1 : 0;
+  if (--writer.active_operation_count == 0 || is_superseded) {
     writer_drained_.notify_all();
   }
   return error;

@@ -19,11 +19,12 @@ class AccessGate {
   bool is_fenced(MemberId member) const;
   FenceTable get_fences() const;
 
-  // Makes `generation` the only data connection of `member`, and returns when the I/O of its other
-  // connections has drained. Has no effect if a higher generation has connected.
+  // Makes `generation` the only data connection of `member`, unless a higher one has connected.
+  // Never waits: to the client, a slow handshake is a failure of its path, and not a slow device.
   void open_connection(MemberId member, std::uint64_t generation);
 
-  // Returns kFencedError, kSupersededError or the result of `operation`.
+  // Returns kFencedError, kSupersededError or the result of `operation`. On the newest connection,
+  // first waits until the I/O of the member's other connections has drained.
   int run_operation(MemberId member, std::uint64_t generation,
                     const std::function<int()>& operation);
 
@@ -35,6 +36,7 @@ class AccessGate {
   struct Writer {
     std::uint64_t generation = 0;
     std::size_t active_operation_count = 0;
+    std::size_t superseded_operation_count = 0;  // The active ones of lower generations.
   };
 
   bool is_fenced_locked(MemberId member) const;

@@ -52,8 +52,8 @@ TEST_F(AccessGateTest, FenceRefusesAtOnceAndReturnsAfterDrain) {
   auto fence = std::async(std::launch::async, fence_victim);
   wait_for_refusal(kFencedError);
   auto repeated_fence = std::async(std::launch::async, fence_victim);
-  auto reconnection =
-      std::async(std::launch::async, [this] { gate_.open_connection(kVictim, 11); });
+  gate_.open_connection(kVictim, 11);
+  auto reconnection = std::async(std::launch::async, [this] { return run_operation(kVictim, 11); });
 
   EXPECT_FALSE(gate_.fence_member(kVictim, kSurvivor));
   EXPECT_FALSE(gate_.is_fenced(kSurvivor));
@@ -63,16 +63,16 @@ TEST_F(AccessGateTest, FenceRefusesAtOnceAndReturnsAfterDrain) {
   finish_operation();
   EXPECT_TRUE(fence.get());
   EXPECT_TRUE(repeated_fence.get());
+  EXPECT_EQ(reconnection.get(), kFencedError);
 }
 
-TEST_F(AccessGateTest, NewConnectionOpensAfterDrainOfOlderOne) {
-  auto reconnection =
-      std::async(std::launch::async, [this] { gate_.open_connection(kVictim, 11); });
-  wait_for_refusal(kSupersededError);
+TEST_F(AccessGateTest, NewConnectionOpensAtOnceAndWorksAfterDrainOfOlderOne) {
+  gate_.open_connection(kVictim, 11);
+  auto reconnection = std::async(std::launch::async, [this] { return run_operation(kVictim, 11); });
+  EXPECT_EQ(run_operation(kVictim, 10), kSupersededError);
   EXPECT_EQ(reconnection.wait_for(100ms), std::future_status::timeout);
   finish_operation();
-  reconnection.get();
-  EXPECT_EQ(run_operation(kVictim, 11), 0);
+  EXPECT_EQ(reconnection.get(), 0);
 }
 
 TEST_F(AccessGateTest, DelayedOlderConnectionSupersedesNothing) {

@@ -1,8 +1,8 @@
 // DiskDataClient: splits operations into NBD commands, and repeats those whose connection failed.
 //
-// An operation completes only with a reply from the service. The service opens a connection only
-// after it has drained and excluded the incarnation's earlier ones, so no earlier attempt of a
-// completed write can still change the disk.
+// An operation completes only with a reply from the service. The service answers a transfer only
+// after it has drained and excluded the incarnation's earlier connections, so no earlier attempt of
+// a completed write can still change the disk.
 //
 // A durable write is a plain write followed by a flush. One flush covers every write that waits for
 // it, so any number of durable writes share one fdatasync and occupy no worker of the service.

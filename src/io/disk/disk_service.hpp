@@ -33,8 +33,7 @@ class DiskService {
   // While this holds, the caller ends every connection, and reports no command as successful.
   bool is_image_invalid() const { return image_->is_invalid(); }
 
-  // An error refuses the connection. For a member's data connection, returns when its earlier
-  // connections have drained.
+  // An error refuses the connection. A member's data connection supersedes its earlier ones.
   Status open_connection(const ExportName& connection);
   Result<std::shared_ptr<ImageSnapshot>> create_snapshot();
   int read_snapshot(ImageSnapshot& snapshot, std::uint64_t offset, std::span<char> buffer) {
