@@ -34,7 +34,12 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
 
   // Sends the engine's messages, disk requests and probes.
   void send_output(MonotonicTime now);
-  void run_timers(MonotonicTime now) { transport_->run_timers(now); }
+  void run_timers(MonotonicTime now) {
+    transport_->run_timers(now);
+    if (data_client_) {
+      engine_.set_disk_operation_age(data_client_->get_oldest_operation_age());
+    }
+  }
   MonotonicTime get_next_deadline() const { return transport_->get_next_deadline(); }
   bool is_network_slow() const { return transport_->is_network_slow(); }
   void set_blocked_nodes(NodeMask nodes) { transport_->set_blocked_nodes(nodes); }

@@ -46,6 +46,9 @@ class Engine {
   // See MembershipAgent::take_probe_requests().
   std::vector<ProbeRequest> take_probe_requests();
   void record_probe_result(MemberId member, bool is_reachable);
+  // See StallMonitor::set_disk_operation_age().
+  void set_disk_operation_age(Duration age);
+  Duration get_disk_operation_age() const;
   // See MembershipAgent::take_agent_requests().
   std::vector<AgentRequest> take_agent_requests();
   void record_agent_result(const AgentResult& result);

@@ -28,6 +28,10 @@ class StallMonitor {
     overdue_cursor_ = overdue_cursor_.value_or(0);
   }
 
+  // The age of this node's oldest outstanding operation on the disk's data, or zero.
+  void set_disk_operation_age(Duration age) { disk_operation_age_ = age; }
+  Duration get_disk_operation_age() const { return disk_operation_age_; }
+
   void run_timers() {
     if (context_.now >= next_check_time_) {
       check_for_stall();
@@ -53,6 +57,10 @@ class StallMonitor {
     next_check_time_ = context_.now + kCheckInterval;
     has_unqueued_slice_ = true;
     roles_.query_client.fail_older(context_.now - kAnswerTimeout, StatusCode::retryable);
+    // A device that hangs still renews every lease, but delays each holder that writes.
+    if (disk_operation_age_ >= kStallTimeout) {
+      context_.outbox.broadcast(context_.view.nodes, StallNoticeMessage());
+    }
     // Longer than two intervals between peer heartbeats.
     const Duration silence_threshold =
         membership_.get_record().timing.get_peer_heartbeat_interval() * 12 / 5;
@@ -92,6 +100,7 @@ class StallMonitor {
   const MembershipAgent& membership_;
   const Rebuild& rebuild_;
   Roles roles_;
+  Duration disk_operation_age_{};
   MonotonicTime next_check_time_;
   MonotonicTime degraded_since_ = kNever;
   MonotonicTime stalled_since_ = kNever;  // The same, but an inheritance alone does not count.

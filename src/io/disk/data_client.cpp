@@ -124,6 +124,11 @@ class DiskDataClient::Implementation {
 
   bool is_stalled() const { return stalled_operation_count_ != 0; }
 
+  Duration get_oldest_operation_age() const {
+    const MonotonicTime start_time = oldest_start_time_;
+    return start_time == kNever ? Duration::zero() : std::chrono::steady_clock::now() - start_time;
+  }
+
   void stop() {
     is_stopping_ = true;
     thread_.stop();
@@ -160,6 +165,7 @@ class DiskDataClient::Implementation {
   // The channel gets only what it can send, so a failed connection attempt costs O(1).
   std::vector<NbdChannel*> fill_channel() {
     take_submitted_operations();
+    oldest_start_time_ = operations_.empty() ? kNever : operations_.front().start_time;
     if (!flush_waiters_.empty() && flush_count_ < kMaxConcurrentFlushCount) {
       start_flush({});
     }
@@ -324,6 +330,7 @@ class DiskDataClient::Implementation {
   const bool is_read_only_;
   std::atomic<std::size_t> operation_count_ = 0;
   std::atomic<int> stalled_operation_count_ = 0;
+  std::atomic<MonotonicTime> oldest_start_time_ = kNever;
   std::atomic<bool> is_stopping_ = false;
   std::mutex submission_mutex_;
   std::list<Operation> submitted_operations_;
@@ -352,6 +359,10 @@ DiskDataClient::DiskDataClient(const ClusterConfig& config, MemberId member,
 DiskDataClient::~DiskDataClient() { implementation_->stop(); }
 
 bool DiskDataClient::is_stalled() const { return implementation_->is_stalled(); }
+
+Duration DiskDataClient::get_oldest_operation_age() const {
+  return implementation_->get_oldest_operation_age();
+}
 
 Status DiskDataClient::read(std::uint64_t offset, std::span<std::byte> buffer,
                             CompletionCallback callback) {

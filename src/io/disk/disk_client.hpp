@@ -65,6 +65,8 @@ class DiskDataClient {
   // Whether an operation has waited for 2 s, and its latest attempt ended with a failed connection.
   // A slow device does not cause this, since its connection still answers probes.
   bool is_stalled() const;
+  // Returns zero if no operation is outstanding.
+  Duration get_oldest_operation_age() const;
 
  private:
   class Implementation;
