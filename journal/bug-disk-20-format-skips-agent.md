@@ -1,0 +1,11 @@
+# DISK-20: `accept-image --format` skipped a fence agent
+
+**Found by.** An independent model's test of the disk service and the operator's tools.
+
+**Symptom.** EX was granted although the former holder's agent had failed.
+
+**Cause.** The new record was empty.
+
+**Fix.** See [DISK-6](bug-disk-6-restore-within-lease.md).
+
+**Test.** Its cases in `tests/bugs/cases.txt`.

@@ -1,0 +1,43 @@
+# DISK-8: two EX holders on two copies of the image
+
+**Found by.** An independent model's reproduction of the limits that the manual stated.
+
+**Symptom.** Both holders had leases and confirmed writes, in five variants.
+
+**Cause.** The check ran once, after the join, and took silence, another key or a lapsed lease for agreement.
+
+**Fix.** A connection carries no command until the split check has admitted its run of the service (`RunGate`). So the
+check precedes each join, and each lease or write on a new run. On a copied or moved image, the first node needs an
+answer from every configured node, or an operator's keep-out. A node without a lease that learns of another run gives up
+its admission, which covers a service that was only paused.
+
+**Test.** Its cases in `tests/bugs/cases.txt`, `run_gate_test.cpp`, and the tests of copies in
+`tests/test_disk_images.py`. Two of those asserted the old behavior, and were replaced.
+
+**Cost.** After a restart of the service, each node makes one TLS handshake with each other node. Leases resume 300 ms
+later if a host is silent, and up to 1 s or one lease later if a node cannot reach the disk. A moved disk waits for the
+operator if a host is down.
+
+## The variants
+
+| Variant | Now | What remains |
+|---|---|---|
+| A silent node | The node on the copy waits. | A node that was stopped then, and starts on the original while the copy's nodes are silent. |
+| Another key | The same. | The same. |
+| No lease | The node on the copy waits, and the other checks again before its lease resumes. | Nothing while the nodes reach each other. |
+| A clone | The node that reaches it gets no lease. | A clone at the same address, while the original's nodes are silent. |
+| An unlisted node | `restore` and `accept-image` ask the recorded members that the file omits. | `--highest-token`, which makes a staging cluster, and a node that no available record lists. |
+
+In the first four remainders, the node sees an image that continues its own history, and silence from the others. The sole
+survivor of a crash sees exactly that, and must continue. No rule can separate the two without a majority. In the last, no
+process has the other cluster's addresses. `test_node_on_the_original_notices_a_copy_whose_nodes_are_silent` shows the
+first remainder as an expected failure.
+
+## Choices
+
+- A refused connection counts as a stopped node, since "Move the disk" starts the nodes one by one. A firewall that rejects
+  connections can fake it.
+- A newly formatted image does not wait for silent nodes. It is no copy, every node with a state file refuses it, and an
+  installation would otherwise need all hosts and their names to exist at once. So a node without a state file can still
+  start on a second, empty service while all others are silent. This remainder is a choice, and not forced.
+- A restore that replaces the served file in place leaves no second copy, so it waits for nobody.
