@@ -25,6 +25,20 @@ std::string format_eviction(const Json& report) {
   return report["is_evicted"] == true ? text + "It may rejoin as a new incarnation.\n" : text;
 }
 
+// Whoever evicted an incarnation may have stopped before its fence. A departure stays in `record`
+// at least until then, and a repeated fence changes nothing.
+Status fence_departures(RecordClient& disk, const MembershipRecord& record, NodeId node) {
+  for (const Departure& departure : record.departures) {
+    if (get_node(departure.member) != node) {
+      continue;
+    }
+    if (Status status = disk.fence_member(departure.member); !status.is_ok()) {
+      return status;
+    }
+  }
+  return {};
+}
+
 int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
   const NodeId node = options.node.value_or(0);
   RecordClient disk(config, options.get_timeout());
@@ -38,7 +52,7 @@ int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
     return report_status(record.get_status());
   }
   const bool is_evicted = member != MemberId::none;
-  if (const Status status = is_evicted ? disk.fence_member(member) : Status(); !status.is_ok()) {
+  if (const Status status = fence_departures(disk, *record, node); !status.is_ok()) {
     return report_status(
         {status.get_code(), fmt::format("node {} is evicted, but its fence is unconfirmed: {}. The "
                                         "members fence it before they release its locks",
