@@ -25,9 +25,19 @@ struct Address {
 Result<Address> parse_address(std::string_view text);
 std::string format_address(const Address& address);
 
+// Returns the file with `extension` that belongs to the process of `pid_file`. Only ".pid" is
+// replaced, since another extension may be all that distinguishes two nodes.
+inline std::filesystem::path get_companion_file(std::filesystem::path pid_file,
+                                                std::string_view extension) {
+  return pid_file.extension() == ".pid" ? pid_file.replace_extension(extension)
+                                        : pid_file.concat(extension);
+}
+
 struct PresharedKey {
   std::string identity;
   std::string secret;  // Raw bytes.
+
+  bool operator==(const PresharedKey&) const = default;
 };
 
 // A connection is opened with the first key, and accepted with any of them. The file has one

@@ -28,7 +28,7 @@ std::uint64_t parse_byte_count(std::string_view text, std::uint64_t maximum) {
   int shift = 0;
   for (const std::string_view unit : {"KiB", "MiB", "GiB", "TiB", "PiB"}) {
     shift += 10;
-    if (boost::iends_with(text, unit)) {
+    if (boost::iends_with(text, unit, std::locale::classic())) {
       text.remove_suffix(unit.size());
       text = text.substr(0, text.find_last_not_of(' ') + 1);
       return parse_number(text, maximum >> shift).value_or(0) << shift;
@@ -79,7 +79,7 @@ class TableReader {
     const std::string expected = fmt::format("one of {}", fmt::join(names, ", "));
     if (const auto text = find_value<std::string>(key, expected)) {
       const auto* name = std::find_if(names.begin(), names.end(),
-                                      [&](auto other) { return boost::iequals(other, *text); });
+                                      [&](auto other) { return matches_keyword(*text, other); });
       if (name == names.end()) {
         reject_value(key, expected);
       }

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <sstream>
+
+#include "base/classic_stream.hpp"
 
 namespace interlock::disk {
 namespace {
@@ -34,7 +35,7 @@ std::optional<ExportName> parse_export_name(std::string_view text) {
   std::string kind;
   std::string position;
   Incarnation incarnation;
-  std::istringstream(words) >> kind >> name.cluster_id >> incarnation.node >> incarnation.number >>
+  make_classic_stream(words) >> kind >> name.cluster_id >> incarnation.node >> incarnation.number >>
       name.generation >> position;
   name.kind = static_cast<ExportKind>(
       std::find(kExportKindNames.begin(), kExportKindNames.end() - 1, kind) -
@@ -54,7 +55,7 @@ std::optional<ServiceIdentity> parse_identity(const std::string& text) {
   ServiceIdentity identity;
   std::string label;
   std::string position;
-  std::istringstream(text) >> std::hex >> label >> label >> position >> label >>
+  make_classic_stream(text) >> std::hex >> label >> label >> position >> label >>
       identity.cache_id >> label >> identity.data_size >> label >> identity.is_relocated;
   identity.position = parse_position(position).value_or(ImagePosition{});
   return format_identity(identity) == text ? std::optional(identity) : std::nullopt;

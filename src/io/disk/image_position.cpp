@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <sstream>
+#include "base/classic_stream.hpp"
 
 namespace interlock::disk {
 
@@ -14,7 +14,7 @@ std::string format_position(const ImagePosition& position) {
 std::optional<ImagePosition> parse_position(const std::string& text) {
   ImagePosition position;
   char separator = 0;
-  std::istringstream(text) >> std::hex >> position.image_id >> separator >> position.run_id >>
+  make_classic_stream(text) >> std::hex >> position.image_id >> separator >> position.run_id >>
       separator >> position.sequence >> separator >> position.flush_count;
   return format_position(position) == text ? std::optional(position) : std::nullopt;
 }

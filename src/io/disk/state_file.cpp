@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include <sstream>
-
+#include "base/classic_stream.hpp"
 #include "base/text.hpp"
+#include "config/cluster_config.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::disk {
@@ -17,8 +17,7 @@ constexpr std::string_view kSignature = "interlock-state-1";
 }  // namespace
 
 std::filesystem::path get_state_file(const std::filesystem::path& pid_file) {
-  std::filesystem::path path = pid_file;
-  return path.extension() == ".pid" ? path.replace_extension(".state") : path.concat(".state");
+  return get_companion_file(pid_file, ".state");
 }
 
 Result<ImagePosition> StateFile::load_position() const {
@@ -35,7 +34,7 @@ Result<ImagePosition> StateFile::load_position() const {
   std::string signature;
   std::string position_text;
   std::string cluster_id;
-  std::istringstream(*content) >> signature >> position_text >> cluster_id;
+  make_classic_stream(*content) >> signature >> position_text >> cluster_id;
   const std::optional<ImagePosition> position = parse_position(position_text);
   if (signature != kSignature || !position) {
     return Status(StatusCode::invalid_argument,

@@ -21,6 +21,30 @@ namespace {
 constexpr const char* kSupervisorScript =
     R"(trap '' PIPE; echo; read -r _ && { (trap - PIPE; exec "$0" >&2); echo $?; }; kill -KILL 0)";
 
+// Leads the session, and runs its arguments. When they end, or at SIGTERM, it kills the rest of the
+// session, since an agent's children may have their own process groups, as under timeout(1). It
+// repeats the scan until that finds no new process.
+constexpr const char* kSessionLeaderScript = R"sh(
+kill_session() {
+  trap '' TERM
+  killed=" $$ " previous=
+  while [ "$killed" != "$previous" ]; do
+    previous=$killed
+    for file in $(cd /proc && echo [0-9]*/stat |
+                  LC_ALL=C xargs grep -lsE "\) . [0-9]+ [0-9]+ $$ [^)]*\$"); do
+      id=${file%/stat}
+      case $killed in *" $id "*) ;; *) kill -KILL "$id" && killed="$killed$id " ;; esac
+    done
+  done
+  exit
+}
+trap kill_session TERM
+exec 3<&0
+"$@" <&3 3<&- &
+exec </dev/null >/dev/null 3<&-
+wait
+kill_session)sh";
+
 std::pair<posix::FileDescriptor, posix::FileDescriptor> create_sockets(Duration timeout) {
   std::array<int, 2> sockets{};
   posix::check_result(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()),
@@ -72,8 +96,9 @@ AgentProcess::AgentProcess(const std::string& program, Duration timeout,
   // timeout(1) takes 0 as no limit.
   const std::string seconds =
       fmt::format("{}e-3", std::max<std::int64_t>(timeout / std::chrono::milliseconds(1), 1));
-  const std::array<const char*, 8> arguments{"timeout", "--signal=KILL",   seconds.c_str(), "sh",
-                                             "-c",      kSupervisorScript, program.c_str()};
+  const std::array<const char*, 12> arguments{
+      "sh", "-c", kSessionLeaderScript, "sh",           "timeout", "--signal=KILL", seconds.c_str(),
+      "sh", "-c", kSupervisorScript,    program.c_str()};
   process_id_ = spawn_session(arguments.data(), sockets_.second.get());
   sockets_.second = {};
   read_line();
@@ -83,8 +108,9 @@ AgentProcess::~AgentProcess() {
   // The ID of a child that the host application has reaped may name another process.
   siginfo_t information{};
   if (::waitid(P_PID, process_id_, &information, WEXITED | WNOHANG | WNOWAIT) == 0) {
-    ::kill(-process_id_, SIGKILL);
-    ::waitpid(process_id_, nullptr, 0);
+    ::kill(process_id_, SIGTERM);
+    ::kill(-process_id_, SIGCONT);
+    TEMP_FAILURE_RETRY(::waitpid(process_id_, nullptr, 0));
   }
 }
 

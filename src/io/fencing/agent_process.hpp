@@ -19,7 +19,7 @@ class AgentProcess {
   AgentProcess(const std::string& program, Duration timeout, const std::stop_token& stop_token);
   AgentProcess(const AgentProcess&) = delete;
   AgentProcess& operator=(const AgentProcess&) = delete;
-  // Kills the agent's process group.
+  // Kills the processes of the agent's session.
   ~AgentProcess();
 
   // The ID of a process that lives as long as the agent.

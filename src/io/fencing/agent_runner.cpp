@@ -52,7 +52,7 @@ AgentRunner::AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog:
     }
   }
   if (const NodeConfig& node = *config.find_node(local_node); !node.fence_agent.empty()) {
-    processes_.emplace(std::filesystem::path(node.pid_file).replace_extension("processes"));
+    processes_.emplace(get_companion_file(node.pid_file, ".processes"));
     if (std::ranges::count(processes_->find_running_processes(), ::getpid()) != 0) {
       throw std::invalid_argument(
           fmt::format("this process used the previous incarnation of node {}, which has a "
@@ -145,7 +145,7 @@ std::uint32_t AgentRunner::run_agent(const NodeConfig& node, std::string_view ac
   return process.run_agent(input);
 }
 
-std::string AgentRunner::describe_old_processes() {
+std::string AgentRunner::describe_old_processes() try {
   const ProcessList& processes = *get_processes();
   std::vector<pid_t> process_ids = processes.find_running_processes();
   if (process_ids.empty()) {
@@ -164,6 +164,8 @@ std::string AgentRunner::describe_old_processes() {
       "of node {} have ended: pid {}{}",
       local_node_, fmt::join(process_ids, ", "),
       count > process_ids.size() ? fmt::format(" of {} in all", count) : "");
+} catch (const std::runtime_error& error) {
+  return error.what();
 }
 
 }  // namespace interlock::fencing

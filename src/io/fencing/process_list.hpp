@@ -9,11 +9,12 @@
 #include <set>
 #include <vector>
 
-#include "posix/file_descriptor.hpp"
-
 namespace interlock::fencing {
 
-// The file is never flushed, since no process survives the loss of the page cache. Thread-safe.
+// The file is never flushed, since no process survives the loss of the page cache.
+//
+// Two starts of one node may have the file open at once. So the file is the only state that counts,
+// and each operation opens and locks it. Thread-safe.
 class ProcessList {
  public:
   // Reads or creates `file`. Throws std::runtime_error.
@@ -22,7 +23,9 @@ class ProcessList {
   // `process_id` is 0 for a process that this PID namespace cannot see.
   Status add_process(pid_t process_id);
   // Returns the listed processes that may still run. One of another PID namespace is returned as 0.
+  // Throws std::runtime_error.
   std::vector<pid_t> find_running_processes() const;
+  // Removes the processes that this object has added, or found at its construction.
   Status clear();
   const std::filesystem::path& get_file() const { return file_; }
 
@@ -38,16 +41,17 @@ class ProcessList {
   static std::string format_line(const Process& process);
   bool is_visible(const Process& process) const;
   bool may_run(const Process& process) const;
-  // Replaces the file by one that lists only the processes that may still run.
-  Status compact_file();
+  // These two need the lock of the file, and throw std::runtime_error.
+  std::set<Process> read_processes() const;
+  // Replaces the file by one that lists those of `processes` that may still run.
+  void replace_file(std::set<Process> processes);
 
   const std::filesystem::path file_;
   const std::string boot_id_;
   const std::uint64_t pid_namespace_;
   mutable std::mutex mutex_;
-  std::set<Process> processes_;
-  posix::FileDescriptor descriptor_;
-  std::uint64_t file_size_ = 0;
+  std::set<Process> initial_processes_;
+  std::set<Process> added_processes_;
   std::size_t compaction_threshold_ = 0;
 };
 

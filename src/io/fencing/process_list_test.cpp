@@ -64,6 +64,23 @@ TEST_F(ProcessListTest, KeepsInvisibleProcessUntilCleared) {
   EXPECT_THAT(find_processes(), IsEmpty());
 }
 
+TEST_F(ProcessListTest, SharesFileWithSecondStartOfNode) {
+  ProcessList first(file_);
+  ProcessList second(file_);
+  ASSERT_TRUE(first.add_process(::getpid()).is_ok());
+  EXPECT_THAT(second.find_running_processes(), ElementsAre(::getpid()));
+  ASSERT_TRUE(second.clear().is_ok());
+  EXPECT_THAT(find_processes(), ElementsAre(::getpid()));
+}
+
+TEST_F(ProcessListTest, RefusesAndKeepsFileWithInvalidLine) {
+  add_process(::getpid());
+  std::string text = read_text();
+  write_text(text.insert(text.find('\n') + 1, "invalid\n"));
+  EXPECT_THROW(find_processes(), std::runtime_error);
+  EXPECT_EQ(read_text(), text);
+}
+
 TEST_F(ProcessListTest, DropsEndedProcessesFromFile) {
   constexpr pid_t kFirstUnusedId = 5'000'000;  // Above the kernel's PID_MAX_LIMIT.
   ProcessList list(file_);

@@ -24,7 +24,7 @@ std::filesystem::path get_rotated_path(const std::filesystem::path& path, int in
 }  // namespace
 
 std::filesystem::path get_history_file(const NodeConfig& node) {
-  return std::filesystem::path(node.pid_file).replace_extension(".waits");
+  return get_companion_file(node.pid_file, ".waits");
 }
 
 Result<bool> HistoryWriter::append_sample(MonotonicTime now, const WaitSummary& sample) {

@@ -1,0 +1,39 @@
+"""O24, O25: a child of an agent that was killed at fence_timeout_ms fences the rejoined node.
+
+The agent is a shell script that runs its storage command under timeout(1), which moves that command
+to a process group of its own. The first `off` takes 6 s, with fence_timeout_ms = 1000. The second
+succeeds at once, and the node rejoins. The first command then fences the healthy member.
+--control: the agent runs the same command without timeout(1).
+"""
+
+import time
+
+from harness import run_reproduction, wait_until
+from operator_fixture import IS_CONTROL, FenceAgentCluster, is_healthy
+
+AGENT_SOURCE = """#!/bin/sh
+cd "$(dirname "$0")"
+eval "$(cat)"
+echo "$action $plug" >> agent.log
+if [ "$action" = on ]; then rm -f "fenced-$plug"; exit; fi
+if mkdir first-attempt; then delay_s=6; else delay_s=0; fi
+PREFIX sh -c "sleep $delay_s; touch fenced-$plug"
+"""
+
+
+def evict_with_slow_agent():
+    source = AGENT_SOURCE.replace("PREFIX", "" if IS_CONTROL else "timeout 30")
+    with FenceAgentCluster(3, source, fence_timeout_ms=1000) as cluster:
+        cluster.stop_node(2)
+        assert wait_until(lambda: cluster.is_fenced(2), 20)
+        cluster.start_node(2)
+        assert wait_until(lambda: cluster.read_log("agent").count("on 2") >= 2, 20)
+        cluster.wait_until_healthy()
+        assert (cluster.directory / "first-attempt").exists() and not cluster.is_fenced(2)
+        time.sleep(7)
+        return cluster.is_fenced(2), (
+            f"storage of the rejoined node 2: expected is_fenced=False, actual "
+            f"is_fenced={cluster.is_fenced(2)} with is_healthy={is_healthy(cluster)}")
+
+
+run_reproduction(evict_with_slow_agent)
