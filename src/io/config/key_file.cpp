@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <map>
@@ -83,10 +84,9 @@ Result<std::vector<PresharedKey>> read_keys(const std::filesystem::path& key_fil
   if (::stat(key_file.c_str(), &attributes) != 0) {
     return posix::make_file_error("read the attributes of", key_file);
   }
-  if ((attributes.st_mode & 037) != 0) {
+  if ((attributes.st_mode & 0137) != 0) {
     return make_key_error(
-        fmt::format("mode {:03o} gives access to other users; run chmod 600 or 640",
-                    attributes.st_mode & 0777));
+        fmt::format("mode {:03o} exceeds 640; run chmod 600 or 640", attributes.st_mode & 0777));
   }
   Result<std::vector<PresharedKey>> keys = parse_keys(*content);
   if (!keys.is_ok()) {
@@ -97,6 +97,7 @@ Result<std::vector<PresharedKey>> read_keys(const std::filesystem::path& key_fil
 
 struct KeyCache {
   std::mutex mutex;
+  std::atomic<std::uint64_t> change_count = 0;
   std::map<std::filesystem::path, std::vector<PresharedKey>> keys_by_file;
 };
 
@@ -105,13 +106,21 @@ struct KeyCache {
 CurrentKeys load_current_keys(const std::filesystem::path& key_file) {
   // Never destroyed, because a node may outlive static destruction.
   static auto& cache = *new KeyCache;
-  Result<std::vector<PresharedKey>> keys = read_keys(key_file);
-  const std::lock_guard lock(cache.mutex);
-  std::vector<PresharedKey>& cached_keys = cache.keys_by_file[key_file];
-  if (keys.is_ok()) {
-    cached_keys.swap(*keys);
+  while (true) {
+    const std::uint64_t change_count = cache.change_count;
+    Result<std::vector<PresharedKey>> keys = read_keys(key_file);
+    const std::lock_guard lock(cache.mutex);
+    // Another thread may have stored a newer content of the file than `keys`.
+    if (change_count != cache.change_count) {
+      continue;
+    }
+    std::vector<PresharedKey>& cached_keys = cache.keys_by_file[key_file];
+    if (keys.is_ok() && cached_keys != *keys) {
+      cached_keys.swap(*keys);
+      ++cache.change_count;
+    }
+    return {cached_keys, keys.get_status()};
   }
-  return {cached_keys, keys.get_status()};
 }
 
 Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_file) {

@@ -1,12 +1,17 @@
 // Reloading and generation of keys. load_keys() is declared in cluster_config.hpp.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <string>
 
 #include "config/cluster_config.hpp"
 
 namespace interlock {
+
+// A listener calls load_current_keys() this often. Otherwise it would miss the removal of a key
+// that no connection follows before the file becomes unusable.
+inline constexpr std::chrono::seconds kKeyRefreshInterval(1);
 
 struct CurrentKeys {
   std::vector<PresharedKey> keys;  // Empty only if this process has never loaded the file.

@@ -126,6 +126,19 @@ TEST_F(HandshakeTest, KeepsKeysWhileFileIsMissing) {
   EXPECT_TRUE(server_.has_logged("keeping the previous keys"));
 }
 
+TEST_F(HandshakeTest, KeepsNewestKeysOfTheProcessWhileFileIsMissing) {
+  start_endpoints();
+  exchange_messages();
+  const std::string new_line = generate_key_line();
+  write_key_file(server_.config.key_file, new_line);
+  ASSERT_TRUE(load_keys(server_.config.key_file).is_ok());
+  std::filesystem::remove(server_.config.key_file);
+  proxy_.reset_connections();
+  EXPECT_TRUE(run_until([this] { return client_.has_logged("same key file"); }));
+  write_key_file(client_.config.key_file, new_line);
+  exchange_messages();
+}
+
 TEST_F(HandshakeTest, NamesCauseOfRefusal) {
   start_endpoints();
   exchange_messages();

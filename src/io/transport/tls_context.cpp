@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/check.hpp"
+#include "config/key_file.hpp"
 #include "transport/tls_stream.hpp"
 
 namespace interlock::transport {
@@ -79,12 +80,12 @@ int TlsContext::find_server_key(SSL* ssl, const unsigned char* identity, std::si
 const std::vector<PresharedKey>& TlsContext::reload_keys(SSL* ssl) {
   auto& self = *static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
   try {
-    Result<std::vector<PresharedKey>> keys = load_keys(self.key_file_);
-    const std::string& error = keys.get_status().get_message();
-    if (keys.is_ok()) {
-      self.keys_ = *std::move(keys);
-      self.key_file_error_.clear();
-    } else if (std::exchange(self.key_file_error_, error) != error) {
+    CurrentKeys current = load_current_keys(self.key_file_);
+    if (!current.keys.empty()) {
+      self.keys_ = std::move(current.keys);
+    }
+    const std::string& error = current.file_status.get_message();
+    if (std::exchange(self.key_file_error_, error) != error && !error.empty()) {
       self.logger_.error("keeping the previous keys: {}", error);
     }
   } catch (const std::bad_alloc&) {

@@ -13,8 +13,8 @@
 namespace interlock::transport {
 
 // Offers one cipher suite (AES-128-GCM), with an ephemeral key exchange, and no certificates or
-// tickets. Reads the key file for each handshake; while the file is unreadable, the keys last read
-// stay in use. Not thread-safe. Outlives its streams.
+// tickets. Reads the key file for each handshake; while the file is unreadable, the keys that this
+// process last read stay in use. Not thread-safe. Outlives its streams.
 class TlsContext {
  public:
   // `keys` is the current content of `key_file`, and not empty.
