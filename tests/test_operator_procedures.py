@@ -3,7 +3,9 @@
 import re
 import secrets
 import shutil
+import time
 
+from support.cluster import run_interlock
 from support.counter_load import CounterLoad
 from support.fault_cluster import create_fault_cluster, start_fault_cluster
 from support.operator_commands import (get_codes, get_report, list_membership_events, run_operator,
@@ -128,3 +130,17 @@ def test_node_refuses_a_query_for_another_cluster(cluster):
         re.sub(r'cluster_id = ".*"', 'cluster_id = "other"', cluster.config_file.read_text()))
     report = get_report(cluster, "locks", status=1, config_file=config_file)
     assert "not node 0 of cluster other" in report["unanswered_nodes"][0]["error"]
+
+
+def test_removed_key_stays_out_if_no_connection_precedes_the_loss_of_the_file():
+    with start_fault_cluster(1) as cluster:
+        key_file = cluster.directory / "cluster.key"
+        new_line = f"new:{secrets.token_hex(32)}\n"
+        old_config_file, _ = write_host_config(cluster, "old", [key_file.read_text()])
+        new_config_file, _ = write_host_config(cluster, "new", [new_line])
+        replace_keys(key_file, [new_line])
+        time.sleep(4)  # Each process reads the file once a second.
+        key_file.unlink()
+        wait_for_problems(cluster, ["key_file_unusable"], config_file=new_config_file)
+        for command in ("events", "locks"):
+            assert run_interlock(command, "--config", old_config_file).returncode == 1

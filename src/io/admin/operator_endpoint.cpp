@@ -3,8 +3,10 @@
 #include <sys/socket.h>
 
 #include "admin/chunks.hpp"
+#include "config/key_file.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
+#include "transport/displacement.hpp"
 
 namespace interlock::admin {
 namespace {
@@ -56,12 +58,16 @@ void OperatorEndpoint::run_loop() {
     if (now >= next_slice_time_) {
       run_next_slice(now);
     }
+    if (now >= next_key_refresh_time_) {
+      next_key_refresh_time_ = now + kKeyRefreshInterval;
+      load_current_keys(inspector_.config.key_file);
+    }
   }
   sessions_.clear();
 }
 
 MonotonicTime OperatorEndpoint::get_next_deadline() const {
-  MonotonicTime deadline = kNever;
+  MonotonicTime deadline = next_key_refresh_time_;
   for (const QuerySession& session : sessions_) {
     deadline = std::min(deadline, session.task ? next_slice_time_ : session.deadline);
   }
@@ -83,9 +89,12 @@ void OperatorEndpoint::handle_events(MonotonicTime now, std::uint32_t /*events*/
 void OperatorEndpoint::start_session(MonotonicTime now, posix::FileDescriptor socket) try {
   if (sessions_.size() == kMaxSessionCount) {
     // Clients without the key cannot keep out one that has it.
-    const auto displaced = std::find_if(sessions_.begin(), sessions_.end(), [](const auto& other) {
-      return !other.connection->is_authenticated();
-    });
+    const auto displaced =
+        transport::select_displaced_connection(sessions_, [](const QuerySession& other) {
+          return other.connection->is_authenticated()
+                     ? std::nullopt
+                     : std::optional(other.connection->get_peer_host());
+        });
     if (displaced == sessions_.end()) {
       log_rejection(now, fmt::format("{} queries are in progress", kMaxSessionCount));
       return;

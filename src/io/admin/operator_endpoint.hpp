@@ -64,6 +64,7 @@ class OperatorEndpoint final : private transport::PollHandler, private transport
   std::list<QuerySession> sessions_;  // The first one with a task has the next slice.
   MonotonicTime next_slice_time_;
   MonotonicTime next_log_time_;
+  MonotonicTime next_key_refresh_time_;
   std::thread thread_;
 };
 

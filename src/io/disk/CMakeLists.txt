@@ -14,6 +14,7 @@ endif()
 # nbdkit has no sanitizer runtime, so the plugin has its own uninstrumented copy of the sources.
 list(REMOVE_ITEM service_sources access_gate.cpp)
 add_library(interlock_plugin_objects OBJECT
+  handshake_limiter.cpp socket_overrides.cpp tls_session.cpp
   nbdkit_plugin.cpp service_log.cpp service_metrics.cpp tls_overrides.cpp ${service_sources}
   ../../core/base/check.cpp ../../core/base/text.cpp ../config/key_file.cpp
   ../metrics/metrics_server.cpp ../posix/files.cpp)

@@ -18,9 +18,6 @@
 namespace interlock::disk {
 namespace {
 
-// The first descriptor of the socket activation protocol.
-constexpr int kActivationDescriptor = 3;
-
 // Accepted sockets inherit the options. Keepalive, which nbdkit does not set, frees the threads of
 // a client whose host lost power.
 void enable_keepalive(int socket) {

@@ -9,6 +9,8 @@ namespace interlock::disk {
 // Passes the key file to the plugin. nbdkit would resolve a symbolic link once, and miss a
 // rotation.
 inline constexpr const char* kKeyFileVariable = "INTERLOCK_DISK_KEY_FILE";
+// nbdkit's listener: the first descriptor of the socket activation protocol.
+inline constexpr int kActivationDescriptor = 3;
 
 // `config` was loaded from `config_file`.
 ImageOptions make_image_options(const ClusterConfig& config,

@@ -9,12 +9,45 @@
 #include <array>
 #include <climits>
 #include <cstdio>
+#include <mutex>
 #include <tuple>
+#include <utility>
+
+#include "base/token_bucket.hpp"
 
 namespace interlock::disk {
 namespace {
 
 thread_local std::string peer_address;
+thread_local bool is_peer_authenticated = false;
+
+std::string_view get_log_level() {
+  const char* const variable = std::getenv("INTERLOCK_LOG_LEVEL");
+  return variable != nullptr ? variable : "";
+}
+
+// Logs 20 lines at once, and then one per 5 s, like a node's warnings.
+class RateLimitedErrorLog {
+ public:
+  void log_line(std::string_view text) {
+    const std::lock_guard lock(mutex_);
+    if (!bucket_.try_take_tokens(std::chrono::steady_clock::now(), 1)) {
+      ++suppressed_count_;
+    } else if (const std::uint64_t count = std::exchange(suppressed_count_, 0); count != 0) {
+      log_error(fmt::format("{}; suppressed_line_count={}", text, count));
+    } else {
+      log_error(text);
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  TokenBucket bucket_{20, std::chrono::seconds(5)};
+  std::uint64_t suppressed_count_ = 0;
+};
+
+RateLimitedErrorLog handshake_errors;
+RateLimitedErrorLog process_errors;
 
 // A pipe that is writable takes PIPE_BUF bytes without blocking.
 void write_or_drop_line(std::string_view level, std::string_view text) {
@@ -35,7 +68,11 @@ ssize_t write_nbdkit_line(void* /*cookie*/, const char* line, std::size_t size) 
   if (const std::size_t index = text.find(kPrefixEnd); index != std::string_view::npos) {
     text.remove_prefix(index + kPrefixEnd.size());
   }
-  write_or_drop_line("error", text);
+  if (is_peer_authenticated) {
+    log_error(text);
+  } else {
+    (peer_address.empty() ? process_errors : handshake_errors).log_line(text);
+  }
   return static_cast<ssize_t>(size);
 }
 
@@ -65,9 +102,20 @@ std::string read_peer_address() {
 
 std::string& get_log_peer() { return peer_address; }
 
+void set_authenticated_log_peer(const std::string& address) {
+  if (!std::exchange(is_peer_authenticated, true)) {
+    peer_address = address;
+  }
+}
+
+void log_error(std::string_view text) {
+  if (get_log_level() != "off") {
+    write_or_drop_line("error", text);
+  }
+}
+
 void log_information(std::string_view text) {
-  const char* const variable = std::getenv("INTERLOCK_LOG_LEVEL");
-  const std::string_view level = variable != nullptr ? variable : "";
+  const std::string_view level = get_log_level();
   if (level.empty() || level == "info" || level == "debug") {
     write_or_drop_line("info", text);
   }

@@ -1,24 +1,39 @@
-// Replaces four of nbdkit's calls of GnuTLS, for which it has no options. They take effect because
+// Replaces some of nbdkit's calls of GnuTLS, for which it has no options. They take effect because
 // the launcher also preloads the plugin. See journal/disk-tls.md.
-#include <dlfcn.h>
 #include <gnutls/gnutls.h>
 
-#include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <memory>
 #include <mutex>
 #include <utility>
 
 #include "config/key_file.hpp"
+#include "disk/handshake_limiter.hpp"
+#include "disk/original_function.hpp"
 #include "disk/service_launcher.hpp"
 #include "disk/service_log.hpp"
+#include "disk/socket_overrides.hpp"
+#include "disk/tls_session.hpp"
 
 namespace interlock::disk {
 namespace {
 
-template <typename Function>
-Function* find_original(const char* name) {
-  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+// Belongs to the connection's thread, which runs the handshake and outlives the workers.
+struct SessionState {
+  explicit SessionState(gnutls_session_t session) : tls(session) {}
+
+  TlsSession tls;
+  std::string peer = get_log_peer();
+};
+
+SessionState& get_session_state(gnutls_session_t session) {
+  if (gnutls_session_get_ptr(session) == nullptr) {
+    thread_local std::unique_ptr<SessionState> state;
+    state = std::make_unique<SessionState>(session);
+    gnutls_session_set_ptr(session, state.get());
+  }
+  return *static_cast<SessionState*>(gnutls_session_get_ptr(session));
 }
 
 void log_key_file_status(const Status& status) {
@@ -27,7 +42,7 @@ void log_key_file_status(const Status& status) {
   const std::lock_guard lock(mutex);
   if (std::exchange(logged_message, status.get_message()) != status.get_message() &&
       !status.is_ok()) {
-    std::fprintf(stderr, "keeping the previous keys: %s\n", logged_message.c_str());
+    log_error("keeping the previous keys: " + logged_message);
   }
 }
 
@@ -54,6 +69,7 @@ int find_secret(gnutls_session_t /*session*/, const char* identity, gnutls_datum
 [[gnu::visibility("default")]] int gnutls_psk_set_server_credentials_file(
     gnutls_psk_server_credentials_t res, const char* /*password_file*/) {
   interlock::load_current_keys(std::getenv(interlock::disk::kKeyFileVariable));
+  interlock::disk::start_listener_timers();
   gnutls_psk_set_server_credentials_function(res, interlock::disk::find_secret);
   return 0;
 }
@@ -74,20 +90,58 @@ int find_secret(gnutls_session_t /*session*/, const char* identity, gnutls_datum
 [[gnu::visibility("default")]] int gnutls_bye(gnutls_session_t session,
                                               gnutls_close_request_t how) {
   static const auto original = interlock::disk::find_original<decltype(gnutls_bye)>(__func__);
-  return how == GNUTLS_SHUT_WR ? 0 : original(session, how);
+  if (how == GNUTLS_SHUT_WR) {
+    return 0;
+  }
+  return static_cast<int>(interlock::disk::get_session_state(session).tls.run_call(
+      [&] { return original(session, how); }));
 }
 
-// A worker may log a failed read before it has ever called the plugin. So it takes its peer from
-// the connection's thread, which reads first and outlives the workers.
+// The service has no certificate, so a handshake succeeds only with a cluster key.
+[[gnu::visibility("default")]] int gnutls_handshake(gnutls_session_t session) {
+  static const auto original = interlock::disk::find_original<decltype(gnutls_handshake)>(__func__);
+  const ssize_t result =
+      interlock::disk::get_session_state(session).tls.run_call([&] { return original(session); });
+  if (result == 0) {
+    interlock::disk::HandshakeLimiter::get_instance().remove_socket(
+        gnutls_transport_get_int(session));
+  }
+  return static_cast<int>(result);
+}
+
 [[gnu::visibility("default")]] ssize_t gnutls_record_recv(gnutls_session_t session, void* data,
                                                           std::size_t data_size) {
   static const auto original =
       interlock::disk::find_original<decltype(gnutls_record_recv)>(__func__);
-  std::string& peer = interlock::disk::get_log_peer();
-  if (gnutls_session_get_ptr(session) == nullptr) {
-    gnutls_session_set_ptr(session, &peer);
-  } else if (peer.empty()) {
-    peer = *static_cast<const std::string*>(gnutls_session_get_ptr(session));
-  }
-  return original(session, data, data_size);
+  interlock::disk::SessionState& state = interlock::disk::get_session_state(session);
+  // A worker may log a failed read before it has ever called the plugin.
+  interlock::disk::set_authenticated_log_peer(state.peer);
+  return state.tls.run_call([&] { return original(session, data, data_size); });
+}
+
+[[gnu::visibility("default")]] ssize_t gnutls_record_send(gnutls_session_t session,
+                                                          const void* data, std::size_t data_size) {
+  static const auto original =
+      interlock::disk::find_original<decltype(gnutls_record_send)>(__func__);
+  interlock::disk::TlsSession& tls = interlock::disk::get_session_state(session).tls;
+  return tls.run_call([&] {
+    const int error = gnutls_record_check_corked(session) == 0 ? tls.update_expired_key() : 0;
+    return error != 0 ? error : original(session, data, data_size);
+  });
+}
+
+[[gnu::visibility("default")]] void gnutls_record_cork(gnutls_session_t session) {
+  static const auto original =
+      interlock::disk::find_original<decltype(gnutls_record_cork)>(__func__);
+  interlock::disk::get_session_state(session).tls.run_call([&] {
+    original(session);
+    return 0;
+  });
+}
+
+[[gnu::visibility("default")]] int gnutls_record_uncork(gnutls_session_t session, unsigned flags) {
+  static const auto original =
+      interlock::disk::find_original<decltype(gnutls_record_uncork)>(__func__);
+  return static_cast<int>(interlock::disk::get_session_state(session).tls.run_call(
+      [&] { return original(session, flags); }));
 }

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "posix/system_call.hpp"
+#include "transport/displacement.hpp"
 
 namespace interlock::transport {
 
@@ -39,7 +40,8 @@ void Acceptor::handle_events(MonotonicTime now, std::uint32_t /*events*/) {
   try {
     posix::check_result(socket.get(), "accept4");
     if (handshakes_.size() == kMaxHandshakeCount) {
-      handshakes_.erase(handshakes_.begin());
+      handshakes_.erase(select_displaced_connection(
+          handshakes_, [](const auto& other) { return other->get_peer_host(); }));
     }
     handshakes_.push_back(std::make_unique<Connection>(std::move(socket), ConnectionRole::server,
                                                        environment_.poller, *this, now));

@@ -6,6 +6,8 @@
 #include <array>
 #include <system_error>
 
+#include "transport/displacement.hpp"
+
 namespace interlock::transport {
 
 Connection::Connection(posix::FileDescriptor socket, ConnectionRole role, Poller& poller,
@@ -15,6 +17,7 @@ Connection::Connection(posix::FileDescriptor socket, ConnectionRole role, Poller
       poller_(poller),
       owner_(&owner),
       start_time_(now),
+      peer_host_(role == ConnectionRole::server ? read_peer_host(socket_.get()) : ""),
       is_connected_(role == ConnectionRole::server),
       is_output_watched_(!is_connected_) {
   poller_.add(socket_.get(), is_connected_ ? EPOLLIN : EPOLLOUT, *this);

@@ -39,6 +39,8 @@ class Connection final : public PollHandler {
 
   void set_owner(ConnectionOwner& owner) { owner_ = &owner; }
   const posix::FileDescriptor& get_socket() const { return socket_; }
+  // The result of read_peer_host() for a server. Empty for a client.
+  std::string_view get_peer_host() const { return peer_host_; }
   MonotonicTime get_start_time() const { return start_time_; }
 
   bool has_tls() const { return tls_.has_value(); }
@@ -84,6 +86,7 @@ class Connection final : public PollHandler {
   Poller& poller_;
   ConnectionOwner* owner_;
   MonotonicTime start_time_;
+  std::string peer_host_;
   std::optional<TlsStream> tls_;
   std::optional<SendChannel> send_channel_;
   std::optional<ReceiveChannel> receive_channel_;
