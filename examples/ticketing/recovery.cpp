@@ -55,7 +55,8 @@ void release_unneeded_locks(Node& node, interlock::Incarnation fenced_server,
 }
 
 // An ordinary request would wait for this very recovery. adopt_lock() goes ahead of every waiter.
-void adopt_locks(Node& node, interlock::Transaction& transaction,
+// Returns false after `retryable`, as on a node without a lease.
+bool adopt_locks(Node& node, interlock::Transaction& transaction,
                  const std::map<std::string, Mode>& locks) {
   interlock::CompletionQueue queue = require_value(node.create_queue());
   for (const auto& [name, mode] : locks) {
@@ -66,12 +67,16 @@ void adopt_locks(Node& node, interlock::Transaction& transaction,
     if (queue.poll({&event, 1}, std::chrono::seconds(1)) == 0) {
       continue;
     }
+    if (event.status == interlock::StatusCode::retryable) {
+      return false;
+    }
     if (event.type == interlock::EventType::failed) {
       throw StatusError({event.status, "adopt_lock ended with " +
                                            std::string(get_status_code_name(event.status))});
     }
     granted_count += event.type == interlock::EventType::granted;
   }
+  return true;
 }
 
 // Once the fenced server's recovery is complete, nobody looks for its records again. So they must
@@ -131,7 +136,10 @@ RecoveryResult recover_server(Node& node, interlock::Incarnation fenced_server,
     const std::map<std::string, Mode> locks = list_locks(records, test_options);
     retry_transaction([&] { release_unneeded_locks(node, fenced_server, locks); });
     reach_fault_point(FaultPoint::before_adoption);
-    adopt_locks(node, transaction, locks);
+    if (!adopt_locks(node, transaction, locks)) {
+      result = repair_bookings(node, records);  // Under the retained locks.
+      return require_ok(node.complete_recovery(fenced_server));
+    }
     take_over_records(node, records);
     reach_fault_point(FaultPoint::before_recovery_completion);
     // From here on, only the adopted rows wait for the repair.
@@ -140,6 +148,15 @@ RecoveryResult recover_server(Node& node, interlock::Incarnation fenced_server,
     result = repair_bookings(node, records);
   });
   return result;
+}
+
+void purge_schema_orphans(Node& node) {
+  retry_transaction([&] {
+    // The next rebuild may need this thread as its recovery handler, and ends with another call.
+    if (!node.get_membership().is_rebuilding) {
+      require_value(node.purge_orphans({.name = kSchemaLock}));
+    }
+  });
 }
 
 }  // namespace ticketing

@@ -16,4 +16,8 @@ struct RecoveryResult {
 RecoveryResult recover_server(interlock::Node& node, interlock::Incarnation fenced_server,
                               const TestOptions& test_options);
 
+// A failed server's persistent locks on a schema that it mastered itself cannot be listed or
+// released, so its recovery leaves them as orphans. Call it after each rebuild.
+void purge_schema_orphans(interlock::Node& node);
+
 }  // namespace ticketing

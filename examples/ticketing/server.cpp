@@ -117,6 +117,8 @@ class ServerIncarnation {
         send_report({.type = ReportType::server_recovered,
                      .incarnation = event.incarnation,
                      .recovery = recover_server(node_, event.incarnation, options_.test_options)});
+      } else if (event.type == interlock::EventType::rebuild_completed) {
+        purge_schema_orphans(node_);
       }
     }
   }

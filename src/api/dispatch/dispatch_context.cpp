@@ -27,14 +27,14 @@ MembershipReply DispatchContext::get_membership() const {
   MembershipReply reply{
       .epoch = view.epoch,
       .is_rebuilding = engine.get_rebuild_progress().phase != RebuildPhase::complete};
-  visit_nodes(view.nodes, [&](NodeId node) {
-    reply.incarnations[reply.total_count++] = get_incarnation(view.members[node]);
-  });
+  static_assert(std::tuple_size_v<decltype(reply.incarnations)> >=
+                kMaxNodeCount + kMaxDepartureCount);
+  visit_nodes(view.nodes,
+              [&](NodeId node) { reply.incarnations[reply.total_count++] = view.members[node]; });
   reply.member_count = reply.total_count;
   for (const Departure& departure : view.departures) {
-    if ((!departure.is_graceful || departure.needs_recovery) &&
-        reply.total_count < reply.incarnations.size()) {
-      reply.incarnations[reply.total_count++] = get_incarnation(departure.member);
+    if (!departure.is_graceful || departure.needs_recovery) {
+      reply.incarnations[reply.total_count++] = departure.member;
     }
   }
   return reply;

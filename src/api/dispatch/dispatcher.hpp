@@ -85,6 +85,12 @@ class Dispatcher final : private RequesterObserver {
   void revoke_delegation(LockId delegation) override;
   void revoke_upgrade_right(void* notice_context) override;
   void revoke_all_delegations() override;
+  bool is_recovery_handler_running() const override {
+    return context_.membership_feed.is_handler_running();
+  }
+  void withdraw_recovery(Incarnation failed) override {
+    context_.membership_feed.record_recovery(failed);
+  }
   void add_statistics(Statistics& statistics) override;
 
   ClientState& add_client(std::shared_ptr<ClientChannel> channel, posix::FileDescriptor socket);

@@ -75,6 +75,11 @@ class MembershipFeed {
   void remove_client(std::uint32_t client_id) { repeat_recoveries(client_id); }
 
   bool has_subscriber() const { return subscriber_.queue != 0; }
+  bool is_handler_running() const {
+    return has_subscriber() || std::ranges::any_of(unfinished_recoveries_, [](const auto& entry) {
+             return entry.second.has_value();
+           });
+  }
 
   // Ignores events of other types.
   void push_event(const Event& event) {
@@ -100,7 +105,13 @@ class MembershipFeed {
     retained_events_.push_back(event);
   }
 
-  void record_recovery(Incarnation incarnation) { unfinished_recoveries_.erase(incarnation); }
+  // This node has completed the recovery, or passes it to another node.
+  void record_recovery(Incarnation incarnation) {
+    unfinished_recoveries_.erase(incarnation);
+    std::erase_if(retained_events_, [&](const Event& event) {
+      return event.type == EventType::recovery_requested && event.incarnation == incarnation;
+    });
+  }
 
  private:
   struct RecoveryHolder {

@@ -288,11 +288,12 @@ Incarnation Node::get_incarnation() const { return client_->get_page().incarnati
 Membership Node::get_membership() const {
   const detail::MembershipReply reply =
       query_node(*client_, OperationType::get_membership, client_->get_page().final_membership);
-  const Incarnation* const first = reply.incarnations.data();
-  return {.epoch = reply.epoch,
-          .members = {first, first + reply.member_count},
-          .unrecovered = {first + reply.member_count, first + reply.total_count},
-          .is_rebuilding = reply.is_rebuilding};
+  Membership membership{.epoch = reply.epoch, .is_rebuilding = reply.is_rebuilding};
+  for (std::uint32_t index = 0; index < reply.total_count; ++index) {
+    (index < reply.member_count ? membership.members : membership.unrecovered)
+        .push_back(interlock::get_incarnation(reply.incarnations[index]));
+  }
+  return membership;
 }
 
 Statistics Node::get_statistics() const {

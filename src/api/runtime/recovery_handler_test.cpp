@@ -53,6 +53,19 @@ TEST_F(RecoveryHandlerTest, RecoveryStaysWithItsProcessUntilThatEnds) {
   EXPECT_EQ(wait_for_recovery(standby_queue), failed_);
 }
 
+TEST_F(RecoveryHandlerTest, RecoveryPassesToAnotherNodeOnlyAfterItsProcessHasEnded) {
+  CompletionQueue next_queue = create_subscriber(nodes_[1]);
+  queue_.reset();
+  for (Event event; next_queue.poll({&event, 1}, 500ms) != 0;) {
+    ASSERT_NE(event.type, EventType::recovery_requested);
+  }
+  EXPECT_OK(handler_->leave());
+  EXPECT_EQ(wait_for_recovery(next_queue), failed_);
+  EXPECT_CODE(nodes_[0].complete_recovery(failed_), invalid_argument);
+  EXPECT_OK(nodes_[1].complete_recovery(failed_));
+  acquire_lock(0, "@1/row");
+}
+
 TEST_F(RecoveryHandlerTest, NodeThatLeavesDuringRecoveryNeedsRecovery) {
   const Incarnation recoverer = nodes_[0].get_incarnation();
   CompletionQueue next_queue = create_subscriber(nodes_[1]);

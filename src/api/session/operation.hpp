@@ -6,6 +6,8 @@
 #include <interlock/interlock.hpp>
 #include <stdexcept>
 
+#include "base/member_id.hpp"
+
 namespace interlock::detail {
 
 // Thrown on the engine's side for shared memory that no correct client writes.
@@ -216,7 +218,7 @@ struct MembershipReply {
   bool is_rebuilding = false;
   std::uint32_t member_count = 0;
   std::uint32_t total_count = 0;
-  std::array<Incarnation, 3 * kMaxNodeCount> incarnations;  // The members, then the unrecovered.
+  std::array<MemberId, 7 * kMaxNodeCount> incarnations{};  // The members, then the unrecovered.
 };
 
 // The next bytes of an EncodedList.

@@ -30,6 +30,7 @@ void Master::reserve_sequences(std::uint64_t sequence) {
 void Master::clear() {
   resources_.clear();
   queues_.clear();
+  persistent_locks_.clear();
   values_.clear_all();
   submission_orders_.clear();
   serving_resources_.clear();

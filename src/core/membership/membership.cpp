@@ -207,6 +207,18 @@ void MembershipAgent::claim_recovery(MonotonicTime now, MemberId member) {
   }
 }
 
+void MembershipAgent::release_recovery(MonotonicTime now, MemberId member) {
+  released_departures_.push_back(member);
+  next_deadline_ = std::min(next_deadline_, now);
+}
+
+NodeMask MembershipAgent::get_nodes_with_running_handler() const {
+  return select_nodes(view_.nodes_with_recovery_handler, [this](NodeId node) {
+    return node == config_.node ? listener_.is_recovery_handler_running()
+                                : !heartbeats_.get_slot(node).lacks_recovery_handler;
+  });
+}
+
 bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
   return now >= fencer_.get_expiry_time();
 }
@@ -291,7 +303,8 @@ HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
           .timed_out_nodes = get_silent_nodes(now, timing_.suspicion_timeout),
           .refusing_nodes = peers_.get_refusing_nodes(),
           .lapsed_duration = lease_.get_lapsed_duration(),
-          .has_replicated_state = listener_.has_replicated_state()};
+          .has_replicated_state = listener_.has_replicated_state(),
+          .lacks_recovery_handler = !listener_.is_recovery_handler_running()};
 }
 
 void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& request,
@@ -425,6 +438,10 @@ void MembershipAgent::install_view(MonotonicTime now) {
   fencer_.set_departures(now, get_record());
   host_fencer_.install_record(now, get_record(), self_);
   claimed_departures_.clear();
+  std::erase_if(released_departures_, [&](MemberId member) {
+    const auto departure = std::ranges::find(view_.departures, member, &Departure::member);
+    return departure == view_.departures.end() || departure->recoverer != self_;
+  });
   std::erase_if(finished_departures_,
                 [&](MemberId member) { return !view_.has_departure(member); });
   std::erase_if(repaired_departures_, [&](MemberId member) {
@@ -509,7 +526,10 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   const bool is_role_change_due = (demotion || promoted_nodes != 0) && lease_.is_valid(now);
   const bool is_epoch_obsolete =
       get_record().epoch == obsolete_epoch_ && has_spare_epoch(get_record());
-  if (!is_leaving && !is_epoch_obsolete && !is_eviction_due && !is_role_change_due &&
+  const bool ends_provisional_state =
+      is_provisional_ && needs_lease_ && has_room_for_departure(get_record());
+  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state &&
+      released_departures_.empty() && !is_eviction_due && !is_role_change_due &&
       finished_departures_.empty() && repaired_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
   }
@@ -517,8 +537,13 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   for (Departure& departure : proposal.departures) {
     if (std::ranges::count(claimed_departures_, departure.member) != 0) {
       departure.recoverer = self_;
+    } else if (is_releasing_recovery(departure.member)) {
+      departure.recoverer = MemberId::none;
     }
     departure.is_repaired |= std::ranges::count(repaired_departures_, departure.member) != 0;
+  }
+  for (MemberEntry& entry : proposal.members) {
+    entry.is_provisional &= !(ends_provisional_state && entry.id == self_);
   }
   for (const MemberId member : finished_departures_) {
     remove_departure(proposal, member, self_, fencer_.get_phases(now, member));

@@ -52,6 +52,7 @@ class MembershipListener {
   // Whether this node has received the state that it must keep if it outlives the other members.
   // It never becomes false again.
   virtual bool has_replicated_state() const { return true; }
+  virtual bool is_recovery_handler_running() const { return true; }
 };
 
 // One member, as this node sees it.
@@ -119,6 +120,15 @@ class MembershipAgent {
   // Proposes this node as the recoverer of `member`. Any other change of the record drops the
   // claim.
   void claim_recovery(MonotonicTime now, MemberId member);
+  // Ends this node's claim, retrying until the record shows that.
+  void release_recovery(MonotonicTime now, MemberId member);
+  bool is_releasing_recovery(MemberId member) const {
+    return std::ranges::count(released_departures_, member) != 0;
+  }
+  // Those of View::nodes_with_recovery_handler whose handler was running at their last renewal.
+  NodeMask get_nodes_with_running_handler() const;
+  // Ends this member's provisional state, if the record has room for its departure.
+  void request_lease() { needs_lease_ = true; }
   // See DemotionPolicy::set_replicated_nodes().
   void set_replicated_nodes(NodeMask nodes) { demotion_policy_.set_replicated_nodes(nodes); }
   // Makes the next tick end the current epoch, even if no member or role changes.
@@ -211,12 +221,14 @@ class MembershipAgent {
   MemberId self_ = MemberId::none;
   bool is_established_ = false;
   bool is_provisional_ = false;
+  bool needs_lease_ = false;
   bool has_proposed_join_ = false;
   View view_;
 
   EvictionPlan eviction_plan_;
   MonotonicTime eviction_time_ = kNever;  // When this node's turn to propose the plan comes.
   std::vector<MemberId> claimed_departures_;
+  std::vector<MemberId> released_departures_;
   std::vector<MemberId> repaired_departures_;
   std::vector<MemberId> finished_departures_;
   std::uint32_t obsolete_epoch_ = 0;

@@ -148,6 +148,12 @@ DemotionCause get_join_demotion_cause(const MembershipRecord& record, NodeId nod
 
 }  // namespace
 
+bool has_room_for_departure(const MembershipRecord& record) {
+  const auto count = std::ranges::count(record.departures, true, &Departure::needs_recovery) +
+                     std::ranges::count(record.members, false, &MemberEntry::is_provisional);
+  return static_cast<std::size_t>(count) < kRecoveryBacklogLimit + kMaxNodeCount;
+}
+
 bool has_spare_epoch(const MembershipRecord& record) {
   return record.epoch + 2 + kMaxNodeCount <= kMaxEpoch;
 }

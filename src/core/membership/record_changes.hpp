@@ -60,6 +60,8 @@ bool drain_node(MembershipRecord& record, NodeId node, WallTime time);
 // record changed.
 bool undrain_node(MembershipRecord& record, NodeId node, WallTime time);
 
+// Whether one more member may cease to be provisional without exceeding kMaxDepartureCount.
+bool has_room_for_departure(const MembershipRecord& record);
 // Whether, after one more epoch, each member can still depart in an epoch of its own.
 bool has_spare_epoch(const MembershipRecord& record);
 

@@ -34,6 +34,10 @@ class RequesterObserver {
   virtual void revoke_upgrade_right(void* /*notice_context*/) {}
   // Also revokes all upgrade rights.
   virtual void revoke_all_delegations() {}
+  // Whether the application awaits recovery_requested, or may still act on an earlier one.
+  virtual bool is_recovery_handler_running() const { return true; }
+  // Needs !is_recovery_handler_running(). The driver discards the recovery_requested of `failed`.
+  virtual void withdraw_recovery(Incarnation /*failed*/) {}
   // Adds what only the driver has counted.
   virtual void add_statistics(Statistics& /*statistics*/) {}
 };

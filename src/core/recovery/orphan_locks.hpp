@@ -51,6 +51,10 @@ class OrphanLocks {
   bool try_synchronize_locks(MemberId departed);
   // This node is the recoverer of `departed`. Returns false until it knows that member's locks.
   bool try_begin_recovery(MemberId departed);
+  // Undoes try_begin_recovery(), before the first inherit_locks().
+  void cancel_recovery(MemberId departed) { recoveries_.erase(departed); }
+  // Whether the recovery handler has requested an adoption since finish_recoveries().
+  bool has_handler_locks() const { return !handler_locks_.empty(); }
   // The recovery handler releases `name`, so no orphan succeeds the locks of `departed` on it.
   // Returns false if `departed` also kept an orphan there, which must stay retained.
   bool discard_retained_locks(MemberId departed, std::string_view name);

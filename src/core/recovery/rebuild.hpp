@@ -85,6 +85,7 @@ class Rebuild {
   bool needs_recovery_handler(const Departure& departure) const;
   MemberId select_recoverer(const Departure& departure) const;
   bool can_start_recovery(const Departure& departure) const;
+  void release_recoveries();
   void start_recoveries();
   void finish_recoveries();
 

@@ -121,7 +121,10 @@ void AnswerHandler::handle_refused(MemberId /*sender*/, const RefusedMessage& me
   } else if (message.is_retryable) {
     completer_.fail_request(lock, StatusCode::retryable);
   } else if (record.held_mode) {
-    completer_.report_failure(lock, table_.get_request(lock).conflict_status);
+    const bool needs_update =
+        table_.get_request(lock).request.has_flag(kPersistent) && !record.is_persistent;
+    const StatusCode status = table_.get_request(lock).conflict_status;
+    needs_update ? completer_.fail_request(lock, status) : completer_.report_failure(lock, status);
   } else {
     link_.clear_binding(lock);
     if (!link_.get_publisher().handle_refusal(lock)) {

@@ -94,6 +94,20 @@ TEST_F(RetainedAdoptionTest, LockThatAwaitsInheritanceIsNotAbsent) {
             StatusCode::retryable);
 }
 
+TEST_F(RetainedAdoptionTest, FailedConversionLeavesNoPersistentLockAtMaster) {
+  acquire_lock(2, kName, Mode::PR);
+  for (const RequestOptions& options : {RequestOptions{.no_wait = true, .persistent = true},
+                                        RequestOptions{.timeout = 50ms, .persistent = true}}) {
+    ClientLock& lock = acquire_lock(3, kName, Mode::PR);
+    client_.request_conversion(lock, Mode::EX, options);
+    EXPECT_NE(cluster_.wait_for_outcome(lock), StatusCode::ok);
+  }
+  cluster_.run_for(10ms);
+  const auto locks = client_.list_retained_locks(0, crash_node());
+  cluster_.wait_until([this] { return !client_.has_unanswered_query(); });
+  EXPECT_TRUE(locks->empty());
+}
+
 // The survivors cannot tell whether the adoption was delivered.
 TEST_F(RetainedAdoptionTest, UnannouncedAdoptionIsRetainedForBothHolders) {
   prepare_transaction(3, Mode::EX);
