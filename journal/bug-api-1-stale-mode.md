@@ -25,3 +25,8 @@ thread if it converts a lock. A second request before the first one's outcome is
 
 **Rejected.** Deleting the client's copy: a hung node needs local outcomes. One atomic word per lock: the fencing token
 and the latest explicit conversion do not fit, and separate words race with the reuse of a handle index.
+
+**Errors of the first fix,** which independent models found. A rollback ignored an unpolled same-mode conversion
+(`rollback_lowers_unpolled_conversion.py`), and took an unpolled failed one for pending
+(`failed_conversion_defeats_rollback.py`). The next request ended a same-mode conversion as `cancelled`
+(`same_mode_request_is_cancelled.py`); it is now granted, with an invalid value if it had not read one yet.

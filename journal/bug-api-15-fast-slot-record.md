@@ -12,3 +12,7 @@ locks.
 **Test.** `tests/bugs/api/concurrent_release_corrupts_fast_slot.py`.
 
 **Cost.** None.
+
+**A wrong first fix** dropped the comparison of the record's slot. A transferred slot keeps its last handle after that
+index is reused, so it overwrote the record of another slot. An independent model's history check found that:
+`tests/bugs/api/fast_lock_handle_is_corrupted.py`.

@@ -54,7 +54,9 @@ enum {
   INTERLOCK_RETRYABLE,        /* A later attempt may succeed. See interlock_retry_cause. */
   INTERLOCK_FENCED,           /* This incarnation is no longer a member; its locks are lost. */
   INTERLOCK_INVALID_ARGUMENT, /* Bad input. Nothing was changed. */
-  INTERLOCK_IO_ERROR          /* The disk or the operating system reported an error. */
+  INTERLOCK_IO_ERROR,         /* The disk or the operating system reported an error. */
+  /* A down-conversion with `acknowledge` has lowered the mode, but may not be visible yet. */
+  INTERLOCK_UNACKNOWLEDGED
 };
 
 /* Why an operation ended with INTERLOCK_RETRYABLE. */
@@ -386,7 +388,8 @@ interlock_status interlock_lock_release(interlock_lock* lock,
 /* Releases the lock first, with invalidate_value, if it is held. */
 void interlock_lock_destroy(interlock_lock* lock);
 
-/* Blocks until the conversion ends. After a failure the lock keeps its mode. */
+/* Blocks until the conversion ends. After UNACKNOWLEDGED the lock has the new mode, and after any
+ * other failure the old one. */
 interlock_status interlock_node_convert(interlock_node* node, interlock_lock_id lock,
                                         interlock_mode mode,
                                         const interlock_request_options* options);

@@ -294,7 +294,8 @@ class INTERLOCK_API Node {
   // `notice_queue`, if that is not null.
   Result<Lock> acquire(std::string_view name, Mode mode, const RequestOptions& options = {},
                        CompletionQueue* notice_queue = nullptr, void* notice_context = nullptr);
-  // Blocks until the conversion ends. After a failure the lock keeps its mode.
+  // Blocks until the conversion ends. After `unacknowledged` the lock has the new mode, and after
+  // any other failure the old one.
   Status convert(LockId lock, Mode mode, const RequestOptions& options = {});
   // Also cancels the lock's pending request. Blocks only with options.acknowledge. A lock in CW, PW
   // or EX is released, or converted down, only after this process's earlier asynchronous writes.

@@ -45,6 +45,8 @@ enum class StatusCode : std::uint8_t {
   fenced,            // This incarnation is no longer a member, and all its locks are lost.
   invalid_argument,  // Bad input. Nothing was changed.
   io_error,          // The disk or the operating system reported an error.
+  // A down-conversion with `acknowledge` has lowered the mode, but may not be visible yet.
+  unacknowledged,
 };
 
 // Returns the enumerator's name, such as "deadlock".
@@ -143,8 +145,9 @@ struct RequestOptions {
   bool no_wait = false;
   // With no_wait: send blocking notices to the holders that cause the conflict.
   bool notify_blockers = false;
-  // For a down-conversion: complete only when the new mode is visible to every later request,
-  // or at its timeout, since the old mode is gone either way.
+  // For a down-conversion: complete only when the new mode is visible to every later request. At
+  // its timeout it ends with StatusCode::unacknowledged, in a `granted` event: the old mode is
+  // gone.
   bool acknowledge = false;
   // Fail with StatusCode::timeout after this long. Must not be negative. With 0, the request is a
   // try-lock that reports `timeout`.

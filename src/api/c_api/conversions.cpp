@@ -19,6 +19,7 @@ constexpr bool has_value(Enum enumerator, int value) {
 // The enumerations are converted by casts. A new enumerator goes at the end, in both APIs.
 static_assert(has_value(Mode::EX, INTERLOCK_EX));
 static_assert(has_value(StatusCode::io_error, INTERLOCK_IO_ERROR));
+static_assert(has_value(StatusCode::unacknowledged, INTERLOCK_UNACKNOWLEDGED));
 static_assert(has_value(EventType::admitted, INTERLOCK_EVENT_ADMITTED));
 static_assert(has_value(RetryCause::not_member, INTERLOCK_RETRY_NOT_MEMBER));
 static_assert(has_value(NodeState::failed, INTERLOCK_NODE_FAILED));

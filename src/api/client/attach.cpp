@@ -9,13 +9,23 @@
 namespace interlock::detail {
 namespace {
 
-constexpr timeval kSocketTimeout{.tv_sec = 8};
+constexpr Duration kAttachTimeout = std::chrono::seconds(8);
 // A smaller step of CLOCK_REALTIME during the handshake only shortens the lease by its size.
 constexpr Duration kMaxClockStep = std::chrono::milliseconds(1);
 
-void set_timeouts(int socket, const timeval& timeout) {
-  for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
-    ::setsockopt(socket, SOL_SOCKET, option, &timeout, sizeof(timeout));
+// Throws EAGAIN if the node's backlog is still full at `deadline`.
+void connect_socket(int socket, const sockaddr_un& address, MonotonicTime deadline) {
+  int result = 0;
+  do {
+    // A timeout of zero would mean none.
+    const timespec remaining = posix::make_timespec(
+        std::max<Duration>(deadline - posix::read_boot_clock(), std::chrono::microseconds(1)));
+    const timeval timeout{remaining.tv_sec, remaining.tv_nsec / 1000};
+    ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
+    result = ::connect(socket, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  } while (result < 0 && errno == EINTR && posix::read_boot_clock() < deadline);
+  if (result < 0) {
+    throw std::system_error(errno == EINTR ? EAGAIN : errno, std::generic_category(), "connect");
   }
 }
 
@@ -33,13 +43,14 @@ Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socke
       posix::check_result(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   // The node learns of this process's death from the socket, so no child may keep it open.
   posix::ForkHandler::register_socket(socket.get());
-  set_timeouts(socket.get(), kSocketTimeout);
+  const MonotonicTime deadline = posix::read_boot_clock() + kAttachTimeout;
   const posix::BootTime boot_time = posix::measure_boot_time();
-  posix::check_result(TEMP_FAILURE_RETRY(::connect(
-                          socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address))),
-                      "connect");
+  connect_socket(socket.get(), address, deadline);
   // If this fails, the node has refused the connection, and its reply tells why.
   ::send(socket.get(), kAttachRequest.data(), kAttachRequest.size(), MSG_NOSIGNAL);
+  if (!posix::wait_for_events(socket.get(), POLLIN, deadline - posix::read_boot_clock())) {
+    throw std::system_error(EAGAIN, std::generic_category(), "poll");
+  }
   return receive_attach_reply(std::move(socket), boot_time);
 } catch (const std::system_error& error) {
   return Status(

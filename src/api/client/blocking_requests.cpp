@@ -21,7 +21,7 @@ Operation begin_call(ClientSession& session, const BlockingRequest& request,
 // Returns the outcome that the application receives. `status` is that of the waits for `grant`.
 Status receive_outcome(ClientSession& session, const LockRequestRecord& request, const Event& grant,
                        Status status) {
-  if (!status.is_ok()) {
+  if (!is_grant(status.get_code())) {
     receive_failure(session.get_client(), request);
   } else if (!receive_grant(session.get_client(), request, grant)) [[unlikely]] {
     return make_request_error(StatusCode::cancelled);
@@ -34,10 +34,12 @@ Status wait_for_grant(ClientSession& session, const LockRequestRecord& request) 
   Event grant = session.get_event();
   if (status.is_ok()) [[likely]] {
     status = UndeliveredGrant(request).wait_for_lease(session);
-  } else if (session.is_call_abandoned() &&
-             UndeliveredGrant(request).end_request(session) == StatusCode::ok) {
-    grant = make_local_grant(request);
-    status = {};
+  } else if (session.is_call_abandoned()) {
+    if (const StatusCode outcome = UndeliveredGrant(request).abandon_request(session);
+        is_grant(outcome)) {
+      grant = make_local_grant(request);
+      status = outcome == StatusCode::ok ? Status() : make_request_error(outcome);
+    }
   }
   return receive_outcome(session, request, grant, std::move(status));
 }

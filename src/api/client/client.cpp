@@ -180,12 +180,15 @@ std::uint64_t Client::pass_descriptor(int descriptor) {
   const std::uint64_t tag = ++last_descriptor_tag_;
   for (Duration delay = std::chrono::milliseconds(1);
        !posix::send_descriptors(socket_.get(), {reinterpret_cast<const char*>(&tag), sizeof(tag)},
-                                std::array{descriptor});
-       delay += delay / 4) {
+                                std::array{descriptor}, MSG_DONTWAIT);) {
     const int error = errno;
     check_connection();
     if (is_stopped()) {
       break;
+    }
+    if (error == EAGAIN) {
+      posix::wait_for_events(socket_.get(), POLLOUT, kConnectionCheckInterval);
+      continue;
     }
     // unix(7): this process's RLIMIT_NOFILE limits the descriptors that all processes of its user
     // have in flight. No event reports that the node has received some.
@@ -193,6 +196,7 @@ std::uint64_t Client::pass_descriptor(int descriptor) {
       throw std::system_error(error, std::generic_category(), "sendmsg");
     }
     std::this_thread::sleep_for(delay);
+    delay += delay / 4;
   }
   return tag;
 }

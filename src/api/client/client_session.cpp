@@ -22,6 +22,8 @@ std::string describe_failure(StatusCode code) {
       return "the request was cancelled";
     case StatusCode::deadlock:
       return "the request was cancelled to break a deadlock; roll the transaction back";
+    case StatusCode::unacknowledged:
+      return "the lock has the lower mode, but other nodes may not see that yet";
     default:
       return fmt::format("the operation ended with {}", get_status_code_name(code));
   }

@@ -13,13 +13,14 @@ std::uint64_t get_location(const ClientSession& owner, std::uint32_t slot_index)
 
 // Gives the record of `lock` the state `state`, if the lock is leaving `slot` for the engine. A
 // slot that was freed keeps the record for its next lock.
-void unlink_record(HandleTable& handles, Handle lock, const FastSlot& slot, HandleState state) {
+void unlink_record(HandleTable& handles, Handle lock, std::uint64_t location, const FastSlot& slot,
+                   HandleState state) {
   while (true) {
     // The record is read first, so it is that of `lock` if the slot still has that lock.
     const HandleRecord record = handles.load_record(lock);
     const FastSlot::Snapshot snapshot = slot.load_state();
-    if (record.state != HandleState::fast_lock || snapshot.lock != lock ||
-        snapshot.state == FastState::free ||
+    if (record.state != HandleState::fast_lock || record.owner != location ||
+        snapshot.lock != lock || snapshot.state == FastState::free ||
         handles.replace_record(lock, record,
                                HandleRecord{get_handle_generation(lock), state,
                                             record.uses_value_cache, slot.get_transaction()})) {
@@ -39,7 +40,8 @@ std::optional<FastGrant> prepare_slot(ClientSession& session) {
       return FastGrant{make_handle(get_handle_generation(lock) + 1, get_handle_index(lock)), index};
     }
     if (state == FastState::transferred) {
-      unlink_record(handles, lock, block.fast_slots[index], HandleState::lock);
+      unlink_record(handles, lock, get_location(session, index), block.fast_slots[index],
+                    HandleState::lock);
     } else if (state == FastState::free) {
       block.fast_slot_end = index + 1;
     } else {
@@ -102,7 +104,7 @@ bool FastSlotReference::try_release_lock(ClientSession& session, Handle lock) co
     return true;
   }
   transfer_lock(session, lock);
-  unlink_record(client.get_handles(), lock, slot_, HandleState::ended);
+  unlink_record(client.get_handles(), lock, location_, slot_, HandleState::ended);
   forget_lock(client, LockId{lock});  // The slot's session may have unlinked the record first.
   return false;
 }

@@ -45,6 +45,9 @@ void start_request(Client& client, LockState& state, LockRequestRecord& request)
   state.is_explicit = request.kind == RequestKind::conversion;
   state.is_cancellable = request.raises_mode();
   if (request.lowers_mode()) {
+    state.is_rolled_back = request.kind == RequestKind::rollback;
+  }
+  if (!request.raises_mode()) {
     state.set_mode(request.mode, client.get_header().next_ticket);
   }
 }
@@ -75,6 +78,19 @@ void supersede_cancelled_request(ClientSession& session, LockId lock) {
   }
 }
 
+Result<LockStateReply> query_lock_state(ClientSession& session, LockId lock,
+                                        const RequestLimit& limit) {
+  INTERLOCK_RETURN_IF_ERROR(session.call_engine(
+      {.type = OperationType::get_lock_state, .lock = static_cast<Handle>(lock)}, {}, &limit));
+  return session.get_reply<LockStateReply>();
+}
+
+// Whether the pending up-conversion of `lock`, which has `state`, has failed in the engine.
+bool has_conversion_failed(ClientSession& session, LockId lock, const LockState& state) {
+  const Result<LockStateReply> reply = query_lock_state(session, lock, kExpiredLimit);
+  return reply.is_ok() && !reply->has_request && reply->mode == state.mode;
+}
+
 // Copies what the client cannot know from the engine: the outcome of an unreported request, and
 // whether adopt_lock() has taken over a persistent lock.
 Status refresh_state(ClientSession& session, LockId lock, const RequestLimit& limit) {
@@ -83,9 +99,9 @@ Status refresh_state(ClientSession& session, LockId lock, const RequestLimit& li
   if (!old_state) {
     return make_unknown_lock_error(lock);
   }
-  INTERLOCK_RETURN_IF_ERROR(session.call_engine(
-      {.type = OperationType::get_lock_state, .lock = static_cast<Handle>(lock)}, {}, &limit));
-  const auto reply = session.get_reply<LockStateReply>();
+  const Result<LockStateReply> result = query_lock_state(session, lock, limit);
+  INTERLOCK_RETURN_IF_ERROR(result.get_status());
+  const LockStateReply& reply = *result;
   if (reply.has_request ||
       (old_state->phase != RequestPhase::idle && old_state->phase != RequestPhase::unreported)) {
     return {};
@@ -120,6 +136,10 @@ ConversionCheck try_begin_conversion(Client& client, LockRequestRecord& request,
     } else {
       check = ConversionCheck::accepted;
       request = candidate;
+      request.needs_acknowledgement = options.acknowledge;
+      if (request.lowers_mode() && !options.timeout) {
+        request.limit.deadline = kNever;  // It waits for no holder, so it has no default timeout.
+      }
       start_request(client, state, request);
     }
   });
@@ -129,14 +149,7 @@ ConversionCheck try_begin_conversion(Client& client, LockRequestRecord& request,
 // Whether `request` is pending until the application receives its outcome. The failure of any other
 // request changes nothing.
 bool awaits_master(const LockRequestRecord& request, const Operation& operation) {
-  return request.raises_mode() || request.adds_persistence ||
-         (request.kind != RequestKind::hold && operation.has_flag(kAcknowledgeFlag));
-}
-
-void confirm_grant(Client& client, const LockRequestRecord& request) {
-  const Client::FailureGuard failure_guard(client);
-  client.get_session()->submit_operation(
-      {.type = OperationType::confirm_grant, .lock = static_cast<Handle>(request.lock)});
+  return request.raises_mode() || request.adds_persistence || operation.has_flag(kAcknowledgeFlag);
 }
 
 }  // namespace
@@ -176,7 +189,11 @@ void submit_conversion(ClientSession& session, const LockRequestRecord& request,
   operation.mode = request.mode;
   operation.lock = static_cast<Handle>(request.lock);
   operation.notice_context = request.number;
-  operation.set_flag(kHoldFlag, request.kind == RequestKind::hold);
+  if (request.kind == RequestKind::hold) {
+    operation.set_flag(kHoldFlag);
+    operation.set_flag(kAcknowledgeFlag, false);
+  }
+  request.limit.add_default_timeout(client, operation);
   session.submit_operation(operation, {}, &request.limit);
   invalidate_cached_value(client, request.lock);
   set_phase(client, request,
@@ -193,13 +210,15 @@ std::optional<LockRequestRecord> begin_rollback(ClientSession& session, const Ho
   if (!prepare_lock_operation(session, hold.lock).is_ok()) {
     return std::nullopt;
   }
+  supersede_cancelled_request(session, hold.lock);
   if (const std::optional<LockState> state = load_state(client, hold.lock);
-      state && !state->is_explicit) {
-    supersede_request(session, hold.lock, state->request_number);
-  } else if (state && state->phase == RequestPhase::unreported) {
-    static_cast<void>(refresh_state(session, hold.lock, {}));
-  } else {
-    supersede_cancelled_request(session, hold.lock);
+      state && state->phase >= RequestPhase::pending) {
+    if (state->is_explicit && state->phase == RequestPhase::unreported) {
+      static_cast<void>(refresh_state(session, hold.lock, kExpiredLimit));
+    } else if (!state->is_explicit ||
+               (state->is_cancellable && has_conversion_failed(session, hold.lock, *state))) {
+      supersede_request(session, hold.lock, state->request_number);
+    }
   }
   std::optional<LockRequestRecord> request;
   client.get_lock_states().update_state(hold.lock, [&](LockState& state) {
@@ -228,30 +247,38 @@ void withdraw_conversion(ClientSession& session, LockId lock, std::uint32_t requ
   invalidate_cached_value(session.get_client(), lock);
 }
 
-bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant) {
+void confirm_grant(Client& client, LockId lock) {
+  const Client::FailureGuard failure_guard(client);
+  client.get_session()->submit_operation(
+      {.type = OperationType::confirm_grant, .lock = static_cast<Handle>(lock)});
+}
+
+bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant,
+                   bool confirms_exchange) {
   if (request.is_adoption) [[unlikely]] {
     // An end of the lock between these two steps leaves an orphan, which loses nothing.
     if (!find_lock_transaction(client, request.lock)) {
       return false;
     }
-    confirm_grant(client, request);
+    confirm_grant(client, request.lock);
   }
   // The engine grants a conversion between CW and PR as PW, so that it can still be withdrawn.
-  const bool holds_both_modes = grant.mode != request.mode;
+  const bool ends_prior_mode = confirms_exchange && grant.mode != request.mode;
   bool is_held = true;
   client.get_lock_states().update_state(request.lock, [&](LockState& state) {
     if (state.request_number != request.number) {
       is_held = !request.raises_mode() && !request.adds_persistence &&
-                (request.kind != RequestKind::hold || is_at_least(state.mode, request.mode));
+                (request.kind != RequestKind::hold || !state.is_rolled_back ||
+                 is_at_least(state.mode, request.mode));
       return;
     }
     state.set_mode(request.mode, state.is_explicit ? client.get_header().next_ticket.load() : 0);
     state.is_persistent |= request.adds_persistence;
     state.fencing_token = grant.fencing_token != 0 ? grant.fencing_token : state.fencing_token;
-    state.phase = holds_both_modes ? RequestPhase::submitting : RequestPhase::idle;
+    state.phase = ends_prior_mode ? RequestPhase::submitting : RequestPhase::idle;
   });
-  if (holds_both_modes && is_held) [[unlikely]] {
-    confirm_grant(client, request);
+  if (ends_prior_mode && is_held) [[unlikely]] {
+    confirm_grant(client, request.lock);
     set_phase(client, request, RequestPhase::idle);
   }
   return is_held;
@@ -267,7 +294,7 @@ void receive_failure(Client& client, const LockRequestRecord& request) {
 
 void discard_outcome(Client& client, const LockRequestRecord& request) {
   if (request.is_adoption && find_lock_transaction(client, request.lock)) {
-    confirm_grant(client, request);
+    confirm_grant(client, request.lock);
   }
   update_request(client, request, [](LockState& state) {
     if (state.phase == RequestPhase::pending) {

@@ -26,6 +26,7 @@ struct LockRequestRecord {
   Mode prior_mode = Mode::NL;
   bool is_adoption = false;
   bool adds_persistence = false;
+  bool needs_acknowledgement = false;
   std::uint32_t number = 0;  // See LockState.
   RequestLimit limit;
   FencingToken prior_fencing_token = 0;
@@ -52,9 +53,13 @@ std::optional<LockRequestRecord> begin_rollback(ClientSession& session, const Ho
 // the mode. Does nothing once a later conversion has been submitted.
 void withdraw_conversion(ClientSession& session, LockId lock, std::uint32_t request_number);
 
+// Tells the engine that the application has an adoption, or a conversion between CW and PR.
+void confirm_grant(Client& client, LockId lock);
 // The application is about to receive `grant`, which is the engine's event. Returns false if the
-// request has been withdrawn meanwhile; its outcome is then `cancelled`.
-bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant);
+// request has been withdrawn meanwhile; its outcome is then `cancelled`. Without
+// `confirms_exchange`, a conversion between CW and PR keeps both modes until confirm_grant().
+bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant,
+                   bool confirms_exchange = true);
 // The application is about to receive the failure of `request`.
 void receive_failure(Client& client, const LockRequestRecord& request);
 // The application will never receive the outcome of `request`, which stays in the engine.

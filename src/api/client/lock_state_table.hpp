@@ -43,6 +43,7 @@ struct LockState {
   bool is_explicit : 1 = false;     // The latest request is neither "hold at least" nor a rollback.
   bool is_cancellable : 1 = false;  // The latest request is an up-conversion.
   bool is_persistent : 1 = false;
+  bool is_rolled_back : 1 = false;  // A rollback made the latest down-conversion.
 };
 
 // Thread-safe. A spin lock for each handle index guards a few instructions, so only calls on one

@@ -84,7 +84,7 @@ void PendingOperations::deliver_events(std::span<Event> events) {
     const LockRequestRecord& request = operation.request;
     if (event.type == EventType::failed) {
       receive_failure(client_, request);
-    } else if (!receive_grant(client_, request, event)) [[unlikely]] {
+    } else if (!receive_grant(client_, request, event, confirms_exchanges_)) [[unlikely]] {
       event = set_local_outcome(event, StatusCode::cancelled);
     }
     event.mode = request.mode;
@@ -142,7 +142,7 @@ MonotonicTime PendingOperations::abandon_requests(EventBuffer& buffer) {
     Event event = make_local_grant(operation.request);
     event.context = decode_context(index);
     buffer.push_event(set_local_outcome(
-        event, UndeliveredGrant(operation.request).end_request(*client_.get_session())));
+        event, UndeliveredGrant(operation.request).abandon_request(*client_.get_session())));
     operation.is_abandoned = operation.is_buffered = true;
   }
   return next_time;
@@ -181,7 +181,9 @@ MonotonicTime PendingOperations::expire_grants(EventBuffer& buffer) {
     } else {
       const StatusCode outcome =
           UndeliveredGrant(get_request(event)).end_request(*client_.get_session());
-      buffer.push_resolved_event(set_local_outcome(event, outcome, RetryCause::disk_outage));
+      buffer.push_resolved_event(outcome == StatusCode::ok
+                                     ? event
+                                     : set_local_outcome(event, outcome, RetryCause::disk_outage));
     }
   }
   return next_deadline;

@@ -44,6 +44,7 @@ class PendingOperations {
   void translate_event(Event event, EventBuffer& buffer);
   // Gives `events`, which have left the buffer, the form in which the application receives them.
   void deliver_events(std::span<Event> events);
+  void defer_exchange_confirmation() { confirms_exchanges_ = false; }
   // For the destruction of the queue.
   void discard_outcomes();
   // Ends the requests whose RequestLimit::get_abandon_time() has come, and returns the next such
@@ -64,6 +65,7 @@ class PendingOperations {
   Client& client_;
   Pool<PendingOperation> operations_;
   std::size_t answered_count_ = 0;
+  bool confirms_exchanges_ = true;  // See receive_grant().
   std::map<PoolIndex, DiskTransfer> transfers_;
   std::uint64_t write_count_ = 0;
 };

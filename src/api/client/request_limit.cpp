@@ -45,8 +45,20 @@ StatusCode RequestLimit::get_failure(Client& client, LockId lock) const {
   return posix::read_boot_clock() >= deadline ? StatusCode::timeout : StatusCode::retryable;
 }
 
+void RequestLimit::add_default_timeout(const Client& client, Operation& operation) const {
+  if (deadline != kNever && !operation.has_flag(kTimeoutFlag)) {
+    operation.set_flag(kTimeoutFlag);
+    operation.argument = client.get_page().default_lock_timeout.count();
+  }
+}
+
 RequestLimit get_request_limit(Client& client, const RequestOptions& options) {
-  return {options.timeout ? posix::add_timeout(posix::read_boot_clock(), *options.timeout) : kNever,
+  std::optional<Duration> timeout = options.timeout;
+  if (const Duration default_timeout = client.get_page().default_lock_timeout;
+      !timeout && !options.no_wait && default_timeout != Duration::zero()) {
+    timeout = default_timeout;
+  }
+  return {timeout ? posix::add_timeout(posix::read_boot_clock(), *timeout) : kNever,
           client.get_cancels().get_cancel_count()};
 }
 

@@ -8,6 +8,7 @@
 namespace interlock::detail {
 
 class Client;
+struct Operation;
 
 // After this long without a lease or a heartbeat of the node, a request gets `retryable`.
 inline constexpr Duration kMaxRequestStall = std::chrono::milliseconds(7500);
@@ -21,6 +22,8 @@ struct RequestLimit {
   bool is_abandoned(Client& client, LockId lock) const;
   // The outcome of a request that ends now.
   StatusCode get_failure(Client& client, LockId lock) const;
+  // Gives `operation` the node's default timeout, if `deadline` comes from that.
+  void add_default_timeout(const Client& client, Operation& operation) const;
 
   MonotonicTime deadline = kNever;
   std::uint64_t cancel_count = 0;  // Of the client's CancelLog.
@@ -29,10 +32,15 @@ struct RequestLimit {
 // For a call that waits only while its node runs.
 inline constexpr RequestLimit kExpiredLimit{MonotonicTime()};
 
+// Whether a request that ends with `outcome` leaves its lock in the requested mode.
+constexpr bool is_grant(StatusCode outcome) {
+  return outcome == StatusCode::ok || outcome == StatusCode::unacknowledged;
+}
+
 // Returns `event` as the final one of a request that its client ends with `outcome`.
 inline Event set_local_outcome(Event event, StatusCode outcome,
                                RetryCause cause = RetryCause::recovery) {
-  event.type = outcome == StatusCode::ok ? EventType::granted : EventType::failed;
+  event.type = is_grant(outcome) ? EventType::granted : EventType::failed;
   event.status = outcome;
   event.retry_cause = outcome == StatusCode::retryable ? cause : RetryCause::none;
   return event;

@@ -31,6 +31,7 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
     return make_adoption_error();
   }
   operation_.set_options(options);
+  limit_.add_default_timeout(session_.get_client(), operation_);
   allows_fast_path_ =
       !options.persistent && !options.adopt_orphan && !operation_.has_flag(kAdoptionFlag);
   // One handle remains, so that a transaction can still begin while the node hangs.
@@ -104,9 +105,11 @@ Result<SubmittedRequest> RequestSubmitter::reuse_lock(Handle lock, Mode mode, bo
   LockRequestRecord record{
       .lock = LockId{lock}, .mode = mode, .kind = RequestKind::hold, .limit = limit_};
   INTERLOCK_RETURN_IF_ERROR(begin_conversion(session_, record, operation_.get_request_options()));
-  // On a queue, the event must follow those that the engine still has for this lock.
-  const bool is_granted = !record.raises_mode() && !record.adds_persistence &&
-                          (is_fast_lock || operation_.port == kSessionPort);
+  // On a queue, the event must follow those that the engine still has for this lock. In NL
+  // or CR, the grant may have to read the value block.
+  const bool is_granted =
+      !record.raises_mode() && !record.adds_persistence &&
+      (is_fast_lock || (operation_.port == kSessionPort && record.mode > Mode::CR));
   is_granted ? skip_conversion(session_.get_client(), record)
              : submit_conversion(session_, record, operation_);
   return SubmittedRequest{record, is_granted};

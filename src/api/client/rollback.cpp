@@ -46,6 +46,9 @@ class Rollback {
  private:
   // Other failures mean that the lock has ended.
   void record_outcome(Status status) {
+    if (status.get_code() == StatusCode::unacknowledged) {
+      status = make_retryable_error(RetryCause::recovery);  // As for an acknowledged release.
+    }
     if (status.get_code() == StatusCode::fenced ||
         (status.get_code() == StatusCode::retryable && options_.acknowledge)) {
       status_ = std::move(status);

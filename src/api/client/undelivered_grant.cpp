@@ -26,6 +26,12 @@ StatusCode UndeliveredGrant::end_request(ClientSession& session) const {
   return request_.lowers_mode() ? StatusCode::ok : failure;
 }
 
+StatusCode UndeliveredGrant::abandon_request(ClientSession& session) const {
+  const StatusCode outcome = end_request(session);
+  return outcome == StatusCode::ok && request_.needs_acknowledgement ? StatusCode::unacknowledged
+                                                                     : outcome;
+}
+
 Status UndeliveredGrant::wait_for_lease(ClientSession& session) const {
   Client& client = session.get_client();
   LeaseState lease = client.get_lease_state();

@@ -17,6 +17,8 @@ class UndeliveredGrant {
   // Ends the request without the engine, and returns its outcome. An adopted orphan becomes an
   // orphan again.
   StatusCode end_request(ClientSession& session) const;
+  // The same for a request that the engine has not answered.
+  StatusCode abandon_request(ClientSession& session) const;
   // For a blocking call: waits for the lease, or calls end_request().
   Status wait_for_lease(ClientSession& session) const;
 

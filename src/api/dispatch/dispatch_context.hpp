@@ -34,7 +34,6 @@ struct DispatchContext {
   DelegationPublisher publisher{engine, page.delegations, active_sessions};
   UpgradePublisher upgrades{engine};
   std::function<void()> route_events;  // See Dispatcher::route_events().
-  Duration default_lock_timeout{};     // Zero means none.
   Duration longest_silence{};
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
 };

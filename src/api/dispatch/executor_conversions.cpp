@@ -8,9 +8,9 @@ namespace interlock::detail {
 
 namespace {
 
-bool lowers_mode(const Conversion& conversion) {
-  return conversion.mode != conversion.prior_mode &&
-         is_at_least(conversion.prior_mode, conversion.mode);
+// Whether `conversion` takes effect with its call.
+bool is_local_conversion(const Conversion& conversion) {
+  return is_at_least(conversion.prior_mode, conversion.mode) && !conversion.adds_persistence;
 }
 
 Status make_cancellation_error() { return {StatusCode::cancelled, "the request was cancelled"}; }
@@ -30,9 +30,10 @@ Status OperationExecutor::convert_lock() {
   const PoolIndex index = get_handle_index(operation_.lock);
   context_.upgrades.revoke_offer(BindingKey{client_.id, index}.encode());
   Conversion& conversion = client_.conversions.find_or_add_conversion(index);
+  confirm_conversion(index);  // The client has not withdrawn that grant, so it has received it.
   complete_conversion(*binding, conversion);
   const LockRecord& record = engine_.get_lock_record(binding->get_lock());
-  if (conversion.needs_confirmation || record.request != 0) {
+  if (record.request != 0) {
     return make_pending_request_error(LockId{operation_.lock});
   }
   conversion = {.number = operation_.notice_context,
@@ -42,7 +43,7 @@ Status OperationExecutor::convert_lock() {
                 .port = operation_.port,
                 .deferred_count = conversion.deferred_count};
   if (operation_.has_flag(kHoldFlag) && conversion.mode == conversion.prior_mode &&
-      !conversion.adds_persistence) {
+      !conversion.adds_persistence && conversion.mode > Mode::CR) {
     context_.route_events();  // The lock's earlier events come first.
     context_.ports.push_event(get_target(), {.type = EventType::granted,
                                              .mode = operation_.mode,
@@ -109,9 +110,11 @@ void OperationExecutor::complete_deferred_conversion(const Status& failure) {
   Conversion* const conversion = client_.conversions.find_conversion(index);
   if (conversion == nullptr || conversion->deferred_operation != &operation_) {
     report_outcome(failure);  // The lock has ended, or this conversion has had its outcome.
-  } else if (HandleBinding& binding = client_.bindings[index]; lowers_mode(*conversion)) {
+  } else if (HandleBinding& binding = client_.bindings[index]; is_local_conversion(*conversion)) {
     context_.ports.push_event(
         get_target(), {.type = EventType::granted,
+                       .status = operation_.has_flag(kAcknowledgeFlag) ? StatusCode::unacknowledged
+                                                                       : StatusCode::ok,
                        .mode = operation_.mode,
                        .fencing_token = engine_.get_lock_record(binding.get_lock()).fencing_token});
   } else {
@@ -175,7 +178,7 @@ Mode OperationExecutor::get_application_mode(PoolIndex index) {
     return engine_.get_held_mode(binding.get_lock()).value_or(Mode::NL);
   }
   const Conversion& conversion = *client_.conversions.find_conversion(index);
-  return lowers_mode(conversion) ? conversion.mode : conversion.prior_mode;
+  return is_local_conversion(conversion) ? conversion.mode : conversion.prior_mode;
 }
 
 Result<LockStateReply> OperationExecutor::get_lock_state() {
@@ -185,7 +188,7 @@ Result<LockStateReply> OperationExecutor::get_lock_state() {
   const PoolIndex index = get_handle_index(operation_.lock);
   const Conversion* const conversion = client_.conversions.find_conversion(index);
   const bool is_deferred = conversion != nullptr && conversion->deferred_operation != nullptr &&
-                           !lowers_mode(*conversion);
+                           !is_local_conversion(*conversion);
   const LockRecord& record = engine_.get_lock_record(get_lock());
   return LockStateReply{record.fencing_token, get_application_mode(index), record.is_persistent,
                         record.request != 0 || is_deferred};

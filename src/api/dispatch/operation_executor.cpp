@@ -7,11 +7,6 @@
 namespace interlock::detail {
 namespace {
 
-bool may_wait_without_limit(const Operation& operation) {
-  return get_failure_event_type(operation.type) == EventType::failed &&
-         (operation.flags & (kTimeoutFlag | kNoWaitFlag | kAdoptionFlag)) == 0;
-}
-
 // An operation that waits for earlier writes gets its outcome after this long.
 constexpr Duration kMaxDeferral = std::chrono::milliseconds(7500);
 
@@ -42,10 +37,6 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
   const bool has_one_port = operation_.notice_port == operation_.port;
   operation_.port = resolve_port(operation_.port);
   operation_.notice_port = has_one_port ? operation_.port : resolve_port(operation_.notice_port);
-  if (context_.default_lock_timeout != Duration::zero() && may_wait_without_limit(operation_)) {
-    operation_.set_flag(kTimeoutFlag);
-    operation_.argument = context_.default_lock_timeout.count();
-  }
   if (operation_.has_flag(kTimeoutFlag)) {
     context_.update_time();  // The round may have begun before the call.
   }

@@ -12,6 +12,8 @@ interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluste
                            recovery_handler_test.cpp wait_bound_test.cpp)
 interlock_add_test(api_model SOURCES api_model_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
+interlock_add_test(fault_model SOURCES fault_model_test.cpp
+                   LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(allocation_failure SOURCES allocation_failure_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
 if(INTERLOCK_BUILD_TESTS)
@@ -19,7 +21,8 @@ if(INTERLOCK_BUILD_TESTS)
   add_executable(call_benchmark testing/call_benchmark.cpp)
   target_link_libraries(call_benchmark PRIVATE interlock_c_api interlock_cluster
                                                benchmark::benchmark_main)
-  foreach(target allocation_failure_test api_model_test call_benchmark runtime_test)
+  foreach(target allocation_failure_test api_model_test call_benchmark fault_model_test
+                 runtime_test)
     add_dependencies(${target} interlock_cli)
   endforeach()
 endif()

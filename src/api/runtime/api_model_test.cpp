@@ -9,6 +9,7 @@
 #include "runtime/fault_injection.hpp"
 #include "runtime/testing/attachment.hpp"
 #include "runtime/testing/lock_model.hpp"
+#include "runtime/testing/model_seeds.hpp"
 #include "runtime/testing/stopped_client_check.hpp"
 
 namespace interlock {
@@ -23,11 +24,6 @@ constexpr std::size_t kMaxLockCount = 9;
 constexpr std::size_t kMaxTransactionCount = 3;
 constexpr ReleaseOptions kDetachOptions{.invalidate_value = true, .orphan = true};
 constexpr std::array<std::byte, 8> kBytes{};
-
-std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
-  const char* const text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return text != nullptr ? std::stoull(text) : default_value;
-}
 
 std::string format_lock(std::optional<Mode> held_mode, std::optional<Mode> requested_mode,
                         bool is_orphan) {
@@ -669,8 +665,9 @@ class ApiModelTest : public ClusterFixture {
     }
     disk_.value().send_signal(SIGCONT);
     for (CompletionQueue* queue : burst.awaited_queues) {
-      EXPECT_THAT(take_event_except_notices(*queue).status,
-                  testing::AnyOf(StatusCode::ok, StatusCode::cancelled));
+      EXPECT_THAT(
+          take_event_except_notices(*queue).status,
+          testing::AnyOf(StatusCode::ok, StatusCode::cancelled, StatusCode::unacknowledged));
     }
     for (const std::string& name : names) {
       EXPECT_THAT(query_locks(name), testing::IsEmpty());
@@ -729,11 +726,10 @@ class ApiModelTest : public ClusterFixture {
 };
 
 TEST_F(ApiModelTest, RandomCallsMatchModel) {
-  const std::uint64_t first_seed = read_setting("INTERLOCK_API_SEED", 0);
-  const std::uint64_t seed_count = read_setting("INTERLOCK_API_SEED_COUNT", 20);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (const std::uint64_t seed : get_model_seeds(20)) {
     run_sequence(seed);
     release_all_locks();
+    ASSERT_FALSE(HasFailure());
   }
   verify_calls_after_leave();
 }

@@ -110,10 +110,11 @@ Status submit_release(EventQueue& queue, LockId lock, const ReleaseOptions& opti
 
 Status submit_disk_call(EventQueue& queue, const detail::DiskCall& call, void* context) {
   INTERLOCK_RETURN_IF_ERROR(queue.get_client().check_running());
-  EventQueue::Submission submission(queue);
-  INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
+  INTERLOCK_RETURN_IF_ERROR(EventQueue::Submission(queue).check_backlog());
+  // This blocks while a hung node receives no descriptors, so the queue's mutex is not held.
   Result<detail::DiskTransfer> transfer = detail::DiskTransfer::create(queue.get_client(), call);
   INTERLOCK_RETURN_IF_ERROR(transfer.get_status());
+  EventQueue::Submission submission(queue);
   const detail::Client::FailureGuard failure_guard(queue.get_client());
   Operation operation = transfer->get_operation();
   operation.set_flag(detail::kUnorderedFlag, !queue.get_write_ordering());
@@ -208,7 +209,8 @@ Result<HoldResult> CompletionQueue::request_at_least(Transaction& transaction,
 Result<LockId> CompletionQueue::adopt_lock(Transaction* transaction, std::string_view name,
                                            Mode mode, void* context) {
   const Operation operation{.type = OperationType::request_lock, .flags = detail::kAdoptionFlag};
-  return get_lock_id(submit_request(*queue_, transaction, operation, {name, mode}, {}, context));
+  return get_lock_id(
+      submit_request(*queue_, transaction, operation, {name, mode}, {.no_wait = true}, context));
 }
 
 Status CompletionQueue::request_conversion(LockId lock, Mode mode, const RequestOptions& options,
@@ -357,6 +359,18 @@ LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
     submit_queue_conversion(submission, *request, operation, context);
   }
   return {request->mode, request->lowers_mode()};
+}
+
+void defer_exchange_confirmation(CompletionQueue& queue) {
+  EventQueue::Submission(HandleAccess::get_queue(queue))
+      .get_pending()
+      .defer_exchange_confirmation();
+}
+
+void confirm_exchange(CompletionQueue& queue, LockId lock) {
+  if (detail::Client& client = HandleAccess::get_queue(queue).get_client(); !client.is_stopped()) {
+    detail::confirm_grant(client, lock);
+  }
 }
 
 void disable_write_ordering(CompletionQueue& queue) {

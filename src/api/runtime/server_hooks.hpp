@@ -36,6 +36,12 @@ bool run_on_engine_thread(Node& node, const std::function<void(const OperationRu
 // queue, and keeps the order of each by itself.
 void disable_write_ordering(CompletionQueue& queue);
 
+// A conversion between CW and PR on `queue` then keeps both modes after the poll of its grant,
+// until confirm_exchange() or the lock's next conversion. For a caller that forwards the grant.
+void defer_exchange_confirmation(CompletionQueue& queue);
+// Does nothing if `lock` has ended, or holds one mode.
+void confirm_exchange(CompletionQueue& queue, LockId lock);
+
 // The asynchronous form of Node::query_resource(), list_orphans() and purge_orphans(). It ends with
 // the event `released`. The caller then takes the result, or discards it at any time, by `key`.
 Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::uint64_t key,

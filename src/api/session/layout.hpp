@@ -69,6 +69,7 @@ struct NodePage {
   std::uint64_t transaction_origin;
   std::atomic<std::uint64_t> disk_size;
   bool is_admission_enabled;
+  Duration default_lock_timeout;  // Zero means none.
   std::atomic<MonotonicTime> lease_expiry;
   std::atomic<SpinLimit> spin_limit;
   // Both are at least as recent as the published completions.

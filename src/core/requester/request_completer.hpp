@@ -39,6 +39,8 @@ class RequestCompleter {
   bool awaits_acknowledgement(LockIndex lock) const {
     return table_[lock].held_mode == table_.get_request(lock).request.mode;
   }
+  // Grants such a request without its master's answer.
+  void grant_held_mode(LockIndex lock);
   // Returns whether the lock had a request that can be cancelled.
   bool cancel_request(PoolIndex lock);
   // Ends the lock's request if LockTable::is_cancelled(), and returns whether it did.
@@ -63,10 +65,11 @@ class RequestCompleter {
 
  private:
   void schedule_delivery(PoolIndex lock);
-  void deliver_grant(LockIndex lock);
+  void deliver_grant(LockIndex lock, StatusCode status = StatusCode::ok);
   void report_request_event(LockIndex lock, EventType type, StatusCode status,
                             RetryCause cause = RetryCause::none);
-  void report_grant(LockIndex lock, Mode mode, EventTarget target, MonotonicTime start_time);
+  void report_grant(LockIndex lock, Mode mode, EventTarget target, MonotonicTime start_time,
+                    StatusCode status = StatusCode::ok);
 
   NodeContext& context_;
   LockTable& table_;

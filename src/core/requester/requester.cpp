@@ -296,6 +296,7 @@ void Requester::convert_down(PoolIndex lock, Mode mode, const RequestOptions& op
     RequestRecord& request = table_.begin_request(lock, mode, options, target);
     request.needs_fresh_value = needs_fresh_value;
     request.has_lowered_mode = has_lowered_mode;
+    request.needs_acknowledgement = options.acknowledge;
     table_.set_request_state(lock, RequestState::admitted);
   } else {
     completer_.report_local_conversion(lock, target);
@@ -314,7 +315,10 @@ Status Requester::end_acknowledgement(LockId id) {
     return make_unknown_lock_error(id);
   }
   if (table_[lock].request != 0 && completer_.awaits_acknowledgement(lock)) {
-    completer_.fail_request(lock, StatusCode::cancelled);
+    const bool can_fail =
+        table_.get_request(lock).request.has_flag(kPersistent) && !table_[lock].is_persistent;
+    can_fail ? completer_.fail_request(lock, StatusCode::cancelled)
+             : completer_.grant_held_mode(lock);
   }
   return {};
 }

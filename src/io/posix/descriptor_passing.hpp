@@ -4,8 +4,10 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <chrono>
 #include <cstring>
 #include <span>
 #include <string_view>
@@ -56,10 +58,23 @@ ssize_t receive_descriptors(int socket, std::span<char> buffer,
   return size;
 }
 
+// Returns whether `socket` has one of poll()'s `events` within `timeout`. A signal does not restart
+// the timeout.
+inline bool wait_for_events(int socket, short events, std::chrono::nanoseconds timeout) {
+  using Clock = std::chrono::steady_clock;
+  const Clock::time_point deadline = Clock::now() + timeout;
+  for (pollfd request{socket, events};; timeout = deadline - Clock::now()) {
+    const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+    const int result = ::poll(&request, 1, std::max(static_cast<int>(timeout_ms), 0));
+    if (result >= 0 || errno != EINTR) {
+      return result == 1;
+    }
+  }
+}
+
 // Returns whether the peer of `socket` has closed it within `timeout_ms`.
 inline bool wait_for_hangup(int socket, int timeout_ms) {
-  pollfd request{socket, POLLRDHUP};
-  return TEMP_FAILURE_RETRY(::poll(&request, 1, timeout_ms)) == 1;
+  return wait_for_events(socket, POLLRDHUP, std::chrono::milliseconds(timeout_ms));
 }
 
 // Returns 0 if this PID namespace cannot see the peer of the Unix socket.

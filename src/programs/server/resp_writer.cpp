@@ -26,6 +26,8 @@ std::string_view get_error_text(StatusCode code) {
       return "FENCED the node lost its membership and this connection lost its locks; reconnect";
     case StatusCode::io_error:
       return "ERR the disk reported an I/O error";
+    case StatusCode::unacknowledged:
+      return "UNACKNOWLEDGED the lock has the lower mode, but other nodes may not see that yet";
     case StatusCode::ok:
     case StatusCode::invalid_argument:
       break;

@@ -144,7 +144,7 @@ void TrackedLock::handle_event(const Event& event) {
     if (event.retry_cause == RetryCause::thrashing) {
       driver_.recorder.write_record("thrashing_refusal", read_clock(), submit_time_, name_);
     }
-    finish_request(event.status);
+    finish_request(event.type == EventType::granted ? StatusCode::ok : event.status);
     if (waiter_) {
       std::exchange(waiter_, {}).resume();
     }
