@@ -25,8 +25,8 @@ if [[ $1 != start && $1 != enable && -e /run/$unit.pid ]]; then
   flock "/run/$unit.pid" rm "/run/$unit.pid"
 fi
 if [[ $1 = *start || $1 = enable ]]; then
-  user=$(read_value User) directory=/var/lib/$(read_value StateDirectory)
-  [[ -d $directory ]] || install -d -o "$user" "$directory"
+  user=$(read_value User)
+  eval "$(read_value ExecStartPre | sed s/^+//)"
   exec 9> "/run/$unit.pid" && flock 9
   (
     setpriv --reuid "$user" --regid "$user" --init-groups --pdeathsig KILL \
