@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kReadSize = std::size_t{64} << 10;  // More than the longest line.
 // The keys of a line are sorted, so its time can be read without parsing the rest.
 constexpr std::string_view kLinePrefix = R"({"end_time_ms":)";
+constexpr std::string_view kGapLinePrefix = R"({"gap_end_time_ms":)";
 
 std::filesystem::path get_rotated_path(const std::filesystem::path& path, int index) {
   return index == 0 ? path.native() : fmt::format("{}.{}", path.native(), index);
@@ -29,9 +30,23 @@ std::filesystem::path get_history_file(const NodeConfig& node) {
 
 Result<bool> HistoryWriter::append_sample(MonotonicTime now, const WaitSummary& sample) {
   std::string line = nlohmann::json(sample).dump() + '\n';
-  if (!budget_.try_take_tokens(now, std::ssize(line))) {
-    return false;
+  const bool is_within_rate = budget_.try_take_tokens(now, std::ssize(line));
+  Status status;
+  if (is_within_rate) {
+    status = store_line(std::move(line));
+  } else if (sample.end_time_ms > gap_end_time_ms_ ||
+             sample.end_time_ms < gap_end_time_ms_ - gap_duration_ms_) {
+    const std::int64_t end_time_ms = sample.end_time_ms + gap_duration_ms_;
+    status = store_line(
+        nlohmann::json{{"gap_end_time_ms", end_time_ms}, {"gap_start_time_ms", sample.end_time_ms}}
+            .dump() +
+        '\n');
+    gap_end_time_ms_ = status.is_ok() ? end_time_ms : 0;
   }
+  return status.is_ok() ? Result<bool>(is_within_rate) : status;
+}
+
+Status HistoryWriter::store_line(std::string line) {
   std::error_code error;
   const std::uintmax_t size = std::filesystem::file_size(path_, error);
   const bool is_full = !error && std::cmp_greater_equal(size + line.size(), max_file_size_);
@@ -39,7 +54,7 @@ Result<bool> HistoryWriter::append_sample(MonotonicTime now, const WaitSummary& 
   if (status.is_ok()) {
     status = append_line(std::move(line));
   }
-  return status.is_ok() ? Result<bool>(true) : status;
+  return status;
 }
 
 // Opens the file for each line, so that an operator may delete or move it.
@@ -96,13 +111,26 @@ std::vector<WaitSummary> HistoryReader::read_samples() {
   }
   std::string_view text(buffer.data(), size);
   for (std::size_t end = text.find('\n'); end != text.npos; end = text.find('\n')) {
-    if (std::optional<WaitSummary> sample = parse_line(text.substr(0, end))) {
+    if (text.starts_with(kGapLinePrefix)) {
+      report_gap(text.substr(0, end));
+    } else if (std::optional<WaitSummary> sample = parse_line(text.substr(0, end))) {
       samples.push_back(*std::move(sample));
     }
     text.remove_prefix(end + 1);
   }
   offset_ += std::ssize(text) == size ? size : size - std::ssize(text);
   return samples;
+}
+
+void HistoryReader::report_gap(std::string_view line) try {
+  const auto gap = nlohmann::json::parse(line);
+  if (gap.at("gap_end_time_ms").get<std::int64_t>() >= since_ms_ &&
+      gap.at("gap_start_time_ms").get<std::int64_t>() - kMaxSampleInterval.count() <= until_ms_) {
+    status_ = {StatusCode::io_error,
+               "samples of this period exceeded the byte rate of the history, and were omitted"};
+  }
+} catch (const nlohmann::json::exception&) {
+  return;
 }
 
 std::optional<WaitSummary> HistoryReader::parse_line(std::string_view line) const try {

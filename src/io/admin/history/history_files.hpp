@@ -27,18 +27,26 @@ class HistoryWriter {
   explicit HistoryWriter(std::filesystem::path path, const HistoryLimits& limits = {})
       : path_(std::move(path)),
         max_file_size_(limits.file_size),
-        budget_(limits.file_size, limits.byte_interval) {}
+        budget_(limits.file_size, limits.byte_interval),
+        gap_duration_ms_(kGapByteCount * limits.byte_interval / std::chrono::milliseconds(1)) {}
 
-  // Returns false, and writes nothing, if `sample` exceeds the byte rate.
+  // Returns false if `sample` exceeds the byte rate. The file then gets only a gap line, which
+  // also stands for those omitted in the next kGapByteCount byte intervals.
   Result<bool> append_sample(MonotonicTime now, const WaitSummary& sample);
 
  private:
+  // Gap lines add less than 1% to the byte rate.
+  static constexpr std::int64_t kGapByteCount = 10'000;
+
+  Status store_line(std::string line);
   Status append_line(std::string line);
   Status rotate_files();
 
   std::filesystem::path path_;
   std::int64_t max_file_size_;
   TokenBucket budget_;
+  std::int64_t gap_duration_ms_;
+  std::int64_t gap_end_time_ms_ = 0;
 };
 
 // Reads the files as they were named at its construction, oldest first. Not thread-safe.
@@ -50,11 +58,12 @@ class HistoryReader {
   bool is_finished() const { return files_.empty(); }
   // Returns the selected samples in the next 64 KiB. Skips each line that is incomplete or damaged.
   std::vector<WaitSummary> read_samples();
-  // The latest failure to open or read a file that exists.
+  // The latest failure to open or read a file that exists, or a gap in the selected time.
   const Status& get_status() const { return status_; }
 
  private:
   std::optional<WaitSummary> parse_line(std::string_view line) const;
+  void report_gap(std::string_view line);
 
   std::filesystem::path path_;
   std::int64_t since_ms_;

@@ -67,6 +67,19 @@ TEST_F(HistoryFilesTest, KeepsADayWithinTheSizeLimit) {
   EXPECT_LE(size, HistoryLimits::kFileCount * limits.file_size);
 }
 
+TEST_F(HistoryFilesTest, ReportsOmittedSamplesOnlyForTheirPeriod) {
+  HistoryWriter writer(path_, {.file_size = 1000});
+  ASSERT_FALSE(*writer.append_sample({}, make_sample(std::string(1000, 'x'), 50'000)));
+  const auto is_complete = [this](std::int64_t since_ms, std::int64_t until_ms) {
+    HistoryReader reader(path_, since_ms, until_ms);
+    reader.read_samples();
+    return reader.get_status().is_ok();
+  };
+  EXPECT_TRUE(is_complete(0, 40'000));
+  EXPECT_FALSE(is_complete(40'000, 70'000));
+  EXPECT_TRUE(is_complete(70'000, 90'000));
+}
+
 TEST_F(HistoryFilesTest, SkipsDamageFromAPowerLoss) {
   ASSERT_TRUE(HistoryWriter(path_).append_sample({}, make_sample("row", 1)).is_ok());
   std::ofstream(path_, std::ios::app) << R"({"end_time_ms":2,"first)" << std::string(100'000, '\0');

@@ -1,6 +1,7 @@
 #include "admin/history/wait_sampling.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -20,6 +21,49 @@ struct SampledWait {
   LockEntry request;
   std::uint32_t weight = 1;  // The number of requests that it stands for.
 };
+
+// Appends the oldest request of each resource that a sample names, unless it is in `waits`. A
+// random subset would miss a resource with few requests beside one with thousands.
+void add_oldest_wait_per_resource(const NodeInspector& inspector, std::vector<SampledWait>& waits) {
+  struct Candidate {
+    std::string name;
+    MonotonicTime start_time;
+  };
+  std::vector<Candidate> candidates;
+  std::map<std::string, LockEntry> requests_by_name;
+  MonotonicTime now;
+  const auto is_selected = [&](const LockDescription& lock) {
+    if (lock.sequence == 0) {
+      return false;
+    }
+    auto replaced = std::ranges::find(candidates, lock.name, &Candidate::name);
+    if (replaced == candidates.end()) {
+      replaced = candidates.size() < kMaxSampledResourceCount
+                     ? candidates.insert(replaced, {.start_time = kNever})
+                     : std::ranges::max_element(candidates, {}, &Candidate::start_time);
+    }
+    if (now - lock.wait_age >= replaced->start_time) {
+      return false;
+    }
+    *replaced = {std::string(lock.name), now - lock.wait_age};
+    return true;
+  };
+  LockScan scan(inspector, true);
+  for (std::uint32_t count = 0; !scan.is_finished() && count < kMaxSampledSlotCount;
+       count += kSliceSize) {
+    std::this_thread::sleep_for(kSliceGap);
+    now = std::chrono::steady_clock::now();
+    for (const LockEntry& request : scan.read_slice(is_selected)) {
+      requests_by_name[request.name] = request;
+    }
+  }
+  for (const Candidate& candidate : candidates) {
+    if (std::ranges::none_of(
+            waits, [&](const SampledWait& wait) { return wait.request.name == candidate.name; })) {
+      waits.push_back({requests_by_name[candidate.name]});
+    }
+  }
+}
 
 // Appends one of about every `weight` queued requests that are not in `waits`.
 void add_random_waits(const NodeInspector& inspector, std::uint32_t weight,
@@ -61,6 +105,9 @@ std::vector<SampledWait> read_waits(const NodeInspector& inspector, std::minstd_
     }
   });
   if (waiting_count > waits.size()) {
+    if (waiting_count >= kRandomWaitCount) {
+      add_oldest_wait_per_resource(inspector, waits);
+    }
     add_random_waits(inspector, waiting_count / kRandomWaitCount + 1, random, waits);
     std::sort(waits.begin() + kOldestWaitCount, waits.end(),
               [](const SampledWait& first, const SampledWait& second) {
