@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
+#include "config/resolver.hpp"
 #include "membership/event_text.hpp"
 #include "membership/record_changes.hpp"
 #include "protocol/codec.hpp"
@@ -11,12 +14,27 @@ namespace {
 
 constexpr int kMaxSwapCount = 100;
 
+// DiskControlClient abandons a connection that is silent for half the suspicion timeout. Each
+// address of the disk's host gets an equal share of `timeout` instead, if that is longer.
+ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
+  std::optional<Resolution> addresses = poll_resolution(config.disk.address);
+  while (!addresses && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    addresses = poll_resolution(config.disk.address);
+  }
+  const std::int64_t address_count = addresses && addresses->is_ok() ? std::ssize(**addresses) : 1;
+  config.timing.suspicion_timeout =
+      std::max(config.timing.suspicion_timeout, 2 * timeout / address_count);
+  return config;
+}
+
 }  // namespace
 
 RecordClient::RecordClient(const ClusterConfig& config, Duration timeout)
     : address_(format_address(config.disk.address)),
       timeout_(timeout),
-      client_(config, [this](ControlReply reply) {
+      client_(extend_silence_timeout(config, timeout), [this](ControlReply reply) {
         const std::lock_guard lock(mutex_);
         if (reply.id > newest_reply_.id) {
           newest_reply_ = std::move(reply);
