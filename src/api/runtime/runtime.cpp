@@ -95,7 +95,8 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
     std::shared_ptr<admin::ConnectionRegistry> connections) try {
   const auto threads = std::make_shared<posix::ThreadGroup>();
   const posix::ThreadGroup::Scope scope(threads.get());
-  const Result<ClusterConfig> config = load_config(config_path);
+  const Result<ClusterConfig> config =
+      connections ? connections->get_config() : load_config(config_path);
   if (!config.is_ok()) {
     return config.get_status();
   }

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/status_macros.hpp"
+#include "config/cluster_config.hpp"
 #include "posix/event_descriptor.hpp"
 
 namespace interlock::admin {
@@ -26,6 +27,11 @@ class ConnectionRegistry {
     std::uint32_t process_id = 0;
     std::string label;
   };
+
+  // The configuration that the socket server applies to its connections. Every incarnation of the
+  // node uses it too, whatever the file holds by then. Set before the first one opens.
+  void set_config(ClusterConfig config) { config_ = std::move(config); }
+  const ClusterConfig& get_config() const { return config_; }
 
   // Passes the process ID of each present and later entry to `observer`, which may be empty.
   // Returns its first error.
@@ -79,6 +85,7 @@ class ConnectionRegistry {
     return process_observer_ ? process_observer_(static_cast<pid_t>(process_id)) : Status();
   }
 
+  ClusterConfig config_;
   std::function<Status(pid_t)> process_observer_;
   posix::EventDescriptor descriptor_;
   mutable std::mutex mutex_;

@@ -1,6 +1,6 @@
 interlock_add_component(config
-  SOURCES address.cpp config_reader.cpp config_schema.cpp config_writer.cpp key_file.cpp
-          local_config.cpp resolver.cpp
+  SOURCES address.cpp agent_options.cpp config_reader.cpp config_schema.cpp config_writer.cpp
+          key_file.cpp local_config.cpp resolver.cpp
   LIBRARIES interlock_posix tomlplusplus::tomlplusplus Threads::Threads)
 
 interlock_add_test(config SOURCES cluster_config_test.cpp LIBRARIES interlock_config)

@@ -4,39 +4,15 @@
 #include <spdlog/logger.h>
 
 #include "base/text.hpp"
+#include "config/agent_options.hpp"
 #include "config/config_schema.hpp"
 #include "fencing/agent_process.hpp"
 #include "posix/clock.hpp"
-#include "posix/files.hpp"
 
 namespace interlock::fencing {
 namespace {
 
-constexpr std::size_t kMaxOptionsSize = 16 << 10;
 constexpr std::size_t kMaxNamedProcessCount = 8;
-
-// Returns the options of the agent of `node`. Throws if that agent cannot run on this host.
-std::string load_agent_options(const NodeConfig& node) {
-  if (::access(node.fence_agent.c_str(), X_OK) != 0) {
-    throw std::invalid_argument(
-        posix::make_file_error(fmt::format("execute the fence_agent of node {},", node.id),
-                               node.fence_agent)
-            .get_message());
-  }
-  if (node.fence_options_file.empty()) {
-    return {};
-  }
-  const Result<std::string> options =
-      posix::read_configuration_file(node.fence_options_file, kMaxOptionsSize);
-  if (options.get_status().get_code() == StatusCode::invalid_argument) {
-    throw std::invalid_argument(options.get_status().get_message());
-  }
-  if (!options.is_ok()) {
-    throw std::runtime_error(options.get_status().get_message());
-  }
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  return options->substr(options->starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-}
 
 }  // namespace
 
@@ -46,11 +22,7 @@ AgentRunner::AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog:
       local_node_(local_node),
       logger_(logger),
       handle_result_(std::move(handle_result)) {
-  for (const NodeConfig& node : config.nodes) {
-    if (!node.fence_agent.empty()) {
-      load_agent_options(node);
-    }
-  }
+  verify_agents(config);
   if (const NodeConfig& node = *config.find_node(local_node); !node.fence_agent.empty()) {
     processes_.emplace(get_companion_file(node.pid_file, ".processes"));
     if (std::ranges::count(processes_->find_running_processes(), ::getpid()) != 0) {

@@ -10,6 +10,7 @@
 
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
+#include "config/agent_options.hpp"
 #include "config/cluster_config.hpp"
 #include "config/key_file.hpp"
 #include "posix/descriptor_limit.hpp"
@@ -46,6 +47,8 @@ constexpr Duration kIdleInterval = 100ms;
 constexpr Duration kUnconfirmedInterval = 5ms;
 // While events keep coming, the sockets are polled this often, to save system calls.
 constexpr Duration kBusySocketInterval = 20us;
+// The disk service explains a refusal only in text.
+constexpr std::string_view kOtherClusterRefusal = "the disk belongs to another cluster";
 
 struct NodeServerOptions {
   std::filesystem::path config_file;
@@ -61,7 +64,7 @@ struct NodeServerOptions {
 
 class NodeServer {
  public:
-  explicit NodeServer(const NodeServerOptions& options)
+  NodeServer(const NodeServerOptions& options, const ClusterConfig& config)
       : options_(options),
         log_(options.node_id),
         epoll_(::epoll_create1(EPOLL_CLOEXEC)),
@@ -71,7 +74,9 @@ class NodeServer {
                .start_time = std::chrono::steady_clock::now(),
                .max_connection_count =
                    posix::get_client_descriptor_limit(posix::raise_descriptor_limit())},
-        connections_(state_, epoll_.get()) {}
+        connections_(state_, epoll_.get()) {
+    state_.registry->set_config(config);
+  }
 
   Status run() {
     result_ = watch_descriptor(options_.stop_descriptor, kStopTag);
@@ -205,7 +210,11 @@ class NodeServer {
     JoinResult service = joiner_->take_result();
     joiner_.reset();
     if (!service.is_ok()) {
-      return service.get_status();
+      // A node that has been a member has the right cluster_id, and a restart may find its disk.
+      const std::string& message = service.get_status().get_message();
+      return !listener_ && message.find(kOtherClusterRefusal) != std::string::npos
+                 ? Status(StatusCode::invalid_argument, message)
+                 : service.get_status();
     }
     state_.service = std::move(*service);
     options_.observe_node(&state_.service->node);
@@ -307,6 +316,7 @@ Status run_node_server(const std::filesystem::path& config_file, NodeId node_id,
             fmt::format("{} has no node with id {}", escape_bytes(config_file.native()), node_id)};
   }
   INTERLOCK_RETURN_IF_ERROR(verify_key_file(config->key_file));
+  verify_agents(*config);
   if (!posix::may_use_realtime_policy()) {
     posix::start_autogroup();
   }
@@ -318,9 +328,11 @@ Status run_node_server(const std::filesystem::path& config_file, NodeId node_id,
                                   .has_fence_agent = !node->fence_agent.empty(),
                                   .stop_descriptor = termination.get(),
                                   .observe_node = observe_node};
-  return std::make_unique<NodeServer>(options)->run();
+  return std::make_unique<NodeServer>(options, *config)->run();
 } catch (const std::invalid_argument& error) {
   return {StatusCode::invalid_argument, error.what()};
+} catch (const std::runtime_error& error) {
+  return {StatusCode::io_error, error.what()};
 }
 
 }  // namespace interlock::server

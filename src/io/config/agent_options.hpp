@@ -1,0 +1,15 @@
+// The fence agents and options files that a configuration names.
+#pragma once
+
+#include "config/cluster_config.hpp"
+
+namespace interlock {
+
+// Returns the options of the agent of `node`. Throws std::invalid_argument if this host lacks the
+// agent or its options file, and std::runtime_error where a retry can succeed.
+std::string load_agent_options(const NodeConfig& node);
+
+// Calls load_agent_options() for each node that has an agent.
+void verify_agents(const ClusterConfig& config);
+
+}  // namespace interlock
