@@ -80,6 +80,14 @@ NodePage& get_page(const posix::MemoryMapping& mapping) {
   return *reinterpret_cast<NodePage*>(mapping.get_bytes().data());
 }
 
+// The first renewal follows the join. A provisional member gets no lease, so the wait is short.
+void wait_for_first_lease(const NodePage& page) {
+  const MonotonicTime deadline = posix::read_boot_clock() + std::chrono::milliseconds(300);
+  while (page.lease_expiry.load() == MonotonicTime() && posix::read_boot_clock() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
 // Returns the only writable mapping that `file` will have.
 std::shared_ptr<posix::MemoryMapping> create_page(int file) {
   auto mapping = std::make_shared<posix::MemoryMapping>(file, sizeof(NodePage));
@@ -124,6 +132,7 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
   }
   get_page(*runtime->page_).is_admission_enabled = config->limits.is_load_control_enabled;
   get_page(*runtime->page_).disk_size = runtime->loop_.get_driver().get_disk_size();
+  wait_for_first_lease(get_page(*runtime->page_));
   const auto record_process = std::bind_front(&Runtime::record_process, runtime.get());
   INTERLOCK_RETURN_IF_ERROR(runtime->connections_
                                 ? runtime->connections_->set_process_observer(record_process)

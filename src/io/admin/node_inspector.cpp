@@ -81,6 +81,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
       report.thrashing_deadlock = describe_deadlock(period->notice);
       report.thrashing_age = report.time - period->start_time;
     }
+    report.disk_operation_age = engine.get_disk_operation_age();
     report.waiting_count = engine.get_waiting_count();
     for (const LockDescription& wait : engine.list_oldest_waits(1)) {
       report.oldest_wait = make_entry(wait);

@@ -13,6 +13,7 @@ namespace interlock::admin {
 namespace {
 
 constexpr Duration kLongWaitAge = std::chrono::seconds(1);
+constexpr Duration kStalledDiskAge = std::chrono::seconds(5);
 
 class Diagnoser {
  public:
@@ -27,6 +28,7 @@ class Diagnoser {
   Diagnosis run_checks() && {
     check_split();
     check_disk();
+    check_disk_operations();
     check_nodes();
     check_links();
     check_leases();
@@ -360,6 +362,17 @@ class Diagnoser {
             fmt::format("node {} keeps the keys that it last read, and could not restart: {}", id,
                         escape_bytes(node.report->key_file_error)));
       }
+    }
+  }
+
+  void check_disk_operations() {
+    if (const NodeMask nodes = select_members([](const NodeReport& report) {
+          return report.disk_operation_age >= kStalledDiskAge && report.has_lease();
+        })) {
+      add_problem("disk_stalled", nodes,
+                  fmt::format("disk operations of {} have waited for over {} s, although the "
+                              "service answers. Check the storage that holds the image",
+                              format_nodes(nodes), kStalledDiskAge / std::chrono::seconds(1)));
     }
   }
 
