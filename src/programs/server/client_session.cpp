@@ -188,8 +188,18 @@ Status ClientSession::roll_back_to(Savepoint savepoint, ReleaseOptions options) 
   return status;
 }
 
+void ClientSession::confirm_exchanges(std::optional<std::string_view> name) {
+  auto& exchanges = unconfirmed_exchanges_;
+  auto [entry, end] =
+      name ? exchanges.equal_range(*name) : std::pair(exchanges.begin(), exchanges.end());
+  for (; entry != end; entry = exchanges.erase(entry)) {
+    confirm_exchange(get_service().queue, entry->second);
+  }
+}
+
 void ClientSession::close() {
   is_closed_ = true;
+  unconfirmed_exchanges_.clear();
   if (reply_ && reply_->type == ReplyType::lock_list) {
     discard_lock_query_result(get_service().queue, id_);
     reply_->type = ReplyType::ok;
@@ -211,6 +221,7 @@ void ClientSession::fence() {
     reply_.reset();
   }
   locks_.clear();
+  unconfirmed_exchanges_.clear();
   task_ = Task::report_fence;
   run_fence_report_slice();
 }
@@ -382,6 +393,15 @@ void ClientSession::handle_request_outcome(const Event& event) {
   }
   record_activity();
   const bool is_granted = event.type == EventType::granted;
+  if (is_granted && !is_closed_ && record->held_mode &&
+      !is_at_least(*record->held_mode, event.mode) &&
+      !is_at_least(event.mode, *record->held_mode)) {
+    if (locks_.get_async_requests().contains(event.lock)) {
+      unconfirmed_exchanges_.emplace(record->name.get_view(), event.lock);
+    } else {
+      confirm_exchange(get_service().queue, event.lock);
+    }
+  }
   if (const std::optional<Mode> mode = is_granted ? event.mode : record->held_mode) {
     locks_.set_held_mode(*record, *mode);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -128,6 +129,11 @@ class ClientSession {
   // After an error there is no reply.
   Status roll_back_to(Savepoint savepoint, ReleaseOptions options);
 
+  // After an ASYNC conversion between CW and PR, the lock keeps both modes until the client has
+  // read the grant's push, or has sent another request for that name.
+  bool has_unconfirmed_exchanges() const { return !unconfirmed_exchanges_.empty(); }
+  void confirm_exchanges(std::optional<std::string_view> name = std::nullopt);
+
   // Events, sliced work and the end of the connection.
 
   void handle_event(const Event& event);
@@ -191,6 +197,7 @@ class ClientSession {
   std::uint64_t transaction_count_ = 0;
   LockSet locks_;
   SavepointLog savepoints_;
+  std::multimap<std::string, LockId, std::less<>> unconfirmed_exchanges_;  // By name.
   std::optional<PendingReply> reply_;
   Task task_ = Task::none;
   ReleaseOptions release_options_;  // Of the releases in progress.

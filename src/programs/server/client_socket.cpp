@@ -1,6 +1,8 @@
 #include "server/client_socket.hpp"
 
+#include <linux/sockios.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -117,6 +119,11 @@ void ClientSocket::end_write(ByteQueue& output) {
   if (write_job_.sent_size != write_job_.bytes.size()) [[unlikely]] {
     write_output(output);  // Meets the full buffer or the error again.
   }
+}
+
+bool ClientSocket::is_output_read() const {
+  int unread_size = 0;
+  return ::ioctl(socket_.get(), SIOCOUTQ, &unread_size) == 0 && unread_size == 0;
 }
 
 posix::FileDescriptor ClientSocket::release_descriptor() {

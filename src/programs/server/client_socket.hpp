@@ -43,6 +43,8 @@ class ClientSocket {
   bool is_write_pending() const { return write_job_.is_pending(); }
   // Waits while is_write_pending(), and removes the sent bytes from `output`. Needs is_writing().
   void end_write(ByteQueue& output);
+  // Whether the peer has read every byte that was sent.
+  bool is_output_read() const;
   // Unregisters the socket, and returns it.
   posix::FileDescriptor release_descriptor();
 

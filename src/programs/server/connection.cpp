@@ -93,6 +93,10 @@ void Connection::run_time_slice(bool may_use_engine_thread) {
   if (!socket_.is_open()) {
     return;
   }
+  if (session_.has_unconfirmed_exchanges() && session_.get_writer().get_buffer().is_empty() &&
+      socket_.is_output_read()) {
+    session_.confirm_exchanges();
+  }
   ServerState& server = session_.get_server();
   pause_ = run_commands(
       [&](Arguments arguments) {

@@ -236,6 +236,10 @@ void ConnectionSet::write_or_defer_output(Connection& connection) {
 void ConnectionSet::finish_time_slice(Connection& connection) {
   connection.is_runnable = false;
   connection.close_if_ended();
+  if (connection.get_session().has_unconfirmed_exchanges()) {
+    unconfirmed_.insert(connection.get_session().get_id());
+    flush_deadline_ = std::min(flush_deadline_, server_.now + kMaxOutputDelay);
+  }
   if (connection.get_session().is_finished()) {
     connections_.erase(connection.get_session().get_id());
     server_.connection_count = connections_.size();
@@ -253,6 +257,11 @@ void ConnectionSet::schedule_deferred_output() {
     }
   }
   deferred_.clear();
+  for (const ConnectionId id : std::exchange(unconfirmed_, {})) {
+    if (Connection* connection = find_connection(id)) {
+      schedule_connection(*connection);
+    }
+  }
   flush_deadline_ = kNever;
 }
 

@@ -55,7 +55,9 @@ class ConnectionSet {
   void run_round();
   // Whether the next round is due at once, or within kMaxOutputDelay.
   bool has_immediate_work() const { return !runnable_.empty() || has_queued_writes_; }
-  bool has_deferred_output() const { return !deferred_.empty() || !writing_.empty(); }
+  bool has_deferred_output() const {
+    return !deferred_.empty() || !writing_.empty() || !unconfirmed_.empty();
+  }
 
  private:
   Connection* find_connection(ConnectionId id);
@@ -82,6 +84,8 @@ class ConnectionSet {
   std::vector<Event> postponed_events_;
   std::vector<ConnectionId> deferred_;
   std::deque<ConnectionId> writing_;
+  // They have unconfirmed exchanges, and are polled, since no event tells that a client has read.
+  std::set<ConnectionId> unconfirmed_;
   bool has_queued_writes_ = false;
   bool has_fence_event_ = false;
   std::multimap<MonotonicTime, ConnectionId> terminated_;  // By the expiry of their leases.

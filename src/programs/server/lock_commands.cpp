@@ -88,6 +88,7 @@ Progress submit_hold(ClientSession& session, std::string_view name,
     return session.reply_with_status(transaction.get_status());
   }
   LockService& service = session.get_service();
+  session.confirm_exchanges(name);
   const Result<HoldResult> hold = service.queue.request_at_least(
       **transaction, name, request.mode, request.options, session.get_context());
   if (!hold.is_ok()) {
@@ -116,6 +117,7 @@ Progress submit_conversion(ClientSession& session, std::string_view lock_id,
   if (locks.get_async_requests().contains(*lock)) {
     return session.reply_with_status(make_lock_error(*lock, "already has a pending request"));
   }
+  session.confirm_exchanges(locks.find_lock(*lock)->name.get_view());
   const Status status = session.get_service().queue.request_conversion(
       *lock, request.mode, request.options, session.get_context());
   if (!status.is_ok()) {

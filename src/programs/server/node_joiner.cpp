@@ -18,6 +18,7 @@ JoinResult open_service(const JoinOptions& options, const std::stop_token& stop_
     return queue.get_status();
   }
   disable_write_ordering(*queue);
+  defer_exchange_confirmation(*queue);
   return std::make_unique<LockService>(std::move(*node), std::move(*queue));
 }
 
