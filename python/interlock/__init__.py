@@ -18,6 +18,7 @@ from interlock.errors import (
     InterlockError,
     LockTimeoutError,
     TryAgainError,
+    UnacknowledgedError,
 )
 from interlock.locks import BlockingNotice, Lock
 from interlock.modes import Mode
@@ -44,4 +45,5 @@ __all__ = [
     "Notice",
     "Transaction",
     "TryAgainError",
+    "UnacknowledgedError",
 ]

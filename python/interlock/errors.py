@@ -29,6 +29,10 @@ class TryAgainError(InterlockError):
         return str(self).partition(":")[0]
 
 
+class UnacknowledgedError(InterlockError):
+    """A down-conversion has lowered the mode, but other nodes may not see that yet."""
+
+
 class FencedError(InterlockError):
     """The node lost its membership, and this client lost its locks. Open a new Client."""
 
@@ -47,6 +51,7 @@ _ERROR_TYPES: dict[str, type[InterlockError]] = {
     "CANCELLED": CancelledError,
     "DEADLOCK": DeadlockError,
     "TRYAGAIN": TryAgainError,
+    "UNACKNOWLEDGED": UnacknowledgedError,
     "FENCED": FencedError,
 }
 

@@ -55,6 +55,7 @@ class Lock(LockHandle[Connection]):
                            fail_if_retained: bool = False) -> None:
         """Starts a conversion, and returns at once."""
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        self._finish_exchange()
         self._connection.run_call(lock_calls.request_conversion(self._state, request))
 
     def convert(self, mode: Mode | str, *, no_wait: bool = False,
@@ -62,6 +63,7 @@ class Lock(LockHandle[Connection]):
                 fail_if_retained: bool = False) -> None:
         """Blocks until the conversion is granted. After a failure the lock keeps its mode."""
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        self._finish_exchange()
         self._connection.run_call(lock_calls.request_conversion(
             self._state, request, self._connection.get_scope()))
         self._finish_exchange()

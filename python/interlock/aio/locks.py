@@ -42,6 +42,7 @@ class Lock(LockHandle[Connection]):
                                  timeout: float | None = None, persistent: bool = False,
                                  fail_if_retained: bool = False) -> None:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        self._finish_exchange()
         await self._connection.run_call(
             lock_calls.request_conversion(self._state, request))
 
@@ -49,6 +50,7 @@ class Lock(LockHandle[Connection]):
                       timeout: float | None = None, persistent: bool = False,
                       fail_if_retained: bool = False) -> None:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        self._finish_exchange()
         await self._connection.run_call(lock_calls.request_conversion(
             self._state, request, self._connection.get_scope()))
         self._finish_exchange()

@@ -36,8 +36,8 @@ def end_group(lock: LockState) -> Call[None]:
         request = lock.request
         if request.is_pending and request.is_queued:
             yield ("LOCK.UNGROUP", lock.id)
-            request.group_end_count += 1
-            protocol.wake_waiters(lock.waiters)
+            protocol.ungrouped_locks.add(lock)
+            protocol.retry_groups()
 
     return Call(make_steps)
 
@@ -63,6 +63,7 @@ def _group_with_scope(protocol: Protocol, lock: LockState, scope: Scope) -> Step
                 yield ("LOCK.GROUP", lock.id, *arguments[start:start + MAX_GROUP_SIZE])
             return
         except CommandError:
-            # The node refuses the ID of a lock that has just ended.
+            # A lock has just ended, or else one is in the group of another request.
             if arguments == _list_group_arguments(protocol, lock, scope):
-                raise
+                protocol.ungrouped_locks.add(lock)
+                return

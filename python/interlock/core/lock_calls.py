@@ -20,7 +20,7 @@ from interlock.core.request_order import (
 from interlock.core.resp import Argument
 from interlock.core.state import Conversion, LockState, RequestState, Scope, TransactionState
 from interlock.errors import CommandError, InterlockError, LockTimeoutError
-from interlock.modes import Mode, intersect_modes, is_exchange, parse_optional_mode
+from interlock.modes import Mode, intersect_modes, is_at_least, is_exchange, parse_optional_mode
 
 # Seconds by which the node's answer may be late. A node that is paused reports no timeout.
 ANSWER_GRACE_PERIOD = 0.5
@@ -45,6 +45,12 @@ class Request(NamedTuple):
     def create_adoption(cls, mode: Mode | str) -> "Request":
         return cls(mode, no_wait=False, timeout=None, persistent=False, fail_if_retained=False,
                    adopt_orphan=True)
+
+    def parse_mode(self) -> Mode:
+        try:
+            return Mode(self.mode)
+        except ValueError as error:
+            raise CommandError(f"mode: {error}") from None
 
     def encode_arguments(self) -> list[Argument]:
         arguments: list[Argument] = [self.mode, "ASYNC"]
@@ -101,10 +107,7 @@ def request_lock(name: str | bytes, request: Request, transaction: TransactionSt
 
 def request_conversion(lock: LockState, request: Request, scope: Scope | None = None) -> Call[None]:
     """With the caller's `scope`, also waits for the grant."""
-    try:
-        conversion = Conversion(Mode(request.mode))
-    except ValueError as error:
-        raise CommandError(f"mode: {error}") from None
+    conversion = Conversion(request.parse_mode())
     options = request.encode_arguments()[1:]
 
     def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
@@ -113,7 +116,7 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
         try:
             yield from wait_to_convert(protocol, lock, conversion)
             mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
-            yield ("CONVERT", lock.id, mode, *options)
+            yield ("CONVERT", lock.id, mode, *(["ASYNC"] if conversion.cannot_fail else options))
             begin_request(lock, call, mode, request.persistent)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
         finally:
@@ -135,8 +138,8 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
 def finish_exchange(lock: LockState) -> Call[None] | None:
     """Follows each report of a grant. Returns the down-conversion from PW, if one is due."""
     request = lock.request
-    mode = request.exchange_mode
-    if mode is None or request.is_pending or request.error is not None or request.is_reused:
+    mode = request.get_unreported_mode()
+    if mode is None:
         return None
     call = request_conversion(lock, Request(mode, no_wait=False, timeout=None, persistent=False,
                                             fail_if_retained=False), set())
@@ -172,8 +175,16 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
             return new_lock, prior_mode
 
         yield from check_active(transaction)
-        yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
+        locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
         yield from check_active(transaction)
+        for lock in locks:
+            # The node would report the PW that the lock is about to give up.
+            if mode := lock.request.get_unreported_mode():
+                if request.persistent or not is_at_least(mode, request.parse_mode()):
+                    raise CommandError(f"lock {lock.id} already has a pending request")
+                return lock, mode
+        for lock in locks:
+            lock.request.is_reused = True
         hold = yield from send_request(protocol, transaction, name, command, record_hold)
         yield from await_grant(protocol, hold[0], scope)
         return hold

@@ -36,6 +36,7 @@ class Protocol:
     def __init__(self) -> None:
         self.output = bytearray()
         self.locks: dict[int, LockState] = {}
+        self.ungrouped_locks: set[LockState] = set()  # They await the end of another group.
         self.transaction: TransactionState | None = None
         # Unread notices in arrival order. The keys bound them to one per held lock and mode.
         self.notices: OrderedDict[object, NoticeState] = OrderedDict()
@@ -132,6 +133,12 @@ class Protocol:
     def remove_lock(self, lock: LockState) -> None:
         error = lock.request.error or CancelledError(f"lock {lock.id} was released")
         self._end_request(lock, None, error)
+
+    def retry_groups(self) -> None:
+        while self.ungrouped_locks:
+            lock = self.ungrouped_locks.pop()
+            lock.request.group_end_count += 1
+            self.wake_waiters(lock.waiters)
 
     def apply_rollback(self, lock_id: int, mode_name: bytes | None) -> None:
         if lock := self.locks.get(lock_id):
@@ -232,6 +239,7 @@ class Protocol:
                 for blocked_mode in Mode:
                     self.notices.pop((lock.id, blocked_mode), None)
         self.wake_waiters(lock.waiters)
+        self.retry_groups()
 
     def _lose_locks(self, error: InterlockError) -> None:
         """Keeps the entries, so that a later release reports the loss."""

@@ -40,8 +40,8 @@ def send_request(protocol: Protocol, transaction: TransactionState | None, name:
 
 
 def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionState,
-                 name: str | bytes, no_wait: bool) -> Steps[None]:
-    """Waits until each request of `transaction` for `name` is settled.
+                 name: str | bytes, no_wait: bool) -> Steps[set[LockState]]:
+    """Waits until each request of `transaction` for `name` is settled, and returns its locks.
 
     Raises for a queued one that no call awaits, since the caller may be the one to cancel it.
     """
@@ -68,8 +68,7 @@ def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionSt
 
     while (waiters := find_waiters()) is not None:
         yield waiters
-    for lock in _find_resource(transaction, name).locks:
-        lock.request.is_reused = True
+    return _find_resource(transaction, name).locks
 
 
 def can_lower_mode(lock: LockState, mode: Mode) -> bool:

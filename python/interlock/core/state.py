@@ -89,7 +89,11 @@ class RequestState:
     is_queued: bool = False
     is_reused: bool = False  # A later request may rely on its grant.
     error: InterlockError | None = None
-    group_end_count: int = 0  # The number of its LOCK.UNGROUP commands.
+    group_end_count: int = 0  # Each increment makes its waiters send LOCK.GROUP again.
+
+    def get_unreported_mode(self) -> Mode | None:
+        """Returns exchange_mode from the grant of PW until the down-conversion is sent."""
+        return None if self.is_pending or self.error or self.is_reused else self.exchange_mode
 
 
 @dataclass(eq=False)

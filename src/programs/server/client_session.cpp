@@ -409,8 +409,9 @@ void ClientSession::handle_request_outcome(const Event& event) {
   }
   const bool is_async = locks_.end_async_request(event.lock);
   if (is_async) {
-    push_lock_event(is_granted ? "granted" : "failed", event.lock,
-                    is_granted ? get_mode_name(event.mode) : get_error_code(event.status),
+    const bool is_ok = event.status == StatusCode::ok;
+    push_lock_event(is_ok ? "granted" : "failed", event.lock,
+                    is_ok ? get_mode_name(event.mode) : get_error_code(event.status),
                     event.retry_cause);
   }
   // Only CANCEL and TXN.ROLLBACK await an ASYNC request, and they have succeeded.
@@ -422,6 +423,9 @@ void ClientSession::handle_request_outcome(const Event& event) {
 void ClientSession::count_awaited_event(StatusCode status) {
   if (!reply_) {
     return;
+  }
+  if (status == StatusCode::unacknowledged && reply_->type == ReplyType::rollback) {
+    status = StatusCode::retryable;  // As for its releases.
   }
   if (status != StatusCode::ok) {
     reply_->status = status;
