@@ -6,8 +6,12 @@ replied EX beside another node's PR.
 **Cause.** The engine had granted the first request, so it accepted the second. The server matches events by lock ID, so the
 first grant completed the second request.
 
-**Fix.** The library now refuses a request while the outcome of the lock's previous one is unreceived, so the socket replies
-`ERR`. Python waits for the first outcome instead, or raises `CommandError` if that request is queued and no call awaits it.
+**Fix.** The server refuses `LOCK.ATLEAST` while the transaction has an `ASYNC` request for that name. Python waits for the first
+outcome instead, or raises `CommandError` if that request is queued and no call awaits it.
+
+The first fix relied on the library's refusal of a second request. An independent model's test broke it with an `ASYNC` hold
+that changes nothing, and with a `CANCEL` that replies 0, after both of which the library accepts one
+(`clients/pipelined_hold_takes_earlier_grant.py`).
 
 **Tests.** `clients/hold_at_least_false_grant.py`. Scripts are in `tests/bugs`.
 

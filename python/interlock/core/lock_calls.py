@@ -116,7 +116,9 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
         try:
             yield from wait_to_convert(protocol, lock, conversion)
             mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
-            yield ("CONVERT", lock.id, mode, *(["ASYNC"] if conversion.cannot_fail else options))
+            # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
+            yield (("CONVERT", lock.id, mode, "ASYNC") if conversion.cannot_fail
+                   else ("CONVERT", lock.id, mode, *options))
             begin_request(lock, call, mode, request.persistent)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
         finally:

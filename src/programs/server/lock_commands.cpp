@@ -88,6 +88,11 @@ Progress submit_hold(ClientSession& session, std::string_view name,
     return session.reply_with_status(transaction.get_status());
   }
   LockService& service = session.get_service();
+  // Outcomes are matched by lock ID, so the earlier one would complete this request.
+  if (session.get_locks().has_async_request(name)) {
+    return session.reply_with_error(
+        fmt::format("the transaction already has a pending request for {}", quote_argument(name)));
+  }
   session.confirm_exchanges(name);
   const Result<HoldResult> hold = service.queue.request_at_least(
       **transaction, name, request.mode, request.options, session.get_context());

@@ -37,13 +37,24 @@ void LockSet::remove_lock(ClientLock& record) {
   table_->erase_record(record);
 }
 
+void LockSet::add_async_request(LockId lock) {
+  auto& name = async_requests_[lock];
+  if (const ClientLock& record = *find_lock(lock); record.is_transactional) {
+    name = async_names_.emplace(record.name.get_view());
+  }
+}
+
 bool LockSet::end_async_request(LockId lock) {
   groups_.end_group(lock);
-  return async_requests_.erase(lock) != 0;
+  const auto request = async_requests_.extract(lock);
+  if (request && request.mapped()) {
+    async_names_.erase(*request.mapped());
+  }
+  return !request.empty();
 }
 
 LockId LockSet::take_async_request() {
-  const LockId lock = *async_requests_.begin();
+  const LockId lock = async_requests_.begin()->first;
   end_async_request(lock);
   return lock;
 }

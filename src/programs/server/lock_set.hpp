@@ -1,8 +1,10 @@
 #pragma once
 
 #include <interlock/interlock.hpp>
+#include <map>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "server/client_lock_table.hpp"
 #include "server/lock_groups.hpp"
@@ -45,8 +47,10 @@ class LockSet {
 
   bool has_async_requests() const { return !async_requests_.empty(); }
   // The locks that have a pending ASYNC request.
-  const std::set<LockId>& get_async_requests() const { return async_requests_; }
-  void add_async_request(LockId lock) { async_requests_.insert(lock); }
+  const auto& get_async_requests() const { return async_requests_; }
+  // Whether a lock of the transaction on `name` has one.
+  bool has_async_request(std::string_view name) const { return async_names_.contains(name); }
+  void add_async_request(LockId lock);
   // Also ends the request's group. Returns whether there was such a request.
   bool end_async_request(LockId lock);
   // Ends one of the requests, of which there must be some, and returns its lock.
@@ -54,6 +58,7 @@ class LockSet {
   LockGroups& get_groups() { return groups_; }
 
  private:
+  using Names = std::multiset<std::string, std::less<>>;
   using List = boost::intrusive::list<ClientLock>;
 
   List& get_list(bool is_transactional) {
@@ -66,7 +71,8 @@ class LockSet {
   ClientLockTable* table_ = nullptr;
   List transaction_locks_;
   List notxn_locks_;
-  std::set<LockId> async_requests_;
+  Names async_names_;
+  std::map<LockId, std::optional<Names::iterator>> async_requests_;
   LockGroups groups_;
 };
 
