@@ -55,8 +55,7 @@ void release_unneeded_locks(Node& node, interlock::Incarnation fenced_server,
 }
 
 // An ordinary request would wait for this very recovery. adopt_lock() goes ahead of every waiter.
-// Returns false after `retryable`, as on a node without a lease.
-bool adopt_locks(Node& node, interlock::Transaction& transaction,
+void adopt_locks(Node& node, interlock::Transaction& transaction,
                  const std::map<std::string, Mode>& locks) {
   interlock::CompletionQueue queue = require_value(node.create_queue());
   for (const auto& [name, mode] : locks) {
@@ -67,16 +66,12 @@ bool adopt_locks(Node& node, interlock::Transaction& transaction,
     if (queue.poll({&event, 1}, std::chrono::seconds(1)) == 0) {
       continue;
     }
-    if (event.status == interlock::StatusCode::retryable) {
-      return false;
-    }
     if (event.type == interlock::EventType::failed) {
       throw StatusError({event.status, "adopt_lock ended with " +
                                            std::string(get_status_code_name(event.status))});
     }
     granted_count += event.type == interlock::EventType::granted;
   }
-  return true;
 }
 
 // Once the fenced server's recovery is complete, nobody looks for its records again. So they must
@@ -136,7 +131,12 @@ RecoveryResult recover_server(Node& node, interlock::Incarnation fenced_server,
     const std::map<std::string, Mode> locks = list_locks(records, test_options);
     retry_transaction([&] { release_unneeded_locks(node, fenced_server, locks); });
     reach_fault_point(FaultPoint::before_adoption);
-    if (!adopt_locks(node, transaction, locks)) {
+    try {
+      adopt_locks(node, transaction, locks);
+    } catch (const StatusError& error) {
+      if (error.get_code() != interlock::StatusCode::retryable) {
+        throw;
+      }
       result = repair_bookings(node, records);  // Under the retained locks.
       return require_ok(node.complete_recovery(fenced_server));
     }
