@@ -5,7 +5,7 @@ file.
 
 **Cause.** SQLite shares a cache by the full path, which lacked the socket.
 
-**Fix.** The path of a shared database ends with a hash of the socket and the locking mode.
+**Fix.** The path of a shared database ends with a hash of the socket.
 
 **Tests.** SQL-11 in `tests/bugs/cases.txt`, `test_shared_cache_keeps_a_local_file_of_the_same_name_apart`.
 

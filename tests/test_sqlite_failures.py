@@ -6,10 +6,12 @@ import sqlite3
 
 import pytest
 
+from support.cluster import TOLERANT_TIMING
 from support.sqlite import connect_uri, get_mode_parameter, get_uri, query_value
 from support.sqlite_fixtures import (  # noqa: F401
     assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
     insert_rows, make_connector, start_small_cluster)
+from support.waiting import wait_until
 
 # Python cannot load a library that needs a sanitizer's runtime.
 pytestmark = pytest.mark.release_only
@@ -182,3 +184,42 @@ def test_empty_attached_database_does_not_fail_a_commit_on_a_full_disk(create_cl
         connection.executescript("BEGIN IMMEDIATE; DROP TABLE t; COMMIT; VACUUM")
         create_counters(connection, "empty.a")
         assert_intact(connection)
+
+
+@concurrent_mode
+def test_commit_that_renumbers_pages_leaves_no_stale_shared_cache(connect):
+    writer, reader = (connect(0, parameters="&cache=shared") for _ in range(2))
+    for table in "abc":
+        insert_rows(writer, table, 1, 1)
+    reader.executescript("BEGIN; SELECT * FROM c")
+    writer.execute("BEGIN")
+    insert_rows(writer, "a", 1, 20000)
+    insert_rows(connect(1), "b", 1, 20000)
+    writer.execute("COMMIT")
+    assert query_value(writer, "SELECT count(*) FROM a, b") == 4
+
+
+@both_modes
+def test_running_transaction_commits_while_its_node_leaves(create_cluster, mode):
+    cluster = create_cluster(
+        2, TOLERANT_TIMING + "[sessions]\nleave_grace_period_ms = 60000\n").start()
+    writer, probe, reader = (
+        connect_uri(get_uri(cluster, node_id, "db") + get_mode_parameter(mode, 0))
+        for node_id in (0, 0, 1))
+    probe.execute("PRAGMA busy_timeout=0")
+
+    def is_node_leaving():
+        try:
+            probe.execute("SELECT * FROM t").fetchall()
+        except sqlite3.OperationalError:
+            return True
+        return False
+
+    with contextlib.closing(writer), contextlib.closing(probe), contextlib.closing(reader):
+        insert_rows(writer, "t", 1, 1)
+        writer.execute("BEGIN IMMEDIATE")
+        insert_rows(writer, "t", 1, 500_000)
+        cluster.nodes[0].terminate()
+        wait_until(is_node_leaving, "the node refuses new transactions")
+        writer.execute("COMMIT")
+        assert query_value(reader, "SELECT count(*) FROM t") == 2

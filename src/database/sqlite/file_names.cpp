@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <mutex>
 #include <unordered_map>
@@ -40,14 +41,16 @@ std::string escape_name(std::string_view name) {
   return text;
 }
 
-// Connections may share a cache only if they use the same node in the same locking mode.
+// Connections may share a cache only if they use the same node. With concurrent=1 none does, since
+// a commit that renumbers pages must end every use of the cache.
 std::string make_path_suffix(const char* name) {
+  static std::atomic<std::uint64_t> private_cache_count = 0;
   const char* const socket_path = sqlite3_uri_parameter(name, "socket");
   std::error_code ignored_error;  // xOpen reports a wrong socket.
-  const std::string identity = fmt::format(
-      "{} {}",
-      std::filesystem::absolute(socket_path != nullptr ? socket_path : "", ignored_error).string(),
-      sqlite3_uri_boolean(name, "concurrent", 0));
+  const std::string identity =
+      socket_path == nullptr || sqlite3_uri_boolean(name, "concurrent", 0) != 0
+          ? std::to_string(++private_cache_count)
+          : std::filesystem::absolute(socket_path, ignored_error).string();
   return fmt::format("@{:016x}", storage::compute_checksum(std::as_bytes(std::span(identity))));
 }
 

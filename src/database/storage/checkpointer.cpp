@@ -79,7 +79,7 @@ bool Checkpointer::copy_overflow_record(OwnerId segment, const Frame& head) {
 }
 
 bool Checkpointer::copy_to_homes(std::span<const Frame> frames) {
-  Transaction transaction = locks_.begin_transaction();
+  Transaction transaction = locks_.begin_auxiliary_transaction();
   std::vector<LockRequest> requests;
   for (const Frame& frame : frames) {
     requests.push_back({.name = std::to_string(frame.page) + "/home", .mode = Mode::EX});

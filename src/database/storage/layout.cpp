@@ -117,7 +117,7 @@ void require_blank_range(Disk& disk, std::uint64_t offset, std::uint64_t size) {
 }
 
 Transaction lock_volume(LockClient& locks) {
-  Transaction transaction = locks.begin_transaction();
+  Transaction transaction = locks.begin_auxiliary_transaction();
   const LockRequest request = locks.request_one(&transaction, {.name = "volume", .mode = Mode::EX},
                                                 {.timeout = std::chrono::seconds(30)});
   throw_if_error(request.status, "the request for the volume lock");

@@ -21,7 +21,17 @@ LockClient::LockClient(Node& node, std::string name_prefix)
       queue_(get_or_throw(node.create_queue())) {}
 
 Transaction LockClient::begin_transaction(const TransactionOptions& options) {
-  return get_or_throw(node_.begin_transaction(options));
+  Transaction transaction = get_or_throw(node_.begin_transaction(options));
+  transaction_id_ = transaction.get_id();
+  return transaction;
+}
+
+Transaction LockClient::begin_auxiliary_transaction() {
+  Result<Transaction> transaction = node_.begin_transaction();
+  if (transaction_id_ && transaction.get_status().get_retry_cause() == RetryCause::not_member) {
+    return get_or_throw(node_.join_transaction(*transaction_id_));
+  }
+  return get_or_throw(std::move(transaction));
 }
 
 void LockClient::request_all(Transaction* transaction, std::span<LockRequest> requests,

@@ -29,7 +29,10 @@ class LockClient {
  public:
   LockClient(Node& node, std::string name_prefix);
 
-  Transaction begin_transaction(const TransactionOptions& options = {});
+  Transaction begin_transaction(const TransactionOptions& options);
+  // For locks that end before those of the session's transaction, or in its final checkpoint.
+  // Unlike begin_transaction(), it succeeds in the grace period of a leaving node.
+  Transaction begin_auxiliary_transaction();
 
   // Blocks until each request has its status. Throws only if the node is unusable. `transaction`
   // owns the new locks, and may be null.
@@ -63,7 +66,8 @@ class LockClient {
   Node& node_;
   const std::string name_prefix_;
   CompletionQueue queue_;
-  std::size_t pending_count_ = 0;  // Includes the conversions of convert_down().
+  std::optional<TransactionId> transaction_id_;  // Of the latest begin_transaction().
+  std::size_t pending_count_ = 0;                // Includes the conversions of convert_down().
 };
 
 // Returns nothing if `block` is invalid or empty.

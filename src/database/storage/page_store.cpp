@@ -88,7 +88,7 @@ void PageStore::trim_other_files(PageId own_root_page, std::chrono::nanoseconds 
     if (root.page == 0 || extents.at(root.page).get_frame_count() <= get_frame_count(root.bytes)) {
       continue;
     }
-    Transaction transaction = client_.begin_transaction();
+    Transaction transaction = client_.begin_auxiliary_transaction();
     const LockRequest request{.name = get_access_lock_name(root.page), .mode = Mode::EX};
     if (client_.request_one(&transaction, request, {.timeout = timeout}).is_granted()) {
       trim_file(root.page, get_frame_count);

@@ -109,7 +109,8 @@ bool RedoLog::checkpoint_all() {
 std::optional<RedoLog::LockedSegment> RedoLog::lock_segment(std::uint32_t index,
                                                             const RequestOptions& options) {
   const std::string name = std::to_string(index) + "/log";
-  LockedSegment segment{.transaction = locks_.begin_transaction(), .first = index * kSegmentSize};
+  LockedSegment segment{.transaction = locks_.begin_auxiliary_transaction(),
+                        .first = index * kSegmentSize};
   segment.lock =
       locks_.request_one(&segment.transaction, {.name = name, .mode = Mode::EX}, options).lock;
   if (segment.lock == LockId::none) {
