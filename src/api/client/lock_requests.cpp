@@ -80,6 +80,7 @@ void supersede_cancelled_request(ClientSession& session, LockId lock) {
 
 Result<LockStateReply> query_lock_state(ClientSession& session, LockId lock,
                                         const RequestLimit& limit) {
+  INTERLOCK_RETURN_IF_ERROR(prepare_lock_operation(session, lock));
   INTERLOCK_RETURN_IF_ERROR(session.call_engine(
       {.type = OperationType::get_lock_state, .lock = static_cast<Handle>(lock)}, {}, &limit));
   return session.get_reply<LockStateReply>();

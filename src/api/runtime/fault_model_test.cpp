@@ -398,8 +398,8 @@ class FaultModelTest : public ClusterFixture, public testing::WithParamInterface
     trace_ += "\nall rollback";
     // The model cannot tell whether an explicit conversion has failed in the engine.
     for (KnownLock& lock : locks_) {
-      if (!lock.is_ended && lock.mode && lock.mode != lock.rollback_mode &&
-          lock.has_pending_request() && lock.requests.back().is_explicit) {
+      if (!lock.is_ended && lock.mode && lock.has_pending_request() &&
+          lock.requests.back().is_explicit && lock.requests.back().raises_mode) {
         EXPECT_OK(get_node().cancel(lock.id));
         lock.requests.back().is_cancelled = true;
       }
