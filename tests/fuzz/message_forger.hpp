@@ -43,8 +43,7 @@ class MessageForger {
       deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
       deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
       deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
-      deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::CancelProposal,
-      deadlock::CancelProposalReply, deadlock::JoinedCostNotice, deadlock::ConversionQuery>;
+      deadlock::EarlyConfirmation, deadlock::ThrashingNotice>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)

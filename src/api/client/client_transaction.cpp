@@ -47,7 +47,7 @@ Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
   client.get_handles().store_record(transaction->handle_, HandleState::transaction);
   transaction->is_joined_ = joined_id.has_value();
   session->add_local_transactions(1);
-  if (joined_id || !options.label.empty() || notice_target.port != 0 ||
+  if (joined_id || !options.label.empty() || options.victim_cost != 0 || notice_target.port != 0 ||
       client.get_page().transaction_capacity.is_low()) {
     transaction->announce(*session, options.label);
   }

@@ -453,16 +453,24 @@ std::optional<Mode> Dispatcher::find_unconfirmed_mode(void* notice_context) {
   const auto [client_id, index] = BindingKey::decode(notice_context);
   ClientState& client = *context_.clients[client_id];
   const Conversion* const conversion = client.conversions.find_conversion(index);
-  if (conversion == nullptr || !conversion->needs_confirmation ||
-      client.bindings[index].has_deferred_end) {
+  if (conversion == nullptr || client.bindings[index].has_deferred_end) {
     return std::nullopt;
   }
-  return conversion->is_confirmation_overdue ? Mode::PW : conversion->mode;
+  if (conversion->needs_confirmation) {
+    return conversion->is_confirmation_overdue ? Mode::PW : conversion->mode;
+  }
+  // The conversion waits for writes. Whatever its outcome, the lock keeps this mode.
+  return intersect_modes(conversion->prior_mode, conversion->mode);
 }
 
 bool Dispatcher::is_adoption_unconfirmed(void* notice_context) {
   const auto [client_id, index] = BindingKey::decode(notice_context);
   return index != 0 && context_.clients[client_id]->unconfirmed_adoptions.contains(index);
+}
+
+bool Dispatcher::is_client_stopped(void* notice_context) {
+  const auto [client_id, index] = BindingKey::decode(notice_context);
+  return context_.page.stop.is_stopped() || (index != 0 && context_.clients[client_id]->is_closed);
 }
 
 void Dispatcher::handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) {

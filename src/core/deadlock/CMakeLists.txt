@@ -1,6 +1,6 @@
 interlock_add_component(deadlock
   SOURCES acyclic_graph.cpp bulk_selector.cpp cancel_plan.cpp confirmation_log.cpp
-          conversion_resolver.cpp cycle_search.cpp
+          cycle_search.cpp
           deadlock_detector.cpp detection_round.cpp resolver.cpp resolver_election.cpp
           round_analysis.cpp survivor_graph.cpp victim_registry.cpp victim_selector.cpp
           wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
@@ -17,7 +17,7 @@ if(INTERLOCK_BUILD_TESTS)
                      LIBRARIES interlock_deadlock_testing rapidcheck
                      SHARD_ENVIRONMENT RC_PARAMS=max_success=5000)
   interlock_add_test(deadlock_engine SHARDS 4
-                     SOURCES conversion_resolver_test.cpp deadlock_engine_test.cpp
+                     SOURCES conversion_deadlock_test.cpp deadlock_engine_test.cpp
                              dense_engine_test.cpp
                      LIBRARIES interlock_deadlock_testing interlock_posix interlock_simulator)
   add_executable(deadlock_benchmark testing/deadlock_benchmark.cpp)

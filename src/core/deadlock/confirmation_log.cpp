@@ -10,11 +10,12 @@ void ConfirmationLog::begin_term() {
   current_queries_.clear();
 }
 
-void ConfirmationLog::expire_queries(std::uint32_t oldest_round_number, NodeMask nodes_in_term) {
-  std::erase_if(current_queries_, [oldest_round_number](const ConfirmationQuery& query) {
-    return query.round.number < oldest_round_number;
+void ConfirmationLog::expire_queries(const WaitQuery& wait_query) {
+  std::erase_if(current_queries_, [&wait_query](const ConfirmationQuery& query) {
+    return query.round.number < wait_query.round.number &&
+           std::ranges::count(wait_query.running_rounds, query.round.number) == 0;
   });
-  if ((view_.nodes & ~nodes_in_term) == 0) {
+  if ((view_.nodes & ~wait_query.nodes_in_term) == 0) {
     earlier_queries_.clear();
     victim_nodes_ = decltype(victim_nodes_)();
   }

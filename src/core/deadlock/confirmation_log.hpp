@@ -21,8 +21,8 @@ class ConfirmationLog {
   // All logged queries now belong to earlier terms.
   void begin_term();
   void add_query(ConfirmationQuery query) { current_queries_.push_back(std::move(query)); }
-  // Takes the fields of a WaitQuery of the current term.
-  void expire_queries(std::uint32_t oldest_round_number, NodeMask nodes_in_term);
+  // `wait_query` is of the current term.
+  void expire_queries(const WaitQuery& wait_query);
 
   // Returns false if no query of an earlier term remains to be indexed.
   bool index_earlier_query();

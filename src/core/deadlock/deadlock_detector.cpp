@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "deadlock/conversion_resolver.hpp"
 #include "deadlock/resolver.hpp"
 #include "deadlock/wait_reporter.hpp"
 
@@ -17,9 +16,7 @@ DeadlockDetector::DeadlockDetector(const View& view, Outbox& outbox, WaitSource&
       source_(source),
       config_(std::move(config)),
       election_(std::make_unique<ResolverElection>(view, outbox)),
-      confirmations_(std::make_unique<ConfirmationLog>(view)),
-      conversions_(
-          std::make_unique<ConversionResolver>(view, outbox, source, config_, recent_deadlocks_)) {}
+      confirmations_(std::make_unique<ConfirmationLog>(view)) {}
 
 DeadlockDetector::~DeadlockDetector() = default;
 
@@ -32,7 +29,6 @@ void DeadlockDetector::handle_epoch_change(MonotonicTime now, MemberId self) {
   }
   self_ = self;
   members_ = view_.members;
-  conversions_->handle_view_change(get_node(self), changed_nodes);
   election_->handle_view_change(now, self, changed_nodes & view_.nodes);
   install_term(now);
   if (reporter_) {
@@ -55,8 +51,8 @@ void DeadlockDetector::install_term(MonotonicTime now) {
   }
   reporter_ = std::make_unique<WaitReporter>(
       ReporterContext{outbox_, source_, config_.describe_owner, *election_, *confirmations_,
-                      *conversions_, config_.wall_clock_offset, config_.max_unfiltered_wait_count,
-                      term, get_node(self_)},
+                      config_.wall_clock_offset, config_.max_unfiltered_wait_count, term,
+                      get_node(self_)},
       now);
   if (term.resolver == self_) {
     resolver_ = std::make_unique<Resolver>(RoundContext{outbox_, recent_deadlocks_, config_}, term,
@@ -97,27 +93,11 @@ void DeadlockDetector::receive_election_message(MonotonicTime now, NodeId sender
   install_term(now);
 }
 
-template <typename Message>
-void DeadlockDetector::receive_conversion_message(MonotonicTime now, NodeId sender,
-                                                  std::string_view payload) {
-  if (!conversions_->receive_message(now, sender, decode<Message>(payload))) {
-    request_immediate_round(now);
-  }
-}
-
 void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, MessageType type,
                                        std::string_view payload) {
   switch (type) {
     case ConversionAlert::kType:
-      return receive_conversion_message<ConversionAlert>(now, sender, payload);
-    case ConversionQuery::kType:
-      return receive_conversion_message<ConversionQuery>(now, sender, payload);
-    case CancelProposal::kType:
-      return receive_conversion_message<CancelProposal>(now, sender, payload);
-    case CancelProposalReply::kType:
-      return receive_conversion_message<CancelProposalReply>(now, sender, payload);
-    case JoinedCostNotice::kType:
-      return receive_conversion_message<JoinedCostNotice>(now, sender, payload);
+      return request_immediate_round(now);
     case ThrashingNotice::kType:
       return source_.handle_thrashing_notice(decode<ThrashingNotice>(payload));
     case RoundRequest::kType:
@@ -162,9 +142,8 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
 
 void DeadlockDetector::run_timers(MonotonicTime now) {
   if (std::exchange(round_request_time_, kNever) != kNever && reporter_) {
-    reporter_->request_round(now, true);
+    reporter_->request_round(now);
   }
-  conversions_->send_messages();
   const auto run_slice = [&] {
     election_->run_timers(now);
     install_term(now);
@@ -179,9 +158,6 @@ void DeadlockDetector::run_timers(MonotonicTime now) {
 }
 
 MonotonicTime DeadlockDetector::get_next_deadline() const {
-  if (conversions_->has_unsent_message()) [[unlikely]] {
-    return {};
-  }
   return std::min({round_request_time_, election_->get_next_deadline(),
                    reporter_ ? reporter_->get_next_deadline() : kNever,
                    resolver_ ? resolver_->get_next_deadline() : kNever});

@@ -16,7 +16,6 @@ namespace interlock {
 
 namespace deadlock {
 class ConfirmationLog;
-class ConversionResolver;
 class Resolver;
 class ResolverElection;
 class WaitReporter;
@@ -32,7 +31,7 @@ class DeadlockDetector {
 
   // Rounds continue unless the resolver has departed. Nothing else is called before the first call.
   void handle_epoch_change(MonotonicTime now, MemberId self);
-  // Starts a conversion-only round, without waiting for the threshold.
+  // Requests a round, without waiting for the threshold.
   void request_immediate_round(MonotonicTime now) { round_request_time_ = now; }
   // Takes the deadlock message types, from members only, the local node included. The sender's
   // epoch is never later than this node's. Throws ProtocolError.
@@ -56,8 +55,6 @@ class DeadlockDetector {
   void receive_report(MonotonicTime now, NodeId sender, std::string_view payload);
   template <typename Message>
   void receive_election_message(MonotonicTime now, NodeId sender, std::string_view payload);
-  template <typename Message>
-  void receive_conversion_message(MonotonicTime now, NodeId sender, std::string_view payload);
 
   const View& view_;
   Outbox& outbox_;
@@ -70,7 +67,6 @@ class DeadlockDetector {
   std::deque<DeadlockReport> recent_deadlocks_;
   const std::unique_ptr<deadlock::ResolverElection> election_;
   const std::unique_ptr<deadlock::ConfirmationLog> confirmations_;
-  const std::unique_ptr<deadlock::ConversionResolver> conversions_;
   std::unique_ptr<deadlock::WaitReporter> reporter_;  // Null while there is no resolver.
   std::unique_ptr<deadlock::Resolver> resolver_;      // Only on the resolver.
 };

@@ -247,7 +247,7 @@ TEST_F(DeadlockDetectorTest, ResolvesConversionDeadlockDuringALargeRound) {
   ASSERT_TRUE(cluster_.run_until_delivery(WaitQuery::kType, 1));
   cluster_.add_scenario(make_converter_group(30'000, 8));
   alert_conversion_deadlock();
-  EXPECT_TRUE(cluster_.run_until_victim_count(7, 5ms));
+  EXPECT_TRUE(cluster_.run_until_victim_count(8, 400ms));
   cluster_.run_for(2s);
   EXPECT_EQ(cluster_.get_victims().size(), 8);
 }

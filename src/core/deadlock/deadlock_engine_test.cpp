@@ -162,7 +162,7 @@ TEST_F(DeadlockEngineTest, ResolvesConversionGroupBeside20000Waiters) {
   queue_requests(7);
   cluster_.get_scheduler().run_for(6ms);
   queue_requests();
-  expect_victim_count(7, 10ms);
+  expect_victim_count(7, 50ms);
   EXPECT_THAT(victims_, ElementsAre(30'001, 30'002, 30'003, 30'004, 30'005, 30'006, 30'007));
 }
 

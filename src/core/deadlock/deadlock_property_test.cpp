@@ -378,7 +378,7 @@ class CheckedCluster : public FakeCluster {
   IndexSet false_victims_;
 };
 
-// Rounds overlap here: members are slow or paused, and conversion-only rounds run as well.
+// Rounds overlap here: members are slow or paused, and conversion alerts request more.
 TEST(DeadlockPropertyTest, ConcurrentRoundsCancelOnlyRequestsOnCyclesAndLeaveNoCycle) {
   check_property([](const Scenario& scenario) {
     CheckedCluster cluster;

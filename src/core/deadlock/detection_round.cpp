@@ -196,7 +196,7 @@ Task DetectionRound::collect_holds() {
   const HugePageVector<ReportedTransaction>& transactions =
       analysis_->get_table().get_transactions();
   HoldQuery query{id_};
-  if (!transactions.empty() && !id_.is_conversion_only) {
+  if (!transactions.empty()) {
     context_.outbox.broadcast(participants_ & nodes_with_reported_holds_, query);
   }
   for (const ReportedTransaction& transaction : transactions) {
@@ -237,7 +237,7 @@ Task DetectionRound::send_chunks(const LocksByNode& locks, ChunkSender send_chun
 Task DetectionRound::confirm_locks() {
   co_await send_chunks(analysis_->get_locks_on_cycles(), &DetectionRound::send_confirmation_query);
   co_await wait_for_reports();
-  co_await context_.victims.exclude_registered_victims(runner_, *analysis_);
+  co_await context_.victims.exclude_registered_victims(runner_, *analysis_, id_.number);
   visit_nodes(~participants_, [this](NodeId node) { analysis_->discard_confirmations(node); });
 }
 
@@ -272,10 +272,10 @@ void DetectionRound::receive_report(MonotonicTime now, NodeId sender, Confirmati
 Task DetectionRound::cancel_victims() {
   has_selected_victims_ = true;
   analysis_->get_plan().acknowledge_cancels(~participants_);
-  co_await context_.victims.register_victims(runner_, analysis_);
+  co_await context_.victims.register_victims(runner_, analysis_, id_.number);
   co_await send_chunks(analysis_->get_victims(), &DetectionRound::send_cancel_command);
   co_await wait_for_reports();
-  context_.victims.finish_cancels(analysis_, context_.latest_round_number);
+  co_await context_.victims.finish_cancels(runner_, analysis_, context_.latest_round_number);
 }
 
 void DetectionRound::send_cancel_command(NodeId node, LockSpan victims) {

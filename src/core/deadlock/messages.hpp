@@ -35,7 +35,6 @@ struct Term {
 struct RoundId {
   Term term;
   std::uint32_t number = 0;
-  bool is_conversion_only = false;  // The round ignores queued new requests.
 };
 
 // One node's part of a transaction.
@@ -44,6 +43,7 @@ struct TransactionEntry {
   std::uint32_t victim_cost = 0;
   std::uint32_t lock_count = 0;
   WallTime first_request_time;
+  std::uint32_t part_index = 0;  // See TransactionSummary.
 };
 
 struct LockEntry {
@@ -61,36 +61,6 @@ struct WaitEntry {
   bool is_leaf = false;
 };
 
-// The recipient of a ConversionAlert to the first converter. The answer is a CancelProposal, or the
-// alert again if the first conversion is not known there as queued.
-struct ConversionQuery {
-  static constexpr MessageType kType = kFirstDeadlockMessageType + 21;
-  ConversionAlert alert;
-  std::uint32_t later_version = 0;
-};
-
-struct CancelProposal {
-  static constexpr MessageType kType = kFirstDeadlockMessageType + 18;
-  LockVersion victim;
-  // These describe the first conversion.
-  LockId first_lock = LockId::none;
-  std::uint64_t sequence = 0;
-  std::uint32_t victim_cost = 0;
-  DeadlockParticipant request;
-};
-
-struct CancelProposalReply {
-  static constexpr MessageType kType = kFirstDeadlockMessageType + 19;
-  static constexpr bool kNeedsNoAnswer = true;
-  LockId first_lock = LockId::none;
-};
-
-// Member to every member, once a part that joined a transaction there has had a victim cost. A
-// node then no longer knows the whole cost of its own transactions, and only a round does.
-struct JoinedCostNotice {
-  static constexpr MessageType kType = kFirstDeadlockMessageType + 20;
-};
-
 // Member to resolver. A round with all members starts after each of these.
 struct RoundRequest {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 1;
@@ -100,9 +70,9 @@ struct RoundRequest {
 struct WaitQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 2;
   RoundId round;
-  bool is_complete = false;               // The round covers every wait of every member.
-  std::uint32_t oldest_round_number = 0;  // All earlier rounds have ended.
-  NodeMask nodes_in_term = 0;             // The members that are known to follow the term.
+  bool is_complete = false;                   // The round covers every wait of every member.
+  std::vector<std::uint32_t> running_rounds;  // The earlier rounds that have not ended.
+  NodeMask nodes_in_term = 0;                 // The members that are known to follow the term.
   NodeMask participants = 0;
   NodeMask unfiltered_nodes = 0;  // These report many more locks unasked, to save round trips.
   bool is_paced = false;          // See RoundPacer.
@@ -169,9 +139,11 @@ struct ConfirmationQuery {
 };
 
 struct LockConfirmation {
-  std::uint16_t name_size = 0;  // 0 if the lock has changed.
+  std::uint16_t name_size = 0;  // 0 if nothing of the lock is confirmed.
   std::uint16_t label_size = 0;
   std::uint32_t process_id = 0;
+  // Empty for a confirmed request. Otherwise the lock has held at least this since its report.
+  std::optional<Mode> held_mode;
 };
 
 // A member answers the queries of one round in their order.

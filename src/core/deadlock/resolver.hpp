@@ -1,14 +1,12 @@
 // Decides when rounds start and which members take part, for one term.
 //
-// Conversion-only rounds and general rounds are scheduled independently, so a large general round
-// never delays a conversion deadlock. Each kind runs one round at a time, with a pause after it
-// that grows with its work. A round that is stalled by late members keeps waiting for them, and
-// further rounds run without them meanwhile. Those start only beside a round with all members:
-// otherwise members that are late in turn would never be in one round together. Stalled rounds with
-// all members also overlap, so a cycle through a slow member does not wait for an earlier round.
+// One round runs at a time, with a pause after it that grows with its work. A round that is stalled
+// by late members keeps waiting for them, and further rounds run without them meanwhile. Those
+// start only beside a round with all members: otherwise members that are late in turn would never
+// be in one round together. Stalled rounds with all members also overlap, so a cycle through a slow
+// member does not wait for an earlier round.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <vector>
 
@@ -28,7 +26,7 @@ class Resolver {
   template <typename Report>
   void receive_report(MonotonicTime now, NodeId sender, Report&& report) {
     context_.nodes_in_term |= get_node_bit(sender);
-    for (const ScheduledRound& scheduled : get_schedule(report.round).rounds) {
+    for (const ScheduledRound& scheduled : rounds_) {
       if (scheduled.round->get_number() == report.round.number) {
         scheduled.round->receive_report(now, sender, std::forward<Report>(report));
         update_deadline(now);
@@ -47,28 +45,13 @@ class Resolver {
     bool is_current = true;  // It started after the latest request.
   };
 
-  struct Schedule {
-    bool is_conversion_only = false;
-    std::vector<ScheduledRound> rounds;  // Oldest first.
-    // The participants of each finished round that started after the latest request.
-    std::vector<NodeMask> examined_groups{~NodeMask{0}};
-    MonotonicTime earliest_start_time = MonotonicTime::min();
-    Duration start_delay{};         // From a request that finds the schedule idle.
-    bool has_large_rounds = false;  // True of the latest finished round with all members.
-    int pause_shift = 0;            // The pause after a round is divided by 2 to this power.
-    // A victim of a round up to this one closely follows another.
-    std::uint32_t last_successive_round_number = 0;
-  };
-
-  Schedule& get_schedule(RoundId round) { return schedules_[round.is_conversion_only ? 0 : 1]; }
-  static void request_round(Schedule& schedule);
+  void request_round();
   // Returns the members for the round that is needed next, or 0 if none can start.
-  NodeMask select_participants(MonotonicTime now, const Schedule& schedule) const;
-  void start_round(MonotonicTime now, Schedule& schedule, NodeMask participants);
-  void run_slice(MonotonicTime now, Schedule& schedule);
-  static void schedule_next_round(MonotonicTime now, Schedule& schedule,
-                                  const ScheduledRound& finished);
-  void finish_round(MonotonicTime now, Schedule& schedule, std::size_t round_index);
+  NodeMask select_participants(MonotonicTime now) const;
+  void start_round(MonotonicTime now, NodeMask participants);
+  void run_slice(MonotonicTime now);
+  void schedule_next_round(MonotonicTime now, const ScheduledRound& finished);
+  void finish_round(MonotonicTime now, std::size_t round_index);
   void update_deadline(MonotonicTime now);
   // Returns the number of the oldest round in progress, or else of the next round.
   std::uint32_t get_oldest_round_number() const;
@@ -76,7 +59,15 @@ class Resolver {
   RoundContext context_;
   Term term_;
   NodeMask members_;
-  std::array<Schedule, 2> schedules_{Schedule{true}, Schedule{false}};
+  std::vector<ScheduledRound> rounds_;  // Oldest first.
+  // The participants of each finished round that started after the latest request.
+  std::vector<NodeMask> examined_groups_{~NodeMask{0}};
+  MonotonicTime earliest_start_time_ = MonotonicTime::min();
+  Duration start_delay_{};         // From a request that finds the resolver idle.
+  bool has_large_rounds_ = false;  // True of the latest finished round with all members.
+  int pause_shift_ = 0;            // The pause after a round is divided by 2 to this power.
+  // A victim of a round up to this one closely follows another.
+  std::uint32_t last_successive_round_number_ = 0;
   MonotonicTime deadline_ = kNever;
 };
 

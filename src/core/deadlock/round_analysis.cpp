@@ -142,7 +142,7 @@ HugePageVector<RoundAnalysis::LockText> RoundAnalysis::read_confirmations() cons
       for (const LockConfirmation entry : report.entries) {
         if (lock_index != locks_on_cycles_[node].end()) {
           texts[*lock_index++] = {take_text(entry.name_size), take_text(entry.label_size),
-                                  entry.process_id};
+                                  entry.process_id, entry.held_mode};
         }
       }
     }
@@ -160,6 +160,8 @@ bool RoundAnalysis::exclude_unconfirmed_locks(const HugePageVector<LockText>& te
       name = name.empty() ? texts[index].name : name;
       if (name.empty() || name != texts[index].name) {
         table_.exclude_lock(index);
+      } else if (const std::optional<Mode> held_mode = texts[index].held_mode) {
+        has_excluded_lock |= table_.reduce_to_hold(index, *held_mode);
       }
       has_excluded_lock |= table_.get_locks()[index].is_excluded;
     }

@@ -67,6 +67,7 @@ class RoundAnalysis {
     std::string_view name;  // Empty unless the lock is confirmed.
     std::string_view label;
     std::uint32_t process_id = 0;
+    std::optional<Mode> held_mode;  // See LockConfirmation.
   };
 
   struct GraphState {
@@ -79,7 +80,7 @@ class RoundAnalysis {
   void find_components();
   std::uint32_t count_chained_transactions() const;
   HugePageVector<LockText> read_confirmations() const;
-  // Returns whether any lock on a cycle is excluded.
+  // Returns whether any lock on a cycle is excluded, or has lost a request or a mode.
   bool exclude_unconfirmed_locks(const HugePageVector<LockText>& texts);
   VictimCycle describe_cycle(const Cycle& cycle, const HugePageVector<LockText>& texts) const;
 

@@ -29,9 +29,9 @@ WaitForGraph::WaitForGraph(const WaitTable& table) : table_(table) {
       resource.back() = {.sequence = lock.sequence,
                          .index = index,
                          .transaction = transactions[lock.transaction_index],
-                         .queue = is_request(index) ? request_queue : Queue::granted,
+                         .queue = lock.has_request ? request_queue : Queue::granted,
                          .held_mode = held_mode,
-                         .effective_mode = is_request(index) ? lock.requested_mode : held_mode};
+                         .effective_mode = lock.has_request ? lock.requested_mode : held_mode};
     }
   }
   for (const std::span<QueuedLock> resource : resources) {
@@ -50,7 +50,8 @@ bool WaitForGraph::can_wait(std::uint32_t lock_index) const {
   const bool is_grant_in_flight =
       !lock.held_mode &&
       lock.sequence < table_.get_resources()[lock.resource_index].first_waiter_sequence;
-  return !lock.is_excluded && !is_grant_in_flight && lock.sequence != kGrantedSequence;
+  return lock.has_request && !lock.is_excluded && !is_grant_in_flight &&
+         lock.sequence != kGrantedSequence;
 }
 
 VertexList WaitForGraph::add_requests_and_transactions() {

@@ -35,51 +35,26 @@ void validate_chunk_size(MessageType type, std::size_t lock_count) {
   }
 }
 
-template <typename Record>
-void append_text(const std::optional<Record>& record, const LockCheck& check,
-                 const OwnerDescriber& describe_owner, ConfirmationReport& report) {
-  LockConfirmation& entry = report.entries.emplace_back();
-  if (record && record->lock.version == check.lock.version) {
-    const SessionDescription owner = describe_owner(check.lock.lock);
-    const std::string_view label = owner.select_label(record->transaction.label);
-    entry.name_size = record->name.size();
-    entry.label_size = label.size();
-    entry.process_id = owner.process_id;
-    report.text.append(record->name).append(label);
-  }
-}
-
 }  // namespace
 
 void WaitReporter::run_timers(MonotonicTime now) {
   if (now >= get_request_time()) {
     covered_change_count_ = context_.source.get_edge_change_count();
     earliest_request_time_ = now + kWaitThreshold;
-    request_round(now, false);
+    request_round(now);
   }
   work_time_ = now;
-  if (!conversion_tasks_.empty()) {
-    conversion_tasks_.front().run_slice();
-    remove_finished_task(conversion_tasks_);
-  }
-  if (!general_tasks_.empty() && now >= resume_time_) {
-    const MonotonicTime resume_time = pacer_.run_slice(now, general_tasks_.front());
+  if (!tasks_.empty() && now >= resume_time_) {
+    const MonotonicTime resume_time = pacer_.run_slice(now, tasks_.front());
     resume_time_ = std::max(resume_time_, resume_time);
-    remove_finished_task(general_tasks_);
-  }
-}
-
-void WaitReporter::remove_finished_task(TaskQueue& tasks) {
-  if (tasks.front().is_finished()) {
-    tasks.pop_front();
+    if (tasks_.front().is_finished()) {
+      tasks_.pop_front();
+    }
   }
 }
 
 MonotonicTime WaitReporter::get_next_deadline() const {
-  if (!conversion_tasks_.empty()) {
-    return work_time_;
-  }
-  return general_tasks_.empty() ? get_request_time() : std::max(work_time_, resume_time_);
+  return tasks_.empty() ? get_request_time() : std::max(work_time_, resume_time_);
 }
 
 MonotonicTime WaitReporter::get_request_time() const {
@@ -95,22 +70,21 @@ MonotonicTime WaitReporter::get_request_time() const {
              : std::max(earliest_request_time_, oldest_wait_time + kWaitThreshold);
 }
 
-void WaitReporter::request_round(MonotonicTime now, bool is_conversion_only) {
-  context_.outbox.send(resolver_, RoundRequest{{context_.term, 0, is_conversion_only}});
+void WaitReporter::request_round(MonotonicTime now) {
+  context_.outbox.send(resolver_, RoundRequest{{context_.term}});
   context_.election.monitor_resolver(now);
 }
 
 void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
   context_.election.monitor_resolver(now);
-  context_.confirmations.expire_queries(query.oldest_round_number, query.nodes_in_term);
+  context_.confirmations.expire_queries(query);
   if (query.is_complete) {
     pacer_.begin_round(now, query.is_paced);
-    context_.conversions.erase_ended_confirmations();
     cancel_count_ = 0;
     covered_change_count_ = context_.source.get_edge_change_count();
     has_cluster_waits_ = false;
   }
-  SliceRunner& runner = add_task(now, query.round);
+  SliceRunner& runner = add_task(now);
   runner.start_task(report_waits(runner, query));
 }
 
@@ -119,34 +93,34 @@ void WaitReporter::receive_message(MonotonicTime now, OmittedWaitQuery query) {
   if (query.is_empty()) {
     return;
   }
-  SliceRunner& runner = add_task(now, query.round);
+  SliceRunner& runner = add_task(now);
   runner.start_task(report_omitted_waits(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, HoldQuery query) {
-  has_cluster_waits_ = has_cluster_waits_ || !query.round.is_conversion_only;
+  has_cluster_waits_ = true;
   if (query.transactions.empty()) {
     return;
   }
-  SliceRunner& runner = add_task(now, query.round);
+  SliceRunner& runner = add_task(now);
   runner.start_task(report_holds(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, ConfirmationQuery query) {
   validate_chunk_size(ConfirmationQuery::kType, query.checks.size());
-  SliceRunner& runner = add_task(now, query.round);
+  SliceRunner& runner = add_task(now);
   runner.start_task(confirm_locks(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, CancelCommand command) {
   validate_chunk_size(CancelCommand::kType, command.victims.size());
-  SliceRunner& runner = add_task(now, command.round);
+  SliceRunner& runner = add_task(now);
   runner.start_task(cancel_victims(runner, std::move(command)));
 }
 
-SliceRunner& WaitReporter::add_task(MonotonicTime now, RoundId round) {
+SliceRunner& WaitReporter::add_task(MonotonicTime now) {
   work_time_ = now;
-  return (round.is_conversion_only ? conversion_tasks_ : general_tasks_).emplace_back();
+  return tasks_.emplace_back();
 }
 
 template <typename Record>
@@ -155,7 +129,8 @@ LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
   const WallTime first_request_time(transaction.first_request_time.time_since_epoch() +
                                     context_.wall_clock_offset);
   return {record.lock,
-          {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time},
+          {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time,
+           transaction.part_index},
           hash_name(round, record.name),
           record.held_mode};
 }
@@ -188,8 +163,7 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   std::vector<LockCheck> checks;  // Of the reported locks. Complete only for a final query.
   std::vector<LockId> locks;
   context_.source.list_non_leaf_waits(locks);
-  std::uint32_t omitted_count =
-      round.is_conversion_only ? 0 : context_.source.get_leaf_wait_count();
+  std::uint32_t omitted_count = context_.source.get_leaf_wait_count();
   if (omitted_count != 0 && omitted_count <= max_unfiltered_count) {
     context_.source.list_leaf_waits(locks);
     omitted_count = 0;
@@ -197,7 +171,7 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   WaitReport report{round};
   for (const LockId lock : locks) {
     const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
-    if (wait && (wait->held_mode || !round.is_conversion_only)) {
+    if (wait) {
       append_wait(report, *wait);
       if (query.is_final) {
         checks.push_back({wait->lock, true, query.participants});
@@ -214,9 +188,7 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   }
   report.has_all_holds = has_all_holds;
   report.omitted_count = omitted_count;
-  if (!round.is_conversion_only) {
-    report.joined_transactions = context_.source.list_joined_transactions(kMaxChunkSize);
-  }
+  report.joined_transactions = context_.source.list_joined_transactions(kMaxChunkSize);
   send_chunk(report, true);
 }
 
@@ -296,19 +268,31 @@ Task WaitReporter::confirm_locks(SliceRunner& runner, ConfirmationQuery query) {
 Task WaitReporter::check_locks(SliceRunner& runner, ConfirmationQuery& query,
                                ConfirmationReport& report) {
   for (const LockCheck& check : query.checks) {
-    if (check.must_be_queued) {
-      const std::optional<WaitRecord> wait = context_.source.find_wait(check.lock.lock);
-      if (wait && wait->held_mode) {
-        context_.conversions.record_confirmation(wait->lock);
-      }
-      append_text(wait, check, context_.describe_owner, report);
-    } else {
-      append_text(context_.source.find_hold(check.lock.lock), check, context_.describe_owner,
-                  report);
-    }
+    append_confirmation(check, report);
     co_await runner.count_steps(kRecordStepCount);
   }
   context_.confirmations.add_query(std::move(query));
+}
+
+// A lock that is converted again and again still blocks with the mode that it has kept throughout.
+void WaitReporter::append_confirmation(const LockCheck& check, ConfirmationReport& report) const {
+  LockConfirmation& entry = report.entries.emplace_back();
+  const auto append_text = [&](const auto& record) {
+    const SessionDescription owner = context_.describe_owner(check.lock.lock);
+    const std::string_view label = owner.select_label(record.transaction.label);
+    entry.name_size = record.name.size();
+    entry.label_size = label.size();
+    entry.process_id = owner.process_id;
+    report.text.append(record.name).append(label);
+  };
+  const std::optional<WaitRecord> record =
+      check.must_be_queued ? context_.source.find_wait(check.lock.lock) : std::nullopt;
+  if (record && record->lock.version == check.lock.version) {
+    append_text(*record);
+  } else if (const std::optional<HoldRecord> hold = context_.source.find_hold_since(check.lock)) {
+    append_text(*hold);
+    entry.held_mode = hold->held_mode;
+  }
 }
 
 Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
@@ -318,13 +302,12 @@ Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
   CancelReport report{command.round};
   for (const LockVersion victim : command.victims) {
     if (context_.confirmations.is_needed_by_earlier_term(victim, command.nodes_in_term) ||
-        context_.conversions.has_unanswered_proposal(victim.lock) ||
         !context_.source.cancel_victim(victim)) {
       report.uncancelled_victims.push_back(victim);
     }
     co_await runner.count_steps(kCancelStepCount);
-    if (!command.round.is_conversion_only && pacer_.is_active(work_time_) &&
-        ++cancel_count_ <= kMaxPacedCancelCount && cancel_count_ % kCancelBatchSize == 0) {
+    if (pacer_.is_active(work_time_) && ++cancel_count_ <= kMaxPacedCancelCount &&
+        cancel_count_ % kCancelBatchSize == 0) {
       resume_time_ = work_time_ + kCancelBatchInterval;
       co_await runner.end_slice();
     }

@@ -10,7 +10,6 @@
 #include <span>
 
 #include "deadlock/confirmation_log.hpp"
-#include "deadlock/conversion_resolver.hpp"
 #include "deadlock/resolver_election.hpp"
 #include "deadlock/round_pacer.hpp"
 #include "protocol/outbox.hpp"
@@ -18,7 +17,7 @@
 
 namespace interlock::deadlock {
 
-// Most waits end sooner than this. Also the least time between two requests for a general round.
+// Most waits end sooner than this. Also the least time between two requests for a round.
 inline constexpr Duration kWaitThreshold = std::chrono::milliseconds(5);
 
 struct ReporterContext {
@@ -27,7 +26,6 @@ struct ReporterContext {
   const OwnerDescriber& describe_owner;
   ResolverElection& election;
   ConfirmationLog& confirmations;
-  ConversionResolver& conversions;
   Duration wall_clock_offset{};
   std::uint32_t max_unfiltered_wait_count = 0;
   Term term;
@@ -40,10 +38,10 @@ class WaitReporter {
       : context_(context), earliest_request_time_(now), work_time_(now) {}
 
   const Term& get_term() const { return context_.term; }
-  // Requests a general round even if no local edge has changed.
+  // Requests a round even if no local edge has changed.
   void schedule_round_request() { covered_change_count_.reset(); }
 
-  void request_round(MonotonicTime now, bool is_conversion_only);
+  void request_round(MonotonicTime now);
   void receive_message(MonotonicTime now, const WaitQuery& query);
   void receive_message(MonotonicTime now, OmittedWaitQuery query);
   void receive_message(MonotonicTime now, HoldQuery query);
@@ -54,11 +52,8 @@ class WaitReporter {
   MonotonicTime get_next_deadline() const;
 
  private:
-  using TaskQueue = std::deque<SliceRunner>;
-
-  static void remove_finished_task(TaskQueue& tasks);
   MonotonicTime get_request_time() const;
-  SliceRunner& add_task(MonotonicTime now, RoundId round);
+  SliceRunner& add_task(MonotonicTime now);
   Task report_waits(SliceRunner& runner, WaitQuery query);
   Task append_holds(SliceRunner& runner, std::span<const LockId> locks, WaitReport& report,
                     std::vector<LockCheck>& checks);
@@ -70,6 +65,7 @@ class WaitReporter {
   Task confirm_locks(SliceRunner& runner, ConfirmationQuery query);
   // Moves `query` to the log.
   Task check_locks(SliceRunner& runner, ConfirmationQuery& query, ConfirmationReport& report);
+  void append_confirmation(const LockCheck& check, ConfirmationReport& report) const;
   Task cancel_victims(SliceRunner& runner, CancelCommand command);
   template <typename Record>
   LockEntry make_entry(RoundId round, const Record& record) const;
@@ -83,12 +79,10 @@ class WaitReporter {
   bool has_cluster_waits_ = false;
   MonotonicTime earliest_request_time_;
   MonotonicTime work_time_;  // A time that has come, for get_next_deadline().
-  // Queries in progress, by the kind of their round. The resolver's limit on concurrent rounds
-  // bounds them.
-  TaskQueue conversion_tasks_;
-  TaskQueue general_tasks_;
+  // Queries in progress. The resolver's limit on concurrent rounds bounds them.
+  std::deque<SliceRunner> tasks_;
   RoundPacer pacer_;
-  MonotonicTime resume_time_ = MonotonicTime::min();  // Of general_tasks_.
+  MonotonicTime resume_time_ = MonotonicTime::min();  // Of tasks_.
   std::uint32_t cancel_count_ = 0;                    // Since the latest complete round began.
 };
 

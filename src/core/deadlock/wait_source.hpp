@@ -27,6 +27,7 @@ struct TransactionSummary {
   std::uint32_t lock_count = 0;
   MonotonicTime first_request_time;
   std::string_view label;
+  std::uint32_t part_index = 0;  // Distinguishes the parts of one transaction on one node.
 };
 
 // The position of a request whose grant is undelivered. It is first in its queue and waits for
@@ -74,8 +75,6 @@ class WaitSource {
   // Up to `max_count` distinct transactions of which a part that joined by ID has a queued request
   // or a blocking lock. One may be listed until that part ends.
   virtual std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const = 0;
-  // Whether a part that joined by ID has ever had a victim cost above 0.
-  virtual bool has_joined_victim_cost() const = 0;
 
   // These append the IDs of queued requests. The cost of the first does not depend on the number
   // of leaf waits.
@@ -92,6 +91,9 @@ class WaitSource {
                                            std::vector<LockId>& locks) const = 0;
   // Empty if `lock` is no longer held.
   virtual std::optional<HoldRecord> find_hold(LockId lock) const = 0;
+  // The same, with the strongest mode that the lock has held without interruption, and in one
+  // transaction, since it had `lock.version`.
+  virtual std::optional<HoldRecord> find_hold_since(LockVersion lock) const = 0;
 
   // Ends the request with StatusCode::deadlock if the lock is unchanged. Returns whether it was.
   virtual bool cancel_victim(LockVersion lock) = 0;

@@ -1,6 +1,9 @@
 #include "deadlock/wait_table.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "lock/mode.hpp"
 
 namespace interlock::deadlock {
 
@@ -19,14 +22,16 @@ void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   const auto [transaction, is_new_transaction] =
       transaction_indexes_.try_emplace({id.origin, id.sequence}, transactions_.size());
   if (is_new_transaction) {
-    transactions_.push_back({entry.lock.transaction, get_node_bit(node)});
+    transactions_.push_back({entry.lock.transaction, node});
   }
+  add_part(node, entry.lock.transaction, transaction->second);
   const auto [resource, is_new_resource] =
       resource_indexes_.try_emplace(entry.lock.name_hash, resources_.size());
   if (is_new_resource) {
     resources_.emplace_back();
   }
   ReportedLock& lock = append_lock(node, entry.lock, transaction->second, resource->second);
+  lock.has_request = true;
   lock.requested_mode = entry.requested_mode;
   lock.sequence = entry.sequence;
   ++wait_count_;
@@ -37,16 +42,26 @@ void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
 }
 
 void WaitTable::add_hold(NodeId node, const LockEntry& entry) {
-  const auto resource = resource_indexes_.find(entry.name_hash);
-  if (resource == resource_indexes_.end() || !entry.held_mode) {
-    return;
-  }
   const TransactionId id = entry.transaction.id;
   const auto transaction = transaction_indexes_.find({id.origin, id.sequence});
-  if (transaction != transaction_indexes_.end() &&
-      !wait_indexes_.contains({node, entry.lock.lock})) {
+  if (transaction == transaction_indexes_.end() || !entry.held_mode) {
+    return;
+  }
+  add_part(node, entry.transaction, transaction->second);
+  const auto resource = resource_indexes_.find(entry.name_hash);
+  if (resource != resource_indexes_.end() && !wait_indexes_.contains({node, entry.lock.lock})) {
     append_lock(node, entry, transaction->second, resource->second);
   }
+}
+
+bool WaitTable::reduce_to_hold(std::uint32_t index, Mode mode) {
+  ReportedLock& lock = locks_[index];
+  const bool had_request = std::exchange(lock.has_request, false);
+  mode = intersect_modes(mode, lock.held_mode.value_or(Mode::NL));
+  if (had_request) {
+    mode = intersect_modes(mode, lock.requested_mode);
+  }
+  return std::exchange(lock.held_mode, mode) != mode || had_request;
 }
 
 std::uint32_t WaitTable::find_wait(const ReportedLock& lock) const {
@@ -56,18 +71,24 @@ std::uint32_t WaitTable::find_wait(const ReportedLock& lock) const {
              : kNoIndex;
 }
 
+void WaitTable::add_part(NodeId node, const TransactionEntry& part,
+                         std::uint32_t transaction_index) {
+  auto& [summary, first_node] = transactions_[transaction_index];
+  if (node == first_node && part.part_index == summary.part_index) {
+    return;
+  }
+  NodeMask& nodes = part_nodes_[{transaction_index, part.part_index}];
+  if ((nodes & get_node_bit(node)) == 0) {
+    nodes |= get_node_bit(node);
+    summary.victim_cost = std::max(summary.victim_cost, part.victim_cost);
+    summary.lock_count += part.lock_count;
+    summary.first_request_time = std::min(summary.first_request_time, part.first_request_time);
+  }
+}
+
 ReportedLock& WaitTable::append_lock(NodeId node, const LockEntry& entry,
                                      std::uint32_t transaction_index,
                                      std::uint32_t resource_index) {
-  ReportedTransaction& transaction = transactions_[transaction_index];
-  if ((transaction.reporting_nodes & get_node_bit(node)) == 0) {
-    transaction.reporting_nodes |= get_node_bit(node);
-    TransactionEntry& summary = transaction.summary;
-    summary.victim_cost = std::max(summary.victim_cost, entry.transaction.victim_cost);
-    summary.lock_count += entry.transaction.lock_count;
-    summary.first_request_time =
-        std::min(summary.first_request_time, entry.transaction.first_request_time);
-  }
   ++resources_[resource_index].lock_count;
   locks_.push_back({entry.lock, node, transaction_index, resource_index, false, entry.held_mode});
   return locks_.back();

@@ -19,6 +19,7 @@ struct ReportedLock {
   std::uint32_t resource_index = 0;
   bool is_excluded = false;  // It has no part in the wait-for graph.
   std::optional<Mode> held_mode;
+  bool has_request = false;        // It is a wait, unless reduce_to_hold() has followed.
   Mode requested_mode = Mode::NL;  // Only for a wait.
   std::uint64_t sequence = 0;      // Only for a wait.
 };
@@ -26,7 +27,7 @@ struct ReportedLock {
 // Combines the reported parts: the highest cost, the sum of locks and the earliest first request.
 struct ReportedTransaction {
   TransactionEntry summary;
-  NodeMask reporting_nodes = 0;
+  NodeId first_node = 0;  // Of the part summary.part_index.
 };
 
 struct ReportedResource {
@@ -40,9 +41,13 @@ class WaitTable {
   void reserve_waits(std::size_t wait_count);
   void reserve_locks(std::size_t lock_count) { locks_.reserve(lock_count); }
   void add_wait(NodeId node, const WaitEntry& entry);
-  // Ignores a lock whose resource has no wait, or whose transaction has none.
+  // Ignores a lock whose transaction has no wait. If its resource has none, only its part of the
+  // transaction counts: the requests that it blocks may be omitted leaf waits.
   void add_hold(NodeId node, const LockEntry& entry);
   void exclude_lock(std::uint32_t index) { locks_[index].is_excluded = true; }
+  // Removes the lock's request, and limits its held mode to `mode`. That adds no edge to the
+  // wait-for graph. Returns whether the lock has changed.
+  bool reduce_to_hold(std::uint32_t index, Mode mode);
 
   // Returns the index of the wait with the node, ID and version of `lock`, or kNoIndex.
   std::uint32_t find_wait(const ReportedLock& lock) const;
@@ -53,6 +58,7 @@ class WaitTable {
   const HugePageVector<ReportedResource>& get_resources() const { return resources_; }
 
  private:
+  void add_part(NodeId node, const TransactionEntry& part, std::uint32_t transaction_index);
   ReportedLock& append_lock(NodeId node, const LockEntry& entry, std::uint32_t transaction_index,
                             std::uint32_t resource_index);
 
@@ -63,6 +69,8 @@ class WaitTable {
   HugePageHashMap<std::pair<NodeId, LockId>, std::uint32_t> wait_indexes_;
   HugePageHashMap<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> transaction_indexes_;
   HugePageHashMap<std::uint64_t, std::uint32_t> resource_indexes_;
+  // The nodes of each part but the first, by transaction index and part index.
+  HugePageHashMap<std::pair<std::uint32_t, std::uint32_t>, NodeMask> part_nodes_;
 };
 
 }  // namespace interlock::deadlock

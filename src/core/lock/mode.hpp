@@ -44,6 +44,14 @@ constexpr Mode combine_modes(Mode first, Mode second) {
   return is_at_least(second, first) ? second : Mode::PW;
 }
 
+// Returns the strongest mode that both `first` and `second` are at least.
+constexpr Mode intersect_modes(Mode first, Mode second) {
+  if (is_at_least(first, second)) {
+    return second;
+  }
+  return is_at_least(second, first) ? first : Mode::CR;
+}
+
 inline constexpr ModeMask kAllModesMask = 0b111111;
 
 // Returns `mode` and every weaker mode.

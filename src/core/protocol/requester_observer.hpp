@@ -17,11 +17,15 @@ class RequesterObserver {
   // A conversion between CW and PR is being granted. If this returns true, the lock gets PW, and
   // the driver later chooses one of the two modes with Engine::restore_mode().
   virtual bool retain_both_modes(void* /*notice_context*/) { return false; }
-  // Returns the requested mode of such a conversion, unless its lock is being released.
+  // Returns the mode that the application keeps in such a conversion, or in one that waits for
+  // writes, unless its lock is being released.
   virtual std::optional<Mode> find_unconfirmed_mode(void* /*notice_context*/) { return {}; }
   // Whether the application has not received the adoption of this lock. Any end of the lock then
   // leaves an orphan.
   virtual bool is_adoption_unconfirmed(void* /*notice_context*/) { return false; }
+  // Whether the lock's client has been stopped. Its request has then had its outcome, and the lock
+  // ends without waiting for any other.
+  virtual bool is_client_stopped(void* /*notice_context*/) { return false; }
   // A lock has been granted under `delegation`. Until that is revoked, the driver may grant `name`
   // in `mode` by itself while the lease is valid.
   virtual void handle_delegated_grant(LockId /*delegation*/, const HashedName& /*name*/,

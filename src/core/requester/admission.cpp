@@ -95,11 +95,7 @@ void Admission::run_timers() {
 }
 
 bool Admission::is_chained(PoolIndex transaction) const {
-  const TransactionId id = transactions_[transaction].id;
-  const WaitIndex::TransactionEntries& locks = table_.get_wait_index().get_blocking_locks();
-  return std::any_of(
-      locks.lower_bound({id, 0}), locks.upper_bound({id, UINT32_MAX}),
-      [this](const auto& entry) { return table_[entry.second].held_mode >= Mode::PR; });
+  return table_.get_wait_index().has_strong_blocking_lock(transactions_[transaction].id);
 }
 
 // Visits the next slice of the queued requests.

@@ -44,7 +44,7 @@ std::uint32_t RequesterWaitSource::get_leaf_wait_count() const {
 }
 
 std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
-  const PoolIndex lock = table_.find_lock(id);
+  const PoolIndex lock = find_live_lock(id);
   if (lock == 0 || table_.is_cancelled(lock) ||
       !(table_.has_request(lock, RequestState::queued) ||
         (table_.has_final_grant(lock) && index_.get_undelivered_waits().contains(lock)))) {
@@ -56,7 +56,7 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
   }
   const RequestRecord& request = table_.get_request(lock);
   return WaitRecord{.lock = {id, record.version},
-                    .transaction = table_.summarize_transaction(lock),
+                    .transaction = summarize_part(lock),
                     .name = record.name.get_view(),
                     .held_mode = record.held_mode,
                     .requested_mode = request.request.mode,
@@ -86,7 +86,7 @@ bool RequesterWaitSource::try_list_all_blocking_locks(std::size_t max_count,
 }
 
 std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
-  const PoolIndex lock = table_.find_lock(id);
+  const PoolIndex lock = find_live_lock(id);
   std::optional<Mode> held_mode = lock != 0 ? table_.find_application_mode(lock) : std::nullopt;
   if (!held_mode) {
     return std::nullopt;
@@ -102,10 +102,28 @@ std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
       !is_at_least(table_.get_request(lock).request.mode, *held_mode)) {
     held_mode = Mode::CR;
   }
-  return HoldRecord{{id, table_[lock].version},
-                    table_.summarize_transaction(lock),
-                    table_[lock].name.get_view(),
-                    *held_mode};
+  return HoldRecord{
+      {id, table_[lock].version}, summarize_part(lock), table_[lock].name.get_view(), *held_mode};
+}
+
+std::optional<HoldRecord> RequesterWaitSource::find_hold_since(LockVersion lock) const {
+  std::optional<HoldRecord> hold = find_hold(lock.lock);
+  if (hold) {
+    hold->held_mode = intersect_modes(
+        hold->held_mode, index_.get_mode_held_since(table_.find_lock(lock.lock), lock.version));
+  }
+  return hold;
+}
+
+PoolIndex RequesterWaitSource::find_live_lock(LockId id) const {
+  const PoolIndex lock = table_.find_lock(id);
+  return lock != 0 && !context_.observer->is_client_stopped(table_[lock].notice_context) ? lock : 0;
+}
+
+TransactionSummary RequesterWaitSource::summarize_part(PoolIndex lock) const {
+  TransactionSummary summary = table_.summarize_transaction(lock);
+  summary.part_index = table_[lock].transaction;
+  return summary;
 }
 
 bool RequesterWaitSource::cancel_victim(LockVersion victim) {

@@ -8,17 +8,15 @@ namespace interlock {
 
 class RequesterWaitSource final : public WaitSource {
  public:
-  explicit RequesterWaitSource(Requester& requester)
-      : admission_(requester.get_admission()),
+  RequesterWaitSource(const NodeContext& context, Requester& requester)
+      : context_(context),
+        admission_(requester.get_admission()),
         completer_(requester.get_completer()),
         table_(requester.get_table()) {}
 
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
   std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
-  bool has_joined_victim_cost() const override {
-    return table_.get_transactions().has_joined_victim_cost();
-  }
   void list_non_leaf_waits(std::vector<LockId>& locks) const override;
   void list_leaf_waits(std::vector<LockId>& locks) const override;
   std::uint32_t get_leaf_wait_count() const override;
@@ -27,12 +25,18 @@ class RequesterWaitSource final : public WaitSource {
   bool try_list_all_blocking_locks(std::size_t max_count,
                                    std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId id) const override;
+  std::optional<HoldRecord> find_hold_since(LockVersion lock) const override;
   bool cancel_victim(LockVersion lock) override;
   void handle_thrashing_notice(deadlock::ThrashingNotice notice) override {
     admission_.record_notice(std::move(notice));
   }
 
  private:
+  // Returns 0 unless a running client owns the lock.
+  PoolIndex find_live_lock(LockId id) const;
+  TransactionSummary summarize_part(PoolIndex lock) const;
+
+  const NodeContext& context_;
   Admission& admission_;
   RequestCompleter& completer_;
   const LockTable& table_;

@@ -55,10 +55,7 @@ class TransactionTable {
 
   void set_victim_cost(PoolIndex transaction, std::uint32_t cost) {
     records_[transaction].victim_cost = cost;
-    has_joined_victim_cost_ |= cost != 0 && records_[transaction].is_joined;
   }
-  // See WaitSource.
-  bool has_joined_victim_cost() const { return has_joined_victim_cost_; }
 
  private:
   friend class LockTable;
@@ -77,7 +74,6 @@ class TransactionTable {
   SegmentedIndex name_index_;
   std::uint64_t last_sequence_;
   std::uint32_t last_generation_;
-  bool has_joined_victim_cost_ = false;
 };
 
 }  // namespace interlock

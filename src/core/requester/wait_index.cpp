@@ -27,13 +27,59 @@ namespace interlock {
 
 void WaitIndex::remove_lock(LockIndex lock) {
   if (locks_[lock].has_blocked) {
-    blocking_locks_.erase({transactions_.get_transaction_id(lock), lock});
+    remove_blocking_lock(lock);
   }
+}
+
+[[gnu::noinline]] void WaitIndex::remove_blocking_lock(PoolIndex lock) {
+  const std::pair entry(transactions_.get_transaction_id(lock), lock);
+  blocking_locks_.erase(entry);
+  strong_blocking_locks_.erase(entry);
+  hold_versions_.erase(lock);
+}
+
+[[gnu::noinline]] void WaitIndex::index_held_mode(PoolIndex lock) {
+  const Mode held_mode = locks_[lock].held_mode.value_or(Mode::NL);
+  auto& versions = hold_versions_[lock];
+  for (const Mode mode : kAllModes) {
+    std::optional<std::uint32_t>& version = versions[get_mode_index(mode)];
+    if (!is_at_least(held_mode, mode)) {
+      version.reset();
+    } else if (!version) {
+      version = locks_[lock].version;
+    }
+  }
+  const std::pair entry(transactions_.get_transaction_id(lock), lock);
+  if (held_mode >= Mode::PR) {
+    strong_blocking_locks_.insert(entry);
+  } else {
+    strong_blocking_locks_.erase(entry);
+  }
+}
+
+Mode WaitIndex::get_mode_held_since(PoolIndex lock, std::uint32_t version) const {
+  Mode held_mode = Mode::NL;
+  if (const auto entry = hold_versions_.find(lock); entry != hold_versions_.end()) {
+    const std::uint32_t current_version = locks_[lock].version;  // Versions wrap around.
+    for (const Mode mode : kAllModes) {
+      const std::optional<std::uint32_t> first_version = entry->second[get_mode_index(mode)];
+      if (first_version && current_version - version <= current_version - *first_version) {
+        held_mode = mode;
+      }
+    }
+  }
+  return held_mode;
+}
+
+bool WaitIndex::has_strong_blocking_lock(TransactionId transaction) const {
+  const auto entry = strong_blocking_locks_.lower_bound({transaction, 0});
+  return entry != strong_blocking_locks_.end() && entry->first == transaction;
 }
 
 [[gnu::noinline]] void WaitIndex::add_lock(PoolIndex lock) {
   if (locks_[lock].has_blocked) {
     blocking_locks_.emplace(transactions_.get_transaction_id(lock), lock);
+    index_held_mode(lock);
   }
   if (locks_[lock].has_blocked || locks_[lock].request != 0) {
     record_contention(lock);

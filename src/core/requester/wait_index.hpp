@@ -1,6 +1,8 @@
 // The queued requests and the blocking locks of this node, for deadlock detection and operators.
 #pragma once
 
+#include <array>
+#include <map>
 #include <set>
 
 #include "requester/transaction_table.hpp"
@@ -26,8 +28,12 @@ class WaitIndex {
   // These enclose each change of a lock's transaction. add_lock() also follows a blocking notice.
   void remove_lock(LockIndex lock);
   void add_lock(PoolIndex lock);
+  // Follows each change of a lock's held mode, and the rise of its version.
   void record_hold_change(LockIndex lock) {
-    edge_change_count_ += locks_[lock].has_blocked ? 1 : 0;
+    if (locks_[lock].has_blocked) {
+      ++edge_change_count_;
+      index_held_mode(lock);
+    }
   }
   void remove_transaction(PoolIndex transaction);
 
@@ -39,8 +45,15 @@ class WaitIndex {
   // Those that have had a queued request or a blocking lock.
   const TransactionEntries& get_joined_parts() const { return joined_parts_; }
   std::uint64_t get_edge_change_count() const { return edge_change_count_; }
+  // Returns the strongest mode that `lock` has held in its transaction ever since it had `version`.
+  // That is NL unless it was a blocking lock by then.
+  Mode get_mode_held_since(PoolIndex lock, std::uint32_t version) const;
+  // Whether `transaction` has a blocking lock in PR, PW or EX. Takes logarithmic time.
+  bool has_strong_blocking_lock(TransactionId transaction) const;
 
  private:
+  void index_held_mode(PoolIndex lock);
+  void remove_blocking_lock(PoolIndex lock);
   // Records that `lock` waits or blocks.
   void record_contention(PoolIndex lock);
   void reclassify_wait(PoolIndex lock);
@@ -54,6 +67,9 @@ class WaitIndex {
   std::set<PoolIndex> non_leaf_waits_;
   std::set<PoolIndex> undelivered_waits_;  // Locks whose requests are not in waits_.
   TransactionEntries blocking_locks_;
+  TransactionEntries strong_blocking_locks_;  // Those in PR, PW or EX.
+  // By blocking lock and mode: the version since which the lock has held at least that mode.
+  std::map<PoolIndex, std::array<std::optional<std::uint32_t>, kModeCount>> hold_versions_;
   TransactionEntries joined_parts_;
   std::uint64_t edge_change_count_ = 0;
 };

@@ -31,7 +31,6 @@ class FakeWaitSource final : public WaitSource {
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override { return edge_change_count_; }
   std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
-  bool has_joined_victim_cost() const override { return false; }
   void list_non_leaf_waits(std::vector<LockId>& locks) const override;
   void list_leaf_waits(std::vector<LockId>& locks) const override;
   std::uint32_t get_leaf_wait_count() const override;
@@ -40,6 +39,9 @@ class FakeWaitSource final : public WaitSource {
   bool try_list_all_blocking_locks(std::size_t max_count,
                                    std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId lock) const override;
+  std::optional<HoldRecord> find_hold_since(LockVersion lock) const override {
+    return is_unchanged(lock) ? find_hold(lock.lock) : std::nullopt;
+  }
   bool is_unchanged(LockVersion lock) const;
   void handle_thrashing_notice(ThrashingNotice /*notice*/) override {}
   bool cancel_victim(LockVersion lock) override;
