@@ -10,9 +10,10 @@ namespace interlock {
 // lease. Once that has lasted kStallTimeout, delayed requests get the retryable error. With the
 // time to notice the silence, that is inside the promised 10 s from the failure.
 //
-// A request may also wait for a holder that the failure delays, through any number of transactions
-// and nodes. No node sees such a chain. So once the failure has cost any member a request, every
-// request that has waited for kAnswerTimeout fails.
+// A request may also wait for a holder that the failure delays, through any number of transactions,
+// disk writes and nodes. No node sees such a chain. So once a failure has lasted kStallTimeout,
+// every request of the cluster fails at the age of kAnswerTimeout. The only exception is a rebuild
+// among healthy members in which no request has failed since, because that delays nobody.
 class StallMonitor {
  public:
   StallMonitor(NodeContext& context, const MembershipAgent& membership, const Rebuild& rebuild,
@@ -45,10 +46,8 @@ class StallMonitor {
           *overdue_cursor_, context_.now - kAnswerTimeout, context_.view.nodes);
     }
     if (stalled_cursor_) {
-      const std::uint64_t retryable_count = context_.statistics.retryable_count;
       stalled_cursor_ = restorer.fail_stalled_requests(*stalled_cursor_, context_.now - kMinimumAge,
                                                        unusable_masters_);
-      has_refused_request_ |= context_.statistics.retryable_count != retryable_count;
     }
   }
 
@@ -67,10 +66,10 @@ class StallMonitor {
     // Without a lease no master can serve this node, and any holder may be an undelivered grant.
     const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, silence_threshold);
     unusable_masters_ = context_.is_lease_valid() ? silent_nodes : context_.view.nodes;
+    report_lasting_failure(silent_nodes);
     if (unusable_masters_ == 0 && rebuild_.is_complete()) {
       degraded_since_ = stalled_since_ = kNever;
       stalled_cursor_.reset();
-      has_refused_request_ = false;
       return;
     }
     degraded_since_ = std::min(degraded_since_, context_.now);
@@ -82,10 +81,41 @@ class StallMonitor {
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
     }
     if (context_.now - (is_inheriting ? degraded_since_ : stalled_since_) >= kStallTimeout) {
-      has_refused_request_ |= roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
+      roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
     }
-    if (has_refused_request_) {
-      context_.outbox.broadcast(context_.view.nodes & ~silent_nodes, StallNoticeMessage());
+  }
+
+  // A long lease outlasts the disk's failure, so this counts from the missed renewal. A joiner that
+  // has had no lease yet holds no lock.
+  bool check_for_missed_renewal() {
+    if (std::exchange(lease_expiry_, context_.lease_expiry) != context_.lease_expiry) {
+      renewal_time_ = context_.now;
+    }
+    const Duration max_gap = membership_.get_record().timing.renewal_interval + kMaxRenewalDelay;
+    return lease_expiry_ != MonotonicTime() &&
+           (!context_.is_lease_valid() || context_.now - renewal_time_ >= max_gap);
+  }
+
+  void report_lasting_failure(NodeMask silent_nodes) {
+    const Statistics& statistics = context_.statistics;
+    const std::uint64_t failed_count = statistics.retryable_count + statistics.timeout_count +
+                                       statistics.cancelled_count + statistics.conflict_count;
+    const bool has_new_failed_request = std::exchange(failed_count_, failed_count) != failed_count;
+    const bool has_fault = check_for_missed_renewal() || silent_nodes != 0;
+    if (!has_fault && rebuild_.is_complete()) {
+      if (context_.now >= failure_end_time_) {
+        failure_start_time_ = kNever;
+        has_failed_request_ = false;
+      }
+      return;
+    }
+    failure_start_time_ = std::min(failure_start_time_, context_.now);
+    failure_end_time_ = context_.now + kMinHealthyTime;
+    if (context_.now - failure_start_time_ >= kStallTimeout) {
+      has_failed_request_ |= has_new_failed_request;
+      if (has_fault || has_failed_request_) {
+        context_.outbox.broadcast(context_.view.nodes & ~silent_nodes, StallNoticeMessage());
+      }
     }
   }
 
@@ -95,6 +125,9 @@ class StallMonitor {
   static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(8500);
   // A younger request may simply be in flight to a healthy master.
   static constexpr Duration kMinimumAge = std::chrono::milliseconds(500);
+  static constexpr Duration kMaxRenewalDelay = std::chrono::milliseconds(500);
+  // The delays of failures that follow each other within this time add up, so they count as one.
+  static constexpr Duration kMinHealthyTime = std::chrono::seconds(2);
 
   NodeContext& context_;
   const MembershipAgent& membership_;
@@ -105,7 +138,12 @@ class StallMonitor {
   MonotonicTime degraded_since_ = kNever;
   MonotonicTime stalled_since_ = kNever;  // The same, but an inheritance alone does not count.
   NodeMask unusable_masters_ = 0;
-  bool has_refused_request_ = false;  // Since degraded_since_.
+  MonotonicTime lease_expiry_;  // At the latest check.
+  MonotonicTime renewal_time_;  // The check at which it last changed.
+  MonotonicTime failure_start_time_ = kNever;
+  MonotonicTime failure_end_time_;
+  std::uint64_t failed_count_ = 0;   // This node's failed requests, at the latest check.
+  bool has_failed_request_ = false;  // Since the failure has lasted kStallTimeout.
   // The requests fail in slices.
   bool has_unqueued_slice_ = false;
   ScanCursor stalled_cursor_;

@@ -12,10 +12,11 @@ class StallMonitorTest : public testing::TestWithParam<MembershipTiming> {
  protected:
   void SetUp() override { cluster_.start_cluster(); }
 
-  LockId request_lock(NodeId node, std::string_view name, const RequestOptions& options = {}) {
+  LockId request_lock(NodeId node, std::string_view name, const RequestOptions& options = {},
+                      Mode mode = Mode::EX) {
     const LockId lock = *cluster_.call_engine(node, [&](Engine& engine) {
       return engine.request_lock(
-          {.name = name, .mode = Mode::EX, .options = options, .target = {.queue = 1}});
+          {.name = name, .mode = mode, .options = options, .target = {.queue = 1}});
     });
     run_for(5ms);
     return lock;
@@ -81,6 +82,47 @@ TEST_P(StallMonitorTest, EndsWaitsForPausedMasterAndPausedHolder) {
   request_lock(0, "@2/free");
   run_for(9500ms);
   EXPECT_EQ(take_outcomes(0).size(), 3);
+}
+
+TEST_P(StallMonitorTest, CountsDiskOutageFromTheMissedRenewal) {
+  request_lock(1, "held");
+  request_lock(0, "held");
+  set_disk_available(false);
+  run_for(9500ms);
+  EXPECT_EQ(take_outcomes(0), std::vector{StatusCode::retryable});
+}
+
+TEST_P(StallMonitorTest, AddsUpOutagesWithShortGaps) {
+  request_lock(1, "held");
+  request_lock(0, "held");
+  set_disk_available(false);
+  run_for(4s);
+  set_disk_available(true);
+  run_for(700ms);
+  set_disk_available(false);
+  run_for(5s);
+  EXPECT_EQ(take_outcomes(0), std::vector{StatusCode::retryable});
+}
+
+TEST_P(StallMonitorTest, RefusesNothingInSeparateShortOutages) {
+  request_lock(1, "held");
+  request_lock(0, "held");
+  for (int count = 0; count < 4; ++count) {
+    set_disk_available(false);
+    run_for(4s);
+    set_disk_available(true);
+    run_for(4s);
+  }
+  EXPECT_TRUE(take_outcomes(0).empty());
+}
+
+TEST_P(StallMonitorTest, EndsWaitBehindQueuedRequestOfPausedNode) {
+  request_lock(1, "@1/table", {}, Mode::CW);
+  request_lock(2, "@1/table");
+  request_lock(0, "@1/table", {}, Mode::CW);
+  cluster_.pause_node(2);
+  run_for(9500ms);
+  EXPECT_EQ(take_outcomes(0).size(), 1);
 }
 
 TEST_P(StallMonitorTest, LetsRequestWaitForHealthyHolder) {
