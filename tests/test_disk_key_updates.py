@@ -1,5 +1,6 @@
 """A disk connection outlives its AES-GCM key, which expires after 2^24 records."""
 
+import concurrent.futures
 import os
 import pathlib
 import subprocess
@@ -56,4 +57,20 @@ def test_node_keeps_its_connection_across_key_updates(cluster, size, count):
         data = bytes([index % 256]) * size
         assert client.run_command("DISK.WRITE", index * size, data) == "OK"
         assert client.run_command("DISK.READ", index * size, size) == data
+    assert cluster.read_log("disk").count("opened a data connection") == 1, cluster.read_log("disk")
+
+
+def test_keys_are_updated_while_both_directions_are_busy(cluster):
+    cluster.start_node(0, cluster.prefix)
+    size = 1 << 20
+
+    def exchange_data(index):
+        client = cluster.connect(0).allow_unguarded_writes()
+        for _ in range(4):
+            data = os.urandom(size)
+            assert client.run_command("DISK.WRITE", index * size, data) == "OK"
+            assert client.run_command("DISK.READ", index * size, size) == data
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        list(executor.map(exchange_data, range(8)))
     assert cluster.read_log("disk").count("opened a data connection") == 1, cluster.read_log("disk")
