@@ -216,9 +216,14 @@ struct AbortQuery {
 };
 
 // Ends each socket or attached session that has a lock of `transaction`.
+struct TerminationReport {
+  std::vector<SessionDescription> owners;  // An embedded one has not ended.
+  bool has_fence_agent = false;            // Then none has ended.
+};
+
 struct TerminateQuery {
   static constexpr QueryType kType = QueryType::terminate;
-  using Report = std::vector<SessionDescription>;  // An embedded one has not ended.
+  using Report = TerminationReport;
   TransactionId transaction;
 };
 

@@ -16,7 +16,11 @@ class TerminateTask final : public QueryTask {
 
   std::optional<std::string> run_slice() override {
     inspector_.run_on_engine([this](const Engine& engine) { terminate_owners(engine); });
-    return cursor_ ? std::nullopt : std::optional(encode(owners_));
+    if (cursor_) {
+      return std::nullopt;
+    }
+    const NodeConfig& node = *inspector_.config.find_node(inspector_.node);
+    return encode(TerminationReport{owners_, !node.fence_agent.empty()});
   }
 
  private:
@@ -46,7 +50,7 @@ class TerminateTask final : public QueryTask {
   const NodeInspector& inspector_;
   TransactionId transaction_;
   std::optional<std::uint32_t> cursor_ = 0;
-  TerminateQuery::Report owners_;
+  std::vector<SessionDescription> owners_;
 };
 
 }  // namespace

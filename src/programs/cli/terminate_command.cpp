@@ -76,11 +76,9 @@ int terminate_transaction(const OperatorOptions& options, TransactionId transact
   client.survey_cluster();
   Json sessions = Json::array();
   bool has_remaining_session = false;
-  for (const auto& [node, owners] : client.query_nodes(TerminateQuery{transaction})) {
-    const NodeConfig* const config = client.get_config().find_node(node);
-    const bool has_fence_agent = config != nullptr && !config->fence_agent.empty();
-    for (const SessionDescription& owner : owners) {
-      const bool is_refused = has_fence_agent || owner.session_type == SessionType::embedded;
+  for (const auto& [node, report] : client.query_nodes(TerminateQuery{transaction})) {
+    for (const SessionDescription& owner : report.owners) {
+      const bool is_refused = report.has_fence_agent || owner.session_type == SessionType::embedded;
       has_remaining_session |= is_refused;
       sessions.push_back(
           {{"node", node},
