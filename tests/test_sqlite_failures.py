@@ -223,3 +223,33 @@ def test_running_transaction_commits_while_its_node_leaves(create_cluster, mode)
         wait_until(is_node_leaving, "the node refuses new transactions")
         writer.execute("COMMIT")
         assert query_value(reader, "SELECT count(*) FROM t") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="SQL-6: a commit makes no call to a file that was only read")
+def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, tmp_path):
+    cluster = create_cluster(2).start()
+    with contextlib.closing(connect_uri(f"file:{tmp_path}/local.db")) as connection:
+        connection.execute("ATTACH ? AS shared", (get_uri(cluster, 1, "db"),))
+        create_counters(connection, "a", "shared.b")
+        connection.executescript("BEGIN; UPDATE a SET n = 1 WHERE (SELECT n FROM b) = 0")
+        cluster.stop_node(1, signal.SIGKILL)
+        cluster.wait_for_members([0])
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute("COMMIT")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="SQL-2: the reversal of a commit needs free space")
+def test_commit_is_reversed_on_a_full_disk(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    cluster = start_small_cluster(create_cluster, "4MiB")
+    with contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as connection:
+        connection.execute("ATTACH ? AS empty", (get_uri(cluster, 0, "empty"),))
+        with expect_code(sqlite3.SQLITE_FULL):
+            while True:
+                insert_rows(connection, "t", 1, 100_000)
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.executescript("PRAGMA secure_delete=ON; BEGIN; DELETE FROM t;"
+                                     "PRAGMA empty.user_version=1; COMMIT")
+        assert query_value(connection, "SELECT count(*) FROM t") != 0
