@@ -11,3 +11,6 @@
 **Test.** Its cases in `tests/bugs/cases.txt`, and `test_backup_refuses_a_reverted_or_empty_host`.
 
 **Cost.** A new cluster cannot be backed up before its first join.
+
+A review found that the first fix let a staging cluster's state file invalidate the production image. A backup now never
+invalidates, and the service ignores its position if that belongs to another image.

@@ -41,3 +41,11 @@ first remainder as an expected failure.
   installation would otherwise need all hosts and their names to exist at once. So a node without a state file can still
   start on a second, empty service while all others are silent. This remainder is a choice, and not forced.
 - A restore that replaces the served file in place leaves no second copy, so it waits for nobody.
+
+## Mistakes that a review found
+
+- The wait after a restart of the service equalled the suspicion timeout, and evicted a node whose file listed more nodes than
+  the others'. The waits now scale with that timeout, and end once another node is admitted.
+- A node waited for a member's former address. Members of an accepted image are no longer awaited.
+- A node without a state file recognized a new copy by its departures, which an orderly stop does not leave. It now looks for
+  the skipped epochs. It still cannot tell a restore in place from a copy, and waits for silent nodes in both cases.

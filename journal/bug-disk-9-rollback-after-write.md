@@ -27,3 +27,5 @@ each flush, so a simultaneous power loss of the writer's and the witnesses' host
 The first version put the witness's read at the offset of a flush. The plugin made it wait for as many heartbeats as there had
 been flushes, so each durable write took 50 ms. No test of the disk noticed, and a measurement did.
 `test_durable_write_waits_for_no_heartbeat_of_another_node` now covers the latency.
+
+A review found one more cost: while the volume of a node's state file hangs, a flush blocks all of that node's disk I/O.

@@ -24,10 +24,14 @@ constexpr Duration kReconnectionTime = 1s;
 constexpr Duration kQueryInterval = 10ms;
 constexpr Duration kWaitLogDelay = 2s;
 
-// An acceptance leaves no member, and an eviction as the newest departure.
+// Returns whether no node has joined since an acceptance, which skips at least 20,000 epochs.
 bool may_be_newly_accepted(const MembershipRecord& record) {
-  return record.members.empty() && !record.departures.empty() &&
-         !record.departures.back().is_graceful;
+  constexpr std::uint32_t kMinSkippedEpochCount = 10'000;
+  std::uint32_t join_epoch = 0;
+  for (const MembershipEvent& event : record.events) {
+    join_epoch = event.type == MembershipEventType::joined ? event.epoch : join_epoch;
+  }
+  return record.members.empty() && record.epoch >= join_epoch + kMinSkippedEpochCount;
 }
 
 // Decides one request of the RunGate, in as many attempts as that needs.
@@ -45,7 +49,7 @@ class RunVerifier {
   Duration get_age() const { return std::chrono::steady_clock::now() - start_time_; }
 
   Status find_verdict() {
-    query_nodes(undecided_nodes_, 0);
+    query_nodes(undecided_nodes_ | (is_run_in_use_ ? 0 : requesting_nodes_), 0);
     INTERLOCK_RETURN_IF_ERROR(verify_reports());
     INTERLOCK_RETURN_IF_ERROR(verify_required_answers());
     // These nodes have no lease, and must not get one from their run without finding this node.
@@ -83,6 +87,7 @@ class RunVerifier {
     auto report = decode_answer<NodeReport>(answer);
     const bool has_report = !report.version.empty();
     is_run_in_use_ |= report.disk_run_id == get_run_id();
+    requesting_nodes_ |= report.requested_disk_run_id == get_run_id() ? get_node_bit(node) : 0;
     if (report.requested_disk_run_id != 0 && report.requested_disk_run_id != get_run_id()) {
       reports_[node] = std::move(report);
     } else if (has_report || answer.get_status().get_code() == kConnectionRefusedCode) {
@@ -98,7 +103,7 @@ class RunVerifier {
     }
     lease_start_time_ = kNever;
     for (const auto& [node, report] : reports_) {
-      if (!is_run_in_use_ && get_age() < kReconnectionTime &&
+      if (!is_run_in_use_ && get_age() < std::min(kReconnectionTime, suspicion_timeout_ * 6 / 10) &&
           report.disk_position.image_id == request_.identity.position.image_id) {
         return {StatusCode::retryable,
                 fmt::format("{} has not reached this run of the service", describe_node(node))};
@@ -128,7 +133,8 @@ class RunVerifier {
   // On an unchanged image, a single node must be able to continue. On a relocated one, the first
   // node needs every answer, since the others may continue on the original.
   Status verify_required_answers() {
-    const bool has_position = inspector_.disk_positions.get_position().image_id != 0;
+    const std::uint64_t seen_image_id = inspector_.disk_positions.get_position().image_id;
+    const bool has_position = seen_image_id != 0;
     if (undecided_nodes_ == 0 || is_run_in_use_ ||
         (has_position && !request_.identity.is_relocated)) {
       return {};
@@ -138,7 +144,11 @@ class RunVerifier {
     if (!stored.is_ok()) {
       return {StatusCode::retryable, stored.get_status().get_message()};
     }
-    const NodeMask awaited_nodes = undecided_nodes_ & ~stored->record.excluded_nodes;
+    // An acceptance removes every member, so those of another image have passed this check on it.
+    const NodeMask moved_nodes = seen_image_id != request_.identity.position.image_id
+                                     ? stored->record.get_member_nodes()
+                                     : 0;
+    const NodeMask awaited_nodes = undecided_nodes_ & ~stored->record.excluded_nodes & ~moved_nodes;
     if (awaited_nodes == 0 || (!has_position && !may_be_newly_accepted(stored->record))) {
       return {};
     }
@@ -160,10 +170,13 @@ class RunVerifier {
   const disk::RunGate::Request request_;
   const std::stop_token stop_token_;
   const MonotonicTime start_time_ = std::chrono::steady_clock::now();
-  Duration answer_timeout_ = kSplitCheckTimeout;
-  NodeMask undecided_nodes_ = 0;             // They may use another run.
-  std::map<NodeId, NodeReport> reports_;     // The latest answers that name another run.
-  bool is_run_in_use_ = false;               // Another node has passed this check for the run.
+  // A member writes no heartbeat while it waits, so each optional wait stays below this.
+  const Duration suspicion_timeout_ = inspector_.config.timing.suspicion_timeout;
+  Duration answer_timeout_ = std::min(kSplitCheckTimeout, suspicion_timeout_ * 3 / 10);
+  NodeMask requesting_nodes_ = 0;         // They request the same run, and may be admitted first.
+  NodeMask undecided_nodes_ = 0;          // They may use another run.
+  std::map<NodeId, NodeReport> reports_;  // The latest answers that name another run.
+  bool is_run_in_use_ = false;            // Another node has passed this check for the run.
   MonotonicTime lease_start_time_ = kNever;  // Since when every attempt has found another lease.
 };
 

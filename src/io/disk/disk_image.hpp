@@ -73,6 +73,11 @@ class DiskImage {
   // Returns why a client that has seen `seen` is refused, or an empty string. If `seen` proves that
   // this is an older copy, the image is invalid from then on, also after a restart.
   std::string verify_client_position(const ImagePosition& seen);
+  // Whether `seen` is a later position of this image. Changes nothing.
+  bool is_older_than(const ImagePosition& seen) const {
+    const ImagePosition position = get_position();
+    return seen.image_id == position.image_id && !history_.contains_position(position, seen);
+  }
   // Whether the image on which a client has seen `seen` may still be served elsewhere: this one was
   // accepted as a copy since, or its address has changed.
   bool is_relocated_since(const ImagePosition& seen) const;

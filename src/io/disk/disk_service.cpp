@@ -44,6 +44,13 @@ std::uint64_t DiskService::get_export_size(const ExportName& connection) const {
 }
 
 Status DiskService::open_connection(const ExportName& connection) {
+  // The state files on the host of a backup may be those of a staging cluster.
+  if (connection.kind == ExportKind::snapshot && !image_->is_invalid()) {
+    return image_->is_older_than(connection.seen_position)
+               ? Status(StatusCode::invalid_argument,
+                        "the served image is older than a node's state file on the backup's host")
+               : Status();
+  }
   if (std::string cause = image_->verify_client_position(connection.seen_position);
       !cause.empty()) {
     return {StatusCode::invalid_argument, std::move(cause)};
