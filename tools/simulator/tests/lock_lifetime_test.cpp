@@ -7,12 +7,12 @@
 namespace interlock::simulator {
 namespace {
 
-constexpr NodeId kNodeCount = 4;
+constexpr NodeId kLifetimeNodeCount = 4;
 
 class LockLifetimeTest : public testing::Test {
  protected:
   static ClusterOptions make_options() {
-    ClusterOptions options{.node_count = kNodeCount};
+    ClusterOptions options{.node_count = kLifetimeNodeCount};
     options.engine.slice_size = 16;
     return options;
   }
@@ -22,7 +22,7 @@ class LockLifetimeTest : public testing::Test {
   static std::vector<std::string> make_names() {
     std::vector<std::string> names(40);
     for (std::size_t index = 0; index < names.size(); ++index) {
-      names[index] = fmt::format("{}{}/page", index < kNodeCount ? "@" : "", index);
+      names[index] = fmt::format("{}{}/page", index < kLifetimeNodeCount ? "@" : "", index);
     }
     return names;
   }
@@ -60,7 +60,7 @@ class LockLifetimeTest : public testing::Test {
 
 TEST_F(LockLifetimeTest, TokenRisesAcrossColdStart) {
   const FencingToken token = acquire_lock(1, "row", Mode::EX).fencing_token;
-  for (NodeId node = 0; node < kNodeCount; ++node) {
+  for (NodeId node = 0; node < kLifetimeNodeCount; ++node) {
     injector_.crash_node(node, true);
   }
   injector_.start_node(2);
@@ -91,7 +91,7 @@ TEST_F(LockLifetimeTest, OrphansOutlastEveryMember) {
             .transaction->started.id;
   }
   ClientLock& waiter = cluster_.queue_lock(cluster_.begin_transaction(3), names[0], Mode::EX);
-  for (NodeId node = 0; node < kNodeCount; ++node) {
+  for (NodeId node = 0; node < kLifetimeNodeCount; ++node) {
     EXPECT_TRUE(waiter.is_pending());
     node % 2 == 0 ? injector_.crash_node(node, true) : injector_.leave_cluster(node);
     restart_node(node);
@@ -204,11 +204,11 @@ TEST_F(OrphanRecoveryTest, HandlerCannotReleaseOrphanThatFailedMemberKept) {
 
 TEST_F(LockLifetimeTest, RollingRestartKeepsValuesOfWritersThatConvertToReadMeanwhile) {
   const std::vector<std::string> names = make_names();
-  for (NodeId node = 0; node < kNodeCount; ++node) {
+  for (NodeId node = 0; node < kLifetimeNodeCount; ++node) {
     const auto make_value = [node](std::size_t index) { return fmt::format("{}.{}", node, index); };
     std::vector<ClientLock*> writers;
     for (std::size_t index = 0; index < names.size(); ++index) {
-      writers.push_back(&acquire_lock((node + 2) % kNodeCount, names[index], Mode::EX));
+      writers.push_back(&acquire_lock((node + 2) % kLifetimeNodeCount, names[index], Mode::EX));
       client_.set_value(*writers.back(), make_value(index));
     }
     injector_.leave_cluster(node);
@@ -217,7 +217,7 @@ TEST_F(LockLifetimeTest, RollingRestartKeepsValuesOfWritersThatConvertToReadMean
       cluster_.run_for(index < writers.size() / 2 ? 0us : 200us);
     }
     for (std::size_t index = 0; index < names.size(); ++index) {
-      EXPECT_EQ(read_value((node + 1) % kNodeCount, names[index]), make_value(index));
+      EXPECT_EQ(read_value((node + 1) % kLifetimeNodeCount, names[index]), make_value(index));
     }
     restart_node(node);
     for (std::size_t index = 0; index < names.size(); ++index) {
@@ -234,7 +234,7 @@ TEST_F(LockLifetimeTest, DrainKeepsWrittenAndEmptyValues) {
     client_.set_value(lock, values[name] = values.size() % 2 == 0 ? name : "");
     client_.request_conversion(lock, Mode::PR);
   }
-  for (NodeId step = 0; step < 2 * kNodeCount; ++step) {
+  for (NodeId step = 0; step < 2 * kLifetimeNodeCount; ++step) {
     step % 2 == 0 ? injector_.demote_node(step / 2) : injector_.promote_node(step / 2);
     cluster_.wait_until_stable();
     for (const auto& [name, value] : values) {
