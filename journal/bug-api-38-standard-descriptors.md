@@ -1,13 +1,14 @@
-# API-38: A diagnostic was written into an attachment
+# API-38: a diagnostic was written into an attachment
 
-Found by an independent model's test of the clients. In a program with closed standard descriptors, a SQLite error message
-ended another connection's attachment.
+**Found by** an independent model's test of the clients.
 
-**Cause.** The attachment's socket or shared memory got descriptor 2.
+**Symptom.** With descriptor 2 closed, an error message of SQLite ended another connection's attachment.
 
-**Fix.** That of [SQL-12](bug-sql-12-standard-descriptors.md): the extension fills the closed descriptors before it attaches.
-It does not cover a program that calls `Node::attach()` itself and then writes to a descriptor that it has closed.
+**Cause.** The library's socket or shared memory got the number of a closed standard descriptor.
 
-**Test.** API-38 in `tests/bugs/cases.txt`.
+**Fix.** `open` and `attach` first open `/dev/null` as each closed one. The SQLite extension, which uses only the public
+API, does the same for its own files.
+
+**Test.** `ClosedStandardDescriptorIsNotReused`, and `tests/bugs/clients/attachment_on_standard_descriptor.py`.
 
 **Cost.** None.

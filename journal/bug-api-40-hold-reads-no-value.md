@@ -13,3 +13,6 @@ writer would have recalled its delegation.
 
 **Cost.** A round trip to the master for each repeated *hold at least* of a lock in NL or CR. Like any same-mode
 conversion, it ends at its timeout but not at a cancel.
+
+**An error of the first fix.** The request timed out for a mode that was held (`tests/bugs/api/held_mode_times_out.py`). With
+a silent master, it is now granted with an invalid value.

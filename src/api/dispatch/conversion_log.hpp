@@ -13,6 +13,7 @@ struct Conversion {
   Mode mode = Mode::NL;
   // The mode that the application held. The engine's is higher while a down-conversion is deferred.
   Mode prior_mode = Mode::NL;
+  bool is_hold = false;  // It comes from "hold at least".
   bool adds_persistence = false;
   bool needs_confirmation = false;  // The lock holds PW, for both `prior_mode` and `mode`.
   bool is_confirmation_overdue = false;

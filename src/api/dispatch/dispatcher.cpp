@@ -473,6 +473,13 @@ bool Dispatcher::is_client_stopped(void* notice_context) {
   return context_.page.stop.is_stopped() || (index != 0 && context_.clients[client_id]->is_closed);
 }
 
+bool Dispatcher::is_value_optional(void* notice_context) {
+  const auto [client_id, index] = BindingKey::decode(notice_context);
+  const Conversion* const conversion =
+      context_.clients[client_id]->conversions.find_conversion(index);
+  return conversion != nullptr && conversion->is_hold && !conversion->adds_persistence;
+}
+
 void Dispatcher::handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) {
   context_.publisher.record_grant(delegation, name, mode);
 }

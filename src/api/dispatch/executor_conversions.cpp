@@ -39,6 +39,7 @@ Status OperationExecutor::convert_lock() {
   conversion = {.number = operation_.notice_context,
                 .mode = operation_.mode,
                 .prior_mode = get_application_mode(index),
+                .is_hold = operation_.has_flag(kHoldFlag),
                 .adds_persistence = operation_.has_flag(kPersistentFlag) && !record.is_persistent,
                 .port = operation_.port,
                 .deferred_count = conversion.deferred_count};

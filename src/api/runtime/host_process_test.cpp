@@ -89,6 +89,15 @@ TEST(HeapTrimmerTest, TrimsOnlyAfterRebuilds) {
   EXPECT_EQ(trim_counts, std::vector({0, 0, 1, 2, 2, 2, 3}));
 }
 
+TEST_F(HostProcessTest, ClosedStandardDescriptorIsNotReused) {
+  const posix::FileDescriptor original_input(dup(STDIN_FILENO));
+  nodes_.clear();  // Their threads could take the number first.
+  close(STDIN_FILENO);
+  nodes_.push_back(get_value(Node::open(config_file_, 2)));
+  EXPECT_EQ(std::filesystem::read_symlink("/proc/self/fd/0"), "/dev/null");
+  dup2(original_input.get(), STDIN_FILENO);
+}
+
 TEST_F(HostProcessTest, NodeRejoinsWhileLogPipeIsFull) {
   std::array<int, 2> descriptors{};
   ASSERT_EQ(pipe2(descriptors.data(), O_CLOEXEC), 0);

@@ -20,6 +20,10 @@ std::uint64_t count_calls(const ClientState& client) {
   return count;
 }
 
+bool has_fast_transaction_lock(const FastSlot& slot) {
+  return slot.load_state().state == FastState::held && slot.get_transaction() != 0;
+}
+
 }  // namespace
 
 IdleProcessMonitor::IdleProcessMonitor(EngineLoop& loop, Duration timeout, spdlog::logger& logger)
@@ -62,6 +66,13 @@ bool IdleProcessMonitor::inspect_client(DispatchContext& context, ClientState& c
     return true;
   }
   bool is_waiting = client.disk_operation_count != 0;
+  for (const std::unique_ptr<SessionState>& session : client.reader.get_sessions()) {
+    if (session && binding_cursor_ == 0) {
+      is_waiting |= session->port.get_wait_word().state != WaitState::awake;
+      has_transaction_lock_ |=
+          std::ranges::any_of(session->block.get_used_slots(), has_fast_transaction_lock);
+    }
+  }
   const ScanCursor cursor =
       client.bindings.scan(binding_cursor_, admin::kSliceSize, [&](PoolIndex index) {
         if (const HandleBinding& binding = client.bindings[index];

@@ -3,6 +3,7 @@
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
 #include "client/lock_queries.hpp"
+#include "posix/standard_descriptors.hpp"
 #include "protocol/validation.hpp"
 #include "runtime/fault_injection.hpp"
 #include "runtime/handle_access.hpp"
@@ -75,12 +76,14 @@ Node HandleAccess::make_attached_node(std::shared_ptr<Client> client) {
 
 Result<Node> Node::open(const std::filesystem::path& config_path, NodeId id,
                         const NodeOptions& options) {
+  INTERLOCK_RETURN_IF_ERROR(posix::reserve_standard_descriptors());
   return HandleAccess::make_opened_node(detail::Runtime::open(config_path, id, options, nullptr));
 }
 
 Result<Node> open_server_node(const std::filesystem::path& config_path, NodeId id,
                               const NodeOptions& options,
                               std::shared_ptr<admin::ConnectionRegistry> connections) {
+  INTERLOCK_RETURN_IF_ERROR(posix::reserve_standard_descriptors());
   return HandleAccess::make_opened_node(
       detail::Runtime::open(config_path, id, options, std::move(connections)));
 }
@@ -94,6 +97,7 @@ Result<Node> HandleAccess::make_opened_node(Result<std::unique_ptr<detail::Runti
 }
 
 Result<Node> Node::attach(const std::filesystem::path& socket_path) {
+  INTERLOCK_RETURN_IF_ERROR(posix::reserve_standard_descriptors());
   Result<std::shared_ptr<Client>> client = detail::attach_client(socket_path);
   INTERLOCK_RETURN_IF_ERROR(client.get_status());
   return HandleAccess::make_attached_node(*std::move(client));

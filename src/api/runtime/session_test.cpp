@@ -53,6 +53,28 @@ TEST_F(SessionTest, ReleasesWaitForEarlierAsynchronousWrite) {
   }
 }
 
+TEST_F(SessionTest, HoldAtLeastDoesNotReuseModeWhoseEndAwaitsWrite) {
+  static constexpr std::array<std::byte, 8> kBytes{};
+  CompletionQueue queue = create_queue(0);
+  CompletionQueue other_queue = create_queue(1);
+  Transaction transaction = begin_transaction(0);
+  const LockId lock = get_value(transaction.acquire("row", Mode::EX));
+  const LockId waiter = get_value(other_queue.request_lock(nullptr, "row", Mode::EX, {}, nullptr));
+  skip_to_event(other_queue, EventType::queued);
+  disk_.value().send_signal(SIGSTOP);
+  std::this_thread::sleep_for(20ms);  // The signal is asynchronous.
+  EXPECT_OK(queue.write_disk(0, kBytes, false, nullptr));
+  EXPECT_OK(queue.request_conversion(lock, Mode::NL, {}, nullptr));
+  EXPECT_EQ(get_value(queue.request_at_least(transaction, "row", Mode::EX, {}, nullptr)).prior_mode,
+            Mode::NL);
+  disk_.value().send_signal(SIGCONT);
+  EXPECT_EQ(skip_to_event(queue, EventType::granted).mode, Mode::NL);
+  skip_to_event(other_queue, EventType::granted);
+  EXPECT_EQ(skip_to_event(queue, EventType::queued).mode, Mode::EX);
+  EXPECT_OK(nodes_[1].release(waiter));
+  EXPECT_EQ(skip_to_event(queue, EventType::granted).mode, Mode::EX);
+}
+
 TEST_F(SessionTest, LockThatAwaitsOnlyWriteIsPartOfNoDeadlock) {
   static constexpr std::array<std::byte, 8> kBytes{};
   for (const std::string_view method : {"release", "convert", "end"}) {

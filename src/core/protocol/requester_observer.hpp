@@ -26,6 +26,9 @@ class RequesterObserver {
   // Whether the lock's client has been stopped. Its request has then had its outcome, and the lock
   // ends without waiting for any other.
   virtual bool is_client_stopped(void* /*notice_context*/) { return false; }
+  // Whether this lock's same-mode conversion is granted with an invalid value if its master is
+  // silent.
+  virtual bool is_value_optional(void* /*notice_context*/) { return false; }
   // A lock has been granted under `delegation`. Until that is revoked, the driver may grant `name`
   // in `mode` by itself while the lease is valid.
   virtual void handle_delegated_grant(LockId /*delegation*/, const HashedName& /*name*/,

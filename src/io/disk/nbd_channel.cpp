@@ -1,5 +1,6 @@
 #include "disk/nbd_channel.hpp"
 
+#include <dlfcn.h>
 #include <fmt/core.h>
 #include <libnbd.h>
 #include <sys/mman.h>
@@ -30,6 +31,13 @@ std::string get_export_description(nbd_handle* handle) {
   const std::unique_ptr<char, decltype(&std::free)> text(nbd_get_export_description(handle),
                                                          std::free);
   return text ? text.get() : "it is not an Interlock disk service";
+}
+
+// Takes a reference to the global state of libnbd's GnuTLS. It is never released, so exit() does
+// not free that state under a running thread.
+bool retain_tls_library() {
+  const auto initialize = reinterpret_cast<int (*)()>(::dlsym(RTLD_DEFAULT, "gnutls_global_init"));
+  return initialize != nullptr && initialize() == 0;
 }
 
 }  // namespace
@@ -147,6 +155,7 @@ void NbdChannel::start_connection(MonotonicTime now) {
 }
 
 bool NbdChannel::create_handle(const PresharedKey& key) {
+  [[maybe_unused]] static const bool has_tls_reference = retain_tls_library();
   handle_.reset(nbd_create());
   nbd_handle* handle = handle_.get();
   const std::string key_path = fmt::format("/proc/thread-self/fd/{}", key_line_file_.get());

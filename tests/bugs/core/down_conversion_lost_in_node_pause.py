@@ -2,7 +2,7 @@
 
 A process that is attached to node 0 holds EX. While node 0 is paused for 0.6 s, it makes two
 acknowledged down-conversions with timeouts of 50 ms, to PR and then to NL.
-Expected: if the second returns `ok`, node 2 gets EX.
+Expected: if the second returns `ok` or `unacknowledged`, node 2 gets EX.
 --exclusion: the conversions are to PW and to PR. In a second pause, a conversion to CW times out.
 Expected: the process still holds PR, so node 2 does not get CW.
 With --control node 0 is not paused.
@@ -81,7 +81,7 @@ def reproduce_lost_conversion():
         outcomes = [("EX", "ok")]
         for modes in (["PW", "PR"], ["CW"]) if checks_exclusion else (["PR", "NL"],):
             outcomes += convert_in_pause(cluster, converter, modes)
-        held_mode = [mode for mode, status in outcomes if status == "ok"][-1]
+        held_mode = [mode for mode, status in outcomes if status in ("ok", "unacknowledged")][-1]
         requested_mode, compatible_mode = ("CW", "CW") if checks_exclusion else ("EX", "NL")
         reply = requester.execute("LOCK", NAME, requested_mode, "TIMEOUT", 12000)
         expected = "granted" if held_mode == compatible_mode else "TIMEOUT"
