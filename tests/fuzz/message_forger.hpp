@@ -6,6 +6,7 @@
 
 #include "deadlock/messages.hpp"
 #include "fuzzer.hpp"
+#include "protocol/blocking_probe_messages.hpp"
 #include "protocol/lock_messages.hpp"
 #include "protocol/persistent_lock_messages.hpp"
 #include "protocol/query_messages.hpp"
@@ -38,11 +39,12 @@ class MessageForger {
       DepartedRecordsCompleteMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
       PersistentLockChange, PersistentLockSnapshot, PersistentLockEnd, PersistentLockOffer,
       PersistentLockDemand, OrphanClaim, OrphanClaimReply, BarrierRequest, BarrierReply,
-      ResourceQuery, OwnerQuery, LockQueryReport, ConversionAlert, deadlock::RoundRequest,
-      deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
-      deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
-      deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
-      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
+      ResourceQuery, OwnerQuery, LockQueryReport, BlockingProbe, BlockingProbeReply,
+      ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
+      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
+      deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
+      deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
+      deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
       deadlock::EarlyConfirmation, deadlock::ThrashingNotice>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 

@@ -14,6 +14,9 @@ constexpr Duration kOnsetTime = 1s;
 constexpr Duration kMaxNoticeGap = kOnsetTime / 2;
 constexpr Duration kPeriodLength = 10s;
 constexpr Duration kPollInterval = 1ms;
+// A blocking notice or a BlockingProbeReply counts for this long, since its request may have ended.
+constexpr Duration kBlockingLifetime = 100ms;
+constexpr Duration kProbeInterval = 25ms;  // For each transaction.
 // Below this priority, a transaction soon meets no conflict by chance. See compute_priority().
 constexpr std::uint64_t kMinExemptPriority = 64;
 // An admitted transaction counts as running until it ends, waits for a lock, or is this old.
@@ -72,6 +75,7 @@ void Admission::run_timers() {
     series_end_time_ = context_.now + kPeriodLength;
     period_.reset();
     running_.clear();
+    probes_.clear();
     retry_limiter_.end_period();
   }
   if (period_) {
@@ -95,7 +99,34 @@ void Admission::run_timers() {
 }
 
 bool Admission::is_chained(PoolIndex transaction) const {
-  return table_.get_wait_index().has_strong_blocking_lock(transactions_[transaction].id);
+  return table_.get_wait_index().find_strong_blocking_lock(transactions_[transaction].id) != 0;
+}
+
+bool Admission::confirm_blocking(PoolIndex transaction) {
+  const Duration age = context_.now - transactions_[transaction].blocking_time;
+  if (age < kBlockingLifetime / 2) {
+    return true;
+  }
+  if (Probe& probe = probes_[transaction]; context_.now >= probe.next_send_time) {
+    probe = {table_.get_wait_index().find_strong_blocking_lock(transactions_[transaction].id,
+                                                               probe.lock),
+             context_.now + kProbeInterval};
+    const LockRecord& record = table_[probe.lock];
+    if (const MemberId master = record.binding.get_master(); context_.is_serving(master)) {
+      context_.outbox.send(
+          get_node(master),
+          BlockingProbe{record.name.get_view(), record.held_mode.value_or(Mode::NL),
+                        record.request != 0 ? table_.get_request(probe.lock).sequence : 0,
+                        transactions_.get_handle(transaction)});
+    }
+  }
+  return age < kBlockingLifetime;
+}
+
+void Admission::handle_message(MemberId /*sender*/, const BlockingProbeReply& reply) {
+  if (const PoolIndex transaction = transactions_.find_transaction(reply.transaction)) {
+    transactions_[transaction].blocking_time = context_.now;
+  }
 }
 
 // Visits the next slice of the queued requests.
@@ -116,8 +147,15 @@ std::vector<PoolIndex> Admission::list_chained_waits() {
 }
 
 void Admission::refuse_chained_waits() {
-  const std::vector<PoolIndex> locks = list_chained_waits();
-  if (locks.size() * std::popcount(context_.view.nodes) < deadlock::kThrashingChainedCount) {
+  std::vector<PoolIndex> locks = list_chained_waits();
+  const auto are_few = [&] {
+    return locks.size() * std::popcount(context_.view.nodes) < deadlock::kThrashingChainedCount;
+  };
+  if (!are_few()) {
+    std::erase_if(locks,
+                  [this](PoolIndex lock) { return !confirm_blocking(table_[lock].transaction); });
+  }
+  if (are_few()) {
     return;
   }
   const auto get_transaction = [this](PoolIndex lock) -> TransactionRecord& {

@@ -1,6 +1,9 @@
 // Ends lock thrashing that deadlock detection has observed. See journal/admission.md.
 #pragma once
 
+#include <map>
+
+#include "protocol/blocking_probe_messages.hpp"
 #include "protocol/requester_limits.hpp"
 #include "requester/request_completer.hpp"
 #include "requester/retry_limiter.hpp"
@@ -19,6 +22,7 @@ class Admission {
       : context_(context), limits_(limits), table_(table), completer_(completer) {}
 
   void record_notice(deadlock::ThrashingNotice notice);
+  void handle_message(MemberId sender, const BlockingProbeReply& reply);
   const std::optional<ThrashingPeriod>& get_period() const { return period_; }
   // Emits `admitted` now or later. Accepts any `transaction`.
   void request_admission(TransactionHandle transaction, EventTarget target);
@@ -37,8 +41,15 @@ class Admission {
     TransactionHandle handle = TransactionHandle::none;
     MonotonicTime admission_time;
   };
+  struct Probe {
+    PoolIndex lock = 0;
+    MonotonicTime next_send_time = MonotonicTime::min();
+  };
 
   bool is_chained(PoolIndex transaction) const;
+  // Returns whether `transaction` has recently blocked a request. Asks a master before that
+  // expires.
+  bool confirm_blocking(PoolIndex transaction);
   std::vector<PoolIndex> list_chained_waits();
   void refuse_chained_waits();
   void record_refusal(const TransactionRecord& transaction);
@@ -63,6 +74,7 @@ class Admission {
   // Those with a victim cost. They are probably retries, and so not unrelated to the thrashing.
   std::deque<WaitingTransaction> retry_backlog_;
   std::vector<RunningTransaction> running_;
+  std::map<PoolIndex, Probe> probes_;  // The latest of this period, by transaction.
   RetryLimiter retry_limiter_;
   double running_limit_ = 0;
 };

@@ -76,6 +76,27 @@ TEST_F(AdmissionTest, RefusesEachChainedTransactionOnce) {
   EXPECT_FALSE(cluster_.get_engine(0).get_thrashing_period());
 }
 
+TEST_F(AdmissionTest, RefusesNoTransactionWhoseWaiterHasTimedOut) {
+  std::vector<ClientTransaction*> unchained;
+  ClientTransaction& holder = cluster_.begin_transaction(1);
+  cluster_.acquire_lock(holder, "fare", Mode::EX);
+  for (int index = 0; index < kChainLength; ++index) {
+    const std::string name = fmt::format("seat/{}", index);
+    unchained.push_back(&cluster_.begin_transaction(0));
+    cluster_.acquire_lock(*unchained.back(), name, Mode::EX);
+    ASSERT_EQ(
+        cluster_.wait_for_outcome(cluster_.request_lock(holder, name, Mode::PR, {.timeout = 5ms})),
+        StatusCode::timeout);
+  }
+  create_chain(kChainLength);
+  close_cycles(11);
+  for (ClientTransaction* transaction : unchained) {
+    cluster_.request_lock(*transaction, "fare", Mode::PR);
+  }
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_statistics().thrashing_refusal_count, kChainLength - 1);
+}
+
 TEST_F(AdmissionTest, ExemptsLargeTransaction) {
   create_chain(kChainLength);
   for (int index = 0; index < 64; ++index) {

@@ -70,6 +70,9 @@ void LockTable::set_deferred_down_conversion(PoolIndex lock, bool has_deferred_d
 
 [[gnu::noinline]] void LockTable::mark_blocking(PoolIndex lock) {
   locks_[lock].has_blocked = true;
+  if (locks_[lock].transaction != 0 && locks_[lock].held_mode >= Mode::PR) {
+    transactions_[locks_[lock].transaction].blocking_time = context_.now;
+  }
   wait_index_.add_lock(lock);
 }
 

@@ -71,9 +71,15 @@ Mode WaitIndex::get_mode_held_since(PoolIndex lock, std::uint32_t version) const
   return held_mode;
 }
 
-bool WaitIndex::has_strong_blocking_lock(TransactionId transaction) const {
-  const auto entry = strong_blocking_locks_.lower_bound({transaction, 0});
-  return entry != strong_blocking_locks_.end() && entry->first == transaction;
+PoolIndex WaitIndex::find_strong_blocking_lock(TransactionId transaction,
+                                               PoolIndex previous_lock) const {
+  for (const PoolIndex start : {previous_lock, PoolIndex{0}}) {
+    const auto entry = strong_blocking_locks_.upper_bound({transaction, start});
+    if (entry != strong_blocking_locks_.end() && entry->first == transaction) {
+      return entry->second;
+    }
+  }
+  return 0;
 }
 
 [[gnu::noinline]] void WaitIndex::add_lock(PoolIndex lock) {

@@ -48,8 +48,9 @@ class WaitIndex {
   // Returns the strongest mode that `lock` has held in its transaction ever since it had `version`.
   // That is NL unless it was a blocking lock by then.
   Mode get_mode_held_since(PoolIndex lock, std::uint32_t version) const;
-  // Whether `transaction` has a blocking lock in PR, PW or EX. Takes logarithmic time.
-  bool has_strong_blocking_lock(TransactionId transaction) const;
+  // Returns the blocking lock of `transaction` in PR, PW or EX that follows `previous_lock` in
+  // cyclic order, or 0 if it has none. Takes logarithmic time.
+  PoolIndex find_strong_blocking_lock(TransactionId transaction, PoolIndex previous_lock = 0) const;
 
  private:
   void index_held_mode(PoolIndex lock);
