@@ -240,22 +240,27 @@ void Runtime::start_attach_listener(const std::filesystem::path& socket_file) {
 }
 
 Status Runtime::join(const NodeOptions& options) {
-  std::unique_lock lock(join_mutex_);
-  const bool has_ended = join_ended_.wait_until(
-      lock, options.stop_token,
-      posix::add_timeout(std::chrono::steady_clock::now(), options.join_timeout),
-      [this] { return has_join_ended_; });
-  lock.unlock();
-  if (!has_ended && options.stop_token.stop_requested()) {
-    return {StatusCode::cancelled, "the join was cancelled"};
-  }
-  if (!has_ended) {
+  const auto deadline = posix::add_timeout(std::chrono::steady_clock::now(), options.join_timeout);
+  const auto wait_for_end = [&](Duration extension) {
+    std::unique_lock lock(join_mutex_);
+    return join_ended_.wait_until(lock, options.stop_token, posix::add_timeout(deadline, extension),
+                                  [this] { return has_join_ended_; });
+  };
+  for (Duration extension{}; !wait_for_end(extension);) {
+    if (options.stop_token.stop_requested()) {
+      return {StatusCode::cancelled, "the join was cancelled"};
+    }
     std::string reason;
-    run_on_engine_thread(
-        [&](EngineLoop& loop) { reason = loop.get_engine().get_membership().get_state_reason(); });
-    return {StatusCode::timeout,
-            fmt::format("not a member after join_timeout={} ms: {}",
-                        options.join_timeout / std::chrono::milliseconds(1), reason)};
+    const Duration previous_extension = extension;
+    run_on_engine_thread([&](EngineLoop& loop) {
+      reason = loop.get_engine().get_membership().get_state_reason();
+      extension = loop.get_engine().get_membership().get_required_join_duration();
+    });
+    if (extension == previous_extension) {
+      return {StatusCode::timeout,
+              fmt::format("not a member after join_timeout={} ms: {}",
+                          options.join_timeout / std::chrono::milliseconds(1), reason)};
+    }
   }
   const NodeStatus status = client_->get_status();
   if (status.state == NodeState::member) {

@@ -72,7 +72,8 @@ class EvictionDecider {
 
   // A firewall refuses connections too. So either the disk heartbeat must have stopped while no
   // running established member gets through, or so many members must be refused that `node` would
-  // also lose as a running node in a partition.
+  // also lose as a running node in a partition. Those must be in this node's group, since a
+  // partition into small groups leaves each node refused by most others.
   bool has_crashed(NodeId node) const {
     if (refused_nodes_[node] == 0) {
       return false;
@@ -86,7 +87,10 @@ class EvictionDecider {
     }
     // A member that this node has heard from may be established before its slot says so.
     const NodeMask voters = established_nodes_ | (input_.own_slot.contacted_nodes & nodes_);
-    return 2 * std::popcount(refused_nodes_[node] & established_nodes_) > std::popcount(voters);
+    const NodeMask group = own_bit_ | input_.peers.get_nodes_active_since_refusal(
+                                          node, nodes_ & ~input_.own_slot.refusing_nodes);
+    return 2 * std::popcount(refused_nodes_[node] & established_nodes_ & group) >
+           std::popcount(voters);
   }
 
   // Whether `node`, which has had no lease for `duration`, is within kSharedOutageTimeout.

@@ -187,6 +187,14 @@ TEST_P(FailureDetectionTest, LargerSideWinsAlsoBehindRefusingFirewall) {
   expect_stable_members(kAllNodes & ~minority, std::popcount(minority));
 }
 
+TEST_P(FailureDetectionTest, LargestOfSmallGroupsWinsBehindRefusingFirewalls) {
+  form_cluster();
+  for (const NodeMask group : {0x03, 0x0c, 0x10}) {
+    cluster_.partition_nodes(group, kAllNodes & ~group, LinkState::refusing);
+  }
+  expect_members_within(0xe0, 1450ms);
+}
+
 TEST_P(FailureDetectionTest, OneWayLinkFailureEvictsHigherNode) {
   form_cluster();
   const bool is_upward = GetParam() % 2 == 0;

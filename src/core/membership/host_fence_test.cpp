@@ -146,6 +146,18 @@ TEST_P(HostFenceTest, StartsAloneAfterCrashOfAllNodes) {
   EXPECT_EQ(unfenced_nodes_, 0x2);
 }
 
+TEST_P(HostFenceTest, StartsAloneAfterCrashOfAllNodesDuringItsFence) {
+  agent_duration_ = kTimeout - 200ms;
+  cluster_.kill_nodes(0x8);
+  wait_for_runner(3);
+  cluster_.run_for(20ms);
+  agent_duration_ = 10ms;
+  cluster_.kill_nodes(0x7);
+  cluster_.start_nodes(0x8);
+  expect_members_within(0x8, 10s);
+  cluster_.run_for(kTimeout);
+}
+
 TEST_P(HostFenceTest, AwaitsFenceOfPreviousHostAfterMove) {
   cluster_.kill_nodes(kNodes);
   MembershipConfig config = cluster_.make_config(1);

@@ -20,6 +20,9 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
   if (!start_time_) {
     start_time_ = now;
   }
+  if (!record.members.empty()) {
+    heartbeat_wait_ = std::max({heartbeat_wait_, timing_.suspicion_timeout, timing_.lease_period});
+  }
   if (std::optional<std::string> conflict = find_join_conflict(record, config_)) {
     return {JoinAction::fail, std::move(*conflict)};
   }
@@ -38,6 +41,7 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
     }
   } else if (const Duration delay = get_rejoin_delay(record, config_.node);
              delay != Duration::zero()) {
+    rejoin_wait_ = std::max(rejoin_wait_, delay);
     if (JoinDecision decision = needs_disk_check(record, config_.node)
                                     ? decide_disk_check(now, delay)
                                     : decide_rejoin(now, record, delay);

@@ -39,6 +39,11 @@ class JoinPolicy {
 
   // `heartbeats` must track the members of `record`.
   JoinDecision decide_join(MonotonicTime now, const MembershipRecord& record);
+  // The sum of the finite waits that decide_join() has imposed, each kind once. A timeout of the
+  // join must not count them, since the next attempt would start them again.
+  Duration get_required_duration() const {
+    return heartbeat_wait_ + rejoin_wait_ + unfence_policy_.get_required_duration();
+  }
   // At most one request for each member, and only after an eviction in a partition.
   std::vector<ProbeRequest> take_probe_requests() { return std::exchange(probe_requests_, {}); }
   void record_probe_result(MemberId member, bool is_reachable);
@@ -63,6 +68,8 @@ class JoinPolicy {
   UnfencePolicy& unfence_policy_;
   Lease trial_lease_;  // The lease that this node would have if its reads were renewals.
   std::optional<MonotonicTime> start_time_;
+  Duration heartbeat_wait_{};  // Until a heartbeat counts as stopped.
+  Duration rejoin_wait_{};
   std::vector<ProbeRequest> probe_requests_;
   std::array<MemberId, kMaxNodeCount> probed_members_{};
   NodeMask reached_nodes_ = 0;

@@ -59,6 +59,9 @@ void MembershipAgent::run_timers(MonotonicTime now) {
   }
   if (now >= next_poll_time_) {
     exchange_disk_heartbeats(now);
+    // A refusal counts only at the members that this node still reaches.
+    outbox_.broadcast(view_.nodes & ~peers_.get_refusing_nodes() & ~get_node_bit(config_.node),
+                      PeerHeartbeatMessage{view_.epoch});
     poll_interval_ *= 2;
     const bool continues = (peers_.get_refusing_nodes() & view_.nodes) != 0 &&
                            poll_interval_ < config_.timing.renewal_interval;
@@ -150,7 +153,7 @@ void MembershipAgent::record_connection_refused(MonotonicTime now, MemberId peer
     return;
   }
   observe_time(now);
-  if (peers_.record_refusal(get_node(peer))) {
+  if (peers_.record_refusal(now, get_node(peer))) {
     poll_interval_ = config_.timing.renewal_interval / kFirstPollDivisor / 2 + Duration(1);
     next_poll_time_ = now;
     next_deadline_ = now;

@@ -137,6 +137,8 @@ class MembershipAgent {
   MemberState get_state() const { return state_; }
   // Why the node has not joined yet, or why it stopped.
   const std::string& get_state_reason() const { return state_reason_; }
+  // See JoinPolicy::get_required_duration().
+  Duration get_required_join_duration() const { return join_policy_.get_required_duration(); }
   // MemberId::none until the join is committed.
   MemberId get_self() const { return self_; }
   // The reference stays valid for the agent's lifetime.

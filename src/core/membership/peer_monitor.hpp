@@ -33,10 +33,17 @@ class PeerMonitor {
   }
 
   // Returns whether this is the first refusal since the last message of `node`.
-  bool record_refusal(NodeId node) {
+  bool record_refusal(MonotonicTime now, NodeId node) {
     const bool is_first = (refusing_nodes_ & get_node_bit(node)) == 0;
     refusing_nodes_ |= get_node_bit(node);
+    refusal_times_[node] = is_first ? now : refusal_times_[node];
     return is_first;
+  }
+
+  // Those of `candidates` from which a message has arrived since the first refusal of `node`.
+  NodeMask get_nodes_active_since_refusal(NodeId node, NodeMask candidates) const {
+    return select_nodes((refusing_nodes_ & get_node_bit(node)) != 0 ? candidates : 0,
+                        [&](NodeId peer) { return activity_times_[peer] > refusal_times_[node]; });
   }
 
   // This node read no messages for `duration` before `now`, so that time is nobody's silence.
@@ -59,6 +66,7 @@ class PeerMonitor {
 
  private:
   std::array<MonotonicTime, kMaxNodeCount> activity_times_{};
+  std::array<MonotonicTime, kMaxNodeCount> refusal_times_{};
   NodeMask contacted_nodes_ = 0;
   NodeMask refusing_nodes_ = 0;
 };

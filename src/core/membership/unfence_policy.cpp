@@ -27,6 +27,7 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
   if (now >= next_request_time_) {
     next_request_time_ = kNever;
     requested_version_ = version_;
+    unfence_wait_ = config_.fence_agent_timeouts.at(config_.node);
     requests_.push_back({config_.node, now + config_.fence_agent_timeouts.at(config_.node)});
   }
   return last_error_.empty() ? "waiting for the fence agent to unfence this host" : last_error_;
@@ -41,13 +42,18 @@ void UnfencePolicy::record_result(MonotonicTime now, const AgentResult& result) 
 std::optional<std::string> UnfencePolicy::find_fence_wait(MonotonicTime now,
                                                           const MembershipRecord& record,
                                                           const HostFence& fence,
-                                                          bool has_running_member) const {
+                                                          bool has_running_member) {
   // Unfencing proves that the old processes on this host have ended. That replaces a fence which
   // no member has begun, or which no member is left to finish.
   const bool can_replace_fence = has_agent() &&
                                  fence.address_hash == hash_address(config_.address) &&
                                  (fence.attempt_count == 0 || !has_running_member);
-  if (fence.runner != MemberId::none ||
+  const Duration lifetime = add_drift_allowance(fence.longest_timeout + kMaxAgentOverrun);
+  const bool has_runner = fence.runner != MemberId::none;
+  // A running attempt may precede the wait for an abandoned one.
+  fence_wait_ = std::max(fence_wait_,
+                         lifetime * ((has_runner ? 1 : 0) + (fence.departed_runners != 0 ? 1 : 0)));
+  if ((has_runner && has_running_member) ||
       (fence.state != HostFenceState::fenced && !can_replace_fence)) {
     return fmt::format(
         "waiting for the fence agent to fence incarnation {} of node {}; see `interlock status`",
@@ -57,13 +63,15 @@ std::optional<std::string> UnfencePolicy::find_fence_wait(MonotonicTime now,
   visit_nodes(fence.departed_runners, [&](NodeId node) {
     unfenced_runners |= is_host_fence_pending(record, node) ? get_node_bit(node) : 0;
   });
-  const Duration lifetime = add_drift_allowance(fence.longest_timeout + kMaxAgentOverrun);
-  if (unfenced_runners != 0 || (fence.departed_runners != 0 && now < version_time_ + lifetime)) {
+  // Without a running member, nobody evicts or fences a runner before this node has joined.
+  const NodeMask runners =
+      fence.departed_runners | (has_runner ? get_node_bit(get_node(fence.runner)) : 0);
+  if ((unfenced_runners != 0 && has_running_member) ||
+      (runners != 0 && now < version_time_ + lifetime)) {
     return fmt::format(
         "nodes {} departed while they ran the fence agent of node {}; waiting until they are "
         "fenced, and {} ms for that agent to end",
-        format_node_list(fence.departed_runners), config_.node,
-        lifetime / std::chrono::milliseconds(1));
+        format_node_list(runners), config_.node, lifetime / std::chrono::milliseconds(1));
   }
   return std::nullopt;
 }

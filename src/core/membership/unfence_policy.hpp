@@ -18,13 +18,15 @@ class UnfencePolicy {
   std::optional<std::string> find_wait_reason(MonotonicTime now, const MembershipRecord& record,
                                               bool has_running_member);
   void record_result(MonotonicTime now, const AgentResult& result);
+  // See JoinPolicy::get_required_duration().
+  Duration get_required_duration() const { return fence_wait_ + unfence_wait_; }
 
  private:
   // Changes whenever an attempt to fence this node starts or ends.
   using FenceVersion = std::tuple<MemberId, std::uint32_t, MemberId>;
 
   std::optional<std::string> find_fence_wait(MonotonicTime now, const MembershipRecord& record,
-                                             const HostFence& fence, bool has_running_member) const;
+                                             const HostFence& fence, bool has_running_member);
   bool has_agent() const { return config_.has_fence_agent(config_.node); }
 
   const MembershipConfig& config_;
@@ -36,6 +38,8 @@ class UnfencePolicy {
   std::optional<FenceVersion> unfenced_version_;
   MonotonicTime next_request_time_ = MonotonicTime::min();  // kNever during a request.
   std::string last_error_;
+  Duration fence_wait_{};
+  Duration unfence_wait_{};
 };
 
 }  // namespace interlock

@@ -152,6 +152,7 @@ void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset)
   environment_.logger.log(connection_number_ == 1 ? spdlog::level::debug : spdlog::level::info,
                           "connected to {}", format_member(member_));
   connection_->open_channels(environment_.send_queue);
+  has_ever_connected_ = true;
   retry_delay_ = kMinRetryDelay;
   next_attempt_time_ = now;
   logged_error_.clear();
@@ -177,12 +178,15 @@ void Peer::start_attempt(MonotonicTime now) {
     return;
   }
   const std::vector<SocketAddress>& addresses = **resolution;
+  const std::size_t index = attempt_count_++ % addresses.size();
+  refusing_addresses_.resize(addresses.size());
   try {
-    attempts_.push_back(
-        std::make_unique<Connection>(begin_connect(addresses[attempt_count_++ % addresses.size()]),
-                                     ConnectionRole::client, environment_.poller, *this, now));
+    attempts_.push_back(std::make_unique<Connection>(
+        begin_connect(addresses[index]), ConnectionRole::client, environment_.poller, *this, now));
+    address_indexes_[attempts_.back().get()] = index;
   } catch (const std::system_error& error) {
-    schedule_retry(now, error.what(), error.code() == std::errc::connection_refused);
+    schedule_retry(now, error.what(),
+                   record_attempt_result(index, error.code() == std::errc::connection_refused));
   }
 }
 
@@ -201,7 +205,8 @@ void Peer::advance_attempt(MonotonicTime now, Connection& attempt) {
     attempt.send_output();
   }
   if (!is_client() || attempt.has_failed()) {
-    schedule_retry(now, attempt.get_error(), attempt.is_refused());
+    schedule_retry(now, attempt.get_error(),
+                   record_attempt_result(address_indexes_.at(&attempt), attempt.is_refused()));
     remove_attempt(attempt);
   }
 }
@@ -210,6 +215,7 @@ void Peer::send_client_hello(Connection& attempt) {
   // No byte may arrive on another connection once the Hello has stated the received offset.
   connection_.reset();
   std::erase_if(attempts_, [&attempt](const auto& other) { return other.get() != &attempt; });
+  address_indexes_ = {{&attempt, address_indexes_.at(&attempt)}};
   hello_attempt_ = &attempt;
   environment_.write_hello(attempt,
                            {.receiver = member_, .connection_number = ++connection_number_},
@@ -245,7 +251,15 @@ void Peer::schedule_retry(MonotonicTime now, const std::string& error, bool is_r
   }
 }
 
+bool Peer::record_attempt_result(std::size_t address_index, bool is_refused) {
+  if (address_index < refusing_addresses_.size()) {
+    refusing_addresses_[address_index] = is_refused;
+  }
+  return is_refused && std::ranges::all_of(refusing_addresses_, std::identity());
+}
+
 void Peer::remove_attempt(const Connection& attempt) {
+  address_indexes_.erase(&attempt);
   if (hello_attempt_ == &attempt) {
     hello_attempt_ = nullptr;
   }
@@ -253,6 +267,8 @@ void Peer::remove_attempt(const Connection& attempt) {
 }
 
 void Peer::close_connections() {
+  address_indexes_.clear();
+  refusing_addresses_.clear();
   connection_.reset();
   attempts_.clear();
   hello_attempt_ = nullptr;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -26,6 +27,7 @@ class Peer final : public ConnectionOwner {
 
   MemberId get_member() const { return member_; }
   std::size_t get_retained_size() const { return session_.get_retained_size(); }
+  bool has_ever_connected() const { return has_ever_connected_; }
 
   // Starts connecting or probing. A peer that is not in the view yet has no address.
   void set_address(MonotonicTime now, const std::string& address);
@@ -59,6 +61,8 @@ class Peer final : public ConnectionOwner {
   void receive_server_hello(MonotonicTime now, Connection& attempt, const Segment& segment);
   // Schedules the next attempt after a failure. An empty `error` is a probe that connected.
   void schedule_retry(MonotonicTime now, const std::string& error, bool is_refused);
+  // Returns whether every address of the peer refuses. It may listen on only one of them.
+  bool record_attempt_result(std::size_t address_index, bool is_refused);
   void remove_attempt(const Connection& attempt);
   void close_connections();
 
@@ -70,12 +74,15 @@ class Peer final : public ConnectionOwner {
   SendPacer pacer_;
   std::uint32_t send_count_ = 0;
   bool is_blocked_ = false;
+  bool has_ever_connected_ = false;
   bool has_ended_ = false;  // Bytes were lost or malformed, so the session can never resume.
 
   std::optional<Address> address_;
   std::size_t attempt_count_ = 0;  // Selects among the addresses of the peer's host name.
-  std::vector<std::unique_ptr<Connection>> attempts_;  // Oldest first.
-  const Connection* hello_attempt_ = nullptr;          // The attempt that has sent the last Hello.
+  std::vector<std::unique_ptr<Connection>> attempts_;         // Oldest first.
+  std::map<const Connection*, std::size_t> address_indexes_;  // Of each attempt.
+  std::vector<bool> refusing_addresses_;       // By the latest attempt since the last connection.
+  const Connection* hello_attempt_ = nullptr;  // The attempt that has sent the last Hello.
   MonotonicTime next_attempt_time_;
   Duration retry_delay_ = kMinRetryDelay;
   std::string logged_error_;

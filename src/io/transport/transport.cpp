@@ -84,7 +84,10 @@ Status Transport::receive_hello(MonotonicTime now, std::unique_ptr<Connection>& 
     return Status(StatusCode::invalid_argument,
                   fmt::format("{} {}", format_member(hello.sender), cause));
   };
-  if (hello.disk_run_id != environment_.config.get_disk_run_id()) {
+  // Two members reach a restarted disk service at different times, and their session outlasts that.
+  const auto peer = peers_.find(hello.sender);
+  const bool resumes_session = peer != peers_.end() && peer->second.has_ever_connected();
+  if (!resumes_session && hello.disk_run_id != environment_.config.get_disk_run_id()) {
     return refuse("uses another copy of the disk image, or another start of the disk service");
   }
   if (hello.sender <= environment_.self) {
