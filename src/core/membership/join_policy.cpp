@@ -20,14 +20,15 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
   if (!start_time_) {
     start_time_ = now;
   }
-  if (!record.members.empty()) {
+  const auto record_heartbeat_wait = [this] {
     heartbeat_wait_ = std::max({heartbeat_wait_, timing_.suspicion_timeout, timing_.lease_period});
-  }
+  };
   if (std::optional<std::string> conflict = find_join_conflict(record, config_)) {
     return {JoinAction::fail, std::move(*conflict)};
   }
   if (JoinDecision decision = decide_version_change(now, record);
       decision.action != JoinAction::join) {
+    record_heartbeat_wait();
     return decision;
   }
   if ((record.excluded_nodes & get_node_bit(config_.node)) != 0) {
@@ -37,6 +38,7 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
   if (const MemberEntry* previous = record.find_member(config_.node)) {
     if (JoinDecision decision = decide_replacement(now, *previous);
         decision.action != JoinAction::join) {
+      record_heartbeat_wait();
       return decision;
     }
   } else if (const Duration delay = get_rejoin_delay(record, config_.node);
@@ -50,6 +52,7 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
     }
   }
   if (count_unestablished_members(record) >= kMaxUnestablishedCount) {
+    record_heartbeat_wait();
     return {JoinAction::wait, "waiting for the nodes that joined last to reach the other members"};
   }
   bool has_running_member = false;
@@ -57,6 +60,7 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
     has_running_member |= !has_stopped(now, node, timing_.suspicion_timeout);
   });
   if (auto reason = unfence_policy_.find_wait_reason(now, record, has_running_member)) {
+    record_heartbeat_wait();
     return {JoinAction::wait, std::move(*reason)};
   }
   return {};
