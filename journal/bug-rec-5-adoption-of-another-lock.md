@@ -16,3 +16,7 @@ adoption. A persistent lock that conflicts with a plain adoption stays retained 
 **Cost:** An ambiguous adoption leaves an orphan to purge.
 
 **Rejected:** Refusing ambiguous adoptions. A handler that adopts every listed lock would then never finish.
+
+**Review:** a model's test of that fix still lost locks, in a joined transaction and in PR. A joined transaction now
+takes exactly its own lock, which the master no longer refuses. CR and PR match by name only after a listing of their
+owner, and PW also matches EX.

@@ -12,3 +12,6 @@ On any other node, an adoption that conflicts with a retained persistent lock ge
 **Test:** `tests/bugs/recovery/adopt_lock_grants_beside_orphan.py`, `TakesOverOrphanOfFailedKeeper`.
 
 **Cost:** None.
+
+**Review:** a model's test showed that a match by name then destroyed an orphan which the failed node only kept. Such an
+orphan is now adopted only in its own transaction, and any other conflicting adoption gets `retryable`.

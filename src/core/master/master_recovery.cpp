@@ -218,7 +218,7 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
   };
   const bool is_ambiguous =
       request.has_flag(kPersistent) && !request.has_flag(kFailIfRetained) &&
-      message.orphan != LockReference() &&
+      !message.has_original_transaction && message.orphan != LockReference() &&
       ((resource.is_frozen && request.mode == Mode::CW) ||
        queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
   if (is_ambiguous ||

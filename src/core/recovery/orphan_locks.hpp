@@ -55,6 +55,8 @@ class OrphanLocks {
   void cancel_recovery(MemberId departed) { recoveries_.erase(departed); }
   // Whether the recovery handler has requested an adoption since finish_recoveries().
   bool has_handler_locks() const { return !handler_locks_.empty(); }
+  // The recovery handler lists the retained locks of `departed`.
+  void record_listing(MemberId departed) { last_listed_member_ = departed; }
   // The recovery handler releases `name`, so no orphan succeeds the locks of `departed` on it.
   // Returns false if `departed` also kept an orphan there, which must stay retained.
   bool discard_retained_locks(MemberId departed, std::string_view name);
@@ -101,6 +103,8 @@ class OrphanLocks {
   PersistentLockRegistry::Entries list_adoptable_locks(MemberId departed, std::string_view name);
   // Returns null unless `request` identifies a persistent lock.
   const PersistentLock* select_predecessor(const LockRequest& request);
+  std::optional<TransactionId> find_joined_transaction(const LockRequest& request) const;
+  bool matches_by_name(MemberId departed, const PersistentLock& entry, Mode mode) const;
   bool has_conflicting_adoption(std::string_view name, Mode mode) const;
   PersistentLockRegistry::Entries list_locks(MemberId owner, std::string_view name) const;
 
@@ -116,6 +120,7 @@ class OrphanLocks {
   std::map<MemberId, Recovery> recoveries_;
   // The results of adopt_retained_lock(), each with the hash of its name.
   std::set<std::pair<std::uint64_t, LockId>> handler_locks_;
+  MemberId last_listed_member_ = MemberId::none;
   bool can_inherit_slice_ = true;  // One slice per call of run_timers().
   std::deque<Task> ready_tasks_;
   std::vector<Task> retried_tasks_;

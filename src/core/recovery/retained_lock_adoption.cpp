@@ -47,7 +47,8 @@ StatusCode OrphanLocks::check_retained_entries(const LockRequest& request) {
         return StatusCode::conflict;
       }
       if (!recoveries_.contains(departure.member) ||
-          (entry->is_orphan && !try_synchronize_locks(departure.member))) {
+          (entry->is_orphan && (entry->transaction != find_joined_transaction(request) ||
+                                !try_synchronize_locks(departure.member)))) {
         return StatusCode::retryable;
       }
     }
@@ -73,10 +74,28 @@ PersistentLockRegistry::Entries OrphanLocks::list_adoptable_locks(MemberId depar
   return entries;
 }
 
-// Master::adopt_lock() refuses the result if a plain lock matches `request` too.
-const PersistentLock* OrphanLocks::select_predecessor(const LockRequest& request) {
+std::optional<TransactionId> OrphanLocks::find_joined_transaction(
+    const LockRequest& request) const {
   const TransactionTable& transactions = table_.get_transactions();
-  const PoolIndex transaction = transactions.find_transaction(request.transaction);
+  const PoolIndex index = transactions.find_transaction(request.transaction);
+  return index != 0 && transactions[index].is_joined ? std::optional(transactions[index].id)
+                                                     : std::nullopt;
+}
+
+// An orphan that `departed` only kept is in none of its logs. A plain CR or PR is not retained, so
+// only a listing shows that the handler means the persistent one.
+bool OrphanLocks::matches_by_name(MemberId departed, const PersistentLock& entry, Mode mode) const {
+  if (entry.is_orphan && entry.key.holder.owner == departed) {
+    return false;
+  }
+  return can_write_value(entry.mode) ||
+         (entry.mode == mode && (mode == Mode::CW || departed == last_listed_member_));
+}
+
+// Without a joined transaction, Master::adopt_lock() refuses the result if a plain lock matches
+// too.
+const PersistentLock* OrphanLocks::select_predecessor(const LockRequest& request) {
+  const std::optional<TransactionId> transaction = find_joined_transaction(request);
   const PersistentLock* own_lock = nullptr;
   const PersistentLock* other_lock = nullptr;
   bool is_ambiguous = false;
@@ -88,9 +107,9 @@ const PersistentLock* OrphanLocks::select_predecessor(const LockRequest& request
       if (!is_at_least(request.mode, entry->mode) || has_adopter(*entry)) {
         continue;
       }
-      if (transaction != 0 && transactions[transaction].id == entry->transaction) {
+      if (transaction == entry->transaction) {
         own_lock = own_lock == nullptr || entry->mode > own_lock->mode ? entry : own_lock;
-      } else if (entry->mode == request.mode) {
+      } else if (!transaction && matches_by_name(departed, *entry, request.mode)) {
         is_ambiguous |= other_lock != nullptr && other_lock->transaction != entry->transaction;
         other_lock = entry;
       }

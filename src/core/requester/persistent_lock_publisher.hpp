@@ -72,6 +72,12 @@ class PersistentLockPublisher {
   bool has_claim(PoolIndex lock) const;
   // See AcquireMessage::orphan.
   std::optional<LockReference> find_adopted_orphan(PoolIndex lock) const;
+  // See AcquireMessage::has_original_transaction.
+  bool has_original_transaction(PoolIndex lock) const {
+    const PersistentLock* const predecessor = find_predecessor(lock);
+    return predecessor != nullptr &&
+           predecessor->transaction == table_.get_transactions().get_transaction_id(lock);
+  }
   // The master has refused the lock's request. Returns whether it is repeated instead of failing.
   bool handle_refusal(PoolIndex lock);
   // The locks whose adoption must start again. The caller clears it.

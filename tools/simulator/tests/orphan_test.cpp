@@ -104,8 +104,10 @@ TEST_F(OrphanHandlerTest, RecoveryHandlerDoesNotAdoptEntryOfCancelledAdoption) {
   for (const NodeId node : {0, 1, 2}) {
     network_.truncate_link(kAdopter, node, 0);
   }
+  const MemberId failed_adopter = cluster_.get_member(kAdopter);
   injector_.crash_node(kAdopter, true);
   cluster_.run_for(500ms);
+  client_.list_retained_locks(0, failed_adopter);
   const ClientLock& adopted = cluster_.request_adoption(kKeeper, "@2/row", Mode::PR);
   const ClientLock& handler_lock = *client_.request_lock(0, nullptr, "@2/row", Mode::PR, {}, true);
   EXPECT_EQ(cluster_.wait_for_outcome(handler_lock), StatusCode::retryable);
@@ -342,8 +344,11 @@ TEST_F(RepairedDepartureTest, LongInheritanceRefusesOnlyRequestsThatWaitForIt) {
   cluster_.get_injector().delay_links(get_node_bit(0), 150ms, 4s);
   const ClientLock& page = request_lock("@3/page/99");
   EXPECT_EQ(cluster_.wait_for_outcome(page), StatusCode::retryable);
-  cluster_.get_injector().cut_links(get_node_bit(2), get_node_bit(1), false, 700ms);
-  EXPECT_EQ(cluster_.wait_for_outcome(request_lock("@1/row")), StatusCode::ok);
+  // One delay can fall between two checks of the StallMonitor.
+  for (const std::string_view name : {"@1/row", "@1/other"}) {
+    cluster_.get_injector().cut_links(get_node_bit(2), get_node_bit(1), false, 700ms);
+    EXPECT_EQ(cluster_.wait_for_outcome(request_lock(name)), StatusCode::ok);
+  }
   EXPECT_TRUE(has_departure());
 }
 

@@ -68,11 +68,39 @@ TEST_F(RetainedAdoptionTest, PersistentLockStaysRetainedBesideConflictingAdoptio
 }
 
 TEST_F(RetainedAdoptionTest, TakesOverOrphanOfFailedKeeper) {
-  client_.end_transaction(prepare_transaction(3, Mode::EX), {.orphan = true});
+  ClientTransaction& prepared = prepare_transaction(3, Mode::EX);
+  ClientTransaction* const joined = client_.begin_transaction(0, &prepared);
+  client_.end_transaction(prepared, {.orphan = true});
   cluster_.run_for(10ms);
   const MemberId member = crash_node();
-  adopt_lock(Mode::EX);
+  EXPECT_EQ(cluster_.wait_for_outcome(*client_.request_lock(0, nullptr, kName, Mode::EX, {}, true)),
+            StatusCode::retryable);
+  adopt_lock(Mode::EX, kName, joined);
   recover_member(member);
+  EXPECT_TRUE(list_orphans().empty());
+}
+
+TEST_F(RetainedAdoptionTest, JoinedTransactionTakesExactlyItsOwnLock) {
+  ClientTransaction* const joined =
+      client_.begin_transaction(0, &prepare_transaction(3, Mode::CW, "@3/table"));
+  const TransactionId prepared = prepare_transaction(3, Mode::CW).started.id;
+  const MemberId member = crash_node();
+  client_.release_lock(adopt_lock(Mode::CW, "@3/table", joined));
+  client_.release_lock(adopt_lock(Mode::CW, kName, joined));
+  recover_member(member);
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
+TEST_F(RetainedAdoptionTest, ReadLockMatchesByNameOnlyAfterListingOfItsOwner) {
+  acquire_lock(3, kName, Mode::PR);
+  prepare_transaction(2, Mode::PR);
+  const std::array members{crash_node(3), crash_node(2)};
+  cluster_.run_for(1s);
+  for (const MemberId member : members) {
+    EXPECT_EQ(list_orphans().size(), 1);
+    client_.list_retained_locks(0, member);
+    client_.release_lock(adopt_lock(Mode::PR));
+  }
   EXPECT_TRUE(list_orphans().empty());
 }
 
