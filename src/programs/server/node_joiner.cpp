@@ -41,6 +41,7 @@ JoinResult join_cluster(const JoinOptions& options, bool is_rejoin,
                  ? Status(StatusCode::io_error, result.get_status().get_message())
                  : std::move(result);
     }
+    options.rejoin_count += code == StatusCode::fenced ? 1 : 0;
     options.logger.warn("the join failed, and is retried: {}", result.get_status().get_message());
     std::this_thread::sleep_for(kRetryDelay);
   }

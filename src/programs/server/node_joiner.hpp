@@ -16,6 +16,8 @@ struct JoinOptions {
   NodeId node_id = 0;
   spdlog::logger& logger;
   std::shared_ptr<admin::ConnectionRegistry> registry;
+  // Raised for each incarnation that is fenced before it serves.
+  std::atomic<std::uint64_t>& rejoin_count;
 };
 
 // Opens a new incarnation on a thread of its own, so that the socket stays served meanwhile.

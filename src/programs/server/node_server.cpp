@@ -181,9 +181,9 @@ class NodeServer {
   }
 
   void start_join() {
-    joiner_.emplace(
-        JoinOptions{options_.config_file, options_.node_id, log_.get_logger(), state_.registry},
-        std::move(state_.service));
+    joiner_.emplace(JoinOptions{options_.config_file, options_.node_id, log_.get_logger(),
+                                state_.registry, state_.rejoin_count},
+                    std::move(state_.service));
   }
 
   void trim_memory() {

@@ -3,6 +3,7 @@
 
 #include <spdlog/fwd.h>
 
+#include <atomic>
 #include <cstdint>
 #include <interlock/interlock.hpp>
 #include <memory>
@@ -52,7 +53,7 @@ struct ServerState {
   std::uint64_t accepted_connection_count = 0;
   std::uint64_t rejected_connection_count = 0;
   std::uint64_t command_count = 0;
-  std::uint64_t rejoin_count = 0;
+  std::atomic<std::uint64_t> rejoin_count = 0;  // The NodeJoiner also raises it.
 };
 
 }  // namespace interlock::server
