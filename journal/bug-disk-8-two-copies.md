@@ -48,4 +48,8 @@ first remainder as an expected failure.
   the others'. The waits now scale with that timeout, and end once another node is admitted.
 - A node waited for a member's former address. Members of an accepted image are no longer awaited.
 - A node without a state file recognized a new copy by its departures, which an orderly stop does not leave. It now looks for
-  the skipped epochs. It still cannot tell a restore in place from a copy, and waits for silent nodes in both cases.
+  the skipped epochs. The service tells it whether the image was ever copied or moved, so a restore in place causes no wait. After
+  an earlier move, or 64 runs, the history cannot prove that, and the node still waits.
+- Two nodes that started together on two copies could keep revoking each other's admissions, or both become members. A node now
+  gives the other one time to obtain its lease before it claims a run, and the lower ID claims first. This cause of one failure of
+  `test_nodes_that_start_at_once_on_two_copies_do_not_both_serve` was found by reading the code.

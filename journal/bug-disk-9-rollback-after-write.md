@@ -28,4 +28,6 @@ The first version put the witness's read at the offset of a flush. The plugin ma
 been flushes, so each durable write took 50 ms. No test of the disk noticed, and a measurement did.
 `test_durable_write_waits_for_no_heartbeat_of_another_node` now covers the latency.
 
-A review found one more cost: while the volume of a node's state file hangs, a flush blocks all of that node's disk I/O.
+A review found one more cost: while the volume of a node's state file hangs, a flush blocked all of that node's disk I/O.
+The state file's own thread now writes the position, so reads continue
+(`test_hung_state_file_delays_durable_writes_but_no_read`). Flushes still wait, since a timeout would bring back this bug.

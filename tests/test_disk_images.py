@@ -3,7 +3,9 @@
 import concurrent.futures
 import contextlib
 import itertools
+import os
 import re
+import select
 import shlex
 import shutil
 import signal
@@ -350,6 +352,52 @@ def test_one_node_continues_where_no_second_copy_exists(start_cluster, command):
     cluster.start_disk()
     cluster.wait_for_members([0])
     assert cluster.connect(0).can_lock("seat") and read_bytes(cluster, 0) == b"sold"
+
+
+@pytest.mark.parametrize("is_new_host", [False, True])
+def test_node_without_state_waits_only_after_the_restore_of_a_foreign_backup(start_cluster,
+                                                                             is_new_host):
+    cluster = start_cluster(2)
+    backup_file = cluster.directory / "backup"
+    run_successfully("backup", backup_file, "--config", cluster.config_file)
+    cluster.stop_node(1)
+    cluster.pause_node(0)
+    stop_processes(cluster.disk)
+    (cluster.directory / "node-1.state").unlink()
+    if is_new_host:  # Its service has formatted an image before the restore.
+        cluster.image_file.unlink()
+        (cluster.directory / "disk.state").unlink()
+        cluster.start_disk()
+        wait_until((cluster.directory / "disk.state").exists, "the image is formatted")
+        stop_processes(cluster.disk)
+    run_successfully("restore", backup_file, "--config", cluster.config_file)
+    cluster.start_disk()
+    cluster.spawn_node(1)
+    if is_new_host:
+        wait_for_log(cluster, 1, "may still use the original")
+    else:
+        wait_for_lease(cluster, 1)
+    stop_processes(*cluster.nodes.values())
+
+
+def test_hung_state_file_delays_durable_writes_but_no_read(start_cluster):
+    cluster = start_cluster(1)
+    cluster.stop_node(0)
+    state_file = cluster.directory / "node-0.state"
+    state_file.unlink()
+    state_file.symlink_to("missing")  # The node follows no link, so each store repeats open().
+    cluster.start_node(0)
+    wait_for_lease(cluster, 0)
+    os.mkfifo(cluster.directory / "fifo")
+    (cluster.directory / "fifo").rename(state_file)  # open() now waits for a reader.
+    writer = cluster.connect(0).allow_unguarded_writes()
+    writer.send_command("DISK.WRITE", 0, "sold")
+    wait_until(lambda: read_bytes(cluster, 0) == b"sold", "the write has reached the disk")
+    assert not select.select([writer.socket], [], [], 0.5)[0], "the write was confirmed"
+    assert read_bytes(cluster, 0) == b"sold"
+    with open(os.open(state_file, os.O_RDONLY | os.O_NONBLOCK)):
+        assert writer.read_reply() == "OK"
+    state_file.unlink()
 
 
 def test_node_waits_for_a_silent_node_after_the_address_has_changed(start_cluster):

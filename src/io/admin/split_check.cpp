@@ -103,13 +103,21 @@ class RunVerifier {
     }
     lease_start_time_ = kNever;
     for (const auto& [node, report] : reports_) {
-      if (!is_run_in_use_ && get_age() < std::min(kReconnectionTime, suspicion_timeout_ * 6 / 10) &&
-          report.disk_position.image_id == request_.identity.position.image_id) {
+      if (!is_run_in_use_ && get_age() < get_claim_delay(node, report)) {
         return {StatusCode::retryable,
                 fmt::format("{} has not reached this run of the service", describe_node(node))};
       }
     }
     return {};
+  }
+
+  // The time that `node` gets to reach this run, or to obtain a lease from its own. A claim
+  // restarts that node's delay, so two nodes cannot keep revoking each other's admissions. The
+  // lower ID claims first, unless the position of `node` could prove this image older.
+  Duration get_claim_delay(NodeId node, const NodeReport& report) const {
+    const Duration delay = std::min(kReconnectionTime, suspicion_timeout_ * 6 / 10);
+    const bool is_same_image = report.disk_position.image_id == request_.identity.position.image_id;
+    return is_same_image || node < inspector_.node ? delay : delay * 3 / 4;
   }
 
   // After a restart of a single service, a lease from its previous run lasts for one more period.
@@ -135,8 +143,7 @@ class RunVerifier {
   Status verify_required_answers() {
     const std::uint64_t seen_image_id = inspector_.disk_positions.get_position().image_id;
     const bool has_position = seen_image_id != 0;
-    if (undecided_nodes_ == 0 || is_run_in_use_ ||
-        (has_position && !request_.identity.is_relocated)) {
+    if (undecided_nodes_ == 0 || is_run_in_use_ || !request_.identity.is_relocated) {
       return {};
     }
     const Result<StoredRecord> stored =

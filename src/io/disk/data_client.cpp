@@ -60,6 +60,12 @@ struct Flush {
   std::string reply = std::string(sizeof(disk::ImagePosition), '\0');
 };
 
+// The process may be killed right after a confirmation, so the state file is written first.
+struct FlushedOperation {
+  OperationHandle operation;
+  std::uint64_t store_number = 0;
+};
+
 Status make_status(int error) {
   if (error == 0) {
     return {};
@@ -86,7 +92,9 @@ class DiskDataClient::Implementation {
         is_read_only_(disk::is_observer(member)),
         positions_(std::move(positions)),
         channel_(config, disk::ExportKind::data, member, kSilenceTimeout, *positions_),
-        thread_([this] { return fill_channel(); }) {}
+        thread_([this] { return fill_channel(); }) {
+    positions_->set_store_observer([this] { thread_.wake_thread(); });
+  }
 
   Status submit(Operation operation) {
     const std::uint64_t stated_size = positions_->get_data_size();  // It rises if the disk grows.
@@ -131,6 +139,7 @@ class DiskDataClient::Implementation {
 
   void stop() {
     is_stopping_ = true;
+    positions_->set_store_observer({});
     thread_.stop();
     operations_.splice(operations_.end(), submitted_operations_);
     while (!operations_.empty()) {
@@ -164,6 +173,7 @@ class DiskDataClient::Implementation {
 
   // The channel gets only what it can send, so a failed connection attempt costs O(1).
   std::vector<NbdChannel*> fill_channel() {
+    confirm_flushed_operations();
     take_submitted_operations();
     oldest_start_time_ = operations_.empty() ? kNever : operations_.front().start_time;
     if (!flush_waiters_.empty() && flush_count_ < kMaxConcurrentFlushCount) {
@@ -271,7 +281,6 @@ class DiskDataClient::Implementation {
     const auto complete = [this, flush](int error) {
       if (error == 0) {
         positions_->record_position(decode<disk::ImagePosition>(flush->reply));
-        positions_->store_position();  // The process may be killed right after the confirmation.
       }
       flush->error = error;
       count_reply(*flush);
@@ -290,6 +299,7 @@ class DiskDataClient::Implementation {
   void finish_flush(const std::vector<OperationHandle>& waiters, std::uint64_t write_count,
                     int error) {
     --flush_count_;
+    const std::uint64_t store_number = error == 0 ? positions_->request_store() : 0;
     if (error == 0) {
       detect_lost_writes();
       flushed_write_count_ = std::max(flushed_write_count_, write_count);
@@ -306,9 +316,20 @@ class DiskDataClient::Implementation {
             operation,
             {StatusCode::io_error,
              "the disk may have lost unflushed writes in a power loss or a writeback error"});
-      } else {
+      } else if (error != 0) {
         complete_operation(operation, make_status(error));
+      } else {
+        flushed_operations_.push_back({operation, store_number});
       }
+    }
+  }
+
+  void confirm_flushed_operations() {
+    while (!flushed_operations_.empty() &&
+           positions_->is_store_finished(flushed_operations_.front().store_number)) {
+      const OperationHandle operation = flushed_operations_.front().operation;
+      flushed_operations_.pop_front();
+      complete_operation(operation, {});
     }
   }
 
@@ -338,6 +359,7 @@ class DiskDataClient::Implementation {
   std::list<Operation> operations_;
   std::deque<OperationHandle> transfer_queue_;
   std::vector<OperationHandle> flush_waiters_;
+  std::deque<FlushedOperation> flushed_operations_;
   std::size_t flush_count_ = 0;
   std::size_t unanswered_write_count_ = 0;
   bool are_writes_held_ = false;  // An ordered flush counts the unanswered writes.

@@ -93,10 +93,18 @@ Status DiskImage::start_accepted_run(const PreviousImage& previous,
   INTERLOCK_RETURN_IF_ERROR(edit_metadata(previous, metadata));
   const ImageMetadata replaced =
       previous.is_replaced_in_place ? previous.metadata : ImageMetadata{};
+  const bool is_foreign_image =
+      metadata.image_id != replaced.image_id &&
+      std::ranges::count(replaced.history.finished_runs, metadata.image_id,
+                         &ImagePosition::image_id) == 0;
   metadata.image_id = generate_random_id();
   metadata.history.finished_runs = replaced.history.finished_runs;
   metadata.history.start_run({replaced.image_id, replaced.history.run_id, replaced.sequence},
                              std::max(recorded_position_.run_id, previous.metadata.history.run_id));
+  if (ImagePosition& origin = metadata.history.finished_runs.front();
+      is_foreign_image && origin.run_id == 0) {
+    origin = {};  // The original may be served elsewhere. See is_relocated_since().
+  }
   metadata.history.acceptance_run_id = metadata.history.run_id;
   metadata.relocation_run_id = replaced.relocation_run_id;
   metadata.is_flushed = false;
@@ -264,10 +272,15 @@ std::string DiskImage::verify_client_position(const ImagePosition& seen) {
 }
 
 bool DiskImage::is_relocated_since(const ImagePosition& seen) const {
+  if (seen.image_id == 0) {
+    // The entry with run 0 ends the formatting. An accepted copy has the empty position instead.
+    const ImagePosition& origin = history_.finished_runs.front();
+    return origin.run_id != 0 || origin == ImagePosition{} || relocation_run_id_ != 0;
+  }
   const bool was_served_here =
       seen.image_id == get_position().image_id ||
       std::ranges::count(history_.finished_runs, seen.image_id, &ImagePosition::image_id) != 0;
-  return seen.image_id != 0 && (!was_served_here || seen.run_id < relocation_run_id_);
+  return !was_served_here || seen.run_id < relocation_run_id_;
 }
 
 int DiskImage::read_data(std::uint64_t offset, std::span<char> buffer) {

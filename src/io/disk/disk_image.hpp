@@ -79,7 +79,8 @@ class DiskImage {
     return seen.image_id == position.image_id && !history_.contains_position(position, seen);
   }
   // Whether the image on which a client has seen `seen` may still be served elsewhere: this one was
-  // accepted as a copy since, or its address has changed.
+  // accepted as a copy since, or its address has changed. For the empty position, whether the
+  // history fails to exclude both since the formatting.
   bool is_relocated_since(const ImagePosition& seen) const;
   // An invalid image must serve nobody. The I/O methods also invalidate an image that another
   // program has overwritten or deleted.

@@ -55,8 +55,18 @@ void PositionTracker::record_position(const ImagePosition& position) {
   }
 }
 
+std::uint64_t PositionTracker::request_store() {
+  const std::lock_guard lock(mutex_);
+  state_changed_.notify_one();
+  return file_ ? ++requested_store_number_ : 0;
+}
+
+void PositionTracker::set_store_observer(std::function<void()> observer) {
+  const std::lock_guard lock(mutex_);
+  store_observer_ = std::move(observer);
+}
+
 void PositionTracker::store_position() {
-  const std::lock_guard lock(file_mutex_);
   const ImagePosition position = get_position();
   if (!file_ || position == stored_position_) {
     return;
@@ -74,18 +84,26 @@ void PositionTracker::store_position() {
 
 void PositionTracker::store_positions() {
   ImagePosition handled_position;
+  const auto is_store_requested = [this] { return !is_store_finished(requested_store_number_); };
+  const auto has_work = [&] { return position_ != handled_position || is_store_requested(); };
   std::unique_lock lock(mutex_);
   while (true) {
     is_thread_idle_ = true;
-    state_changed_.wait(lock, [&] { return is_stopping_ || position_ != handled_position; });
+    state_changed_.wait(lock, [&] { return is_stopping_ || has_work(); });
     is_thread_idle_ = false;
-    if (std::exchange(handled_position, position_) == position_) {
+    if (!has_work()) {
       return;
     }
+    handled_position = position_;
+    const std::uint64_t store_number = requested_store_number_;
     lock.unlock();
     store_position();
     lock.lock();
-    state_changed_.wait_for(lock, kStoreInterval, [this] { return is_stopping_; });
+    if (finished_store_number_.exchange(store_number) != store_number && store_observer_) {
+      store_observer_();
+    }
+    state_changed_.wait_for(lock, kStoreInterval,
+                            [&] { return is_stopping_ || is_store_requested(); });
   }
 }
 

@@ -13,7 +13,7 @@
 namespace interlock::disk {
 
 // Each connection presents the position, and the service refuses it unless its image contains the
-// position. Thread-safe. Only store_position() waits for a file.
+// position. Thread-safe. Only the constructor and the destructor wait for a file.
 class PositionTracker {
  public:
   using ErrorHandler = std::function<void(const Status&)>;
@@ -30,8 +30,15 @@ class PositionTracker {
   std::uint64_t get_connected_run_id() const { return connected_run_id_; }
   // Calls may come out of order, since they report the replies of several connections.
   void record_position(const ImagePosition& position);
-  // Writes the newest position to the file, if it has changed.
-  void store_position();
+  // Makes the thread write the newest position at once. Returns an argument for
+  // is_store_finished().
+  std::uint64_t request_store();
+  // A failed write also finishes a store.
+  bool is_store_finished(std::uint64_t store_number) const {
+    return store_number <= finished_store_number_;
+  }
+  // The thread calls `observer`, which must not call this object, after each requested store.
+  void set_store_observer(std::function<void()> observer);
   // Returns null if the clients may use every run of the service.
   RunGate* get_run_gate() { return file_ ? &run_gate_ : nullptr; }
   // The size that the service stated for the latest connection, or 0 before the first.
@@ -39,11 +46,12 @@ class PositionTracker {
   void record_data_size(std::uint64_t size) { data_size_ = size; }
 
  private:
+  void store_position();
   void store_positions();
 
   RunGate run_gate_;
   const ErrorHandler handle_error_;
-  std::mutex file_mutex_;  // Guards the next three. Taken before mutex_.
+  // Only the thread changes the next three.
   std::optional<StateFile> file_;
   ImagePosition stored_position_;
   bool has_store_failed_ = false;
@@ -53,6 +61,9 @@ class PositionTracker {
   ImagePosition position_;
   std::atomic<std::uint64_t> connected_run_id_ = 0;
   std::atomic<std::uint64_t> data_size_ = 0;
+  std::uint64_t requested_store_number_ = 0;
+  std::atomic<std::uint64_t> finished_store_number_ = 0;
+  std::function<void()> store_observer_;
   bool is_thread_idle_ = false;
   bool is_stopping_ = false;
   std::thread thread_;
