@@ -18,3 +18,7 @@ before.
 
 **Rejected.** Cancelling the requests at the stop: many need slices, between which detection runs, and a client could
 receive `cancelled` instead of `fenced`.
+
+**Missed at first.** An independent model's review showed the same error after the close or termination of a socket
+connection (`tests/bugs/deadlock/closed_connection_causes_deadlock_error.py`). The server now marks the connection as
+closed first, and no lock of such a connection is confirmed.

@@ -18,3 +18,8 @@ the throughput of workloads with frequent conversion deadlocks was not measured.
 
 **Rejected.** Declining the shortcut if the first converter's transaction has another blocking lock: that lock can be on
 another node, and a cycle can also close through a waiter behind the conversion.
+
+**Regression.** A conversion deadlock now needs the resolver, so DL-7 and DL-9 apply to it as to any other. An
+independent model's review measured 2.14 s with a round trip of 0.85 s to the resolver, and `retryable` after 8.7 s with
+two of three nodes paused (`tests/bugs/deadlock/conversion_deadlock_waits_for_resolver.py`). The fix stays, since the
+second victim needed no fault.

@@ -12,3 +12,7 @@ lease, which can be 60 s after the failure.
 **Test.** The two cases of WAIT-2 in `tests/bugs/cases.txt`, and `CountsDiskOutageFromTheMissedRenewal`.
 
 **Cost.** See WAIT-1.
+
+**Missed at first.** Only the failing node counted its missed renewals. An independent model's review showed a wait of
+15 s if that node was evicted before 7.5 s (`tests/bugs/deadlock/eviction_restarts_failure_clock.py`). Each member now
+also counts the others' heartbeats.

@@ -12,3 +12,7 @@
 `RefusesNothingInSeparateShortOutages`.
 
 **Cost.** Failures less than 2 s apart count as one, so they can end waits of 8.5 s.
+
+**Missed at first.** The refusal of requests for retained locks kept its own start time. An independent model's review
+showed a wait of 14.7 s for an outage followed by a crash (`tests/bugs/deadlock/outage_before_crash_exceeds_bound.py`).
+Both rules now count from one time.

@@ -62,7 +62,14 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
       .job_executor = std::move(job_executor)};
 }
 
-EngineConfig set_owner_describer(EngineConfig config, OwnerDescriber describe_owner) {
+EngineConfig set_owner_describer(EngineConfig config, OwnerDescriber describe_owner,
+                                 std::shared_ptr<admin::ConnectionRegistry> connections) {
+  if (connections) {
+    config.is_owner_closed = [describe_owner, connections = std::move(connections)](LockId lock) {
+      const SessionDescription owner = describe_owner(lock);
+      return owner.session_type == SessionType::socket && connections->is_closed(owner.session_id);
+    };
+  }
   config.describe_owner = std::move(describe_owner);
   return config;
 }
@@ -159,7 +166,8 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
       channel_(std::make_shared<ClientChannel>(ClientChannel::create_doorbell())),
       client_(Client::create(page_, channel_)),
       loop_({config_,
-             set_owner_describer(engine_config, std::bind_front(&Runtime::describe_owner, this)),
+             set_owner_describer(engine_config, std::bind_front(&Runtime::describe_owner, this),
+                                 connections_),
              keys, std::move(listening_socket), log_,
              [this](posix::FileDescriptor socket) {
                operator_endpoint_.adopt_connection(std::move(socket));

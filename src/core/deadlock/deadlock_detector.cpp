@@ -50,9 +50,9 @@ void DeadlockDetector::install_term(MonotonicTime now) {
     return;
   }
   reporter_ = std::make_unique<WaitReporter>(
-      ReporterContext{outbox_, source_, config_.describe_owner, *election_, *confirmations_,
-                      config_.wall_clock_offset, config_.max_unfiltered_wait_count, term,
-                      get_node(self_)},
+      ReporterContext{outbox_, source_, config_.describe_owner, config_.is_owner_closed, *election_,
+                      *confirmations_, config_.wall_clock_offset, config_.max_unfiltered_wait_count,
+                      term, get_node(self_)},
       now);
   if (term.resolver == self_) {
     resolver_ = std::make_unique<Resolver>(RoundContext{outbox_, recent_deadlocks_, config_}, term,

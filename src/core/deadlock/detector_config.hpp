@@ -17,6 +17,8 @@ struct DetectorConfig {
   std::uint32_t max_inline_lock_count = 0;
   JobExecutor job_executor = run_job_inline;
   OwnerDescriber describe_owner = describe_unknown_owner;
+  // Whether the lock belongs to a closed connection, whose cleanup waits for a lease or a write.
+  std::function<bool(LockId)> is_owner_closed = [](LockId) { return false; };
 };
 
 }  // namespace interlock::deadlock

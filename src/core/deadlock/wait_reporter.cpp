@@ -278,6 +278,9 @@ Task WaitReporter::check_locks(SliceRunner& runner, ConfirmationQuery& query,
 void WaitReporter::append_confirmation(const LockCheck& check, ConfirmationReport& report) const {
   LockConfirmation& entry = report.entries.emplace_back();
   const auto append_text = [&](const auto& record) {
+    if (context_.is_owner_closed(check.lock.lock)) {
+      return;  // A lock without a name is unconfirmed.
+    }
     const SessionDescription owner = context_.describe_owner(check.lock.lock);
     const std::string_view label = owner.select_label(record.transaction.label);
     entry.name_size = record.name.size();

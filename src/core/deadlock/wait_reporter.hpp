@@ -24,6 +24,7 @@ struct ReporterContext {
   Outbox& outbox;
   WaitSource& source;
   const OwnerDescriber& describe_owner;
+  const std::function<bool(LockId)>& is_owner_closed;
   ResolverElection& election;
   ConfirmationLog& confirmations;
   Duration wall_clock_offset{};

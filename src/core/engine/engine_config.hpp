@@ -23,6 +23,8 @@ struct EngineConfig {
   std::uint64_t token_renewal_threshold = FencingClock::kCounterLimit / 2;
   JobExecutor job_executor = run_job_inline;
   OwnerDescriber describe_owner = describe_unknown_owner;
+  // See DetectorConfig.
+  std::function<bool(LockId)> is_owner_closed = [](LockId) { return false; };
 };
 
 }  // namespace interlock

@@ -68,11 +68,10 @@ class StallMonitor {
     unusable_masters_ = context_.is_lease_valid() ? silent_nodes : context_.view.nodes;
     report_lasting_failure(silent_nodes);
     if (unusable_masters_ == 0 && rebuild_.is_complete()) {
-      degraded_since_ = stalled_since_ = kNever;
+      stalled_since_ = kNever;
       stalled_cursor_.reset();
       return;
     }
-    degraded_since_ = std::min(degraded_since_, context_.now);
     const bool is_inheriting = unusable_masters_ == 0 && rebuild_.awaits_only_inheritance();
     stalled_since_ = is_inheriting ? context_.now : std::min(stalled_since_, context_.now);
     if (context_.now - stalled_since_ >= kStallTimeout) {
@@ -80,20 +79,25 @@ class StallMonitor {
       roles_.retained_lock_client.fail_older(context_.now - kStallTimeout, StatusCode::retryable);
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
     }
-    if (context_.now - (is_inheriting ? degraded_since_ : stalled_since_) >= kStallTimeout) {
+    if (failure_start_time_ <= context_.now - kStallTimeout) {
       roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
     }
   }
 
   // A long lease outlasts the disk's failure, so this counts from the missed renewal. A joiner that
-  // has had no lease yet holds no lock.
+  // has had no lease yet holds no lock. Every member counts, since the failing one may be evicted
+  // before kStallTimeout.
   bool check_for_missed_renewal() {
     if (std::exchange(lease_expiry_, context_.lease_expiry) != context_.lease_expiry) {
       renewal_time_ = context_.now;
     }
     const Duration max_gap = membership_.get_record().timing.renewal_interval + kMaxRenewalDelay;
-    return lease_expiry_ != MonotonicTime() &&
-           (!context_.is_lease_valid() || context_.now - renewal_time_ >= max_gap);
+    const bool has_late_member = std::ranges::any_of(
+        membership_.get_member_health(context_.now),
+        [max_gap](const MemberHealth& member) { return member.heartbeat_age >= max_gap; });
+    return has_late_member ||
+           (lease_expiry_ != MonotonicTime() &&
+            (!context_.is_lease_valid() || context_.now - renewal_time_ >= max_gap));
   }
 
   void report_lasting_failure(NodeMask silent_nodes) {
@@ -135,8 +139,7 @@ class StallMonitor {
   Roles roles_;
   Duration disk_operation_age_{};
   MonotonicTime next_check_time_;
-  MonotonicTime degraded_since_ = kNever;
-  MonotonicTime stalled_since_ = kNever;  // The same, but an inheritance alone does not count.
+  MonotonicTime stalled_since_ = kNever;  // An inheritance alone does not count.
   NodeMask unusable_masters_ = 0;
   MonotonicTime lease_expiry_;  // At the latest check.
   MonotonicTime renewal_time_;  // The check at which it last changed.

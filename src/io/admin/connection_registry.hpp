@@ -58,6 +58,16 @@ class ConnectionRegistry {
   void erase_entry(std::uint64_t id) {
     const std::lock_guard lock(mutex_);
     entries_.erase(id);
+    closed_ids_.erase(id);
+  }
+  // Precedes the close of the socket. The entry and its locks can outlast that.
+  void mark_closed(std::uint64_t id) {
+    const std::lock_guard lock(mutex_);
+    closed_ids_.insert(id);
+  }
+  bool is_closed(std::uint64_t id) const {
+    const std::lock_guard lock(mutex_);
+    return closed_ids_.contains(id);
   }
   // Returns an empty entry for a connection that has closed.
   Entry get_entry(std::uint64_t id) const {
@@ -90,6 +100,7 @@ class ConnectionRegistry {
   posix::EventDescriptor descriptor_;
   mutable std::mutex mutex_;
   std::map<std::uint64_t, Entry> entries_;
+  std::set<std::uint64_t> closed_ids_;
   std::set<std::uint64_t> termination_requests_;
 };
 

@@ -227,12 +227,14 @@ bool Connection::terminate(std::string_view reason) {
     writer.begin_push("terminated", 1);
     writer.write_string(reason);
   }
+  session_.get_server().registry->mark_closed(session_.get_id());  // The push ends its requests.
   write_output();
   close_connection();
   return true;
 }
 
 void Connection::close_connection() {
+  session_.get_server().registry->mark_closed(session_.get_id());
   close_socket();
   session_.close();
 }
