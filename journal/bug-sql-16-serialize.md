@@ -13,3 +13,6 @@ first statement, `PRAGMA page_count`.
 `page_count` there makes the copy.
 
 **Notes.** `integrity_check` still lists a failed read among its rows, as in stock SQLite.
+
+The first fix left the transaction open after an I/O error in the pragma, and also copied for `pragma_page_count()`.
+`test_failed_page_count_ends_the_transaction` covers both.

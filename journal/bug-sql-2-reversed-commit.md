@@ -22,3 +22,6 @@ kill between the two leaves unused pages until the next shrinking commit.
 
 **Notes.** The reversal is a commit too. If it also fails, the transaction stays stored, whole, and the caller gets the later
 file's code. Stock SQLite 3.40 skips the rollback of `temp` for the same reason as above, also with only local files.
+
+The first fix took a local file without a journal for unchanged, and so did not reverse a commit beside `journal_mode=OFF`.
+Every later local file in the write transaction now counts.

@@ -15,3 +15,6 @@ created, one in memory replaces it.
 
 **Notes.** A written local file still needs the real super-journal: without it, recovery after a crash would skip its
 rollback. A change to only page 1 of an empty local file that commits later cannot be seen, so both files then commit.
+
+The first fix trusted `sqlite3_db_cacheflush()`, which writes nothing with `cache_spill=OFF`, and no page that a cursor uses.
+In those two cases an empty file that commits later still counts as changed.

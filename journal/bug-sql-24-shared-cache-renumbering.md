@@ -5,7 +5,7 @@ stale rows after its `COMMIT`.
 
 **Cause.** A commit that renumbers pages relies on SQLite to unlock the file. Another connection of the cache kept it locked.
 
-**Fix.** With `concurrent=1` each connection has a path of its own, as in [SQL-11](bug-sql-11-shared-cache.md), and so a private cache.
+**Fix.** Each connection has a path of its own, as in [SQL-11](bug-sql-11-shared-cache.md), and so a private cache.
 
 **Test.** `test_commit_that_renumbers_pages_leaves_no_stale_shared_cache`.
 

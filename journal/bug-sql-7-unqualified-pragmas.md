@@ -15,3 +15,5 @@ an authorizer denies that, a write after a commit without an unlock is refused.
 
 **Notes.** Any statement resets the count of the busy handler, so the query is left out when SQLite repeats a refused lock
 call.
+
+Running the query to its end consumed the WAL hook's call, so a local WAL was never checkpointed. It now takes one step.

@@ -1,6 +1,7 @@
 """A confirmed commit is stored whole, and a failed one changes nothing."""
 
 import contextlib
+import resource
 import signal
 import sqlite3
 
@@ -15,6 +16,16 @@ from support.waiting import wait_until
 
 # Python cannot load a library that needs a sanitizer's runtime.
 pytestmark = pytest.mark.release_only
+
+
+@contextlib.contextmanager
+def limit_file_size(size):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 @pytest.fixture(name="local")
@@ -152,20 +163,23 @@ def test_commit_needs_no_writable_working_directory(connect, cluster, name, tmp_
 @pytest.mark.parametrize("has_open_cursor", [False, True])
 def test_shrinking_commit_is_reversed_after_a_later_file_fails(connect, cluster, name, tmp_path,
                                                                mode, has_open_cursor):
-    """A change to only page 1 of an empty file shows in its own commit, after that of `shared`."""
+    """`later` writes only in its own commit. The rollback of `main` deletes the super-journal."""
     observer = connect(1)
     observer.execute("PRAGMA auto_vacuum=FULL")
     for table in "ab":
         insert_rows(observer, table, 80, 3000)
     expected = list(observer.iterdump())
     with contextlib.closing(connect_uri(f"file:{tmp_path}/empty.db")) as connection:
-        for schema, suffix in (("shared", ""), ("empty", "-empty")):
-            connection.execute(f"ATTACH ? AS {schema}",
-                               (get_uri(cluster, 0, name + suffix) + get_mode_parameter(mode, 0),))
+        connection.execute("ATTACH ? AS shared",
+                           (get_uri(cluster, 0, name) + get_mode_parameter(mode, 0),))
+        connection.execute("ATTACH ? AS later", (str(tmp_path / "later.db"),))
+        connection.executescript("PRAGMA later.journal_mode=OFF; PRAGMA cache_spill=OFF;"
+                                 "CREATE TABLE later.t(body)")
         cursor = connection.execute("SELECT id FROM b WHERE ?", (has_open_cursor,))
-        with expect_code(sqlite3.SQLITE_IOERR):
-            connection.executescript(
-                "BEGIN IMMEDIATE; DELETE FROM a; PRAGMA empty.user_version=1; COMMIT")
+        connection.executescript(
+            "BEGIN IMMEDIATE; DELETE FROM a; INSERT INTO t VALUES (zeroblob(2000000))")
+        with expect_code(sqlite3.SQLITE_IOERR_WRITE), limit_file_size(1 << 20):
+            connection.execute("COMMIT")
         assert query_value(connection, "SELECT count(*) FROM a") == 80
         assert list(observer.iterdump()) == expected
         cursor.close()
@@ -253,3 +267,67 @@ def test_commit_is_reversed_on_a_full_disk(create_cluster, tmp_path, monkeypatch
             connection.executescript("PRAGMA secure_delete=ON; BEGIN; DELETE FROM t;"
                                      "PRAGMA empty.user_version=1; COMMIT")
         assert query_value(connection, "SELECT count(*) FROM t") != 0
+
+
+def test_new_local_file_is_a_change_without_cache_spill(connect, tmp_path):
+    connection = connect()
+    create_counters(connection, "a")
+    connection.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.executescript(
+            "PRAGMA cache_spill=OFF; BEGIN; CREATE TABLE local.b(n); DELETE FROM a; COMMIT")
+    assert query_value(connection, "SELECT n FROM a") == 0
+
+
+def test_failed_page_count_ends_the_transaction(connect, monkeypatch):
+    connection = connect()
+    create_counters(connection, "a")
+    connection.execute("CREATE TABLE t AS SELECT zeroblob(9000000)")
+    monkeypatch.setenv("TMPDIR", "/proc")
+    connection.executescript("BEGIN; UPDATE a SET n = 1")
+    assert query_value(connection, "SELECT * FROM pragma_page_count()") > 2048
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("PRAGMA page_count")
+    assert not connection.in_transaction
+    assert query_value(connection, "SELECT n FROM a") == 0
+
+
+def test_local_wal_file_is_checkpointed(local, tmp_path):
+    local.executescript("PRAGMA main.journal_mode=WAL; PRAGMA wal_autocheckpoint=10")
+    for _ in range(10):
+        local.executescript(
+            "BEGIN; INSERT INTO b VALUES (zeroblob(100000)); UPDATE a SET n = n + 1; COMMIT")
+    assert (tmp_path / "local.db-wal").stat().st_size < 300_000
+
+
+@both_modes
+def test_each_connection_has_a_private_cache(connect):
+    writer, reader = (connect(0, parameters="&cache=shared") for _ in range(2))
+    create_counters(writer, "a")
+    writer.executescript("BEGIN; UPDATE a SET n = 1")
+    assert query_value(reader, "SELECT n FROM a") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="SQL-10: another commit of page 1 looks like a restore")
+def test_schema_version_is_the_stored_one_after_a_node_restart(create_cluster):
+    cluster = create_cluster(2).start()
+    with (contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as first,
+          contextlib.closing(connect_uri(get_uri(cluster, 1, "db"))) as second):
+        create_counters(first, "a")
+        second.execute("PRAGMA user_version=3")
+        cluster.stop_node(0, signal.SIGKILL)
+        cluster.wait_for_members([1])
+        cluster.start_node(0)
+        cluster.wait_for_members([0, 1])
+        assert query_value(first, "PRAGMA schema_version") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="SQL-21: SQLite writes page 1 only in the file's own commit")
+def test_header_of_an_empty_local_file_is_a_change(connect, tmp_path):
+    connection = connect()
+    create_counters(connection, "a")
+    connection.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.executescript("BEGIN; DELETE FROM a; PRAGMA local.user_version=1; COMMIT")

@@ -106,7 +106,7 @@ class ConnectionPair:
                     or (self.is_in_transaction() and not shared.in_transaction)):
                 code_name = "SQLITE_BUSY_SNAPSHOT"
         if (target and self._is_concurrent and code_name == "SQLITE_IOERR"
-                and sql.startswith(("COMMIT", "END", "RELEASE"))):
+                and sql.startswith(("COMMIT", "END", "RELEASE")) and self._has_fts5_table()):
             code_name = "SQLITE_IOERR_BLOCKED"  # FTS5 drops this extended code too.
         if target and code_name == "SQLITE_BUSY":
             self._continue_after_timeout()
@@ -126,6 +126,10 @@ class ConnectionPair:
             self.compare_outcomes(run_statement, sql)
         self.compare_outcomes(run_statement, "SELECT count(*) FROM sqlite_schema")
         return code_name
+
+    def _has_fts5_table(self):
+        return bool(run_statement(self._connections[0],
+                                  "SELECT 1 FROM sqlite_schema WHERE sql LIKE '%USING fts5%'"))
 
     def _continue_after_timeout(self):
         """The statement has had no effect, and the transaction remains usable."""

@@ -7,6 +7,18 @@
 namespace interlock::sqlite {
 namespace {
 
+// `sql` must start no transaction. The result is empty if it fails, as under an authorizer. A
+// second step would call the WAL hook, which cannot checkpoint inside a commit.
+std::string query_setting(sqlite3* connection, const char* sql) {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, sql, -1, &statement, nullptr);
+  const std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> owner(statement, sqlite3_finalize);
+  const unsigned char* const text = statement != nullptr && sqlite3_step(statement) == SQLITE_ROW
+                                        ? sqlite3_column_text(statement, 0)
+                                        : nullptr;
+  return text != nullptr ? reinterpret_cast<const char*>(text) : "";
+}
+
 // A false match only makes the caller lock more.
 bool is_begin_exclusive(const std::string& sql) {
   return sqlite3_strlike("%begin%exclusive%", sql.c_str(), 0) == 0;
@@ -84,10 +96,15 @@ const char* Connection::find_commit_sql() const {
   return nullptr;
 }
 
+void Connection::roll_back_transaction() const {
+  if (!is_in_autocommit_mode()) {
+    sqlite3_exec(*handle_, "ROLLBACK", nullptr, nullptr, nullptr);
+  }
+}
+
 bool Connection::has_changed_local_file() const {
   return std::ranges::any_of(list_databases(), [](const OpenDatabase& database) {
-    return database.is_persistent() && find_file(database.handle) == nullptr &&
-           database.has_active_journal();
+    return database.is_local_file() && database.has_active_journal();
   });
 }
 
@@ -105,14 +122,8 @@ void Connection::require_normal_locking_mode() const {
   if (find_file(list_databases().front().handle) != nullptr) {
     return;  // `main` refuses the pragma.
   }
-  bool is_exclusive = false;
-  const auto store_mode = [](void* output, int, char** values, char**) {
-    *static_cast<bool*>(output) = values != nullptr && sqlite3_stricmp(values[0], "exclusive") == 0;
-    return 0;
-  };
-  // An authorizer may deny this. DatabaseFile then detects the mode after the first commit.
-  sqlite3_exec(*handle_, "PRAGMA locking_mode", store_mode, &is_exclusive, nullptr);
-  if (is_exclusive) {
+  // If the query fails, DatabaseFile detects the mode after the first commit.
+  if (query_setting(*handle_, "PRAGMA locking_mode") == "exclusive") {
     throw storage::Error(storage::ErrorKind::unsupported, kExclusiveModeMessage);
   }
 }
@@ -128,9 +139,10 @@ Connection::CommitPlan Connection::prepare_commit(const File& file) const {
         "journal_mode=OFF is not supported; name the schema, as in PRAGMA main.journal_mode=OFF");
   }
   const bool has_later_write = std::ranges::any_of(others, [](const OpenDatabase& other) {
-    // A temporary database has no file until it exceeds its cache.
+    // A temporary database has no file until it exceeds its cache. With journal_mode=OFF or WAL,
+    // nothing shows whether a local file has changed.
     return !other.commits_earlier && other.handle->pMethods != nullptr && other.is_writing() &&
-           !other.is_vacuum_target() && (other.is_in_wal_mode() || other.has_active_journal());
+           !other.is_vacuum_target() && (other.is_local_file() || other.has_active_journal());
   });
   const bool is_flushed = has_later_write && flush_caches(others);
   const bool has_other_change = std::ranges::any_of(others, [&](const OpenDatabase& other) {
@@ -146,7 +158,7 @@ Connection::CommitPlan Connection::prepare_commit(const File& file) const {
 }
 
 // Makes SQLite write the changed pages that no cursor uses, so that a lack of space shows before
-// anything is committed. Returns false if it cannot.
+// anything is committed. Returns whether it has written all but page 1.
 bool Connection::flush_caches(std::span<const OpenDatabase> others) const {
   // A temporary database keeps changed pages after its phase one, and must not write them then.
   if (std::ranges::any_of(others, [](const OpenDatabase& other) {
@@ -159,7 +171,8 @@ bool Connection::flush_caches(std::span<const OpenDatabase> others) const {
                          std::string("nothing was committed: cannot write another database: ") +
                              sqlite3_errstr(code));
   }
-  return true;
+  const std::string spill_size = query_setting(*handle_, "PRAGMA cache_spill");
+  return !spill_size.empty() && spill_size != "0" && list_running_statements().size() <= 1;
 }
 
 std::vector<OpenDatabase> Connection::list_databases(const File* file) const {

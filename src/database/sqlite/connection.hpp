@@ -45,6 +45,8 @@ class Connection {
   bool is_in_autocommit_mode() const { return sqlite3_get_autocommit(*handle_) != 0; }
   // Returns the text of the COMMIT or outermost RELEASE that is committing a write, or null.
   const char* find_commit_sql() const;
+  // Call it only while SQLite prepares a pragma, when no pager operation is in progress.
+  void roll_back_transaction() const;
   bool has_changed_local_file() const;
   // Returns the connection's files on a shared disk, except `file`.
   std::vector<File*> list_other_shared_files(const File& file) const;

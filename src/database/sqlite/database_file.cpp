@@ -183,10 +183,7 @@ int DatabaseFile::control_file(int operation, void* argument) {
       finish_commit();
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
-      if (announces_full_scan(argument)) {
-        prepare_full_scan(may_start_serialization(argument));
-      }
-      return check_pragma(argument);
+      return handle_pragma(argument);
     case SQLITE_FCNTL_PDB:
       connection_.set_handle(argument);
       return SQLITE_OK;
@@ -459,6 +456,20 @@ void DatabaseFile::run_serial_operation(const std::function<void()>& operation) 
     }
     std::this_thread::sleep_for(delay);
   }
+}
+
+int DatabaseFile::handle_pragma(void* argument) try {
+  if (announces_full_scan(argument)) {
+    prepare_full_scan(
+        may_start_serialization(argument, connection_.get_activity(*this).sql.c_str()));
+  }
+  return check_pragma(argument);
+} catch (const std::exception&) {
+  const int code = handle_exception(SQLITE_IOERR_FSYNC);
+  if ((code & 0xFF) == SQLITE_IOERR) {
+    connection_.roll_back_transaction();  // SQLite does that only after a failed sqlite3_step().
+  }
+  return code;
 }
 
 // After a failed read, an integrity check reports damage, and sqlite3_serialize() stores zeros.

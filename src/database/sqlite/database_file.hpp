@@ -77,6 +77,7 @@ class DatabaseFile : public File {
   void run_without_lock(const std::function<void()>& operation);
   void run_page_access(const std::function<void()>& operation);
   void run_serial_operation(const std::function<void()>& operation);
+  int handle_pragma(void* argument);
   void prepare_full_scan(bool needs_snapshot);
   void load_snapshot();
   void abort_transaction(std::exception_ptr cause);

@@ -8,7 +8,6 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "storage/bytes.hpp"
 #include "storage/error.hpp"
 
 namespace interlock::sqlite {
@@ -41,17 +40,10 @@ std::string escape_name(std::string_view name) {
   return text;
 }
 
-// Connections may share a cache only if they use the same node. With concurrent=1 none does, since
-// a commit that renumbers pages must end every use of the cache.
-std::string make_path_suffix(const char* name) {
-  static std::atomic<std::uint64_t> private_cache_count = 0;
-  const char* const socket_path = sqlite3_uri_parameter(name, "socket");
-  std::error_code ignored_error;  // xOpen reports a wrong socket.
-  const std::string identity =
-      socket_path == nullptr || sqlite3_uri_boolean(name, "concurrent", 0) != 0
-          ? std::to_string(++private_cache_count)
-          : std::filesystem::absolute(socket_path, ignored_error).string();
-  return fmt::format("@{:016x}", storage::compute_checksum(std::as_bytes(std::span(identity))));
+// With cache=shared, SQLite merges equal paths. A DatabaseFile serves only one connection.
+std::string make_path_suffix() {
+  static std::atomic<std::uint64_t> path_count = 0;
+  return fmt::format("@{}", ++path_count);
 }
 
 }  // namespace
@@ -69,7 +61,7 @@ int resolve_name(sqlite3_vfs* local_vfs, const char* name, std::span<char> outpu
                    /*is_substitute=*/true};
   }
   if (is_on_shared_disk(name)) {
-    latest_name.path += make_path_suffix(name);
+    latest_name.path += make_path_suffix();
   }
   if (latest_name.path.size() >= output.size()) {
     throw storage::Error(storage::ErrorKind::unsupported, "the name is too long");

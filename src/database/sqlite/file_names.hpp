@@ -17,7 +17,7 @@ class Connection;
 // Implements xFullPathname, and records `name` for the xOpen that follows on this thread. The
 // result is the local file's path, beside which SQLite also creates a super-journal. If no local
 // file can have the name, it is a *substitute path* in the working directory. A shared database's
-// path has a suffix that depends on its socket, since cache=shared merges equal paths.
+// path has a suffix that makes it unique in the process.
 int resolve_name(sqlite3_vfs* local_vfs, const char* name, std::span<char> output);
 
 // In these three, `path` is the argument of xOpen.

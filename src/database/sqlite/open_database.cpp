@@ -41,8 +41,7 @@ bool OpenDatabase::is_vacuum_target() const {
 }
 
 bool OpenDatabase::is_in_wal_mode() const {
-  return is_persistent() && find_file(handle) == nullptr &&
-         sqlite::is_in_wal_mode(read_file_prefix<kHeaderSize>(handle));
+  return is_local_file() && sqlite::is_in_wal_mode(read_file_prefix<kHeaderSize>(handle));
 }
 
 bool OpenDatabase::has_changes(bool is_flushed) const {

@@ -17,6 +17,7 @@ struct OpenDatabase {
   bool is_writing() const;
   // It is neither temporary nor in memory.
   bool is_persistent() const;
+  bool is_local_file() const { return is_persistent() && find_file(handle) == nullptr; }
   bool is_vacuum_target() const;
   bool is_in_wal_mode() const;
   // Whether the transaction has changed a page. Always false with journal_mode=OFF or WAL.

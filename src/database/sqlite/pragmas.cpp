@@ -54,8 +54,9 @@ bool announces_full_scan(void* argument) {
          sqlite3_stricmp(name, "writable_schema") == 0;
 }
 
-bool may_start_serialization(void* argument) {
-  return std::strcmp(static_cast<char**>(argument)[1], "page_count") == 0;
+bool may_start_serialization(void* argument, const char* running_sql) {
+  return std::strcmp(static_cast<char**>(argument)[1], "page_count") == 0 &&
+         sqlite3_strlike("%pragma_page_count%", running_sql, 0) != 0;
 }
 
 bool is_serialization_statement(const char* sql) {

@@ -12,7 +12,8 @@ int check_pragma(void* argument);
 bool announces_full_scan(void* argument);
 
 // Whether the pragma, or the statement `sql`, may be the one that sqlite3_serialize() runs first.
-bool may_start_serialization(void* argument);
+// `running_sql` has the statements that are executing while the pragma is prepared.
+bool may_start_serialization(void* argument, const char* running_sql);
 bool is_serialization_statement(const char* sql);
 
 }  // namespace interlock::sqlite
