@@ -11,3 +11,7 @@
 **Test.** `tests/bugs/leads_locks/idle_timeout_ignores_fast_lock.py`.
 
 **Cost.** None.
+
+**Regression.** An independent model's test then showed that a busy process was terminated if its calls only reused a fast-path
+lock, since the node saw none of them. Each call now sets `ClientHeader::has_made_call`.
+`tests/bugs/clients/busy_fast_lock_holder_is_terminated.py` shows it.

@@ -70,7 +70,13 @@ class Client : public std::enable_shared_from_this<Client> {
   }
   // Needs is_stopped().
   Status make_stopped_error() const;
-  Status check_running() const { return is_stopped() ? make_stopped_error() : Status(); }
+  // Begins each call. So it also records activity, since some calls never reach the node.
+  Status check_running() const {
+    if (header_.has_made_call.load(std::memory_order_relaxed) == 0) [[unlikely]] {
+      header_.has_made_call.store(1, std::memory_order_relaxed);
+    }
+    return is_stopped() ? make_stopped_error() : Status();
+  }
   // Zero once the lease has lapsed or the client has stopped.
   Duration get_remaining_lease() const;
   // The same for the application. A node that terminates this client then waits out the lease.

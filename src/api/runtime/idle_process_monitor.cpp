@@ -59,8 +59,10 @@ MonotonicTime IdleProcessMonitor::run_step() {
 bool IdleProcessMonitor::inspect_client(DispatchContext& context, ClientState& client) {
   Observation& observation = observations_[client.id];
   const std::uint64_t call_count = count_calls(client);
+  const bool has_made_call = client.channel->header.has_made_call.exchange(0) != 0;
   // Without a lease, a thread may be waiting with a grant that it has already received.
-  if (call_count != observation.call_count || observation.channel.lock() != client.channel ||
+  if (has_made_call || call_count != observation.call_count ||
+      observation.channel.lock() != client.channel ||
       context.now >= context.engine.get_membership().get_lease_expiry()) {
     observation = {client.channel, call_count};
     return true;

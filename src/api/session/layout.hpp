@@ -97,6 +97,7 @@ struct ClientHeader {
   std::atomic<std::uint32_t> has_failed;      // The client could not submit a release.
   std::atomic<std::uint32_t> has_timed_out;   // It has stopped after NodePage::max_silence.
   std::atomic<std::uint32_t> has_read_lease;  // The application may rely on lease_expiry.
+  std::atomic<std::uint32_t> has_made_call;   // Set by each call, and cleared by the idle check.
   Duration node_boot_time;  // BootTime::earliest, as the node measured it for this client.
   StopRecord stop;          // The node has closed this client alone.
   alignas(kCacheLineSize) std::atomic<std::uint64_t> next_ticket;
