@@ -2,6 +2,7 @@
 // results. Usage: recovery_handler SOCKET_PATH. Commands and results are separated by ';'.
 #include <interlock/interlock.hpp>
 #include <iostream>
+#include <optional>
 #include <sstream>
 
 using namespace interlock;
@@ -48,6 +49,7 @@ int main(int, char** arguments) {
   if (!membership_queue.subscribe_membership(nullptr).is_ok()) {
     return 2;
   }
+  std::optional<Transaction> transaction;
   const auto run_command = [&](const std::string& text) -> std::string {
     std::string command, first, second;
     std::istringstream(text) >> command >> first >> second;
@@ -64,7 +66,15 @@ int main(int, char** arguments) {
       return format_count(node.list_retained_locks(parse_incarnation()));
     }
     if (command == "adopt_lock") {
-      return wait_for_grant(queue, queue.adopt_lock(nullptr, first, *parse_mode(second), nullptr));
+      return wait_for_grant(queue, queue.adopt_lock(transaction ? &*transaction : nullptr, first,
+                                                    *parse_mode(second), nullptr));
+    }
+    if (command == "join_transaction") {
+      transaction.emplace(*node.join_transaction(*parse_transaction_id(first)));
+      return "ok";
+    }
+    if (command == "end_transaction") {
+      return format_code(transaction->end({.acknowledge = true}).get_code());
     }
     if (command == "adopt_orphan") {
       return wait_for_grant(queue, queue.request_lock(nullptr, first, *parse_mode(second),
