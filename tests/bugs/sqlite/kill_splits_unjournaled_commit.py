@@ -43,10 +43,12 @@ def run_move(backend, name, should_kill):
         if archive_path.stat().st_size != 0:
             process.kill()
     process.join()
-    archive = sqlite3.connect(archive_path)
-    archive.execute("CREATE TABLE IF NOT EXISTS orders(document)")
-    return process.exitcode, [query_value(database, "SELECT count(*) FROM orders")
-                              for database in (backend.open_connection(1, name), archive)]
+    shared_count = query_value(backend.open_connection(1, name), "SELECT count(*) FROM orders")
+    try:
+        local_count = query_value(sqlite3.connect(archive_path), "SELECT count(*) FROM orders")
+    except sqlite3.DatabaseError:  # The table is missing, or the file is incomplete.
+        local_count = 0
+    return process.exitcode, [shared_count, local_count]
 
 
 def run_scenario():
