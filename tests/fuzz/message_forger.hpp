@@ -101,7 +101,7 @@ class MessageForger {
       value = take_name(input_);
     } else if constexpr (std::is_same_v<Type, WallTime> || std::is_same_v<Type, Duration>) {
       value = Type(Duration(take_number()));
-    } else if constexpr (std::is_integral_v<Type>) {
+    } else if constexpr (std::is_integral_v<Type> || std::is_same_v<Type, TransactionHandle>) {
       value = static_cast<Type>(take_number());
     } else if constexpr (kIsInstance<Type, std::optional>) {
       if (input_.take_flag()) {
