@@ -113,8 +113,17 @@ bool LockQueues::is_compatible_with_others(const QueueHeads& heads, MasterLockIn
   return (other_modes & get_conflict_mask(mode)) == 0;
 }
 
+bool LockQueues::Contention::blocks_new_request(Mode mode, std::uint64_t sequence) const {
+  bool is_blocked = false;
+  visit_modes(get_queued_modes() & get_conflict_mask(mode), [&](Mode queued_mode) {
+    const std::size_t index = get_mode_index(queued_mode);
+    is_blocked |= converting_counts[index] != 0 || first_waiting_sequences[index] < sequence;
+  });
+  return is_blocked;
+}
+
 bool LockQueues::can_grant(const QueueHeads& heads, MasterLockIndex lock, Mode mode,
-                           ModeMask excluded_modes) const {
+                           ModeMask excluded_modes, std::uint64_t sequence) const {
   const std::optional<Mode> held_mode = locks_[lock].held_mode;
   if (is_at_least(held_mode.value_or(Mode::NL), mode)) {
     return true;
@@ -122,7 +131,7 @@ bool LockQueues::can_grant(const QueueHeads& heads, MasterLockIndex lock, Mode m
   if (has_requests(heads)) {
     const Contention& contention = contentions_[heads.contention];
     if (held_mode ? !contention.converting.is_empty()
-                  : (contention.get_queued_modes() & get_conflict_mask(mode)) != 0) {
+                  : contention.blocks_new_request(mode, sequence != 0 ? sequence : UINT64_MAX)) {
       return false;
     }
   }
@@ -199,7 +208,10 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
     ++contention.converting_counts[get_mode_index(request.mode)];
   } else {
     contention.waiting.push_back(requests_, pending);
-    ++contention.waiting_counts[get_mode_index(request.mode)];
+    const std::size_t index = get_mode_index(request.mode);
+    std::uint64_t& first_sequence = contention.first_waiting_sequences[index];
+    first_sequence =
+        contention.waiting_counts[index]++ == 0 ? sequence : std::min(first_sequence, sequence);
   }
   return pending;
 }
@@ -327,38 +339,87 @@ bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
 [[gnu::noinline]] void LockQueues::suspend_request(QueueHeads& heads, PoolIndex lock,
                                                    ModeRequest request) {
   defer_request(heads, lock, request);
-  const PoolIndex pending = locks_[lock].request;
-  contentions_[heads.contention].deferred.erase(requests_, pending);
-  contentions_[heads.contention].suspended.push_back(requests_, pending);
+  suspend_deferred(contentions_[heads.contention], locks_[lock].request);
+}
+
+void LockQueues::suspend_deferred(Contention& contention, PoolIndex pending) {
+  contention.deferred.erase(requests_, pending);
+  contention.suspended.push_back(requests_, pending);
   requests_[pending].is_suspended = true;
 }
 
+bool LockQueues::is_new_request_blocked(const QueueHeads& heads, Mode mode,
+                                        std::uint64_t sequence) const {
+  return (get_held_modes(heads) & get_conflict_mask(mode)) != 0 ||
+         contentions_[heads.contention].blocks_new_request(mode, sequence);
+}
+
+std::vector<PendingRequest> LockQueues::copy_requests(const RequestList& queue) const {
+  std::vector<PendingRequest> copies;
+  queue.visit_all(requests_, [&](PoolIndex pending) { copies.push_back(requests_[pending]); });
+  return copies;
+}
+
+void LockQueues::enqueue_at_deferred_sequence(QueueHeads& heads, const PendingRequest& pending) {
+  withdraw_request(heads, pending.lock);
+  enqueue_request(heads, pending.lock, pending.request, pending.deferred_sequence);
+}
+
+bool LockQueues::enqueue_blocked_suspended(QueueHeads& heads) {
+  const auto has_blocked_request = [&](Mode mode) {
+    const std::uint64_t sequence =
+        contentions_[heads.contention].last_suspended_sequences[get_mode_index(mode)];
+    return sequence != 0 && is_new_request_blocked(heads, mode, sequence);
+  };
+  if (std::ranges::none_of(kAllModes, has_blocked_request)) {
+    return false;
+  }
+  contentions_[heads.contention].last_suspended_sequences = {};
+  for (const PendingRequest& pending : copy_requests(contentions_[heads.contention].suspended)) {
+    enqueue_or_suspend(heads, pending);
+  }
+  return true;
+}
+
+void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pending) {
+  if (is_new_request_blocked(heads, pending.request.mode, pending.deferred_sequence)) {
+    return enqueue_at_deferred_sequence(heads, pending);
+  }
+  Contention& contention = contentions_[heads.contention];
+  std::uint64_t& last_sequence =
+      contention.last_suspended_sequences[get_mode_index(pending.request.mode)];
+  last_sequence = std::max(last_sequence, pending.deferred_sequence);
+  if (!pending.is_suspended) {
+    suspend_deferred(contention, locks_[pending.lock].request);
+    listener_.handle_reserved_position(pending);
+  }
+}
+
 [[gnu::noinline]] void LockQueues::enqueue_blocked_deferred(QueueHeads& heads) {
-  // Each round may block further modes. There are at most as many rounds as modes.
+  // Each round may block further requests.
   while (has_requests(heads)) {
     Contention& contention = contentions_[heads.contention];
-    const ModeMask queued_modes = contention.get_queued_modes();
-    ModeMask blocked_modes = 0;
-    visit_modes(get_held_modes(heads) | queued_modes,
-                [&](Mode mode) { blocked_modes |= get_conflict_mask(mode); });
-    const ModeMask new_modes = contention.deferred_new_modes & blocked_modes;
     // Conversions keep their order whatever their modes.
-    const ModeMask conversion_modes =
-        contention.deferred_conversion_modes & (queued_modes != 0 ? kAllModesMask : blocked_modes);
+    ModeMask affected_modes = contention.get_queued_modes() != 0 ? kAllModesMask : 0;
+    visit_modes(get_held_modes(heads),
+                [&](Mode mode) { affected_modes |= get_conflict_mask(mode); });
+    const ModeMask new_modes = contention.deferred_new_modes & affected_modes;
+    const ModeMask conversion_modes = contention.deferred_conversion_modes & affected_modes;
     if (new_modes == 0 && conversion_modes == 0) {
+      if (enqueue_blocked_suspended(heads)) {
+        continue;
+      }
       return;
     }
     contention.deferred_new_modes &= ~new_modes;
     contention.deferred_conversion_modes &= ~conversion_modes;
-    std::vector<PendingRequest> deferred;
-    contention.deferred.visit_all(
-        requests_, [&](PoolIndex pending) { deferred.push_back(requests_[pending]); });
-    for (const PendingRequest& pending : deferred) {
-      const ModeMask modes = locks_[pending.lock].held_mode ? conversion_modes : new_modes;
+    for (const PendingRequest& pending : copy_requests(contention.deferred)) {
+      const bool is_conversion = locks_[pending.lock].held_mode.has_value();
       if (can_wait(pending.lock, pending.request) &&
-          (modes & get_mode_bit(pending.request.mode)) != 0) {
-        withdraw_request(heads, pending.lock);
-        enqueue_request(heads, pending.lock, pending.request, pending.deferred_sequence);
+          ((is_conversion ? conversion_modes : new_modes) & get_mode_bit(pending.request.mode)) !=
+              0) {
+        is_conversion ? enqueue_at_deferred_sequence(heads, pending)
+                      : enqueue_or_suspend(heads, pending);
       }
     }
   }
@@ -390,11 +451,35 @@ void LockQueues::sort_queue(RequestList& queue) {
   }
 }
 
+// Needs sorted queues. Otherwise grant_queued() would let a waiter overtake a deferred request.
+void LockQueues::decide_requests_ahead_of_waiters(QueueHeads& heads, ModeMask excluded_modes) {
+  const Contention& contention = contentions_[heads.contention];
+  if (contention.waiting.is_empty()) {
+    return;
+  }
+  const std::uint64_t last_sequence = requests_[contention.waiting.get_back(requests_)].sequence;
+  for (const PendingRequest& pending : copy_requests(contention.deferred)) {
+    if (pending.deferred_sequence > last_sequence ||
+        has_revocable_lock(heads, get_recalled_modes(get_mode_bit(pending.combined_mode)))) {
+      break;
+    }
+    if (!can_wait(pending.lock, pending.request)) {
+      continue;
+    }
+    if (can_grant(heads, pending.lock, pending.request.mode, excluded_modes,
+                  pending.deferred_sequence)) {
+      withdraw_request(heads, pending.lock);
+      grant_request(heads, pending.lock, pending.request);
+    } else {
+      enqueue_at_deferred_sequence(heads, pending);
+    }
+  }
+}
+
 void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes) {
   if (!has_requests(heads)) {
     return;
   }
-  sort_queue(contentions_[heads.contention].converting);
   sort_queue(contentions_[heads.contention].waiting);
   while (const PoolIndex pending = contentions_[heads.contention].suspended.get_front()) {
     contentions_[heads.contention].suspended.erase(requests_, pending);
@@ -402,6 +487,9 @@ void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes) {
     requests_[pending].is_suspended = false;
   }
   sort_queue(contentions_[heads.contention].deferred);
+  decide_requests_ahead_of_waiters(heads, excluded_modes);
+  sort_queue(contentions_[heads.contention].converting);
+  sort_queue(contentions_[heads.contention].waiting);
   grant_queued(heads, UINT32_MAX, excluded_modes);
   if (!has_requests(heads)) {
     return;

@@ -50,6 +50,12 @@ class WitnessLink {
       send_record(lock, make_witness_record(lock), false);
     }
   }
+  // Precedes report_release(). Later answers to the owner of `lock` wait until the witness knows.
+  void report_acknowledged_release(MasterLockIndex lock) {
+    if (queues_.get_lock(lock).owner == context_.self) {
+      send_record(lock, {}, true);
+    }
+  }
   void report_release(MasterLockIndex lock) {
     const MasterLock& record = queues_.get_lock(lock);
     if (record.is_witnessed) {

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <array>
 #include <deque>
-#include <map>
 
 #include "protocol/node_context.hpp"
 
@@ -70,27 +69,10 @@ class RequestWindow {
                kMaxBacklogAge;
   }
 
-  void add_to_backlog(NodeId node, LockId lock, std::uint64_t name_hash = 0) {
-    destinations_[node].backlog.push_back({context_.now, lock, {name_hash, ++last_entry_number_}});
+  // `name_hash` and `number` identify the request in the UnsentRequestIndex.
+  void add_to_backlog(NodeId node, std::uint64_t name_hash, std::uint64_t number) {
+    destinations_[node].backlog.push_back({context_.now, name_hash, number});
     backlogged_nodes_ |= get_node_bit(node);
-  }
-
-  bool has_backlog() const { return backlogged_nodes_ != 0; }
-  // Returns the oldest lock with `name_hash` that has waited for kMaxBacklogAge, once, or else
-  // LockId::none. admit_backlogs() still visits it.
-  LockId take_overdue_lock(std::uint64_t name_hash) {
-    visit_nodes(backlogged_nodes_, [this](NodeId node) {
-      const std::deque<BacklogEntry>& backlog = destinations_[node].backlog;
-      for (std::size_t& index = destinations_[node].overdue_count;
-           index < backlog.size() && context_.now - backlog[index].time >= kMaxBacklogAge;
-           ++index) {
-        overdue_locks_.emplace(backlog[index].key, backlog[index].lock);
-      }
-    });
-    const auto entry = overdue_locks_.lower_bound({name_hash, 0});
-    return entry != overdue_locks_.end() && entry->first.first == name_hash
-               ? overdue_locks_.extract(entry).mapped()
-               : LockId::none;
   }
 
   bool can_admit() const {
@@ -99,7 +81,7 @@ class RequestWindow {
     return has_any_capacity;
   }
 
-  // Calls admit(lock) for the oldest locks of each backlog whose window has capacity.
+  // Calls admit(name_hash, number) for the oldest entries of each backlog with window capacity.
   template <typename Admit>
   void admit_backlogs(Admit&& admit) {
     visit_nodes(backlogged_nodes_, [&](NodeId node) {
@@ -107,11 +89,7 @@ class RequestWindow {
       for (std::uint32_t count = 0;
            count < context_.slice_size && !destination.backlog.empty() && has_capacity(node);
            ++count) {
-        admit(destination.backlog.front().lock);
-        if (destination.overdue_count != 0) {
-          --destination.overdue_count;
-          overdue_locks_.erase(destination.backlog.front().key);
-        }
+        admit(destination.backlog.front().name_hash, destination.backlog.front().number);
         destination.backlog.pop_front();
       }
       if (destination.backlog.empty()) {
@@ -121,11 +99,10 @@ class RequestWindow {
   }
 
  private:
-  using EntryKey = std::pair<std::uint64_t, std::uint64_t>;  // A name hash, and a rising number.
   struct BacklogEntry {
     MonotonicTime time;
-    LockId lock = LockId::none;
-    EntryKey key;
+    std::uint64_t name_hash = 0;
+    std::uint64_t number = 0;
   };
   struct Destination {
     void record_round_trip(Duration round_trip) {
@@ -144,7 +121,6 @@ class RequestWindow {
     MonotonicTime timed_send_time;
     Duration min_round_trip = Duration::max();
     std::deque<BacklogEntry> backlog;
-    std::size_t overdue_count = 0;  // The prefix of `backlog` that was added to overdue_locks_.
   };
 
   // A request older than an answered one has left the connection. It may have been forwarded to a
@@ -161,8 +137,6 @@ class RequestWindow {
   std::uint32_t size_;
   std::array<Destination, kMaxNodeCount> destinations_;
   NodeMask backlogged_nodes_ = 0;
-  std::uint64_t last_entry_number_ = 0;
-  std::map<EntryKey, LockId> overdue_locks_;
 };
 
 }  // namespace interlock

@@ -54,16 +54,16 @@ TEST_F(RequestWindowTest, GrowsWithShortestRoundTrip) {
 TEST_F(RequestWindowTest, AdmitsBacklogInOrderAsWindowOpens) {
   ASSERT_TRUE(window_.must_wait(kMaster));
   EXPECT_FALSE(window_.must_wait(kMaster + 1));
-  window_.add_to_backlog(kMaster, LockId{7});
-  window_.add_to_backlog(kMaster, LockId{8});
+  window_.add_to_backlog(kMaster, 0, 7);
+  window_.add_to_backlog(kMaster, 0, 8);
   EXPECT_FALSE(window_.can_admit());
   window_.record_answer(kMaster, 1);
-  std::vector<LockId> admitted;
-  window_.admit_backlogs([&](LockId lock) {
-    admitted.push_back(lock);
+  std::vector<std::uint64_t> admitted;
+  window_.admit_backlogs([&](std::uint64_t /*name_hash*/, std::uint64_t number) {
+    admitted.push_back(number);
     window_.record_sent(kMaster);
   });
-  EXPECT_EQ(admitted, std::vector{LockId{7}});
+  EXPECT_EQ(admitted, std::vector<std::uint64_t>{7});
   EXPECT_EQ(window_.get_unanswered_count(kMaster), 3U);
 }
 
@@ -74,7 +74,7 @@ TEST_F(RequestWindowTest, IgnoresForwardedRequestThatLaterAnswerPassed) {
 }
 
 TEST_F(RequestWindowTest, ReportsOverloadOnlyWhileMasterAnswers) {
-  window_.add_to_backlog(kMaster, LockId{7});
+  window_.add_to_backlog(kMaster, 0, 7);
   context_.now += 5s;
   receive_answers(RequestWindow::kMaxBacklogAge / 2);
   EXPECT_FALSE(window_.is_overloaded(kMaster));

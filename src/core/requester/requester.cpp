@@ -31,7 +31,8 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
     return make_limit_error(context_, "max_lock_count", limits_.max_lock_count);
   }
   const HashedName name(request.name);
-  const PoolIndex reservation = request.is_adoption || request.options.persistent
+  const PoolIndex reservation = request.is_adoption || request.options.persistent ||
+                                        unsent_requests_.may_conflict(name.hash, request.mode)
                                     ? 0
                                     : grants_.claim_reservation(name, request.mode);
   const LockIndex lock = reservation != 0 ? table_.get_locks().resolve_index(reservation)
@@ -46,8 +47,20 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
     link_.release_lock(lock, 0);
     return status;
   }
+  if (grants_.get_reservation_count() != 0) [[unlikely]] {
+    revoke_conflicting_reservations(name, request.mode);
+  }
   completer_.count_request(lock);
   return table_.get_lock_id(lock);
+}
+
+[[gnu::noinline]] void Requester::revoke_conflicting_reservations(const HashedName& name,
+                                                                  Mode mode) {
+  visit_modes(get_conflict_mask(mode), [&](Mode conflicting_mode) {
+    if (const PoolIndex reservation = grants_.find_unclaimed_reservation(name, conflicting_mode)) {
+      link_.revoke_grant(reservation);
+    }
+  });
 }
 
 Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
@@ -57,9 +70,13 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     link_.revoke_grant(lock);
   }
   const bool is_reserved = grants_[lock].kind == GrantKind::reservation;
-  const PoolIndex delegation = is_reserved || request.has_flag(kAdoption | kPersistent)
-                                   ? 0
-                                   : grants_.find_usable_delegation(name, request.mode);
+  const bool has_predecessor = unsent_requests_.may_conflict(name.hash, request.mode) &&
+                               record.get_state() == RequestState::created &&
+                               !request.has_flag(kAdoption);
+  const PoolIndex delegation =
+      is_reserved || has_predecessor || request.has_flag(kAdoption | kPersistent)
+          ? 0
+          : grants_.find_usable_delegation(name, request.mode);
   if (!is_reserved && delegation == 0) {
     const NodeId node = routes_.find_route(name);
     if (record.get_state() == RequestState::created) {
@@ -73,10 +90,10 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
       }
       if (window_.must_wait(node) && !request.has_flag(kAdoption) && !continues_transaction(lock))
           [[unlikely]] {
-        return add_to_backlog(lock, node);
+        return add_to_backlog(lock, name, node);
       }
-      if (window_.has_backlog()) [[unlikely]] {
-        dispatch_overdue_requests(name);
+      if (has_predecessor && !try_dispatch_predecessors(lock, name)) [[unlikely]] {
+        return {};
       }
     }
     table_.set_request_state(lock, RequestState::admitted);
@@ -89,6 +106,7 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     link_.cover_lock(lock, delegation);
     context_.observer->handle_delegated_grant(table_.get_lock_id(delegation), name, request.mode);
   } else if (grants_[lock].state == GrantState::requested) {
+    add_unsent_request(lock, name);
     return {};  // The answer to the reservation decides.
   } else {
     grants_.set_grant(lock, GrantKind::release_right);
@@ -108,31 +126,53 @@ bool Requester::continues_transaction(PoolIndex lock) const {
          transaction.request_count == 1;
 }
 
-[[gnu::noinline]] Status Requester::add_to_backlog(PoolIndex lock, NodeId node) {
+[[gnu::noinline]] Status Requester::add_to_backlog(PoolIndex lock, const HashedName& name,
+                                                   NodeId node) {
   if (window_.is_overloaded(node)) {
     count_refusals(context_.statistics, RetryCause::master_overload);
     return make_retryable_error(RetryCause::master_overload);
   }
-  window_.add_to_backlog(node, table_.get_lock_id(lock),
-                         HashedName(table_[lock].name.get_view()).hash);
+  window_.add_to_backlog(node, name.hash, add_unsent_request(lock, name));
   table_.set_request_state(lock, RequestState::backlogged);
   return {};
 }
 
-// A backlog outlasts its destination's silence, so a request that bypasses it could overtake one
-// for the same name by that long.
-[[gnu::noinline]] void Requester::dispatch_overdue_requests(const HashedName& name) {
-  for (LockId id; (id = window_.take_overdue_lock(name.hash)) != LockId::none;) {
-    dispatch_backlogged_request(id);
-  }
+[[gnu::noinline]] std::uint64_t Requester::add_unsent_request(PoolIndex lock,
+                                                              const HashedName& name) {
+  return unsent_requests_.append_request(name.hash, table_.get_lock_id(lock),
+                                         table_.get_request(lock).request.mode);
 }
 
-void Requester::dispatch_backlogged_request(LockId id) {
-  if (const PoolIndex lock = table_.find_lock(id);
-      lock != 0 && table_.has_request(lock, RequestState::backlogged) &&
-      !completer_.finish_cancellation(lock)) {
-    const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
-    INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}", status.get_message());
+[[gnu::noinline]] bool Requester::try_dispatch_predecessors(PoolIndex lock,
+                                                            const HashedName& name) {
+  unsent_requests_.mark_due(name.hash);
+  dispatch_due_requests(name.hash);
+  if (unsent_requests_.get_first_entry(name.hash).lock == LockId::none) {
+    return true;
+  }
+  unsent_requests_.mark_due(name.hash, add_unsent_request(lock, name));
+  table_.set_request_state(lock, RequestState::backlogged);
+  return false;
+}
+
+[[gnu::noinline]] void Requester::dispatch_due_requests(std::uint64_t name_hash) {
+  while (true) {
+    const auto [id, is_due] = unsent_requests_.get_first_entry(name_hash);
+    if (id == LockId::none) {
+      return;
+    }
+    const PoolIndex lock = table_.find_lock(id);
+    const bool is_backlogged = lock != 0 && table_.has_request(lock, RequestState::backlogged);
+    const bool may_be_resent = lock != 0 && table_.has_request(lock, RequestState::admitted) &&
+                               (grants_[lock].is_acquired() || link_.has_stale_binding(lock));
+    if (may_be_resent || (is_backlogged && !is_due)) {
+      return;
+    }
+    unsent_requests_.remove_first_entry(name_hash);
+    if (is_backlogged && !completer_.finish_cancellation(lock)) {
+      const Status status = dispatch_request(lock, HashedName(table_[lock].name.get_view()));
+      INTERLOCK_CHECK(status.is_ok(), "an accepted request was refused: {}", status.get_message());
+    }
   }
 }
 
@@ -435,6 +475,7 @@ Status Requester::prefetch_lock(std::string_view name_bytes, Mode mode) {
   const HashedName name(name_bytes);
   const NodeId node = routes_.find_route(name);
   if (!routes_.needs_round_trip(name) || window_.must_wait(node) ||
+      unsent_requests_.may_conflict(name.hash, mode) ||
       grants_.find_usable_delegation(name, mode) != 0) {
     return {};
   }
@@ -461,7 +502,8 @@ Status Requester::prefetch_release(LockId id) {
 
 MonotonicTime Requester::get_next_deadline() const {
   if (transactions_.has_background_work() || notifier_.has_pending_notices() ||
-      completer_.can_deliver_grants() || window_.can_admit()) {
+      completer_.can_deliver_grants() || window_.can_admit() ||
+      unsent_requests_.has_changed_names()) {
     return context_.now;
   }
   return std::min({table_.get_next_timeout(), grants_.get_next_deadline(),
@@ -478,7 +520,13 @@ void Requester::run_timers() {
     completer_.fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
   admission_.run_timers();
-  window_.admit_backlogs([this](LockId id) { dispatch_backlogged_request(id); });
+  for (const std::uint64_t name_hash : unsent_requests_.take_changed_names()) {
+    dispatch_due_requests(name_hash);
+  }
+  window_.admit_backlogs([this](std::uint64_t name_hash, std::uint64_t number) {
+    unsent_requests_.mark_due(name_hash, number);
+    dispatch_due_requests(name_hash);
+  });
   if (transactions_.has_background_work()) {
     transactions_.run_slice();
   }
@@ -493,6 +541,22 @@ void Requester::run_timers() {
 void Requester::begin_rebuild() {
   link_.install_view();
   answer_handler_.install_view();
+  // The new master of a name may grant before it has the resent requests of its former master.
+  const IndexList<RequestRecord>& requests = table_.get_unqueued_requests();
+  std::vector<PoolIndex> locks;
+  requests.visit_all(table_.get_requests(), [&](PoolIndex request) {
+    const PoolIndex lock = table_.get_requests()[request].lock;
+    if (const MemberId master = table_[lock].binding.get_master();
+        master != MemberId::none && get_node(master) == context_.get_local_node() &&
+        !context_.is_serving(master)) {
+      locks.push_back(lock);
+    }
+  });
+  for (auto lock = locks.rbegin(); lock != locks.rend(); ++lock) {
+    unsent_requests_.prepend_request(HashedName(table_[*lock].name.get_view()).hash,
+                                     table_.get_lock_id(*lock),
+                                     table_.get_request(*lock).request.mode);
+  }
 }
 
 void Requester::stop_requests() {
@@ -518,6 +582,7 @@ void Requester::trim_memory(TrimBudget& budget) {
   table_.trim_memory(budget);
   acknowledgements_.trim_memory(budget);
   grants_.trim_memory(budget);
+  unsent_requests_.trim_memory();
 }
 
 }  // namespace interlock

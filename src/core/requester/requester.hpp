@@ -75,9 +75,15 @@ class Requester {
   // Whether the lock's request is the only one of a transaction that other nodes already serve.
   // A wait for the window would only prolong the locks of that transaction.
   bool continues_transaction(PoolIndex lock) const;
-  Status add_to_backlog(PoolIndex lock, NodeId node);
-  void dispatch_overdue_requests(const HashedName& name);
-  void dispatch_backlogged_request(LockId id);
+  Status add_to_backlog(PoolIndex lock, const HashedName& name, NodeId node);
+  // Returns the number of the new entry of unsent_requests_.
+  std::uint64_t add_unsent_request(PoolIndex lock, const HashedName& name);
+  // Sends the earlier requests for `name`. If one remains, backlogs `lock` and returns false.
+  bool try_dispatch_predecessors(PoolIndex lock, const HashedName& name);
+  // Sends the name's backlogged requests in order, up to one that is not due or cannot be sent.
+  void dispatch_due_requests(std::uint64_t name_hash);
+  // Otherwise a later request could claim one, and overtake the request for `mode`.
+  void revoke_conflicting_reservations(const HashedName& name, Mode mode);
   RequestFlags predict_upgrade(Mode mode);
   void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
   void convert_down(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
@@ -95,6 +101,7 @@ class Requester {
   MasterLink link_{context_, table_, grants_, routes_, acknowledgements_, window_,
                    policy_.max_release_delay};
   // clang-format on
+  UnsentRequestIndex& unsent_requests_ = link_.get_unsent_requests();
   BlockingNotifier notifier_{context_, table_, grants_};
   RequestCompleter completer_{context_, table_, grants_, link_, notifier_};
   AnswerHandler answer_handler_{context_, table_, grants_, link_, notifier_, completer_};

@@ -72,10 +72,13 @@ class RevocableGrants {
            context_.is_serving(table_[lock].binding.get_master()) && !context_.is_demoted();
   }
 
-  // These three serve delegations and reservations, whose locks the node owns. They return 0 if
+  // These four serve delegations and reservations, whose locks the node owns. They return 0 if
   // the table is full or has one already, and if it has none.
   PoolIndex create_lock(GrantKind kind, const HashedName& name, Mode mode);
   PoolIndex find_usable_delegation(const HashedName& name, Mode mode) const;
+  PoolIndex find_unclaimed_reservation(const HashedName& name, Mode mode) const {
+    return find_lock(GrantKind::reservation, name, mode);
+  }
   // The reservation, which may still be requested, no longer expires. The caller assigns its lock.
   PoolIndex claim_reservation(const HashedName& name, Mode mode);
 

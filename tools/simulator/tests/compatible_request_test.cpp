@@ -65,6 +65,36 @@ TEST_F(CompatibleRequestTest, PassesWritersThatQueueWhileResourceIsFrozen) {
   EXPECT_TRUE(later_writer.is_pending());
 }
 
+TEST_F(CompatibleRequestTest, IsNotQueuedForLaterConflictWhileResourceIsFrozen) {
+  queue_lock(1, name_, Mode::CW);
+  injector_.pause_node(kFailingNode, 300ms);
+  const ClientLock& reader = request_lock(2, name_, Mode::CR);
+  request_lock(2, name_, Mode::EX);
+  const ClientLock& later_reader = request_lock(2, name_, Mode::CR);
+  demote_node();
+
+  EXPECT_EQ(reader.outcome, StatusCode::ok);
+  EXPECT_TRUE(later_reader.is_pending());
+}
+
+TEST_F(CompatibleRequestTest, StaysAheadOfLaterConflictThroughSecondTakeover) {
+  constexpr std::string_view kTable = "@3/table";
+  ClientLock& holder = acquire_lock(0, kTable, Mode::PR);
+  const MemberId failed_member = crash_node();
+  const NodeId master = cluster_.get_master(holder).value();
+  const NodeId requester = (master + 1) % kFailingNode;
+  const ClientLock& reader = request_lock(requester, kTable, Mode::CR);
+  request_lock(requester, kTable, Mode::EX);
+  cluster_.run_for(20ms);
+  injector_.demote_node(master);
+  cluster_.run_for(300ms);
+  client_.release_lock(holder);
+  client_.complete_recovery(0, failed_member);
+  cluster_.run_for(400ms);
+
+  EXPECT_EQ(reader.outcome, StatusCode::ok);
+}
+
 TEST_F(CompatibleRequestTest, PassesWitnessedWriterOfPausedMaster) {
   queue_lock(kFailingNode, name_, Mode::CW);
   ClientLock& exclusive_request = queue_lock(1, name_, Mode::EX);

@@ -1,0 +1,107 @@
+// A request that has no `queued` event yet is not overtaken by a later conflicting one.
+#include "requester/request_window.hpp"
+#include "simulator/tests/takeover_fixture.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+class SubmissionOrderTest : public TakeoverTest {
+ protected:
+  static ClusterOptions make_small_window_options() {
+    ClusterOptions options = make_options();
+    options.engine.limits.request_window = kWindowSize;
+    return options;
+  }
+  SubmissionOrderTest() : TakeoverTest(make_small_window_options()) {}
+
+  void submit_request(NodeId node, std::string_view name = kRow) {
+    locks_.push_back(&request_lock(node, name, Mode::EX));
+  }
+
+  void expect_grants_in_order() {
+    for (ClientLock* lock : locks_) {
+      cluster_.run_for(20ms);
+      ASSERT_EQ(lock->outcome, StatusCode::ok) << format_lock(*lock->model);
+      client_.release_lock(*lock);
+    }
+  }
+
+  static constexpr std::uint32_t kWindowSize = 8;
+  static constexpr std::string_view kRow = "@0/row";
+  std::vector<ClientLock*> locks_;
+};
+
+TEST_F(SubmissionOrderTest, RefusedPrefetchKeepsItsRequestFirst) {
+  ClientLock& holder = acquire_lock(2, kRow, Mode::EX);
+  client_.prefetch_lock(cluster_.get_member(1), kRow, Mode::EX);
+  submit_request(1);
+  submit_request(1);
+  submit_request(1);
+  cluster_.run_for(20ms);
+  client_.release_lock(holder);
+  expect_grants_in_order();
+}
+
+TEST_F(SubmissionOrderTest, ReservationDoesNotPassEarlierRequestInAnotherMode) {
+  client_.prefetch_lock(cluster_.get_member(1), kRow, Mode::EX);
+  cluster_.run_for(20ms);
+  locks_.push_back(&request_lock(1, kRow, Mode::PR));
+  submit_request(1);
+  expect_grants_in_order();
+}
+
+TEST_F(SubmissionOrderTest, RunningTransactionFollowsBackloggedRequest) {
+  ClientTransaction& running = cluster_.begin_transaction(1);
+  cluster_.acquire_lock(running, "@0/first", Mode::EX);
+  for (std::uint32_t count = 0; count < kWindowSize * RequestWindow::kMaxScale; ++count) {
+    request_lock(1, "@0/other", Mode::NL);
+  }
+  submit_request(1);
+  locks_.push_back(&cluster_.request_lock(running, kRow, Mode::EX));
+  expect_grants_in_order();
+}
+
+TEST_F(SubmissionOrderTest, RequestOfEarlierEpochKeepsItsPosition) {
+  demote_node_unnoticed();
+  submit_request(kFailingNode);
+  cluster_.run_for(5ms);
+  submit_request(1);
+  cluster_.run_for(5ms);
+  submit_request(kFailingNode);
+  EXPECT_TRUE(is_granted_at_once(2, kRow, Mode::NL));
+  cluster_.run_for(250ms);
+  expect_grants_in_order();
+}
+
+TEST_F(SubmissionOrderTest, EndedRequestOfEarlierEpochLosesItsPosition) {
+  demote_node_unnoticed();
+  request_lock(kFailingNode, kRow, Mode::EX, {.timeout = 25ms});
+  cluster_.run_for(5ms);
+  submit_request(1);
+  cluster_.run_for(250ms);
+  expect_grants_in_order();
+}
+
+TEST_F(SubmissionOrderTest, RequestOfDepartedMemberLosesItsPosition) {
+  demote_node_unnoticed();
+  request_lock(kFailingNode, kRow, Mode::EX);
+  cluster_.run_for(5ms);
+  submit_request(1);
+  crash_node();
+  expect_grants_in_order();
+}
+
+TEST_F(SubmissionOrderTest, DemotedMasterResendsItsOwnRequestsFirst) {
+  demote_node_unnoticed();
+  cluster_.get_network().hold_link(2, kFailingNode);  // Delays one flush marker.
+  submit_request(kFailingNode, name_);
+  submit_request(kFailingNode, name_);
+  cluster_.run_for(220ms);
+  submit_request(kFailingNode, name_);
+  cluster_.run_for(5ms);
+  cluster_.get_network().release_link(2, kFailingNode);
+  expect_grants_in_order();
+}
+
+}  // namespace
+}  // namespace interlock::simulator
