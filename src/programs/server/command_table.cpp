@@ -127,6 +127,11 @@ Progress run_command(ClientSession& session, Arguments arguments) {
     if (session.is_fenced()) {
       return refuse_command(session, StatusCode::fenced);
     }
+    // The process may have been paused since this iteration began. The next one updates the flags,
+    // and runs the command again.
+    if (server.is_lease_valid && server.service && !server.service->node.is_lease_valid()) {
+      return Progress::yielded;
+    }
     if (server.is_membership_unconfirmed &&
         (command->requirement == Requirement::member || !server.service)) {
       return Progress::blocked;

@@ -238,6 +238,7 @@ class NodeServer {
   void update_membership_flags() {
     const bool is_lease_valid = state_.service && state_.service->node.is_lease_valid();
     if (state_.service && state_.is_lease_valid && !is_lease_valid) {
+      now_ = std::chrono::steady_clock::now();  // The old value may precede a pause.
       confirmation_deadline_ = now_ + kLapsedLeaseDelay;
     }
     const bool is_unconfirmed = !is_lease_valid && now_ < confirmation_deadline_;
