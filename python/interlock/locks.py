@@ -61,7 +61,10 @@ class Lock(LockHandle[Connection]):
     def convert(self, mode: Mode | str, *, no_wait: bool = False,
                 timeout: float | None = None, persistent: bool = False,
                 fail_if_retained: bool = False) -> None:
-        """Blocks until the conversion is granted. After a failure the lock keeps its mode."""
+        """Blocks until the conversion is granted. After a failure the lock keeps its mode.
+
+        The exception is UnacknowledgedError, which ends a conversion to a lower mode.
+        """
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         self._finish_exchange()
         self._connection.run_call(lock_calls.request_conversion(

@@ -19,7 +19,7 @@ from interlock.core.request_order import (
 )
 from interlock.core.resp import Argument
 from interlock.core.state import Conversion, LockState, RequestState, Scope, TransactionState
-from interlock.errors import CommandError, InterlockError, LockTimeoutError
+from interlock.errors import CommandError, InterlockError, LockTimeoutError, UnacknowledgedError
 from interlock.modes import Mode, intersect_modes, is_at_least, is_exchange, parse_optional_mode
 
 # Seconds by which the node's answer may be late. A node that is paused reports no timeout.
@@ -111,7 +111,8 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
     options = request.encode_arguments()[1:]
 
     def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
-        conversion.cannot_fail = not request.persistent and can_lower_mode(lock, conversion.mode)
+        conversion.lowers_mode = can_lower_mode(lock, conversion.mode)
+        conversion.cannot_fail = conversion.lowers_mode and not request.persistent
         lock.conversions.append(conversion)
         try:
             yield from wait_to_convert(protocol, lock, conversion)
@@ -119,7 +120,7 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
             yield (("CONVERT", lock.id, mode, "ASYNC") if conversion.cannot_fail
                    else ("CONVERT", lock.id, mode, *options))
-            begin_request(lock, call, mode, request.persistent)
+            begin_request(lock, call, mode)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
         finally:
             lock.conversions.remove(conversion)
@@ -128,8 +129,11 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             yield from await_grant(protocol, lock, scope)
 
     def get_timeout_result(protocol: Protocol) -> None:
-        if not conversion.cannot_fail:
+        if not conversion.lowers_mode:
             request.raise_timeout(protocol)
+        if not conversion.cannot_fail:
+            raise UnacknowledgedError(f"the node did not answer within timeout={request.timeout} s,"
+                                      f" and may have lowered lock {lock.id}")
         call.is_cancellable = False
 
     call: Call[None] = Call(make_steps, timeout=request.get_call_timeout(),

@@ -95,9 +95,12 @@ def wait_to_convert(protocol: Protocol, lock: LockState, conversion: Conversion)
             return
 
 
-def begin_request(lock: LockState, call: Call[Any], mode: Mode, persistent: bool = False) -> None:
-    """Records that the node has accepted a conversion of `lock` to `mode`."""
-    is_down_conversion = not persistent and _is_above(lock.mode, mode)
+def begin_request(lock: LockState, call: Call[Any], mode: Mode) -> None:
+    """Records that the node has accepted a conversion of `lock` to `mode`.
+
+    An accepted conversion to a lower mode has taken effect, whatever its options and its outcome.
+    """
+    is_down_conversion = _is_above(lock.mode, mode)
     lock.request = RequestState(call.delivery, lock.mode, mode, is_down_conversion)
     if is_down_conversion:
         lock.mode = mode

@@ -81,7 +81,7 @@ class RequestState:
     delivery: Delivery
     prior_mode: Mode | None = None  # Both modes are None for a new lock.
     target_mode: Mode | None = None
-    is_down_conversion: bool = False  # To a lower mode, without an option that can fail.
+    is_down_conversion: bool = False
     # A conversion between CW and PR first requests PW, and then this mode once the application has
     # received that grant.
     exchange_mode: Mode | None = None
@@ -101,6 +101,7 @@ class Conversion:
     """A conversion from its call until the node has accepted or refused it."""
 
     mode: Mode
+    lowers_mode: bool = False
     cannot_fail: bool = False  # It is a down-conversion that the node has no reason to refuse.
 
 
