@@ -215,7 +215,8 @@ void add_member(MembershipRecord& record, const MembershipConfig& config,
             {.type = MembershipEventType::joined, .time = time, .member = id, .decider = id});
   const NodeMask bit = get_node_bit(config.node);
   const DemotionCause cause = get_join_demotion_cause(record, config.node, time);
-  if (config.demotes_automatically && cause != DemotionCause::none &&
+  // Shards that moved to the node during a recovery would stay frozen until its end.
+  if ((config.demotes_automatically || record.needs_recovery()) && cause != DemotionCause::none &&
       (record.get_serving_nodes() & ~record.drained_nodes & ~bit) != 0) {
     record_demotion(record, config.node, time);
     set_roles(record, bit, {.cause = cause}, id, time);
