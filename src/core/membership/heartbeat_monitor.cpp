@@ -41,7 +41,7 @@ void HeartbeatMonitor::detect_shared_outage(MonotonicTime now, NodeMask nodes,
   const NodeMask lapsed_nodes = select_nodes(nodes, [&](NodeId node) {
     // A paused member sends no message after its last renewal.
     const Duration unrenewed_running_time = get_age(node) - peers.get_silence(now, node);
-    return std::max(unrenewed_running_time, get_lapse_score(node)) > timing_.lease_period;
+    return std::max(unrenewed_running_time, get_lapse_score(node)) > timing_.get_outage_threshold();
   });
   if (std::popcount(lapsed_nodes) > 1) {
     visit_nodes(lapsed_nodes, [&](NodeId node) { entries_[node].is_in_shared_outage = true; });

@@ -30,10 +30,10 @@ class HeartbeatMonitor {
   void track_member(NodeId node, MemberId member);
   // Sets every age to zero, and treats every member as not yet seen running.
   void restart_observation();
-  // This node has regained its lease. Sets every lapse score to zero, and puts every member into a
+  // This node has regained the disk. Sets every lapse score to zero, and puts every member into a
   // shared outage.
   void record_own_lapse();
-  // Puts the members among `nodes` that run without a lease into a shared outage, if there are at
+  // Puts the members among `nodes` that run without the disk into a shared outage, if there are at
   // least two.
   void detect_shared_outage(MonotonicTime now, NodeMask nodes, const PeerMonitor& peers);
   // Takes the reply to a read_heartbeats request. Ignores one that a later request has overtaken.

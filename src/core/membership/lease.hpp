@@ -22,6 +22,7 @@ class Lease {
     }
     expiry_ = std::max(expiry_, send_time + period_);
     renewal_latency_ = now - send_time;
+    confirmation_time_ = now;
   }
 
   // The node was a running member from `start_time` until `now`.
@@ -30,8 +31,12 @@ class Lease {
   }
 
   bool is_valid(MonotonicTime now) const { return now < expiry_; }
+  // Whether the lease has lapsed, or no renewal was confirmed for longer than `outage_threshold`.
   // False before the first renewal.
-  bool has_lapsed(MonotonicTime now) const { return !is_valid(now) && expiry_ != MonotonicTime{}; }
+  bool is_renewal_interrupted(MonotonicTime now, Duration outage_threshold) const {
+    return expiry_ != MonotonicTime{} &&
+           (!is_valid(now) || now - confirmation_time_ > outage_threshold);
+  }
   MonotonicTime get_expiry() const { return expiry_; }
   // For how long the lease has been valid without a lapse.
   Duration get_valid_duration(MonotonicTime now) const {
@@ -45,6 +50,7 @@ class Lease {
   Duration period_;
   MonotonicTime start_time_;
   MonotonicTime expiry_;
+  MonotonicTime confirmation_time_;
   Duration lapsed_duration_{};
   Duration renewal_latency_{};
 };

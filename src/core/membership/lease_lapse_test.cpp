@@ -167,5 +167,36 @@ TEST_P(SharedOutageTest, EvictsNodeThatLaterLosesDiskAloneWithoutDelay) {
   expect_members_within(0xfd, 1450ms);
 }
 
+class LongLeaseOutageTest : public SharedOutageTest {
+ protected:
+  void SetUp() override {
+    constexpr std::array kLeasePeriods{750ms, 900ms, 2000ms, 5000ms, 60000ms};
+    cluster_.options.timing.lease_period = kLeasePeriods[GetParam() % kLeasePeriods.size()];
+    form_cluster();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LongLeaseOutageTest, MembershipTest::get_seeds());
+
+TEST_P(LongLeaseOutageTest, PathsThatReturnEarlyEvictNobody) {
+  for (const NodeMask late_nodes : {0xfe, 0x06, 0x01}) {
+    run_without_disk(kAllNodes, 2s);
+    run_without_disk(late_nodes, skew_);
+    expect_stable_members(kAllNodes, 0);
+  }
+}
+
+TEST_P(LongLeaseOutageTest, PathsThatFailTogetherEvictNobody) {
+  for (const NodeMask nodes : {0xfe, 0x06}) {
+    run_without_disk(nodes, skew_);
+    expect_stable_members(kAllNodes, 0);
+  }
+}
+
+TEST_P(LongLeaseOutageTest, EvictsNodeThatLosesDiskAlone) {
+  cluster_.nodes_without_disk = 0x02;
+  cluster_.run_for(1450ms);
+  EXPECT_EQ(cluster_.get_record().get_member_nodes(), 0xfd);
+}
+
 }  // namespace
 }  // namespace interlock

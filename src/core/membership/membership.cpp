@@ -313,7 +313,7 @@ HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
 void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& request,
                                      const ControlReply& reply) {
   if (request.operation == ControlOperation::write_heartbeat) {
-    if (lease_.has_lapsed(now)) {
+    if (lease_.is_renewal_interrupted(now, timing_.get_outage_threshold())) {
       heartbeats_.record_own_lapse();
     }
     lease_.record_renewal(now, request.send_time);
@@ -334,7 +334,8 @@ void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& re
 
 void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_time,
                                          const ControlReply& reply) {
-  if (has_joined() && !lease_.is_valid(now)) {
+  if (has_joined() && (!lease_.is_valid(now) ||
+                       lease_.is_renewal_interrupted(now, timing_.get_outage_threshold()))) {
     heartbeats_.restart_observation();  // What stops this node's renewals may stop the others'.
   }
   heartbeats_.record_read(now, send_time, reply.heartbeats);

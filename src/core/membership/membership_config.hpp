@@ -29,6 +29,11 @@ struct MembershipTiming {
   Duration get_pause_threshold() const {
     return std::max(suspicion_timeout / 4, 3 * renewal_interval);
   }
+  // A running member that has not renewed for this long has lost the disk. That must be known
+  // before suspicion_timeout, also with a longer lease_period.
+  Duration get_outage_threshold() const {
+    return std::min(lease_period, std::max(suspicion_timeout * 3 / 10, 2 * renewal_interval));
+  }
   // A member that refuses connections has crashed if its disk heartbeat is this old.
   Duration get_crash_threshold() const { return renewal_interval * 5 / 2; }
 };

@@ -22,6 +22,7 @@ MembershipConfig TestCluster::make_config(NodeId node) {
   return {.cluster_id = "test",
           .node = node,
           .address = fmt::format("host-{}:7000", node),
+          .timing = options.timing,
           .demotes_automatically = options.demotes_automatically,
           .wall_clock_offset = draw_duration(1s),
           .random_seed = random_(),

@@ -55,6 +55,7 @@ class TestCluster {
     bool finishes_departures = true;
     bool demotes_automatically = false;
     std::array<Duration, kMaxNodeCount> fence_agent_timeouts{};
+    MembershipTiming timing;
   };
 
   explicit TestCluster(std::uint64_t seed) : random_(seed) {}
