@@ -70,7 +70,8 @@ TEST_F(HostProcessTest, NobodySpinsWhileEngineSharesItsCore) {
   }));
 }
 
-TEST(HeapTrimmerTest, TrimsOnlyAfterRebuilds) {
+// Returns the number of trims before each poll of a HeapTrimmer that sees two rebuilds.
+std::vector<int> record_trim_counts(std::size_t max_resident_size) {
   const std::vector<std::uint64_t> rebuild_counts{0, 1, 1, 1, 1, 2, 2};
   std::vector<int> trim_counts;
   std::promise<void> last_poll;
@@ -84,9 +85,17 @@ TEST(HeapTrimmerTest, TrimsOnlyAfterRebuilds) {
         }
         return rebuild_counts[trim_counts.size() - 1];
       },
-      std::chrono::milliseconds(1));
+      std::chrono::milliseconds(1), max_resident_size);
   last_poll.get_future().wait();
-  EXPECT_EQ(trim_counts, std::vector({0, 0, 1, 2, 2, 2, 3}));
+  return trim_counts;
+}
+
+TEST(HeapTrimmerTest, TrimsOnlyAfterRebuilds) {
+  EXPECT_EQ(record_trim_counts(SIZE_MAX), std::vector({0, 0, 1, 2, 2, 2, 3}));
+}
+
+TEST(HeapTrimmerTest, DoesNotTrimAboveMaxResidentSize) {
+  EXPECT_EQ(record_trim_counts(4096), std::vector(7, 0));
 }
 
 TEST_F(HostProcessTest, ClosedStandardDescriptorIsNotReused) {
