@@ -9,6 +9,13 @@
 
 namespace interlock::detail {
 
+// A write whose deferred operations have not all run. It counts in client->disk_operation_count.
+struct CompletedWrite {
+  ClientState* client = nullptr;
+  PortId queue = 0;
+  std::uint64_t number = 0;
+};
+
 struct DispatchContext {
   // Sets the engine's time from the clock.
   void update_time();
@@ -36,6 +43,7 @@ struct DispatchContext {
   std::function<void()> route_events;  // See Dispatcher::route_events().
   Duration longest_silence{};
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
+  std::deque<CompletedWrite> completed_writes{};
 };
 
 }  // namespace interlock::detail

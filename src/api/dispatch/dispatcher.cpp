@@ -270,13 +270,18 @@ bool Dispatcher::run_operations() {
             context_.now - connection->activity_time > kMaxPolledIdleTime) &&
            try_stop_polling(*connection);
   });
+  const bool has_completed_writes = !context_.completed_writes.empty();
+  if (has_completed_writes) [[unlikely]] {
+    OperationExecutor::run_deferred_operations(context_);
+  }
   const bool has_cleaned = !closed_connections_.empty() && clean_closed_clients();
-  if (operation_count != 0 || has_cleaned) {
+  const bool has_worked = operation_count != 0 || has_completed_writes || has_cleaned;
+  if (has_worked) {
     context_.publisher.revoke_displaced_delegations();
     route_events();
     context_.publish_completions();
   }
-  return operation_count != 0 || has_cleaned;
+  return has_worked;
 }
 
 [[gnu::flatten]] std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count) {

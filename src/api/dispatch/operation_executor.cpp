@@ -9,6 +9,8 @@ namespace {
 
 // An operation that waits for earlier writes gets its outcome after this long.
 constexpr Duration kMaxDeferral = std::chrono::milliseconds(7500);
+// Exceeds the operations that a client can submit in one round, so its backlog shrinks.
+constexpr std::size_t kDeferredSliceSize = 4096;
 
 // Resets `list` with its last part. It may be null.
 template <typename Element>
@@ -430,11 +432,11 @@ Status OperationExecutor::submit_disk_operation() {
     }
     executor.report_outcome(status);
     if (write_number != 0) {
-      client.write_barrier.end_write(completed.port, write_number, [&](Operation& deferred) {
-        OperationExecutor successor(context, client, deferred);
-        successor.was_deferred_ = true;
-        successor.run_internal();
-      });
+      ++client.disk_operation_count;
+      context.completed_writes.push_back({&client, completed.port, write_number});
+      if (context.completed_writes.size() == 1) {
+        run_deferred_operations(context);
+      }
     }
   };
   Status status = context_.disk.submit_operation(client_, operation_, complete);
@@ -442,6 +444,23 @@ Status OperationExecutor::submit_disk_operation() {
     client_.write_barrier.begin_write(port);
   }
   return status;
+}
+
+void OperationExecutor::run_deferred_operations(DispatchContext& context) {
+  std::size_t remaining_count = kDeferredSliceSize;
+  for (; !context.completed_writes.empty(); context.completed_writes.pop_front()) {
+    const CompletedWrite write = context.completed_writes.front();
+    const auto run_deferred = [&](Operation& deferred) {
+      OperationExecutor executor(context, *write.client, deferred);
+      executor.was_deferred_ = true;
+      executor.run_internal();
+    };
+    if (!write.client->write_barrier.end_write(write.queue, write.number, remaining_count,
+                                               run_deferred)) {
+      return;
+    }
+    --write.client->disk_operation_count;
+  }
 }
 
 Status OperationExecutor::transfer_fast_lock() {

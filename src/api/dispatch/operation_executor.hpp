@@ -17,6 +17,8 @@ class OperationExecutor {
   void run_internal() { report_outcome(run_operation()); }
   // Reports the outcome of an operation that has waited too long for earlier writes.
   void expire_deferred();
+  // Runs one slice of the operations that waited for context.completed_writes.
+  static void run_deferred_operations(DispatchContext& context);
 
  private:
   Status run_operation();

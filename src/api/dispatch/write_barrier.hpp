@@ -60,21 +60,35 @@ class WriteBarrier {
     }
   }
 
-  // Calls run(operation), in their order, for the operations that waited only for this write.
+  // Calls run(operation), in their order, for the operations that wait only for this write, and
+  // decrements remaining_count for each. Returns false if that does not suffice. The write then
+  // still counts as outstanding, and the caller repeats the call later.
   template <typename Run>
-  void end_write(PortId queue, std::uint64_t write_number, Run&& run) {
-    for (const PortId scope : {queue, kAllQueues}) {
-      auto& [write_numbers, operations] = scopes_.at(scope);
-      write_numbers.erase(write_number);
-      for (; !operations.empty() && (write_numbers.empty() ||
-                                     operations.front().last_write_number < *write_numbers.begin());
+  [[nodiscard]] bool end_write(PortId queue, std::uint64_t write_number,
+                               std::size_t& remaining_count, Run&& run) {
+    for (const PortId id : {queue, kAllQueues}) {
+      auto& [write_numbers, operations] = scopes_.at(id);
+      const auto other_write =
+          std::next(write_numbers.begin(), *write_numbers.begin() == write_number ? 1 : 0);
+      const std::uint64_t other_number =
+          other_write != write_numbers.end() ? *other_write : UINT64_MAX;
+      for (; !operations.empty() && operations.front().last_write_number < other_number;
            operations.pop_front()) {
+        if (remaining_count == 0) {
+          return false;
+        }
+        --remaining_count;
         run(operations.front().operation);
       }
+    }
+    for (const PortId id : {queue, kAllQueues}) {
+      std::set<std::uint64_t>& write_numbers = scopes_.at(id).write_numbers;
+      write_numbers.erase(write_number);
       if (write_numbers.empty()) {
-        scopes_.erase(scope);
+        scopes_.erase(id);
       }
     }
+    return true;
   }
 
  private:

@@ -30,7 +30,9 @@ bool LeaveSequence::run_steps() {
     if (!context_.disk.is_empty()) {
       return now < phase_end_time_;
     }
-    stop_clients();
+    if (context_.completed_writes.empty()) {
+      stop_clients();
+    }
   }
   if (phase_ == Phase::awaiting_lease_expiry && now >= phase_end_time_) {
     begin_phase(Phase::transferring_persistent_locks, kNever);
