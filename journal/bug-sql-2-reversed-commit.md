@@ -25,3 +25,7 @@ file's code. Stock SQLite 3.40 skips the rollback of `temp` for the same reason 
 
 The first fix took a local file without a journal for unchanged, and so did not reverse a commit beside `journal_mode=OFF`.
 Every later local file in the write transaction now counts.
+
+A refusal by a later, empty shared database needed a reversal, which failed on a full disk. That database now decides before
+anything is stored (`test_commit_is_reversed_on_a_full_disk`). After a stored commit, a local file's `SQLITE_FULL` becomes
+`SQLITE_IOERR_WRITE`, whose outcome the manual calls unknown. The reversal after a local file's failure can still fail.

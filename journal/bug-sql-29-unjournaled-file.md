@@ -1,12 +1,20 @@
 # SQL-29: A commit beside a local file without a journal is not refused
 
-**Open.** Found while fixing what an independent model's test of the SQLite fixes had reported. A transaction moves rows from a
+Found while fixing what an independent model's test of the SQLite fixes had reported. A transaction moves rows from a
 shared database to a local file with `journal_mode=OFF`. Its `COMMIT` succeeds, and a kill inside it leaves the rows in neither.
 
 **Cause.** The extension recognizes a changed local file by its journal. A file without one looks like a file that
 `BEGIN IMMEDIATE` has only locked.
 
-**Options, none tried yet.** Refusing both would bring back SQL-21. Querying `PRAGMA journal_mode` inside the commit probably starts
-a nested commit. The mode could instead be read when the transaction begins.
+**Fix.** `LocalFileGuard` intercepts the local file's writes. Once a changed shared file has EXCLUSIVE, which precedes phase one of
+every file, the first write fails. Both files are then unchanged.
 
-**Test.** `tests/bugs/sqlite/kill_splits_unjournaled_commit.py`, which is expected to fail.
+**Tests.** SQL-29 in `tests/bugs/cases.txt`, `test_changed_file_without_a_journal_is_refused`.
+
+**Cost.** An empty shared database in the write transaction, as after `BEGIN IMMEDIATE`, counts as changed beside such a file.
+
+**Open.** If the local file has spilled its cache before that, the commit still succeeds: stock SQLite cannot roll such a file back,
+so a refusal would corrupt it without any fault. `test_spilled_file_without_a_journal_is_refused` is expected to fail. If a later
+file writes only in its own phase one, the shared commit is stored and reversed, and a kill in between leaves it stored.
+
+**Rejected.** `PRAGMA journal_mode` loads the schema and may commit, so it is safe neither in a lock call nor in a commit.

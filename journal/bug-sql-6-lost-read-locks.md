@@ -13,5 +13,9 @@ once its commit has every page lock. A conflict that has ended another file's lo
 
 **Cost.** One lease check for each other file. The termination of such a connection waits out the lease that it has seen.
 
-**Notes.** SQLite does not call a file that was only read when it commits. So a transaction that changes only a local file
-cannot be checked.
+**Local files.** SQLite does not call a file that was only read when it commits. So `LocalFileGuard` intercepts the local files'
+locks, commits and WAL writes, and verifies the shared locks there. A commit hook would have replaced the program's own. The test is
+`test_local_commit_fails_after_the_loss_of_shared_read_locks`.
+
+**Open.** `ATTACH` makes no call to the shared file, so a file that is attached after the read has no guard.
+`test_commit_of_a_file_attached_after_the_read_fails` is expected to fail. Wrapping the process's default VFS has not been tried.

@@ -17,3 +17,10 @@ an authorizer denies that, a write after a commit without an unlock is refused.
 call.
 
 Running the query to its end consumed the WAL hook's call, so a local WAL was never checkpointed. It now takes one step.
+
+**Inside a transaction.** A transaction that only reads makes no further call, and kept its locks. `LocalFileGuard` now refuses the
+pragma on a local `main`, also if it is qualified, which a file cannot see. The test is
+`test_exclusive_mode_inside_a_transaction_is_refused`.
+
+**Open.** A `main` in memory has no file, so neither the pragma nor the end of the transaction reaches any VFS. The connection keeps
+its lock, as in stock SQLite. That case of the test is expected to fail.

@@ -38,6 +38,15 @@ def attach_to_local_file(connect, cluster, name, tmp_path):
         yield local
 
 
+@pytest.fixture(name="memory")
+def attach_to_memory_database(connect, cluster, name):
+    """The same with a `main` in memory."""
+    create_counters(connect(), "a")
+    with contextlib.closing(connect_uri(":memory:")) as memory:
+        memory.execute("ATTACH ? AS shared", (get_uri(cluster, 1, name),))
+        yield memory
+
+
 @both_modes
 def test_each_attempt_at_a_first_commit_reports_its_error(connect, tmp_path):
     connection = connect()
@@ -53,15 +62,15 @@ def test_each_attempt_at_a_first_commit_reports_its_error(connect, tmp_path):
 
 @pytest.mark.parametrize("pragma, reset", [("locking_mode=EXCLUSIVE", "locking_mode=NORMAL"),
                                            ("journal_mode=OFF", "journal_mode=DELETE")])
-def test_unqualified_pragma_inside_a_transaction_fails_the_commit(connect, local, pragma, reset):
-    local.executescript(f"BEGIN; SELECT * FROM a; PRAGMA {pragma}; UPDATE a SET n = 1")
+def test_unqualified_pragma_inside_a_transaction_fails_the_commit(connect, memory, pragma, reset):
+    memory.executescript(f"BEGIN; SELECT * FROM a; PRAGMA {pragma}; UPDATE a SET n = 1")
     with expect_code(sqlite3.SQLITE_IOERR):
-        local.execute("COMMIT")
+        memory.execute("COMMIT")
     connect().execute("UPDATE a SET n = n + 2")
-    local.execute(f"PRAGMA {reset}")
+    memory.execute(f"PRAGMA {reset}")
     with contextlib.suppress(sqlite3.OperationalError):  # SQLite unlocks at the next access.
-        local.execute("SELECT * FROM a").fetchall()
-    local.execute("UPDATE a SET n = n + 4")
+        memory.execute("SELECT * FROM a").fetchall()
+    memory.execute("UPDATE a SET n = n + 4")
     assert query_value(connect(), "SELECT n FROM a") == 6
 
 
@@ -239,11 +248,13 @@ def test_running_transaction_commits_while_its_node_leaves(create_cluster, mode)
         assert query_value(reader, "SELECT count(*) FROM t") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="SQL-6: a commit makes no call to a file that was only read")
-def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, tmp_path):
+@pytest.mark.parametrize("pragma", ["journal_mode=DELETE", "journal_mode=MEMORY",
+                                    "journal_mode=OFF", "journal_mode=WAL",
+                                    "locking_mode=EXCLUSIVE"])
+def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, tmp_path, pragma):
     cluster = create_cluster(2).start()
     with contextlib.closing(connect_uri(f"file:{tmp_path}/local.db")) as connection:
+        connection.execute(f"PRAGMA main.{pragma}").fetchall()
         connection.execute("ATTACH ? AS shared", (get_uri(cluster, 1, "db"),))
         create_counters(connection, "a", "shared.b")
         connection.executescript("BEGIN; UPDATE a SET n = 1 WHERE (SELECT n FROM b) = 0")
@@ -251,10 +262,24 @@ def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, 
         cluster.wait_for_members([0])
         with expect_code(sqlite3.SQLITE_IOERR):
             connection.execute("COMMIT")
+        assert query_value(connection, "SELECT n FROM a") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="SQL-2: the reversal of a commit needs free space")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="SQL-6: ATTACH makes no call to the shared file")
+def test_commit_of_a_file_attached_after_the_read_fails(create_cluster, tmp_path):
+    cluster = create_cluster(2).start()
+    with contextlib.closing(connect_uri(get_uri(cluster, 1, "db"))) as connection:
+        create_counters(connection, "a")
+        connection.executescript("BEGIN; SELECT * FROM a")
+        connection.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
+        connection.execute("CREATE TABLE local.b(n)")
+        cluster.stop_node(1, signal.SIGKILL)
+        cluster.wait_for_members([0])
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute("COMMIT")
+
+
 def test_commit_is_reversed_on_a_full_disk(create_cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     cluster = start_small_cluster(create_cluster, "4MiB")
@@ -323,11 +348,76 @@ def test_schema_version_is_the_stored_one_after_a_node_restart(create_cluster):
         assert query_value(first, "PRAGMA schema_version") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="SQL-21: SQLite writes page 1 only in the file's own commit")
 def test_header_of_an_empty_local_file_is_a_change(connect, tmp_path):
     connection = connect()
     create_counters(connection, "a")
     connection.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
     with expect_code(sqlite3.SQLITE_IOERR):
         connection.executescript("BEGIN; DELETE FROM a; PRAGMA local.user_version=1; COMMIT")
+    assert query_value(connect(1), "SELECT n FROM a") == 0
+    assert query_value(connection, "PRAGMA local.user_version") == 0
+
+
+@both_modes
+@pytest.mark.parametrize("is_main", [False, True])
+@pytest.mark.parametrize("cache_spill", ["ON", "OFF"])
+def test_changed_file_without_a_journal_is_refused(connect, cluster, name, tmp_path, mode, is_main,
+                                                   cache_spill):
+    create_counters(connect(), "a")
+    uris = [get_uri(cluster, 0, name) + get_mode_parameter(mode, 0), f"file:{tmp_path}/local.db"]
+    schema = "main" if is_main else "other"
+    with contextlib.closing(connect_uri(uris[is_main])) as connection:
+        connection.execute("ATTACH ? AS other", (uris[not is_main],))
+        connection.executescript(
+            f"PRAGMA {schema}.journal_mode=OFF; PRAGMA cache_spill={cache_spill}")
+        create_counters(connection, f"{schema}.b")
+        for table in "ab":
+            connection.executescript(f"BEGIN IMMEDIATE; UPDATE {table} SET n = 1; COMMIT")
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.executescript("BEGIN; UPDATE b SET n = 2; UPDATE a SET n = 2; COMMIT")
+        assert connection.execute("SELECT * FROM a, b").fetchall() == [(1, 1)]
+        assert_intact(connection)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="SQL-29: a refusal after a cache spill would corrupt the local file")
+def test_spilled_file_without_a_journal_is_refused(local):
+    local.executescript("PRAGMA main.journal_mode=OFF; PRAGMA main.cache_size=10; BEGIN")
+    insert_rows(local, "t", 100, 3000)
+    with expect_code(sqlite3.SQLITE_IOERR):
+        try:
+            local.execute("UPDATE a SET n = 1")
+            local.execute("COMMIT")
+        finally:
+            assert_intact(local)
+
+
+def test_statement_after_a_refused_release_ends_the_transaction(local):
+    local.executescript(
+        "PRAGMA main.journal_mode=OFF; SAVEPOINT s; UPDATE a SET n = 1; UPDATE b SET n = 1")
+    for statement in ("RELEASE s", "UPDATE a SET n = 2"):
+        with expect_code(sqlite3.SQLITE_IOERR):
+            local.execute(statement)
+    assert not local.in_transaction
+
+
+@pytest.mark.parametrize("main", ["local", pytest.param("memory", marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="SQL-7: no file sees the pragma"))])
+def test_exclusive_mode_inside_a_transaction_is_refused(connect, request, main):
+    connection = request.getfixturevalue(main)
+    connection.executescript("BEGIN; SELECT * FROM a")
+    with expect_code(sqlite3.SQLITE_ERROR):
+        connection.execute("PRAGMA locking_mode=EXCLUSIVE")
+    connection.execute("COMMIT")
+    connection.execute("PRAGMA main.locking_mode=EXCLUSIVE")
+    connect().execute("UPDATE a SET n = 1")
+    assert query_value(connection, "SELECT n FROM a") == 1
+
+
+def test_backup_is_stored_beside_a_transaction_on_an_empty_database(connect, cluster, name):
+    source, target = connect(suffix="-source"), connect()
+    create_counters(source, "a")
+    target.execute("ATTACH ? AS empty", (get_uri(cluster, 0, name + "-empty"),))
+    target.executescript("BEGIN; PRAGMA empty.user_version=0")
+    source.backup(target)
+    assert query_value(connect(1), "SELECT n FROM a") == 0

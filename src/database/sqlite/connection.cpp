@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sqlite/errors.hpp"
 #include "storage/error.hpp"
 
 namespace interlock::sqlite {
@@ -81,7 +82,7 @@ bool Connection::has_partial_write_elsewhere(const File& file) const {
          std::ranges::any_of(list_other_databases(file), &OpenDatabase::is_writing);
 }
 
-const char* Connection::find_commit_sql() const {
+const char* Connection::find_commit_sql(bool needs_write) const {
   if (handle_ == nullptr) {
     return nullptr;
   }
@@ -89,7 +90,7 @@ const char* Connection::find_commit_sql() const {
   for (sqlite3_stmt* const statement : list_running_statements()) {
     if (sqlite3_stmt_readonly(statement) != 0 && sqlite3_column_count(statement) == 0 &&
         sqlite3_sql(statement) != nullptr && is_in_autocommit_mode() &&
-        sqlite3_txn_state(*handle_, nullptr) == SQLITE_TXN_WRITE) {
+        (!needs_write || sqlite3_txn_state(*handle_, nullptr) == SQLITE_TXN_WRITE)) {
       return sqlite3_sql(statement);
     }
   }
@@ -118,21 +119,30 @@ std::vector<File*> Connection::list_other_shared_files(const File& file) const {
   return files;
 }
 
-void Connection::require_normal_locking_mode() const {
+void Connection::require_normal_locking_mode(const File& file) const {
   if (find_file(list_databases().front().handle) != nullptr) {
     return;  // `main` refuses the pragma.
   }
   // If the query fails, DatabaseFile detects the mode after the first commit.
-  if (query_setting(*handle_, "PRAGMA locking_mode") == "exclusive") {
+  const std::unique_ptr<char, void (*)(void*)> sql(
+      sqlite3_mprintf("PRAGMA \"%w\".locking_mode", get_database(file).schema), sqlite3_free);
+  if (sql == nullptr) {
+    throw std::bad_alloc();
+  }
+  if (query_setting(*handle_, sql.get()) == "exclusive") {
     throw storage::Error(storage::ErrorKind::unsupported, kExclusiveModeMessage);
   }
 }
 
-Connection::CommitPlan Connection::prepare_commit(const File& file) const {
-  require_normal_locking_mode();
-  const std::vector<OpenDatabase> others = list_other_databases(file);
-  const OpenDatabase own =
-      list_databases().at(std::ranges::count(others, true, &OpenDatabase::commits_earlier));
+Connection::CommitPlan Connection::prepare_commit(const File& file,
+                                                  const File& current_file) const {
+  require_normal_locking_mode(file);
+  const OpenDatabase own = get_database(file);
+  std::vector<OpenDatabase> others = list_databases(&current_file);
+  for (OpenDatabase& other : others) {
+    other.commits_earlier |= find_file(other.handle) == &current_file;
+  }
+  std::erase_if(others, [&](const OpenDatabase& other) { return other.handle == own.handle; });
   if (!own.has_active_journal()) {
     throw storage::Error(
         storage::ErrorKind::unsupported,
@@ -148,13 +158,13 @@ Connection::CommitPlan Connection::prepare_commit(const File& file) const {
   const bool has_other_change = std::ranges::any_of(others, [&](const OpenDatabase& other) {
     return other.is_persistent() && other.has_changes(is_flushed || other.commits_earlier);
   });
-  if (has_other_change && own.has_changes(/*is_flushed=*/true)) {
-    throw storage::Error(
-        storage::ErrorKind::unsupported,
-        "a transaction that also changes another database file cannot commit atomically; "
-        "change each in a transaction of its own");
+  const bool has_changes = own.has_changes(/*is_flushed=*/true);
+  if (has_other_change && has_changes) {
+    throw storage::Error(storage::ErrorKind::unsupported, kTwoFilesMessage);
   }
-  return {.is_reversible = has_later_write, .is_optional = has_other_change};
+  return {.is_reversible = has_later_write,
+          .is_optional = has_other_change,
+          .has_changes = has_changes};
 }
 
 // Makes SQLite write the changed pages that no cursor uses, so that a lack of space shows before
@@ -187,6 +197,15 @@ std::vector<OpenDatabase> Connection::list_databases(const File* file) const {
     }
   }
   return databases;
+}
+
+OpenDatabase Connection::get_database(const File& file) const {
+  for (const OpenDatabase& database : list_databases()) {
+    if (find_file(database.handle) == &file) {
+      return database;
+    }
+  }
+  throw storage::Error(storage::ErrorKind::io, "the connection does not list the database");
 }
 
 std::vector<OpenDatabase> Connection::list_other_databases(const File& file) const {

@@ -30,6 +30,7 @@ class Connection {
     bool is_reversible = false;
     // The transaction changes another file, and only gives this empty one its page 1.
     bool is_optional = false;
+    bool has_changes = false;  // Other than the initial page 1.
   };
 
   // The arguments of SQLITE_FCNTL_PDB and SQLITE_FCNTL_BUSYHANDLER.
@@ -44,7 +45,8 @@ class Connection {
   bool has_partial_write_elsewhere(const File& file) const;
   bool is_in_autocommit_mode() const { return sqlite3_get_autocommit(*handle_) != 0; }
   // Returns the text of the COMMIT or outermost RELEASE that is committing a write, or null.
-  const char* find_commit_sql() const;
+  // Without `needs_write`, it is also found during the rollback after its failure.
+  const char* find_commit_sql(bool needs_write = true) const;
   // Call it only while SQLite prepares a pragma, when no pager operation is in progress.
   void roll_back_transaction() const;
   bool has_changed_local_file() const;
@@ -53,13 +55,15 @@ class Connection {
 
   // SQLite shows a pragma without a schema only to `main`, but applies it to every file. This runs
   // a statement, which resets the call count of the busy handler.
-  void require_normal_locking_mode() const;
-  // Call it in phase one of the commit of `file`. Throws if that could not be atomic.
-  CommitPlan prepare_commit(const File& file) const;
+  void require_normal_locking_mode(const File& file) const;
+  // Call it in phase one of `current_file`, which is `file` or a later one. Throws if the commit of
+  // `file` could not be atomic.
+  CommitPlan prepare_commit(const File& file, const File& current_file) const;
+  OpenDatabase get_database(const File& file) const;
+  std::vector<OpenDatabase> list_other_databases(const File& file) const;
 
  private:
   std::vector<OpenDatabase> list_databases(const File* file = nullptr) const;
-  std::vector<OpenDatabase> list_other_databases(const File& file) const;
   bool flush_caches(std::span<const OpenDatabase> others) const;
 
   sqlite3** handle_ = nullptr;

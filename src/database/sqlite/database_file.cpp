@@ -19,6 +19,7 @@ using storage::ErrorKind;
 using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 
+constexpr const char* kLockPrefix = "sqlite/";
 // Covers another connection's commit, and a release that is in flight.
 constexpr auto kMinLockTimeout = 250ms;
 // A query that has started may have returned rows, so it waits out the failure of a node.
@@ -41,6 +42,10 @@ Error get_current_error() {
   } catch (const std::exception& error) {
     return {ErrorKind::io, error.what()};
   }
+}
+
+bool is_release_statement(const char* commit_sql) {
+  return commit_sql != nullptr && sqlite3_strlike("%release%", commit_sql, 0) == 0;
 }
 
 Node attach_node(const std::filesystem::path& socket_path) {
@@ -152,6 +157,11 @@ void DatabaseFile::raise_lock(int level) {
     }
     get_file().get_file_locks().lock_for_commit();
   }
+  // This precedes phase one of every file, after which one without a journal cannot roll back.
+  if (level == SQLITE_LOCK_EXCLUSIVE && lock_level_ < level &&
+      connection_.get_database(*this).has_active_journal()) {
+    forbid_local_changes(/*includes_journaled_files=*/false);
+  }
   lock_level_ = std::max(lock_level_, level);
 }
 
@@ -162,6 +172,15 @@ void DatabaseFile::lower_lock(int level) {
   lock_level_ = level;
   has_uncommitted_writes_ = has_commit_header_ = was_exclusive_refused_ = false;
   commit_state_ = CommitState::none;
+  if (local_guard_ && local_guard_->take_failure() &&
+      is_release_statement(connection_.find_commit_sql(/*needs_write=*/false))) {
+    failed_release_code_ = SQLITE_IOERR_LOCK;
+  }
+  if (level == SQLITE_LOCK_NONE) {
+    local_guard_.reset();
+  } else if (local_guard_) {
+    local_guard_->end_write_transaction();
+  }
   get_file().discard_writes();
   try {
     get_file().get_file_locks().unlock_writer();
@@ -209,7 +228,7 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
     const int code = report_failure(io_code);
     was_lock_busy_ = (code & 0xFF) == SQLITE_BUSY;
     const char* const sql = (code & 0xFF) == SQLITE_IOERR ? connection_.find_commit_sql() : nullptr;
-    if (sql != nullptr && sqlite3_strlike("%release%", sql, 0) == 0) {
+    if (is_release_statement(sql)) {
       failed_release_code_ = code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK;
     }
     return code;
@@ -221,6 +240,9 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
 
 int DatabaseFile::report_failure(int io_code) {
   const Error error = get_current_error();
+  if (lock_level_ == SQLITE_LOCK_NONE) {
+    local_guard_.reset();
+  }
   if (!is_lock_refusal(error)) {
     is_cache_stale_ |= error.get_kind() != ErrorKind::full;
     abort_transaction(std::current_exception());
@@ -285,7 +307,7 @@ void DatabaseFile::attach_to_node() {
   };
   attachment_ = std::make_unique<Attachment>(
       options_, storage::StoreOptions{
-                    .lock_prefix = "sqlite/",
+                    .lock_prefix = kLockPrefix,
                     .label = fmt::format("sqlite pid={} database={}", ::getpid(), options_.name),
                     .may_format = options_.may_create && attachment_ == nullptr,
                     .cache_size = options_.cache_size,
@@ -297,7 +319,7 @@ void DatabaseFile::begin_transaction() {
   const Connection::Activity activity = connection_.get_activity(*this);
   end_failed_release(activity);
   if (!std::exchange(was_lock_busy_, false)) {
-    connection_.require_normal_locking_mode();
+    connection_.require_normal_locking_mode(*this);
   }
   const bool is_full_scan = activity.has_statement && expects_full_scan_;
   are_commits_excluded_ = !options_.is_concurrent || activity.needs_serial_locks || is_full_scan;
@@ -337,6 +359,30 @@ void DatabaseFile::begin_transaction() {
   }
   written_counter_ = change_counter_;
   is_cache_stale_ = false;
+  has_released_locks_ = false;
+  guard_local_files();
+}
+
+void DatabaseFile::guard_local_files() {
+  for (const OpenDatabase& other : connection_.list_other_databases(*this)) {
+    if (other.has_local_handle()) {
+      if (!local_guard_) {
+        local_guard_.emplace(options_.name, [this] { verify_locks(); });
+      }
+      local_guard_->add_database(other);
+    }
+  }
+}
+
+// Thread-safe during a transaction. A request waits while the node has no valid lease.
+void DatabaseFile::verify_locks() const {
+  if (has_released_locks_) {
+    throw Error(ErrorKind::io, "an earlier statement has failed");
+  }
+  if (!attachment_->node.is_lease_valid()) {
+    storage::LockClient client(attachment_->node, kLockPrefix);
+    attachment_->file.get_file_locks().verify_locks(client);
+  }
 }
 
 // After a failed outermost RELEASE, SQLite has rolled back but stays out of autocommit mode, so
@@ -366,9 +412,7 @@ void DatabaseFile::verify_other_files() {
     }
     try {
       other.throw_if_aborted();
-      if (!other.attachment_->node.is_lease_valid()) {
-        other.get_file().get_file_locks().verify_locks();
-      }
+      other.verify_locks();
     } catch (const Error& error) {
       throw Error(ErrorKind::io,
                   fmt::format("the transaction has lost its locks of database {:?}: {}",
@@ -495,6 +539,7 @@ void DatabaseFile::load_snapshot() {
 
 void DatabaseFile::abort_transaction(std::exception_ptr cause) {
   abort_cause_ = std::move(cause);
+  has_released_locks_ = true;
   get_file().end_transaction();
 }
 

@@ -1,12 +1,14 @@
 // A connection's main database file on the shared disk.
 #pragma once
 
+#include <atomic>
 #include <exception>
 
 #include "sqlite/connection.hpp"
 #include "sqlite/database_image.hpp"
 #include "sqlite/file_methods.hpp"
 #include "sqlite/file_names.hpp"
+#include "sqlite/local_file_guard.hpp"
 
 namespace interlock::sqlite {
 
@@ -28,7 +30,7 @@ struct DatabaseOptions {
 //   2. Any other failure aborts the transaction, which can then neither read nor commit.
 //   3. A serial transaction has no conflict, and so never fails with SQLITE_BUSY_SNAPSHOT.
 //   4. A commit is stored in SQLite's phase one, since SQLite may discard the errors of phase two.
-//   5. A transaction reads and commits only while its other shared files have their locks.
+//   5. A transaction reads and commits only while all its shared files have their locks.
 class DatabaseFile : public File {
  public:
   // `path` is the argument of xOpen.
@@ -53,6 +55,7 @@ class DatabaseFile : public File {
 
   enum class CommitState : std::uint8_t {
     none,
+    deferred,      // Phase one of a later shared file stores it.
     reversible,    // Stored, but not truncated. No other transaction can see it yet.
     irreversible,  // Stored.
     ended,         // Phase two is over, and SQLite is about to unlock the file.
@@ -64,14 +67,18 @@ class DatabaseFile : public File {
   void lock_writer();
   void exclude_commits();
   void end_transaction();
+  void verify_locks() const;
   void verify_other_files();
+  void guard_local_files();
   void end_failed_release(const Connection::Activity& activity);
   int report_failure(int io_code);
 
   // database_commit.cpp
   void record_header_write(std::span<const std::byte> header);
   void synchronize_file();
+  void forbid_local_changes(bool includes_journaled_files);
   void commit_transaction();
+  void store_commit(const Connection::CommitPlan& plan);
   void finish_commit();
 
   void run_without_lock(const std::function<void()>& operation);
@@ -108,6 +115,8 @@ class DatabaseFile : public File {
   bool was_exclusive_refused_ = false;  // In this write transaction.
   bool has_uncommitted_writes_ = false;
   bool expects_full_scan_ = false;
+  std::atomic<bool> has_released_locks_ = false;  // Before SQLite's transaction has ended.
+  std::optional<LocalFileGuard> local_guard_;     // In a transaction, if there is a local file.
 };
 
 }  // namespace interlock::sqlite

@@ -7,6 +7,10 @@
 
 namespace interlock::sqlite {
 
+inline constexpr const char* kTwoFilesMessage =
+    "a transaction that also changes another database file cannot commit atomically; "
+    "change each in a transaction of its own";
+
 // The result of a COMMIT or RELEASE that a lock conflict has rolled back. Any kind of SQLITE_BUSY
 // would invite the caller to repeat only that statement. SQLite itself never returns this code.
 inline constexpr int kCommitConflictCode = SQLITE_IOERR_BLOCKED;

@@ -44,6 +44,36 @@ bool OpenDatabase::is_in_wal_mode() const {
   return is_local_file() && sqlite::is_in_wal_mode(read_file_prefix<kHeaderSize>(handle));
 }
 
+// SQLite recognizes a file of the VFS `memdb` by the address of its method table.
+bool OpenDatabase::has_local_handle() const {
+  if (handle->pMethods == nullptr || find_file(handle) != nullptr) {
+    return false;
+  }
+  sqlite3_vfs* vfs = nullptr;
+  sqlite3_file_control(connection, schema, SQLITE_FCNTL_VFS_POINTER, &vfs);
+  return vfs != nullptr && std::string_view(vfs->zName) != "memdb";
+}
+
+sqlite3_file* OpenDatabase::find_wal() const {
+  sqlite3_file* const journal = find_journal();
+  return journal != nullptr && is_in_wal_mode() ? journal : nullptr;
+}
+
+bool OpenDatabase::may_have_spilled() const {
+  if (!is_writing() || sqlite3_get_autocommit(connection) != 0) {
+    return false;
+  }
+  int level = SQLITE_LOCK_EXCLUSIVE;
+  sqlite3_file_control(connection, schema, SQLITE_FCNTL_LOCKSTATE, &level);
+  return level == SQLITE_LOCK_EXCLUSIVE;
+}
+
+sqlite3_file* OpenDatabase::find_journal() const {
+  sqlite3_file* journal = nullptr;
+  sqlite3_file_control(connection, schema, SQLITE_FCNTL_JOURNAL_POINTER, &journal);
+  return journal != nullptr && journal->pMethods != nullptr ? journal : nullptr;
+}
+
 bool OpenDatabase::has_changes(bool is_flushed) const {
   const std::optional<std::uint32_t> page_count = read_original_page_count();
   if (page_count != 0U || !is_flushed) {
@@ -63,9 +93,7 @@ std::optional<std::uint32_t> OpenDatabase::read_original_page_count() const {
   if (!is_writing() || is_in_wal_mode()) {
     return std::nullopt;
   }
-  sqlite3_file* journal = nullptr;
-  sqlite3_file_control(connection, schema, SQLITE_FCNTL_JOURNAL_POINTER, &journal);
-  const auto header = read_file_prefix<kJournalHeaderSize>(journal);
+  const auto header = read_file_prefix<kJournalHeaderSize>(find_journal());
   if (storage::is_zero(header)) {
     return std::nullopt;
   }

@@ -13,6 +13,10 @@ bool is_journal_mode(const char* value, const char* mode) {
   return *value != '\0' && sqlite3_strnicmp(value, mode, static_cast<int>(std::strlen(value))) == 0;
 }
 
+bool is_exclusive_mode(const char* name, const char* value) {
+  return sqlite3_stricmp(name, "locking_mode") == 0 && sqlite3_stricmp(value, "exclusive") == 0;
+}
+
 // Returns null if the pragma can be honoured.
 const char* find_refusal_reason(const char* name, const char* value) {
   if (sqlite3_stricmp(name, "journal_mode") == 0) {
@@ -23,7 +27,7 @@ const char* find_refusal_reason(const char* name, const char* value) {
       return "a transaction must be able to roll back after a conflict";
     }
   }
-  if (sqlite3_stricmp(name, "locking_mode") == 0 && sqlite3_stricmp(value, "exclusive") == 0) {
+  if (is_exclusive_mode(name, value)) {
     return "the VFS locks pages, and never the whole database";
   }
   if (sqlite3_stricmp(name, "mmap_size") == 0 && std::strtoll(value, nullptr, 0) > 0) {
@@ -45,6 +49,11 @@ int check_pragma(void* argument) {
   elements[0] =
       sqlite3_mprintf("vfs=interlock does not support PRAGMA %s=%s: %s", name, value, reason);
   return SQLITE_ERROR;
+}
+
+bool sets_exclusive_mode(void* argument) {
+  char** const elements = static_cast<char**>(argument);
+  return elements[2] != nullptr && is_exclusive_mode(elements[1], elements[2]);
 }
 
 bool announces_full_scan(void* argument) {

@@ -5,6 +5,7 @@ namespace interlock::sqlite {
 
 // Handles SQLITE_FCNTL_PRAGMA. Returns SQLITE_ERROR with a message, or else SQLITE_NOTFOUND.
 int check_pragma(void* argument);
+bool sets_exclusive_mode(void* argument);
 
 // Whether the pragma precedes a scan of the whole database that cannot report a conflict. The
 // shell's

@@ -79,10 +79,10 @@ void FileLocks::try_run_exclusively(std::chrono::nanoseconds timeout,
   }
 }
 
-void FileLocks::verify_locks() {
-  const LockRequest request = client_.request_one(nullptr, {.name = access_.name}, {});
+void FileLocks::verify_locks(LockClient& client) const {
+  const LockRequest request = client.request_one(nullptr, {.name = access_.name}, {});
   throw_if_error(request.status, "the check of the database's locks");
-  client_.release_lock(request.lock);
+  client.release_lock(request.lock);
 }
 
 void FileLocks::replace_content_id() {

@@ -47,7 +47,8 @@ class FileLocks {
   void try_run_exclusively(std::chrono::nanoseconds timeout,
                            const std::function<void()>& operation);
   // Throws unless the session's locks are still in force. Waits while the node has no valid lease.
-  void verify_locks();
+  // Thread-safe if `client`, which has the same node, belongs to the calling thread.
+  void verify_locks(LockClient& client) const;
   // Call it after lock_for_commit(), before a commit reaches the disk.
   void replace_content_id();
   // Leaves only the lock of lock_for_read().

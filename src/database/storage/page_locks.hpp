@@ -30,6 +30,7 @@ class PageLocks {
   void lock_for_read(std::span<const PageId> pages);
   // Returns those of `pages` that were not held, and could be locked without waiting.
   std::vector<LockedPage*> try_lock_for_read(std::span<const PageId> pages);
+  std::size_t get_locked_page_count() const { return held_pages_.size(); }
   void unlock_page(PageId page);
   // Returns the latest published version of `page`, if it is known. Never waits for a commit.
   std::optional<PageVersion> peek_version(PageId page);

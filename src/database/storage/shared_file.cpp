@@ -9,6 +9,8 @@ constexpr std::uint64_t kMaxReadAheadSize = kMinCacheSize - 1;
 // A scan skips the pages of other tables and indexes.
 constexpr std::uint64_t kMaxSequentialGap = 4;
 constexpr std::size_t kMaxPrefetchSize = 16;
+// PR on the access lock excludes every other commit, so its holder keeps only this many page locks.
+constexpr std::size_t kMaxSerialReadLockCount = 4096;
 // On a full disk, the wait for the transactions of a file with unused extents. It delays new ones.
 constexpr std::chrono::milliseconds kTrimTimeout(100);
 
@@ -227,6 +229,12 @@ const Frame& SharedFile::read_committed_page(std::uint64_t index) {
   known_versions_.try_emplace(index, frame.version);
   if (index == 0) {
     header_commit_id_ = frame.commit_id;
+  }
+  if (PageLocks& locks = store_.get_locks();
+      file_locks_.get_read_mode() == Mode::PR &&
+      locks.get_locked_page_count() > kMaxSerialReadLockCount &&
+      locks.find_page(frame.page)->mode == Mode::CR) {
+    locks.unlock_page(frame.page);
   }
   return frame;
 }
