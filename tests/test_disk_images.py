@@ -17,7 +17,7 @@ import pytest
 
 from support.cluster import TOLERANT_TIMING, run_interlock
 from support.disk_access import create_volume, read_bytes, write_bytes
-from support.fault_cluster import FAULT_TIMING
+from support.fault_cluster import FAULT_TIMING, create_fault_cluster
 from support.known_issues import BugReproducedError
 from support.namespaces import Namespace
 from support.operator_commands import list_membership_events
@@ -249,6 +249,10 @@ def start_service_on_copy(create_cluster, cluster, node_ids):
     staging = create_staging_cluster(create_cluster, cluster)
     shutil.copy(cluster.image_file, staging.image_file)
     run_successfully("accept-image", "--config", staging.config_file, "--highest-token", 0)
+    start_second_service(staging, cluster, node_ids)
+
+
+def start_second_service(staging, cluster, node_ids):
     staging.start_disk()
     config_file = cluster.directory / "copy.toml"
     config_file.write_text(
@@ -291,13 +295,14 @@ def test_node_on_a_copy_is_refused_while_another_uses_the_original(start_cluster
     cluster.spawn_node(1)
     wait_for_log(cluster, 1, "may still use the original")
     stop_processes(cluster.nodes[0])
+    run_successfully("evict", 0, "--keep-out", "--config", cluster.config_files["node-1"])
     wait_for_lease(cluster, 1)
     assert cluster.connect(1).can_lock("seat")
 
 
-def test_nodes_that_start_at_once_on_two_copies_do_not_both_serve(create_cluster):
-    cluster = set_small_disk(create_cluster(2, FAULT_TIMING))
-    cluster.start_disk()
+def test_nodes_that_start_at_once_on_two_copies_do_not_both_serve(start_cluster, create_cluster):
+    cluster = start_cluster(2)
+    stop_processes(*cluster.nodes.values(), signal_number=signal.SIGTERM)
     start_service_on_copy(create_cluster, cluster, [1])
     processes = [cluster.spawn_node(node_id) for node_id in range(2)]
     wait_until(lambda: 1 in [process.poll() for process in processes], "a node is refused", 20)
@@ -412,6 +417,45 @@ def test_node_waits_for_a_silent_node_after_the_address_has_changed(start_cluste
     start_node_beside_kept_out_node(cluster)
 
 
+def test_node_on_a_copy_waits_until_a_stopped_node_has_moved_too(start_cluster, create_cluster):
+    cluster = start_cluster(2)
+    stop_processes(*cluster.nodes.values(), signal_number=signal.SIGTERM)
+    start_service_on_copy(create_cluster, cluster, [0, 1])
+    cluster.spawn_node(1)
+    wait_for_log(cluster, 1, "may still use the original")
+    cluster.spawn_node(0)
+    cluster.wait_for_members([0, 1])
+    cluster.stop_node(0)
+    cluster.pause_node(1)
+    del cluster.config_files["node-0"]
+    cluster.spawn_node(0)
+    verify_node_stops(cluster, 0, "not the image that this node's state file records")
+    stop_processes(cluster.nodes[1])
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_node_without_state_waits_on_a_second_empty_service(start_cluster, create_cluster,
+                                                            is_paused):
+    cluster = start_cluster(2)
+    cluster.stop_node(1)
+    (cluster.directory / "node-1.state").unlink()
+    (cluster.pause_node if is_paused else cluster.stop_node)(0)
+    start_second_service(create_staging_cluster(create_cluster, cluster), cluster, [1])
+    cluster.spawn_node(1)
+    wait_for_log(cluster, 1, "the image is new, and node 0")
+    assert not (cluster.directory / "node-1.sock").exists()
+
+
+def test_refused_connection_of_another_host_is_no_agreement_on_a_new_image():
+    with create_fault_cluster(2, has_network=True) as cluster:
+        cluster.start_disk()
+        cluster.spawn_node(0)
+        wait_for_log(cluster, 0, "the image is new, and node 1")
+        assert not (cluster.directory / "node-0.sock").exists()
+        cluster.spawn_node(1)
+        cluster.wait_for_members([0, 1])
+
+
 # The starting node has the same evidence as the sole survivor of a crash, which must continue.
 INDISTINGUISHABLE_FROM_A_CRASH = pytest.mark.xfail(
     reason="docs/reference/disk-format.md states this limit", raises=BugReproducedError,
@@ -424,7 +468,7 @@ def test_node_on_the_original_notices_a_copy_whose_nodes_are_silent(start_cluste
     for node_id in (0, 1):
         cluster.stop_node(node_id)
     start_service_on_copy(create_cluster, cluster, [1])
-    cluster.start_node(1)
+    start_node_beside_kept_out_node(cluster)
     cluster.pause_node(1)
     cluster.start_node(0)
     cluster.resume_node(1)

@@ -10,6 +10,7 @@
 #include "config/key_file.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
+#include "transport/socket.hpp"
 
 namespace interlock::admin {
 namespace {
@@ -32,6 +33,17 @@ bool may_be_newly_accepted(const MembershipRecord& record) {
     join_epoch = event.type == MembershipEventType::joined ? event.epoch : join_epoch;
   }
   return record.members.empty() && record.epoch >= join_epoch + kMinSkippedEpochCount;
+}
+
+// Returns whether `node` belongs to this host, is stopped, and has never used an image. A refused
+// connection proves none of that: a firewall also causes it.
+bool is_unused_local_node(const ClusterConfig& config, const NodeConfig& node) {
+  if (!transport::is_free_loopback_address(node.address)) {
+    return false;
+  }
+  const Result<disk::ImagePosition> position =
+      disk::StateFile(disk::get_state_file(node.pid_file), config.cluster_id).load_position();
+  return position.is_ok() && position->image_id == 0;
 }
 
 // Decides one request of the RunGate, in as many attempts as that needs.
@@ -82,16 +94,15 @@ class RunVerifier {
     visit_nodes(nodes, [&](NodeId node) { record_answer(node, *answer++); });
   }
 
-  // A node that does not run, or has reached no service, makes its own check later.
+  // Only a request for this run is agreement. Any other node may yet start on another image.
   void record_answer(NodeId node, const Result<std::string>& answer) {
     auto report = decode_answer<NodeReport>(answer);
-    const bool has_report = !report.version.empty();
     is_run_in_use_ |= report.disk_run_id == get_run_id();
-    requesting_nodes_ |= report.requested_disk_run_id == get_run_id() ? get_node_bit(node) : 0;
-    if (report.requested_disk_run_id != 0 && report.requested_disk_run_id != get_run_id()) {
-      reports_[node] = std::move(report);
-    } else if (has_report || answer.get_status().get_code() == kConnectionRefusedCode) {
+    if (report.requested_disk_run_id == get_run_id()) {
+      requesting_nodes_ |= get_node_bit(node);
       undecided_nodes_ &= ~get_node_bit(node);
+    } else if (report.requested_disk_run_id != 0) {
+      reports_[node] = std::move(report);
     }
   }
 
@@ -138,12 +149,12 @@ class RunVerifier {
                               describe_node(node))};
   }
 
-  // On an unchanged image, a single node must be able to continue. On a relocated one, the first
-  // node needs every answer, since the others may continue on the original.
+  // On an unchanged image, a single node must be able to continue. On a new or relocated one, the
+  // first node needs the agreement of all others, since they may continue on the original.
   Status verify_required_answers() {
     const std::uint64_t seen_image_id = inspector_.disk_positions.get_position().image_id;
-    const bool has_position = seen_image_id != 0;
-    if (undecided_nodes_ == 0 || is_run_in_use_ || !request_.identity.is_relocated) {
+    if (undecided_nodes_ == 0 || is_run_in_use_ ||
+        (seen_image_id != 0 && !request_.identity.is_relocated)) {
       return {};
     }
     const Result<StoredRecord> stored =
@@ -151,15 +162,37 @@ class RunVerifier {
     if (!stored.is_ok()) {
       return {StatusCode::retryable, stored.get_status().get_message()};
     }
+    Status verdict = stored->revision == 0 ? verify_new_image()
+                                           : verify_used_image(stored->record, seen_image_id);
+    if (!verdict.is_ok()) {
+      answer_timeout_ = kRequiredAnswerTimeout;
+    }
+    return verdict;
+  }
+
+  Status verify_new_image() const {
+    for (const NodeConfig& node : inspector_.config.nodes) {
+      if ((undecided_nodes_ & get_node_bit(node.id)) != 0 &&
+          !is_unused_local_node(inspector_.config, node)) {
+        return {StatusCode::retryable,
+                fmt::format("the image is new, and {} may use another one. Start that node with "
+                            "this disk.address and key, or make sure that it is stopped and remove "
+                            "it from the configuration",
+                            describe_node(node.id))};
+      }
+    }
+    return {};
+  }
+
+  Status verify_used_image(const MembershipRecord& record, std::uint64_t seen_image_id) const {
     // An acceptance removes every member, so those of another image have passed this check on it.
-    const NodeMask moved_nodes = seen_image_id != request_.identity.position.image_id
-                                     ? stored->record.get_member_nodes()
-                                     : 0;
-    const NodeMask awaited_nodes = undecided_nodes_ & ~stored->record.excluded_nodes & ~moved_nodes;
-    if (awaited_nodes == 0 || (!has_position && !may_be_newly_accepted(stored->record))) {
+    const NodeMask moved_nodes =
+        seen_image_id != request_.identity.position.image_id ? record.get_member_nodes() : 0;
+    const NodeMask awaited_nodes = undecided_nodes_ & ~record.excluded_nodes & ~moved_nodes;
+    if (awaited_nodes == 0 || !request_.identity.is_relocated ||
+        (seen_image_id == 0 && !may_be_newly_accepted(record))) {
       return {};
     }
-    answer_timeout_ = kRequiredAnswerTimeout;
     const auto node = static_cast<NodeId>(std::countr_zero(awaited_nodes));
     return {StatusCode::retryable,
             fmt::format("the image was copied or moved, and {} may still use the original. Restart "

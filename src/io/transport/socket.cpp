@@ -41,6 +41,14 @@ const char* get_wildcard_host() {
   return socket.is_open() || errno != EAFNOSUPPORT ? "::" : "0.0.0.0";
 }
 
+bool is_loopback_address(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
+  }
+  const in_addr host = reinterpret_cast<const sockaddr_in&>(address.storage).sin_addr;
+  return ntohl(host.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
 }  // namespace
 
 Result<posix::FileDescriptor> open_listener(const Address& address) {
@@ -67,6 +75,17 @@ Result<posix::FileDescriptor> open_listener(const Address& address) {
     }
     std::this_thread::sleep_for(5ms);
   }
+}
+
+bool is_free_loopback_address(const Address& address) {
+  const std::optional<Resolution> resolution = poll_resolution(address);
+  if (!resolution || !resolution->is_ok()) {
+    return false;
+  }
+  // With SO_REUSEADDR, bind() fails only beside a listener, and does not obstruct a starting one.
+  const SocketAddress& local = (*resolution)->front();
+  return is_loopback_address(local) &&
+         bind(create_socket(local).get(), local.get_native_address(), local.size) == 0;
 }
 
 posix::FileDescriptor begin_connect(const SocketAddress& address) {
