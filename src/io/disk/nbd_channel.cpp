@@ -40,6 +40,14 @@ bool retain_tls_library() {
   return initialize != nullptr && initialize() == 0;
 }
 
+// While nothing listens on a local `target` in the ephemeral range, connect() can select it as the
+// source. The socket is then connected to itself, and keeps the service from binding its port.
+bool is_connected_to_itself(int socket, const SocketAddress& target) {
+  SocketAddress source{.size = sizeof(sockaddr_storage)};
+  return ::getsockname(socket, reinterpret_cast<sockaddr*>(&source.storage), &source.size) == 0 &&
+         source == target;
+}
+
 }  // namespace
 
 NbdChannel::NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId member,
@@ -151,7 +159,14 @@ void NbdChannel::start_connection(MonotonicTime now) {
     handle_connection_error(now, get_library_error());
     return;
   }
-  posix::ForkHandler::register_socket(nbd_aio_get_fd(handle_.get()));
+  const int socket = nbd_aio_get_fd(handle_.get());
+  if (is_connected_to_itself(socket, target)) {
+    const linger reset{.l_onoff = 1};  // TIME_WAIT would keep the port for another minute.
+    ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+    handle_connection_failure(now, "connect: Connection refused");
+    return;
+  }
+  posix::ForkHandler::register_socket(socket);
 }
 
 bool NbdChannel::create_handle(const PresharedKey& key) {
