@@ -22,10 +22,10 @@ operator if a host is down.
 
 | Variant | Now | What remains |
 |---|---|---|
-| A silent node | The node on the copy waits. | A node that was stopped then, and starts on the original while the copy's nodes are silent. |
+| A silent or stopped node | The node on the copy waits. | A node that an operator kept out of the copy, and that starts on the original while the copy's nodes are silent. |
 | Another key | The same. | The same. |
 | No lease | The node on the copy waits, and the other checks again before its lease resumes. | Nothing while the nodes reach each other. |
-| A clone | The node that reaches it gets no lease. | A clone at the same address, while the original's nodes are silent. |
+| A clone | The node that reaches it gets no lease. | A clone at the same address, or reached by a node without a state file, while the original's nodes are silent. |
 | An unlisted node | `restore` and `accept-image` ask the recorded members that the file omits. | `--highest-token`, which makes a staging cluster, and a node that no available record lists. |
 
 In the first four remainders, the node sees an image that continues its own history, and silence from the others. The sole
@@ -35,11 +35,14 @@ first remainder as an expected failure.
 
 ## Choices
 
-- A refused connection counts as a stopped node, since "Move the disk" starts the nodes one by one. A firewall that rejects
-  connections can fake it.
-- A newly formatted image does not wait for silent nodes. It is no copy, every node with a state file refuses it, and an
-  installation would otherwise need all hosts and their names to exist at once. So a node without a state file can still
-  start on a second, empty service while all others are silent. This remainder is a choice, and not forced.
+- Only a request for the same run is agreement. The first fix also took a refused connection, or a node that had reached no service.
+  A firewall can fake the former, and either node could later start on the original. Now each node records the copy in its state
+  file, after which the original refuses it (`test_node_on_a_copy_waits_until_a_stopped_node_has_moved_too`).
+- The first fix did not wait on a newly formatted image, so a node without a state file could start on a second, empty service. Now an
+  installation needs every configured node. A local cluster still starts node by node: `bind` proves that a node with a loopback address
+  is stopped, and its state file that it has used no image (`test_node_without_state_waits_on_a_second_empty_service`).
+- A node without a state file does not wait on a clone at another address, since the service does not tell it whether a node has joined
+  since the address changed. This remainder is not forced, and no fix was tried.
 - A restore that replaces the served file in place leaves no second copy, so it waits for nobody.
 
 ## Mistakes that a review found
