@@ -59,8 +59,11 @@ def test_cluster_starts_on_image_of_earlier_release(create_cluster, format_name)
     if format_name != "format-1":  # Later formats record the identity of their file.
         assert run_interlock("accept-image", "--config", cluster.config_file,
                              "--highest-token", 0).returncode == 0
+        cluster.start_disk()
         for node_id in (1, 2, 3):  # Node 0 would wait for them on this copy.
             get_report(cluster, "evict", node_id, "--keep-out")
+        cluster.disk.terminate()
+        cluster.disk.wait()
     # The second start reads what this version has stored.
     for _ in range(2):
         cluster.start_disk()

@@ -87,13 +87,13 @@ int execute_session_leader(const char* const* arguments, int socket) {
 // all signals.
 pid_t spawn_session(const char* const* arguments, int socket) {
   volatile int error = 0;
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*.vfork,clang-analyzer-unix.Vfork)
   const pid_t process_id = ::vfork();
   if (process_id == 0) {
     error = execute_session_leader(arguments, socket);
     ::_exit(EXIT_FAILURE);
   }
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*.vfork,clang-analyzer-unix.Vfork)
   posix::check_result(process_id, arguments[0]);
   if (error != 0) {
     TEMP_FAILURE_RETRY(::waitpid(process_id, nullptr, 0));
