@@ -1,6 +1,7 @@
 """O17, O20: "Change a setting" waits forever after the first restart, if two nodes' ports change.
 
-The runbook edits every file, and then waits for `status` to exit with 0 after each node's restart.
+The runbook changes one address in every file, restarts that node, and waits for `status` to exit
+with 0, before it changes the next address.
 --control: only the first node's port changes.
 """
 
@@ -12,11 +13,12 @@ from operator_fixture import IS_CONTROL, edit_configs, is_healthy
 
 def change_ports():
     with Cluster(2) as cluster:
-        for old_port, new_port in zip(cluster.node_ports, find_free_ports(1 if IS_CONTROL else 2)):
-            edit_configs(cluster, f':{old_port}"', f':{new_port}"')
-        cluster.stop_node(0, signal.SIGTERM)
-        cluster.start_node(0)
-        is_step_finished = wait_until(lambda: is_healthy(cluster), 5)
+        is_step_finished = True
+        for node_id, new_port in enumerate(find_free_ports(1 if IS_CONTROL else 2)):
+            edit_configs(cluster, f':{cluster.node_ports[node_id]}"', f':{new_port}"')
+            cluster.stop_node(node_id, signal.SIGTERM)
+            cluster.start_node(node_id)
+            is_step_finished &= bool(wait_until(lambda: is_healthy(cluster), 5))
         print(cluster.run_operator_command("status").stdout)
         return not is_step_finished, f"expected: status exits with 0; actual: {is_step_finished=}"
 
