@@ -259,6 +259,8 @@ std::string DiskImage::verify_client_position(const ImagePosition& seen) {
   const ImagePosition position = get_position();
   if (!history_.contains_position(position, seen)) {
     if (seen.image_id != position.image_id) {
+      const std::lock_guard lock(refusal_mutex_);
+      refused_image_ids_.insert(seen.image_id);
       return make_refusal(StatusCode::invalid_argument,
                           "it is not the image that this node's state file records; it may be an "
                           "empty replacement")
@@ -269,6 +271,11 @@ std::string DiskImage::verify_client_position(const ImagePosition& seen) {
     invalidate_image(kRepeatedTokensCause, seen);
   }
   return is_invalid_ ? invalidity_cause_ : "";
+}
+
+bool DiskImage::has_refused_image(std::uint64_t image_id) const {
+  const std::lock_guard lock(refusal_mutex_);
+  return refused_image_ids_.contains(image_id);
 }
 
 bool DiskImage::is_relocated_since(const ImagePosition& seen) const {

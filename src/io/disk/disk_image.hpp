@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "disk/fair_shared_mutex.hpp"
 #include "disk/group_flusher.hpp"
@@ -73,6 +74,8 @@ class DiskImage {
   // Returns why a client that has seen `seen` is refused, or an empty string. If `seen` proves that
   // this is an older copy, the image is invalid from then on, also after a restart.
   std::string verify_client_position(const ImagePosition& seen);
+  // Whether this run has refused a client because it had seen the other image `image_id`.
+  bool has_refused_image(std::uint64_t image_id) const;
   // Whether `seen` is a later position of this image. Changes nothing.
   bool is_older_than(const ImagePosition& seen) const {
     const ImagePosition position = get_position();
@@ -140,6 +143,8 @@ class DiskImage {
   ImagePosition position_;
   std::string invalidity_cause_;  // Constant once is_invalid_ is set.
   std::atomic<bool> is_invalid_ = false;
+  mutable std::mutex refusal_mutex_;
+  std::set<std::uint64_t> refused_image_ids_;
 };
 
 }  // namespace interlock::disk

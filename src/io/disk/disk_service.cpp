@@ -44,8 +44,14 @@ std::uint64_t DiskService::get_export_size(const ExportName& connection) const {
 }
 
 Status DiskService::open_connection(const ExportName& connection) {
-  // The state files on the host of a backup may be those of a staging cluster.
   if (connection.kind == ExportKind::snapshot && !image_->is_invalid()) {
+    // The state files on the host of a backup may be those of a staging cluster. Its nodes do not
+    // connect to this service.
+    if (image_->has_refused_image(connection.seen_position.image_id)) {
+      return {StatusCode::invalid_argument,
+              "the served image is not the one that a node's state file on the backup's host "
+              "records, and a node has refused it"};
+    }
     return image_->is_older_than(connection.seen_position)
                ? Status(StatusCode::invalid_argument,
                         "the served image is older than a node's state file on the backup's host")

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cstdio>
+#include <map>
 
 #include "base/status_macros.hpp"
 #include "disk/backup_format.hpp"
@@ -73,14 +74,22 @@ std::filesystem::path resolve_links(std::filesystem::path path) {
 
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
                                     const std::filesystem::path& backup_file) {
-  PositionTracker positions;
-  // The service refuses the backup if a node of this host has seen a later image.
+  // The service refuses the backup if a node of this host has seen a later image, or refuses this
+  // one. A connection presents one position, so each further image needs its own.
+  std::map<std::uint64_t, PositionTracker> positions_by_image;
   for (const NodeConfig& node : config.nodes) {
     const StateFile file(get_state_file(node.pid_file), config.cluster_id);
-    if (const Result<ImagePosition> position = file.load_position(); position.is_ok()) {
-      positions.record_position(*position);
+    if (const auto position = file.load_position(); position.is_ok() && position->image_id != 0) {
+      positions_by_image[position->image_id].record_position(*position);
     }
   }
+  for (; positions_by_image.size() > 1; positions_by_image.erase(positions_by_image.begin())) {
+    NbdChannel probe(config, ExportKind::snapshot, MemberId::none, kSilenceTimeout,
+                     positions_by_image.begin()->second);
+    INTERLOCK_RETURN_IF_ERROR(read_snapshot(probe, 0, kDataOffset).get_status());
+  }
+  PositionTracker& positions =
+      positions_by_image.empty() ? positions_by_image[0] : positions_by_image.begin()->second;
   NbdChannel channel(config, ExportKind::snapshot, MemberId::none, kSilenceTimeout, positions);
   std::uint64_t offset = 0;
   const auto read_image = [&](std::size_t size) {
