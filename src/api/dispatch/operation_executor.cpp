@@ -150,7 +150,9 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       return {};
     case OperationType::confirm_grant:
       if (get_lock() != LockId::none) {
-        client_.unconfirmed_adoptions.erase(get_handle_index(operation_.lock));
+        if (client_.unconfirmed_adoptions.erase(get_handle_index(operation_.lock)) != 0) {
+          std::ignore = engine_.confirm_adoption(get_lock());  // It fails only on a stopped node.
+        }
         confirm_conversion(get_handle_index(operation_.lock));
       }
       return {};

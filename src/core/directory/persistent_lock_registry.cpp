@@ -66,6 +66,7 @@ void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLoc
 
 void PersistentLockRegistry::apply_end(MemberId sender, const PersistentLockKey& key) {
   const MemberId owner = key.holder.owner;
+  departed_end_count_ += context_.view.contains(owner) ? 0 : 1;
   const auto copy = copies_.find(owner);
   // Otherwise the owner has already removed the entry, or is recovered.
   if (context_.view.contains(owner) ? copy == copies_.end() || copy->second.locks->contains(key)

@@ -49,6 +49,8 @@ class PersistentLockRegistry {
   // Whether this member has had every persistent lock that any member knew. It stays true.
   bool is_complete() const { return is_complete_; }
   bool has_entries() const;
+  // Rises whenever a PersistentLockEnd names an entry of a departed owner.
+  std::uint64_t get_departed_end_count() const { return departed_end_count_; }
   // Returns the entries with the name and the ID of `key`.
   Entries list_holders(const PersistentLockKey& key) const;
   // Whether one of those awaits the recovery of its owner.
@@ -65,7 +67,7 @@ class PersistentLockRegistry {
   bool has_departed_lock(std::string_view name) const;
   // Returns the first `max_count` orphans that `filter` and `is_selected` accept, in the order of
   // name and ID, after those of `cursor`. Each ID appears once. Every entry of a departed owner
-  // counts as an orphan, since its recovery may make it one.
+  // counts as an orphan, since its recovery may make it one, and so does an unconfirmed adoption.
   Entries list_orphans(const OrphanFilter& filter, const PersistentLockKey& cursor,
                        std::size_t max_count,
                        const std::function<bool(const PersistentLock&)>& is_selected) const;
@@ -121,6 +123,7 @@ class PersistentLockRegistry {
   // By owner: each ended entry, until its owner removes it or is recovered. Its sender tells all
   // others while it is a member.
   std::map<MemberId, PersistentLockTable> tombstones_;
+  std::uint64_t departed_end_count_ = 0;
   bool is_complete_ = false;
 };
 

@@ -23,7 +23,7 @@ void PersistentLockTable::apply_change(const PersistentLock& lock, MemberId send
   texts_.assign(entry.stored_label, lock.label);
   entry.key.name = entry.stored_name.get_view();
   entry.label = entry.stored_label.get_view();
-  if (lock.is_orphan) {
+  if (lock.may_be_orphan()) {
     entry.orphan_nodes = orphan_nodes_.allocate();
     orphan_nodes_[entry.orphan_nodes].front().transaction = lock.transaction;
     for (OrphanNode& node : orphan_nodes_[entry.orphan_nodes]) {
@@ -55,7 +55,7 @@ void PersistentLockTable::erase_at(const Entries::iterator& position) {
   Entry& entry = *position;
   entries_.erase(position);
   successor_count_ -= entry.key.id != entry.key.holder ? 1 : 0;
-  if (entry.is_orphan) {
+  if (entry.may_be_orphan()) {
     for (OrphanNode& node : orphan_nodes_[entry.orphan_nodes]) {
       orphans_.erase(orphans_.iterator_to(node));
     }

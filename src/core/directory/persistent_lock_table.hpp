@@ -28,7 +28,7 @@ class PersistentLockTable {
     };
 
     PoolIndex index = 0;
-    PoolIndex orphan_nodes = 0;        // In held_nodes_, unless it is an orphan.
+    PoolIndex orphan_nodes = 0;        // In held_nodes_, unless may_be_orphan().
     MemberId sender = MemberId::none;  // See apply_change().
     StoredName stored_name;
     StoredName stored_label;
@@ -48,7 +48,7 @@ class PersistentLockTable {
   bool has_successor() const { return successor_count_ != 0; }
   const Entries& get_entries() const { return entries_; }
   // Visits the orphans of `transaction`, or all orphans, in the order of their keys from
-  // `first_key`, while `visit` returns true.
+  // `first_key`, while `visit` returns true. Unconfirmed adoptions count as orphans.
   void visit_orphans(std::optional<TransactionId> transaction, const PersistentLockKey& first_key,
                      const Visitor& visit) const;
   // The same for the other entries. Without `transaction`, it visits the orphans too.

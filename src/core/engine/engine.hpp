@@ -130,6 +130,8 @@ class Engine {
   Status prepare_end(TransactionHandle transaction);
   Status prepare_release(LockId lock);
   Status set_deferred_down_conversion(LockId lock, bool has_deferred_down_conversion);
+  // RequesterObserver::is_adoption_unconfirmed() has become false for `lock`.
+  Status confirm_adoption(LockId lock);
   // Cancels the lock's request, and returns whether it holds more than `mode`. With
   // `invalidate_value`, the down-conversion that must then follow invalidates a writer's value.
   Result<bool> prepare_rollback(LockId lock, Mode mode, bool invalidate_value);

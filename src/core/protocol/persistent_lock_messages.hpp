@@ -38,6 +38,10 @@ struct PersistentLock {
   TransactionId transaction;
   std::string_view label;
   bool is_orphan = false;
+  // It is an adoption that the application has not received, so it may become an orphan again.
+  bool is_unconfirmed = false;
+
+  bool may_be_orphan() const { return is_orphan || is_unconfirmed; }
 };
 
 // Replaces one entry of the sender. NL removes it.

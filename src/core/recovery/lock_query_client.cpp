@@ -59,12 +59,26 @@ void LockQueryClient::read_orphans(std::uint64_t id) {
   }
   const bool is_purge = query.type == LockQueryType::purge_orphans;
   const PersistentLockRegistry& registry = orphans_.get_registry();
-  const PersistentLockRegistry::Entries orphans = registry.list_orphans(
-      {query.name, query.transaction, query.is_prefix}, query.cursor.get_key(), kMaxLocksPerMessage,
-      [](const PersistentLock&) { return true; });
+  const auto is_undecided = [this](const PersistentLock* holder) {
+    return holder->is_unconfirmed && context_.view.contains(holder->key.holder.owner);
+  };
+  // While an adopter's predecessor remains, that one represents the lock.
+  const auto is_selected = [&](const PersistentLock& holder) {
+    return !is_undecided(&holder) ||
+           std::ranges::none_of(registry.list_holders(holder.key), [this](const auto* other) {
+             return other->is_orphan || !context_.view.contains(other->key.holder.owner);
+           });
+  };
+  PersistentLockRegistry::Entries orphans =
+      registry.list_orphans({query.name, query.transaction, query.is_prefix},
+                            query.cursor.get_key(), kMaxLocksPerMessage, is_selected);
   if (orphans.empty()) {
     return is_purge && query.needs_another_pass ? repeat_pass(id, query)
                                                 : finish_query(id, StatusCode::ok);
+  }
+  orphans.erase(std::ranges::find_if(orphans, is_undecided), orphans.end());
+  if (orphans.empty()) {
+    return orphans_.schedule_retry([this, id] { read_orphans(id); });
   }
   query.cursor.set_key(orphans.back()->key);
   for (const PersistentLock* orphan : orphans) {

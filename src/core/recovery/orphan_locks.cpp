@@ -122,7 +122,7 @@ void OrphanLocks::claim_orphan(LockId id) {
     }
     const bool is_retained = registry_.has_departed_holder(orphan.key);
     (is_retained ? has_retained_orphan : has_contended_orphan) = true;
-    return !is_retained && !has_adopter(orphan);
+    return !is_retained && !orphan.is_unconfirmed && !has_adopter(orphan);
   };
   OrphanFilter filter{table_[lock].name.get_view(),
                       table_.get_transactions().get_transaction_id(lock)};
@@ -156,6 +156,37 @@ void OrphanLocks::handle_message(MemberId /*sender*/, const OrphanClaimReply& re
     throw ProtocolError("a reply to a claim names a lock that awaits none");
   }
   reply.is_accepted ? send_acquire(lock) : static_cast<void>(publisher_.handle_refusal(lock));
+}
+
+void OrphanLocks::publish_labels(TransactionHandle handle) {
+  const PoolIndex index = table_.get_transactions().find_transaction(handle);
+  if (index == 0 || registry_.get_locks(context_.self).get_entries().empty()) {
+    return;
+  }
+  const TransactionRecord& transaction = table_.get_transactions()[index];
+  if (transaction.lock_count > context_.slice_size) {
+    return publish_label_slice(handle, 0);
+  }
+  const auto publish_label = [this](PoolIndex lock) { publisher_.publish_label(lock); };
+  transaction.granted_locks.visit_all(table_.get_locks(), publish_label);
+  transaction.active_locks.visit_all(table_.get_locks(), publish_label);
+}
+
+// A transaction's lists change between slices, so this scans the pool.
+void OrphanLocks::publish_label_slice(TransactionHandle handle, std::uint32_t cursor) {
+  const PoolIndex transaction = table_.get_transactions().find_transaction(handle);
+  if (transaction == 0) {
+    return;
+  }
+  const ScanCursor next_cursor =
+      table_.get_locks().scan(cursor, context_.slice_size, [&](PoolIndex lock) {
+        if (table_[lock].transaction == transaction) {
+          publisher_.publish_label(lock);
+        }
+      });
+  if (next_cursor) {
+    schedule_task([this, handle, cursor = *next_cursor] { publish_label_slice(handle, cursor); });
+  }
 }
 
 LockDescription OrphanLocks::describe_lock(PoolIndex lock) const {

@@ -35,6 +35,10 @@ class OrphanLocks {
 
   // Takes a request with is_adoption or RequestOptions::adopt_orphan.
   Result<LockId> request_adoption(const LockRequest& request);
+  // See Engine::confirm_adoption().
+  void confirm_adoption(LockId id) { publisher_.confirm_adoption(table_.find_lock(id)); }
+  // Sends the label of a transaction to every member, for each of its persistent locks.
+  void publish_labels(TransactionHandle handle);
   // Releases the orphan `id` and describes it, unless another adoption or purge came first.
   std::optional<LockDetails> purge_orphan(LockId id);
   void handle_message(MemberId sender, const OrphanClaim& claim);
@@ -88,6 +92,7 @@ class OrphanLocks {
   };
 
   bool has_runnable_task() const { return !ready_tasks_.empty() && context_.is_lease_valid(); }
+  void publish_label_slice(TransactionHandle handle, std::uint32_t cursor);
   bool is_available(PoolIndex lock) const;
   void release_orphan(PoolIndex lock, bool invalidate_value);
 

@@ -65,7 +65,7 @@ PersistentLockRegistry::Entries OrphanLocks::list_adoptable_locks(MemberId depar
   });
   // An earlier handler of this recovery has adopted these, and has ended.
   const auto was_adopted = [&](const PersistentLock& orphan) {
-    return registry_.has_tombstone(departed, orphan.key) &&
+    return orphan.is_orphan && registry_.has_tombstone(departed, orphan.key) &&
            !registry_.has_departed_holder(orphan.key);
   };
   const PersistentLockRegistry::Entries orphans =
@@ -83,13 +83,17 @@ std::optional<TransactionId> OrphanLocks::find_joined_transaction(
 }
 
 // An orphan that `departed` only kept is in none of its logs. A plain CR or PR is not retained, so
-// only a listing shows that the handler means the persistent one.
+// only a listing shows that the handler means the persistent one. The same holds for CW while the
+// handler has several recoveries, since each of their members may have logged that mode.
 bool OrphanLocks::matches_by_name(MemberId departed, const PersistentLock& entry, Mode mode) const {
   if (entry.is_orphan && entry.key.holder.owner == departed) {
     return false;
   }
+  const auto is_running = [](const auto& recovery) { return !recovery.second.is_completed; };
   return can_write_value(entry.mode) ||
-         (entry.mode == mode && (mode == Mode::CW || departed == last_listed_member_));
+         (entry.mode == mode &&
+          (departed == last_listed_member_ ||
+           (mode == Mode::CW && std::ranges::count_if(recoveries_, is_running) == 1)));
 }
 
 // Without a joined transaction, Master::adopt_lock() refuses the result if a plain lock matches

@@ -98,13 +98,22 @@ void RetainedLockService::check_requests() {
 RetainedLockService::Blockage RetainedLockService::find_blockage(PoolIndex resource_index) const {
   const Resource& resource = resources_[resource_index];
   Blockage blockage;
-  if (resource.is_frozen && !reports_.have_all_reported(RestorationStage::blocking_locks) &&
+  const std::vector<Departure>& departures = context_.view.departures;
+  const auto has_unreported_locks = [this](const Departure& departure) {
+    return departure.needs_recovery &&
+           !reports_.has_reported(departure.member, RestorationStage::blocking_locks);
+  };
+  if (resource.is_frozen && std::ranges::any_of(departures, has_unreported_locks) &&
       reports_.have_all_reported_or_expired(RestorationStage::blocking_locks)) {
     blockage.modes = kAllModesMask;  // A failed incarnation may have had any lock on it.
   }
   queues_.visit_holders(resource.queues, get_conflict_mask(Mode::EX), [&](PoolIndex lock) {
     const MasterLock& record = queues_.get_lock(lock);
-    if (!context_.view.contains(record.owner) && reports_.is_expired(record.owner)) {
+    if (context_.view.contains(record.owner) || !reports_.is_expired(record.owner)) {
+      return;
+    }
+    const auto departure = std::ranges::find(departures, record.owner, &Departure::member);
+    if (departure != departures.end() && departure->needs_recovery) {
       blockage.modes |= get_conflict_mask(record.held_mode.value_or(Mode::NL));
     }
   });

@@ -13,7 +13,8 @@ namespace interlock {
 // A request may also wait for a holder that the failure delays, through any number of transactions,
 // disk writes and nodes. No node sees such a chain. So once a failure has lasted kStallTimeout,
 // every request of the cluster fails at the age of kAnswerTimeout. The only exception is a rebuild
-// among healthy members in which no request has failed since, because that delays nobody.
+// among healthy members in which no request has failed since, because that delays nobody, or which
+// only waits for the release of an adopted lock, because its holder is healthy.
 class StallMonitor {
  public:
   StallMonitor(NodeContext& context, const MembershipAgent& membership, const Rebuild& rebuild,
@@ -100,12 +101,24 @@ class StallMonitor {
             (!context_.is_lease_valid() || context_.now - renewal_time_ >= max_gap));
   }
 
+  // Among responsive members, an inheritance ends entries every two round trips, unless each
+  // remaining one conflicts with a lock that the recovery handler has adopted.
+  bool check_for_blocked_inheritance() {
+    const std::uint64_t end_count = roles_.orphans.get_registry().get_departed_end_count();
+    if (std::exchange(departed_end_count_, end_count) != end_count ||
+        !rebuild_.awaits_only_inheritance() || unusable_masters_ != 0) {
+      inheritance_progress_time_ = context_.now;
+    }
+    return context_.now - inheritance_progress_time_ >= kMinHealthyTime;
+  }
+
   void report_lasting_failure(NodeMask silent_nodes) {
     const Statistics& statistics = context_.statistics;
     const std::uint64_t failed_count = statistics.retryable_count + statistics.timeout_count +
                                        statistics.cancelled_count + statistics.conflict_count;
     const bool has_new_failed_request = std::exchange(failed_count_, failed_count) != failed_count;
     const bool has_fault = check_for_missed_renewal() || silent_nodes != 0;
+    const bool is_inheritance_blocked = check_for_blocked_inheritance();
     if (!has_fault && rebuild_.is_complete()) {
       if (context_.now >= failure_end_time_) {
         failure_start_time_ = kNever;
@@ -117,7 +130,7 @@ class StallMonitor {
     failure_end_time_ = context_.now + kMinHealthyTime;
     if (context_.now - failure_start_time_ >= kStallTimeout) {
       has_failed_request_ |= has_new_failed_request;
-      if (has_fault || has_failed_request_) {
+      if (has_fault || (has_failed_request_ && !is_inheritance_blocked)) {
         context_.outbox.broadcast(context_.view.nodes & ~silent_nodes, StallNoticeMessage());
       }
     }
@@ -143,6 +156,8 @@ class StallMonitor {
   NodeMask unusable_masters_ = 0;
   MonotonicTime lease_expiry_;  // At the latest check.
   MonotonicTime renewal_time_;  // The check at which it last changed.
+  MonotonicTime inheritance_progress_time_;
+  std::uint64_t departed_end_count_ = 0;  // At the latest check.
   MonotonicTime failure_start_time_ = kNever;
   MonotonicTime failure_end_time_;
   std::uint64_t failed_count_ = 0;   // This node's failed requests, at the latest check.

@@ -70,8 +70,27 @@ bool PersistentLockPublisher::has_withdrawn_predecessor(PoolIndex lock) const {
   }
 }
 
+void PersistentLockPublisher::publish_label(PoolIndex lock) {
+  const PersistentLock* const entry = has_publication(lock) ? find_entry(lock) : nullptr;
+  if (entry != nullptr && entry->mode != Mode::NL && entry->key.id == entry->key.holder &&
+      entry->label != table_.summarize_transaction(lock).label) {
+    publish_entry(lock, get_publication(lock), /*is_new=*/false);
+  }
+}
+
+void PersistentLockPublisher::confirm_adoption(PoolIndex lock) {
+  if (!has_publication(lock)) {
+    return;
+  }
+  PersistentLock& entry = get_publication(lock).entry;
+  if (std::exchange(entry.is_unconfirmed, false) && entry.mode != Mode::NL) {
+    registry_.publish_change(entry);
+  }
+}
+
 void PersistentLockPublisher::publish_orphan(PoolIndex lock) {
   Publication& publication = get_publication(lock);
+  publication.entry.is_unconfirmed = false;
   publication.entry.is_orphan = true;
   ++context_.statistics.orphan_count;
   publish_entry(lock, publication, /*is_new=*/false);
@@ -117,6 +136,8 @@ void PersistentLockPublisher::set_predecessor(PoolIndex lock, const PersistentLo
   entry.key.id = id;
   entry.transaction = predecessor.transaction;
   entry.is_orphan = is_orphan;
+  entry.is_unconfirmed =
+      !is_orphan && context_.observer->is_adoption_unconfirmed(table_[lock].notice_context);
   set_label(publication, predecessor.label);
   PersistentLock& copy = publication.predecessor.emplace(predecessor);
   copy.key.name = entry.key.name;

@@ -51,6 +51,10 @@ class PersistentLockPublisher {
     erase_publication(lock);
     return true;
   }
+  // Publishes the entry of `lock` again, if it has one with an outdated label.
+  void publish_label(PoolIndex lock);
+  // Clears PersistentLock::is_unconfirmed, if `lock` has an entry.
+  void confirm_adoption(PoolIndex lock);
   void publish_orphan(PoolIndex lock);
   bool is_orphan(LockIndex lock) const {
     const PersistentLock* const entry = table_[lock].is_persistent ? find_entry(lock) : nullptr;

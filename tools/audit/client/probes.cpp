@@ -16,8 +16,9 @@ constexpr int kProbeSessionCount = 16;
 constexpr int kHeldValueCount = 16;
 
 Request get_page_request(const Workload& workload, std::int64_t index) {
-  return {.mode = index % 3 == 0 ? Mode::EX : Mode::PR,
-          .is_persistent = index % workload.persistent_interval == 1};
+  return {
+      .mode = index % 3 == 0 ? Mode::EX : Mode::PR,
+      .is_persistent = index % workload.persistent_interval == 1 % workload.persistent_interval};
 }
 
 std::string get_page_name(const Workload& workload, Incarnation owner, std::int64_t index) {

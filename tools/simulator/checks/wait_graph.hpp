@@ -17,7 +17,7 @@ inline constexpr std::size_t kMaxVertexCount = 64;
 // Bit i stands for vertex i.
 using VertexMask = std::bitset<kVertexCapacity>;
 
-// The locks that an analysis covers. Requests and held modes newer than `latest_time` are ignored.
+// The locks that an analysis covers. Requests and held modes newer than `latest_time` add no edge.
 struct WaitScope {
   TrueTime latest_time = kEndOfTime;
   bool includes_evicted_members = false;

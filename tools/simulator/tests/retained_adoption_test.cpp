@@ -27,6 +27,19 @@ class RetainedAdoptionTest : public TakeoverTest {
     std::ranges::transform(*orphans, std::back_inserter(transactions), &LockDetails::transaction);
     return transactions;
   }
+  // Returns the lock's first holder and its adopter. Node 1 recovers both.
+  std::pair<MemberId, MemberId> crash_before_announcing_adoption() {
+    prepare_transaction(3, Mode::EX);
+    const MemberId owner = crash_node();
+    const MemberId adopter = cluster_.get_member(0);
+    adopt_lock(Mode::EX);
+    for (const NodeId node : {1, 2}) {
+      cluster_.get_network().truncate_link(0, node, 0);
+    }
+    injector_.crash_node(0, true);
+    cluster_.run_for(1s);
+    return {owner, adopter};
+  }
   // Recovers both members under `lock`, and releases it.
   void recover_members(MemberId first, MemberId second, ClientLock& lock) {
     client_.complete_recovery(0, first);
@@ -40,8 +53,35 @@ TEST_F(RetainedAdoptionTest, PlainLockMatchesBeforePersistentOne) {
   const TransactionId prepared = prepare_transaction(2, Mode::CW).started.id;
   const std::array members{crash_node(3), crash_node(2)};
   cluster_.run_for(1s);
+  client_.list_retained_locks(0, members[1]);
   recover_members(members[0], members[1], adopt_lock(Mode::CW));
   EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
+TEST_F(RetainedAdoptionTest, ConcurrentWriteByNameLeavesLockOfOtherFailedMember) {
+  client_.release_lock(acquire_lock(3, kName, Mode::CW));
+  const TransactionId prepared = prepare_transaction(2, Mode::CW).started.id;
+  const std::array members{crash_node(3), crash_node(2)};
+  cluster_.run_for(1s);
+  recover_members(members[0], members[1], adopt_lock(Mode::CW));
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
+TEST_F(RetainedAdoptionTest, FailedMembersLocksHaveLatestLabel) {
+  for (const int lock_count : {1, 100}) {  // The second exceeds slice_size.
+    ClientTransaction& transaction = cluster_.begin_transaction(3);
+    for (int index = 0; index < lock_count; ++index) {
+      cluster_.wait_for_outcome(
+          cluster_.request_lock(transaction, make_name(), Mode::EX, {.persistent = true}));
+    }
+    client_.describe_transaction(transaction, 0);
+  }
+  cluster_.run_for(20ms);
+  crash_node();
+  const auto orphans = client_.query_locks(1, LockQueryType::list_orphans);
+  cluster_.wait_until([this] { return !client_.has_unanswered_query(); });
+  EXPECT_EQ(orphans->size(), 101);
+  EXPECT_EQ(std::ranges::count(*orphans, "", &LockDetails::label), 0);
 }
 
 TEST_F(RetainedAdoptionTest, OnlyTransactionIdentifiesOneOfTwoPersistentLocks) {
@@ -138,15 +178,7 @@ TEST_F(RetainedAdoptionTest, FailedConversionLeavesNoPersistentLockAtMaster) {
 
 // The survivors cannot tell whether the adoption was delivered.
 TEST_F(RetainedAdoptionTest, UnannouncedAdoptionIsRetainedForBothHolders) {
-  prepare_transaction(3, Mode::EX);
-  const MemberId owner = crash_node();
-  const MemberId adopter = cluster_.get_member(0);
-  adopt_lock(Mode::EX);
-  for (const NodeId node : {1, 2}) {
-    cluster_.get_network().truncate_link(0, node, 0);
-  }
-  injector_.crash_node(0, true);
-  cluster_.run_for(1s);
+  const auto [owner, adopter] = crash_before_announcing_adoption();
   client_.release_retained_lock(1, adopter, kName);
   EXPECT_EQ(list_orphans().size(), 1);
   client_.release_retained_lock(1, owner, kName);
@@ -155,6 +187,17 @@ TEST_F(RetainedAdoptionTest, UnannouncedAdoptionIsRetainedForBothHolders) {
   client_.complete_recovery(1, owner);
   cluster_.wait_until_stable();
   EXPECT_TRUE(list_orphans().empty());
+}
+
+// tests/test_known_issues.py runs this as an expected failure.
+TEST_F(RetainedAdoptionTest, DISABLED_ReleasedAdoptionLeavesNoOrphan) {
+  const auto [owner, adopter] = crash_before_announcing_adoption();
+  client_.release_retained_lock(1, adopter, kName);
+  cluster_.run_for(10ms);
+  client_.complete_recovery(1, adopter);
+  client_.complete_recovery(1, owner);
+  cluster_.wait_until_stable();
+  EXPECT_TRUE(list_orphans().empty()) << "known issue: the released lock is an orphan";
 }
 
 }  // namespace
