@@ -25,8 +25,31 @@ class Location:
 
 
 def wait_for_begin(transaction: TransactionState) -> Steps[None]:
-    if transaction.is_beginning:
+    while transaction.is_beginning or transaction.is_reverting_adoptions:
         yield transaction.begin_waiters
+
+
+def send_bulk_release(protocol: Protocol, transaction: TransactionState,
+                      command: tuple[Argument, ...], savepoint: int = 0) -> Steps[Any]:
+    """Returns the reply to `command`, which releases the locks taken since `savepoint`.
+
+    An adopted lock among them that the application has not received first becomes an orphan again.
+    """
+    if not transaction.has_undelivered_adoption():
+        return (yield command)
+    transaction.is_reverting_adoptions = True
+    try:
+        yield ("PING",)  # Its reply follows the lock IDs of the adoptions.
+        for delivery, lock in list(transaction.adoptions.items()):
+            if lock and not delivery.is_complete and min(lock.rollback_modes) >= savepoint:
+                lock.is_release_sent = True
+                with contextlib.suppress(CommandError):  # It has ended already.
+                    yield ("UNLOCK", lock.id, "ORPHAN")
+                protocol.remove_lock(lock)
+        return (yield command)
+    finally:
+        transaction.is_reverting_adoptions = False
+        protocol.wake_waiters(transaction.begin_waiters)
 
 
 def check_begun(transaction: TransactionState) -> Steps[None]:
@@ -186,7 +209,8 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
         if not transaction.has_ended or is_prepared:
             transaction.has_ended = True
             yield from wait_for_begin(transaction)
-            yield ("TXN.END", *protocol.get_release_options(transaction, has_failed, orphan))
+            options = protocol.get_release_options(transaction, has_failed, orphan)
+            yield from send_bulk_release(protocol, transaction, ("TXN.END", *options))
             remove_locks(protocol)
 
     def prepare_command() -> tuple[Argument, ...] | None:
@@ -194,7 +218,7 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
         transaction.leave_scope()
         is_prepared = not transaction.has_ended
         transaction.has_ended = True
-        return ("TXN.END",) if is_prepared else None
+        return ("TXN.END",) if is_prepared and not transaction.has_undelivered_adoption() else None
 
     def remove_locks(protocol: Protocol) -> None:
         for resource in list(transaction.resources.values()):

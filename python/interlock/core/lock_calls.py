@@ -6,7 +6,7 @@ import re
 from typing import NamedTuple, NoReturn
 
 from interlock.core.call import Call, FastPath, Steps
-from interlock.core.client_calls import check_active, run_query
+from interlock.core.client_calls import check_active, run_query, send_bulk_release
 from interlock.core.grant_waits import await_grant, end_group
 from interlock.core.protocol import Protocol
 from interlock.core.request_order import (
@@ -80,9 +80,15 @@ def request_lock(name: str | bytes, request: Request, transaction: TransactionSt
         def add_requested_lock(lock_id: int) -> LockState:
             lock = LockState(lock_id, name, transaction, RequestState(call.delivery))
             add_lock(protocol, call, lock)
+            if transaction and request.adopt_orphan:
+                transaction.adoptions[call.delivery] = lock
             return lock
 
         yield from check_active(transaction)
+        if transaction and request.adopt_orphan:
+            if not transaction.has_undelivered_adoption():
+                transaction.adoptions.clear()
+            transaction.adoptions[call.delivery] = None
         lock = yield from send_request(protocol, transaction, name, command, add_requested_lock)
         if scope is not None:
             yield from await_grant(protocol, lock, scope)
@@ -267,7 +273,8 @@ def roll_back_to(transaction: TransactionState, savepoint: int,
         try:
             yield from protocol.wait_for_reverts()
             yield from check_active(transaction)
-            for lock_id, mode_name in (yield ("TXN.ROLLBACK", savepoint, *options)):
+            for lock_id, mode_name in (yield from send_bulk_release(
+                    protocol, transaction, ("TXN.ROLLBACK", savepoint, *options), savepoint)):
                 protocol.apply_rollback(lock_id, mode_name)
         finally:
             transaction.rollback_savepoints.remove(savepoint)

@@ -66,6 +66,12 @@ class TransactionState(ScopeMember):
     resources: dict[bytes, ResourceState] = field(default_factory=dict)  # By encoded name.
     latest_savepoint: int = 0
     rollback_savepoints: list[int] = field(default_factory=list)  # Of the rollbacks in progress.
+    # Includes each adoption that can still be reverted. None stands for a lock without a reply.
+    adoptions: dict[Delivery, LockState | None] = field(default_factory=dict)
+    is_reverting_adoptions: bool = False  # Later commands then wait among begin_waiters.
+
+    def has_undelivered_adoption(self) -> bool:
+        return not all(delivery.is_complete for delivery in self.adoptions)
 
     def get_resource(self, name: str | bytes) -> ResourceState:
         return self.resources.setdefault(encode_command(name), ResourceState())
