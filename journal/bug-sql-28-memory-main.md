@@ -9,3 +9,6 @@ Found by an independent model's test of the SQLite fixes. The transaction also c
 **Test.** SQL-28 in `tests/bugs/cases.txt`.
 
 **Notes.** A later, empty local file still counts as changed in that case, since the VFS gets no call after its phase one.
+
+A review found that the first fix let a later WAL file commit before a deferred commit that then failed. No commit is now deferred
+past such a file (`test_conflict_commits_no_later_wal_file`).

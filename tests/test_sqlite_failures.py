@@ -60,17 +60,21 @@ def test_each_attempt_at_a_first_commit_reports_its_error(connect, tmp_path):
     assert query_value(connection, "SELECT name FROM sqlite_schema") == "c"
 
 
-@pytest.mark.parametrize("pragma, reset", [("locking_mode=EXCLUSIVE", "locking_mode=NORMAL"),
-                                           ("journal_mode=OFF", "journal_mode=DELETE")])
-def test_unqualified_pragma_inside_a_transaction_fails_the_commit(connect, memory, pragma, reset):
-    memory.executescript(f"BEGIN; SELECT * FROM a; PRAGMA {pragma}; UPDATE a SET n = 1")
+@pytest.mark.parametrize("main, pragma, reset", [
+    ("memory", "locking_mode=EXCLUSIVE", "locking_mode=NORMAL"),
+    ("memory", "journal_mode=OFF", "journal_mode=DELETE"),
+    ("local", "journal_mode=OFF", "journal_mode=DELETE")])
+def test_unqualified_pragma_inside_a_transaction_fails_the_commit(connect, request, main, pragma,
+                                                                  reset):
+    connection = request.getfixturevalue(main)
+    connection.executescript(f"BEGIN; SELECT * FROM a; PRAGMA {pragma}; UPDATE a SET n = 1")
     with expect_code(sqlite3.SQLITE_IOERR):
-        memory.execute("COMMIT")
+        connection.execute("COMMIT")
     connect().execute("UPDATE a SET n = n + 2")
-    memory.execute(f"PRAGMA {reset}")
+    connection.execute(f"PRAGMA {reset}")
     with contextlib.suppress(sqlite3.OperationalError):  # SQLite unlocks at the next access.
-        memory.execute("SELECT * FROM a").fetchall()
-    memory.execute("UPDATE a SET n = n + 4")
+        connection.execute("SELECT * FROM a").fetchall()
+    connection.execute("UPDATE a SET n = n + 4")
     assert query_value(connect(), "SELECT n FROM a") == 6
 
 
@@ -421,3 +425,18 @@ def test_backup_is_stored_beside_a_transaction_on_an_empty_database(connect, clu
     target.executescript("BEGIN; PRAGMA empty.user_version=0")
     source.backup(target)
     assert query_value(connect(1), "SELECT n FROM a") == 0
+
+
+@concurrent_mode
+def test_conflict_commits_no_later_wal_file(connect, cluster, name, tmp_path):
+    writer, reader = connect(), connect(1)
+    writer.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
+    writer.execute("PRAGMA local.journal_mode=WAL").fetchall()
+    writer.execute("ATTACH ? AS empty", (get_uri(cluster, 0, name + "-empty"),))
+    create_counters(writer, "a", "local.b")
+    reader.executescript("BEGIN; SELECT * FROM a")
+    writer.executescript(
+        "BEGIN IMMEDIATE; UPDATE a SET n = 1; UPDATE b SET n = 1; PRAGMA busy_timeout=0")
+    with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
+        writer.execute("COMMIT")
+    assert query_value(writer, "SELECT n FROM b") == 0

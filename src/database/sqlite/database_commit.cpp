@@ -58,6 +58,9 @@ void DatabaseFile::commit_transaction() {
   throw_if_aborted();
   std::vector<DatabaseFile*> files = {this};
   for (const OpenDatabase& other : connection_.list_other_databases(*this)) {
+    if (!other.commits_earlier && other.is_writing() && other.is_in_wal_mode()) {
+      break;  // Its phase one is final, and must not precede a commit that can fail.
+    }
     auto* const file = static_cast<DatabaseFile*>(find_file(other.handle));
     // Outside autocommit mode, a backup commits only its destination.
     if (file != nullptr && !other.commits_earlier && other.has_active_journal() &&
