@@ -2,13 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/prctl.h>
+#include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
-#include <thread>
 
 #include "base/text.hpp"
 #include "membership/host_fence.hpp"
@@ -22,26 +21,21 @@ namespace {
 constexpr const char* kSupervisorScript =
     R"(trap '' PIPE; echo; read -r _ && { (trap - PIPE; exec "$0" >&2); echo $?; }; kill -KILL 0)";
 
-// Leads the session as a child subreaper, and runs its arguments. When they end, or at SIGTERM, it
-// kills its descendants, which may have their own process groups or sessions. It repeats the scan
-// until that finds no new process. It waits for a process of another user, which it cannot kill.
+// Leads the session, and runs its arguments. When they end, or at SIGTERM, it kills the rest of the
+// session, since an agent's children may have their own process groups, as under timeout(1). It
+// repeats the scan until that finds no new process.
 constexpr const char* kSessionLeaderScript = R"sh(
-kill_descendants() {
-  killed=$$ previous= status=0
+kill_session() {
+  trap '' TERM
+  killed=" $$ " previous=
   while [ "$killed" != "$previous" ]; do
     previous=$killed
     for file in $(cd /proc && echo [0-9]*/stat |
-                  LC_ALL=C xargs grep -lsE "\) . ($killed|[0-9]+ [0-9]+ $$) [^)]*\$"); do
+                  LC_ALL=C xargs grep -lsE "\) . [0-9]+ [0-9]+ $$ [^)]*\$"); do
       id=${file%/stat}
-      case "|$killed|" in *"|$id|"*) continue ;; esac
-      if kill -KILL "$id"; then killed="$killed|$id"; elif [ -e "/proc/$id" ]; then status=1; fi
+      case $killed in *" $id "*) ;; *) kill -KILL "$id" && killed="$killed$id " ;; esac
     done
   done
-  return $status
-}
-kill_session() {
-  trap '' TERM
-  until kill_descendants; do sleep 0.2; done
   exit
 }
 trap kill_session TERM
@@ -60,43 +54,32 @@ std::pair<posix::FileDescriptor, posix::FileDescriptor> create_sockets(Duration 
   return {posix::FileDescriptor(sockets[0]), posix::FileDescriptor(sockets[1])};
 }
 
-// Runs in the child of vfork(), with all signals blocked. Returns only after an error.
-int execute_session_leader(const char* const* arguments, int socket) {
-  // `socket` may itself be a standard descriptor, for which dup2() would keep FD_CLOEXEC.
-  const int socket_copy = ::fcntl(socket, F_DUPFD, STDERR_FILENO + 1);
-  if (socket_copy < 0 || ::setsid() < 0 || ::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 ||
-      ::dup2(socket_copy, STDIN_FILENO) < 0 || ::dup2(socket_copy, STDOUT_FILENO) < 0) {
-    return errno;
-  }
-  ::closefrom(STDERR_FILENO);
-  if (::open("/dev/null", O_WRONLY) < 0) {
-    return errno;
-  }
-  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
-    ::signal(signal_number, SIG_DFL);
-  }
+// Starts `arguments` in a session of its own, with default signal handling, and with `socket` as
+// its standard input and output.
+pid_t spawn_session(const char* const* arguments, int socket) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  int error = posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
+  error |= posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
+  error |= posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
+  error |= posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
   sigset_t signals;
   sigemptyset(&signals);
-  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  ::execvp(arguments[0], const_cast<char* const*>(arguments));
-  return errno;
-}
-
-// Starts `arguments` in a session of its own, with default signal handling, and with `socket` as
-// its standard input and output. posix_spawn() cannot make a subreaper. The calling thread blocks
-// all signals.
-pid_t spawn_session(const char* const* arguments, int socket) {
-  volatile int error = 0;
-  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*.vfork,clang-analyzer-unix.Vfork)
-  const pid_t process_id = ::vfork();
-  if (process_id == 0) {
-    error = execute_session_leader(arguments, socket);
-    ::_exit(EXIT_FAILURE);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  pid_t process_id = 0;
+  if (error == 0) {
+    error = ::posix_spawnp(&process_id, arguments[0], &actions, &attributes,
+                           const_cast<char* const*>(arguments), environ);
   }
-  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*.vfork,clang-analyzer-unix.Vfork)
-  posix::check_result(process_id, arguments[0]);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
   if (error != 0) {
-    TEMP_FAILURE_RETRY(::waitpid(process_id, nullptr, 0));
     throw std::system_error(error, std::generic_category(), arguments[0]);
   }
   return process_id;
@@ -109,7 +92,6 @@ void AgentProcess::SocketShutdown::operator()() const { ::shutdown(socket, SHUT_
 AgentProcess::AgentProcess(const std::string& program, Duration timeout,
                            const std::stop_token& stop_token)
     : sockets_(create_sockets(timeout)),
-      stop_token_(stop_token),
       stop_callback_(stop_token, SocketShutdown{sockets_.first.get()}) {
   // timeout(1) takes 0 as no limit.
   const std::string seconds =
@@ -128,12 +110,7 @@ AgentProcess::~AgentProcess() {
   if (::waitid(P_PID, process_id_, &information, WEXITED | WNOHANG | WNOWAIT) == 0) {
     ::kill(process_id_, SIGTERM);
     ::kill(-process_id_, SIGCONT);
-    // The leader may wait for a process of another user, which must not block the node's stop.
-    const MonotonicTime deadline = std::chrono::steady_clock::now() + kMaxAgentOverrun;
-    while (::waitpid(process_id_, nullptr, WNOHANG) == 0 &&
-           (!stop_token_.stop_requested() || std::chrono::steady_clock::now() < deadline)) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(2));
-    }
+    TEMP_FAILURE_RETRY(::waitpid(process_id_, nullptr, 0));
   }
 }
 
