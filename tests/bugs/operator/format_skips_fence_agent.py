@@ -1,7 +1,8 @@
 """O23, B12 (DISK-7 with --format): EX is granted although the former holder's agent has failed.
 
 Node 2's client holds EX. The node is killed, and its agent fails. The image is lost, and
-`accept-image --format` replaces it. --control keeps the image, and omits --format.
+`accept-image --format` replaces it. The nodes wait for node 2 on such an image, so the operator
+keeps it out, which does not confirm its fence. --control keeps the image, and omits --format.
 """
 
 from harness import run_reproduction, wait_until
@@ -31,6 +32,8 @@ def accept_image():
         if result.returncode != 0:
             return False, "accept-image was refused"
         cluster.start_disk()
+        assert wait_until(
+            lambda: cluster.run_operator_command("evict", 2, "--keep-out").returncode == 0, 10)
         assert wait_until(lambda: cluster.read_log("agent").count("on 0") >= 2, 20)
         is_granted = wait_until(lambda: try_lock(cluster), 8)
         assert holder.poll() is None and not cluster.is_fenced(2)
