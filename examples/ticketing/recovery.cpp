@@ -49,7 +49,11 @@ void release_unneeded_locks(Node& node, interlock::Incarnation fenced_server,
   for (const interlock::RetainedLock& lock :
        require_value(node.list_retained_locks(fenced_server))) {
     if (!needed_locks.contains(lock.name)) {
-      require_ok(node.release_retained_lock(fenced_server, lock.name));
+      // After `conflict`, the lock becomes an orphan, which purge_schema_orphans() ends.
+      if (const interlock::Status status = node.release_retained_lock(fenced_server, lock.name);
+          status.get_code() != interlock::StatusCode::conflict) {
+        require_ok(status);
+      }
     }
   }
 }

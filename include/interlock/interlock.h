@@ -358,7 +358,8 @@ interlock_status interlock_node_list_retained_locks(interlock_node* node,
                                                     interlock_retained_lock_visitor visit,
                                                     void* context);
 /* Ends its retained locks on `name`, if it has any. The caller has durably recorded that no later
- * recovery may write under them. */
+ * recovery may write under them. Fails with INTERLOCK_CONFLICT, and changes nothing, if a failure
+ * has interrupted the adoption of a persistent lock on `name`. */
 interlock_status interlock_node_release_retained_lock(interlock_node* node,
                                                       interlock_incarnation incarnation,
                                                       const char* name, size_t name_size);

@@ -337,7 +337,8 @@ class INTERLOCK_API Node {
   // A name that only `incarnation` knew is missing, and grants nothing until complete_recovery().
   Result<std::vector<RetainedLock>> list_retained_locks(Incarnation incarnation);
   // Ends its retained locks on `name`, if it has any. The caller has durably recorded that no later
-  // recovery may write under them.
+  // recovery may write under them. Fails with `conflict`, and changes nothing, if a failure has
+  // interrupted the adoption of a persistent lock on `name`.
   Status release_retained_lock(Incarnation incarnation, std::string_view name);
   // Reports that the data of `incarnation` is repaired or covered by adopted locks. Its persistent
   // locks that were neither adopted nor released become orphans.

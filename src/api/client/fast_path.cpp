@@ -68,6 +68,7 @@ std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, const Has
     return std::nullopt;
   }
   lock.lock = grant->lock;
+  session.get_client().get_handles().store_owner(lock.lock, lock.transaction);
   FastSlot& slot = session.get_block().fast_slots[grant->slot_index];
   if (!slot.try_acquire(lock, session.get_block().is_active,
                         delegations.get_token_word(lock.token))) [[unlikely]] {

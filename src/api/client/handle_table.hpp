@@ -54,15 +54,20 @@ class HandleTable {
     return get_record(get_handle_index(handle)).compare_exchange_strong(expected, record);
   }
 
-  // Whether the transaction of a lock with `record`, if it has one, is still running.
-  bool has_live_owner(HandleRecord record) {
+  // A record has no space for the whole handle of `transaction`, which may be 0. Call this for each
+  // new lock, before its record can get the state `lock`.
+  void store_owner(Handle lock, Handle transaction) {
+    get_generations(lock).store(combine_generations(lock, get_handle_generation(transaction)),
+                                std::memory_order_release);
+  }
+  // Whether the transaction of `lock`, which has `record`, is still running, if it has one.
+  bool has_live_owner(Handle lock, HandleRecord record) {
     if (record.owner == 0) {
       return true;
     }
     const HandleRecord owner = load_record(record.owner);
-    const Handle handle = make_handle(owner.generation, get_handle_index(record.owner));
     return owner.state == HandleState::transaction &&
-           handle % (Handle{1} << HandleRecord::kOwnerBitCount) == record.owner;
+           get_generations(lock).load() == combine_generations(lock, owner.generation);
   }
 
  private:
@@ -72,9 +77,17 @@ class HandleTable {
     return records_.get_element<std::atomic<HandleRecord>>(index);
   }
 
+  std::atomic<std::uint64_t>& get_generations(Handle lock) {
+    return generations_.get_element<std::atomic<std::uint64_t>>(get_handle_index(lock));
+  }
+  static std::uint64_t combine_generations(Handle lock, std::uint64_t owner_generation) {
+    return get_handle_generation(lock) << 32 | owner_generation;
+  }
+
   const std::uint32_t first_generation_;
   std::atomic<std::uint32_t> last_index_ = 0;
   Segment records_;
+  Segment generations_;  // By the index of a lock: its own generation, and its transaction's.
 };
 
 }  // namespace interlock::detail

@@ -18,7 +18,7 @@ std::optional<HandleRecord> find_lock(Client& client, Handle lock) {
   }
   const bool is_live = record.state == HandleState::lock &&
                        record.generation == get_handle_generation(lock) &&
-                       handles.has_live_owner(record);
+                       handles.has_live_owner(lock, record);
   return is_live ? std::optional(record) : std::nullopt;
 }
 

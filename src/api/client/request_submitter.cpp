@@ -79,6 +79,7 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
     transaction_->announce(session_);
   }
   const LockRequestRecord record = add_new_lock(operation.lock, mode);
+  client.get_handles().store_owner(operation.lock, operation.transaction);
   client.get_handles().store_record(operation.lock, HandleState::lock, operation.transaction);
   session_.submit_operation(operation, name.bytes, &limit_);
   return SubmittedRequest{record};

@@ -15,6 +15,7 @@ bool LeaveSequence::run_steps() {
   const MonotonicTime now = context_.now;
   if (phase_ == Phase::not_started) {
     context_.page.is_leaving = true;
+    context_.engine.announce_leave();
     begin_phase(Phase::ending_transactions, posix::read_boot_clock() + grace_period_);
     next_count_time_ = now;
   }

@@ -90,6 +90,7 @@ class Engine {
   // These two end with the event `released`. The first has then filled `locks`.
   Status list_retained_locks(MemberId member, std::shared_ptr<EncodedList<RetainedLock>> locks,
                              EventTarget target);
+  // Fails with `conflict`, and changes nothing, if an adoption on `name` was interrupted.
   Status release_retained_lock(MemberId member, std::string_view name, EventTarget target);
   // Ends with the event `released`, and has then filled `locks`.
   Status query_locks(const LockQuery& query, std::shared_ptr<EncodedList<LockDetails>> locks,
@@ -103,8 +104,10 @@ class Engine {
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();
-  // Whether a joiner still lacks persistent locks that this node knows. The driver delays leave()
-  // meanwhile.
+  // No other member's leave relies on this node from now on.
+  void announce_leave();
+  // Whether a joiner still lacks persistent locks that this node knows, and no other member is
+  // known to remain with them. The driver calls announce_leave(), and delays leave() meanwhile.
   bool must_transfer_persistent_locks() const;
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();

@@ -234,6 +234,15 @@ bool MembershipAgent::has_peer_without_state(MonotonicTime now) const {
          select_nodes(view_.nodes, lacks_state) != 0;
 }
 
+bool MembershipAgent::has_remaining_peer_with_state() const {
+  const auto keeps_state = [this](NodeId node) {
+    const HeartbeatSlot& slot = heartbeats_.get_slot(node);
+    return node != config_.node && slot.has_replicated_state && !slot.has_announced_leave &&
+           heartbeats_.get_running_duration(node).has_value();
+  };
+  return has_read_after_announcement_ && select_nodes(view_.nodes, keeps_state) != 0;
+}
+
 NodeMask MembershipAgent::get_silent_nodes(MonotonicTime now, Duration duration) const {
   return peers_.get_silent_nodes(now, view_.nodes & ~get_node_bit(config_.node), duration);
 }
@@ -307,7 +316,8 @@ HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
           .refusing_nodes = peers_.get_refusing_nodes(),
           .lapsed_duration = lease_.get_lapsed_duration(),
           .has_replicated_state = listener_.has_replicated_state(),
-          .lacks_recovery_handler = !listener_.is_recovery_handler_running()};
+          .lacks_recovery_handler = !listener_.is_recovery_handler_running(),
+          .has_announced_leave = leave_announcement_time_ != kNever};
 }
 
 void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& request,
@@ -317,6 +327,9 @@ void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& re
       heartbeats_.record_own_lapse();
     }
     lease_.record_renewal(now, request.send_time);
+    if (request.send_time > leave_announcement_time_) {
+      announcement_write_time_ = std::min(announcement_write_time_, now);
+    }
   } else if (request.operation == ControlOperation::fence) {
     for (const MemberId member :
          fencer_.record_fence(now, request.target, replica_.get_disk_revision())) {
@@ -339,6 +352,7 @@ void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_t
     heartbeats_.restart_observation();  // What stops this node's renewals may stop the others'.
   }
   heartbeats_.record_read(now, send_time, reply.heartbeats);
+  has_read_after_announcement_ |= send_time > announcement_write_time_;
   fencer_.record_read(now, reply);
   join_policy_.record_disk_read(now, send_time);
   if (has_joined()) {

@@ -107,6 +107,8 @@ class MembershipAgent {
   std::vector<AgentRequest> take_agent_requests() { return std::exchange(agent_requests_, {}); }
   void record_agent_result(MonotonicTime now, const AgentResult& result);
 
+  // Tells the other members, through the heartbeat slot, not to rely on this one's state.
+  void announce_leave(MonotonicTime now) { leave_announcement_time_ = now; }
   // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
   // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.
   void leave(MonotonicTime now, bool needs_recovery);
@@ -155,6 +157,9 @@ class MembershipAgent {
   // Whether another member lacks MembershipListener::has_replicated_state(). False once the disk,
   // which would show a change, has been unreachable for as long as leave() waits for it.
   bool has_peer_without_state(MonotonicTime now) const;
+  // Whether a running member has that state, and had announced no leave at a read that followed the
+  // write of this member's announcement. So no two members rely on each other.
+  bool has_remaining_peer_with_state() const;
   // Whether this node has fenced every departure of the view, and has since waited out the lease
   // of each one that is not graceful. get_next_deadline() covers the moment when that becomes true.
   bool are_departures_expired(MonotonicTime now) const;
@@ -234,6 +239,9 @@ class MembershipAgent {
   std::vector<MemberId> repaired_departures_;
   std::vector<MemberId> finished_departures_;
   std::uint32_t obsolete_epoch_ = 0;
+  MonotonicTime leave_announcement_time_ = kNever;
+  MonotonicTime announcement_write_time_ = kNever;  // Of the first reply to a write that had it.
+  bool has_read_after_announcement_ = false;
   bool leave_needs_recovery_ = false;
   MonotonicTime leave_deadline_ = kNever;
 

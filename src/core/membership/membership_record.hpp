@@ -164,6 +164,8 @@ struct MembershipRecord {
   NodeMask get_serving_nodes() const { return get_demoted_nodes(DemotionCause::none); }
   // Whether some departure does.
   bool needs_recovery() const;
+  // The same, without those that are repaired and await only the inheritance of persistent locks.
+  bool needs_repair() const;
   View make_view() const;
   MembershipRecord copy_without_events() const;
 };

@@ -226,6 +226,15 @@ PersistentLockRegistry::Entries OrphanLocks::list_locks(MemberId owner,
   return entries;
 }
 
+// The survivors have the same entries whether the adopter has received its grant or not. Ending one
+// could lose a lock that the adopter never had, or leave the other to return as an orphan.
+bool OrphanLocks::has_interrupted_adoption(MemberId departed, std::string_view name) const {
+  return std::ranges::any_of(list_locks(departed, name), [this](const PersistentLock* entry) {
+    return !entry->is_orphan &&
+           (entry->is_unconfirmed || registry_.list_holders(entry->key).size() > 1);
+  });
+}
+
 bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view name) {
   for (const PersistentLock* entry : list_locks(departed, name)) {
     if (!entry->is_orphan) {

@@ -61,6 +61,8 @@ class OrphanLocks {
   bool has_handler_locks() const { return !handler_locks_.empty(); }
   // The recovery handler lists the retained locks of `departed`.
   void record_listing(MemberId departed) { last_listed_member_ = departed; }
+  // Whether `departed` has a persistent lock on `name` in an adoption whose outcome is unknown.
+  bool has_interrupted_adoption(MemberId departed, std::string_view name) const;
   // The recovery handler releases `name`, so no orphan succeeds the locks of `departed` on it.
   // Returns false if `departed` also kept an orphan there, which must stay retained.
   bool discard_retained_locks(MemberId departed, std::string_view name);

@@ -73,7 +73,7 @@ bool PersistentLockPublisher::has_withdrawn_predecessor(PoolIndex lock) const {
 void PersistentLockPublisher::publish_label(PoolIndex lock) {
   const PersistentLock* const entry = has_publication(lock) ? find_entry(lock) : nullptr;
   if (entry != nullptr && entry->mode != Mode::NL && entry->key.id == entry->key.holder &&
-      entry->label != table_.summarize_transaction(lock).label) {
+      !table_[lock].is_attached && entry->label != table_.summarize_transaction(lock).label) {
     publish_entry(lock, get_publication(lock), /*is_new=*/false);
   }
 }
@@ -97,12 +97,13 @@ void PersistentLockPublisher::publish_orphan(PoolIndex lock) {
 }
 
 // A lock that was adopted, or has left its transaction, keeps the published transaction and label.
+// An attachment can end at any time without a message, so it changes neither.
 void PersistentLockPublisher::publish_entry(PoolIndex lock, Publication& publication, bool is_new) {
   PersistentLock& entry = publication.entry;
   if (entry.key.id == entry.key.holder && (is_new || table_[lock].transaction != 0)) {
-    const TransactionSummary transaction = table_.summarize_transaction(lock);
-    entry.transaction = transaction.id;
-    set_label(publication, transaction.label);
+    entry.transaction = table_.get_transactions().get_owning_transaction_id(lock);
+    set_label(publication,
+              table_[lock].is_attached ? "" : table_.summarize_transaction(lock).label);
   }
   registry_.publish_change(entry);
 }

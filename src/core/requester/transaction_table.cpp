@@ -74,10 +74,16 @@ void TransactionTable::prefetch_slot(TransactionHandle handle, std::string_view 
 
 TransactionId TransactionTable::get_transaction_id(PoolIndex lock) const {
   const PoolIndex transaction = locks_[lock].transaction;
-  return transaction != 0 ? records_[transaction].id
-                          : TransactionId{kNonTransactionalLockOrigin |
-                                              static_cast<std::uint64_t>(context_.self),
-                                          make_record_id<std::uint64_t>(locks_, lock)};
+  return transaction != 0 ? records_[transaction].id : get_owning_transaction_id(lock);
+}
+
+TransactionId TransactionTable::get_owning_transaction_id(PoolIndex lock) const {
+  const LockRecord& record = locks_[lock];
+  if (record.transaction != 0 && !record.is_attached) {
+    return records_[record.transaction].id;
+  }
+  return {kNonTransactionalLockOrigin | static_cast<std::uint64_t>(context_.self),
+          make_record_id<std::uint64_t>(locks_, lock)};
 }
 
 IndexList<LockRecord>& TransactionTable::get_list(const LockRecord& record) {

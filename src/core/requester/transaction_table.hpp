@@ -42,6 +42,8 @@ class TransactionTable {
 
   // A lock outside any transaction has a transaction ID of its own, which contains its lock ID.
   TransactionId get_transaction_id(PoolIndex lock) const;
+  // The same, but an attached lock has its own ID too.
+  TransactionId get_owning_transaction_id(PoolIndex lock) const;
 
   void record_remote_answer(LockIndex lock) {
     if (locks_[lock].transaction != 0) {

@@ -51,8 +51,8 @@ int main(int, char** arguments) {
   }
   std::optional<Transaction> transaction;
   const auto run_command = [&](const std::string& text) -> std::string {
-    std::string command, first, second;
-    std::istringstream(text) >> command >> first >> second;
+    std::string command, first, second, third;
+    std::istringstream(text) >> command >> first >> second >> third;
     const auto parse_incarnation = [&] {
       return Incarnation{NodeId(stoul(first)), std::uint32_t(stoul(second))};
     };
@@ -64,6 +64,9 @@ int main(int, char** arguments) {
     }
     if (command == "list_retained_locks") {
       return format_count(node.list_retained_locks(parse_incarnation()));
+    }
+    if (command == "release_retained_lock") {
+      return format_code(node.release_retained_lock(parse_incarnation(), third).get_code());
     }
     if (command == "adopt_lock") {
       return wait_for_grant(queue, queue.adopt_lock(transaction ? &*transaction : nullptr, first,

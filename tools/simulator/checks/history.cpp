@@ -40,7 +40,8 @@ Lock& History::record_request(MemberId owner, TransactionNumber transaction, std
   Lock& lock = model_.locks.emplace_back(Lock{.index = model_.locks.size(),
                                               .owner = &get_member(owner),
                                               .resource = &get_resource(name),
-                                              .transaction = transaction});
+                                              .transaction = transaction,
+                                              .owning_transaction = transaction});
   lock.resource->locks.push_back(&lock);
   submit_request(lock, is_adoption ? RequestKind::adoption : RequestKind::new_lock, mode, options);
   return lock;
@@ -110,7 +111,6 @@ void History::record_attachment(Lock& lock, TransactionNumber transaction) {
   INTERLOCK_TRACE(scheduler_, "  {} moves to transaction {}", format_lock(lock), transaction);
   lock.transaction = transaction;
   lock.held_since = model_.now;
-  orphans_.record_attachment(lock);
   finish_change(*lock.resource);
 }
 
@@ -368,6 +368,14 @@ void History::record_retained_release(MemberId owner, std::string_view name) {
   }
   for (PersistentHold* hold : get_resource(name).persistent_holds) {
     hold->is_certain &= hold->confirmed_step || hold->lock->owner->id != owner;
+  }
+}
+
+void History::check_refused_release(std::string_view name) {
+  const Resource& resource = get_resource(name);
+  if (resource.persistent_holds.empty() || resource.adopters.empty()) {
+    throw Violation("orphan", "release_retained_lock refused name={}, which had no adoption",
+                    escape_bytes(name));
   }
 }
 

@@ -62,6 +62,7 @@ class History {
   void record_leave(MemberId member);
   void record_exit(MemberId member);
   void record_retained_release(MemberId owner, std::string_view name);
+  void check_refused_release(std::string_view name);
   OrphanQuery& record_orphan_query(MemberId caller, OrphanQuery query);
   void record_orphan_answer(OrphanQuery& query, StatusCode status,
                             const std::vector<ReportedOrphan>& orphans);

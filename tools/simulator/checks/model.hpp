@@ -99,7 +99,8 @@ struct Lock {
   std::size_t index = 0;
   Member* owner = nullptr;
   Resource* resource = nullptr;
-  TransactionNumber transaction = 0;  // The one to which it is attached, if any.
+  TransactionNumber transaction = 0;         // The one to which it is attached, if any.
+  TransactionNumber owning_transaction = 0;  // No attachment changes it.
   std::optional<Mode> held_mode;
   Instant held_since;  // The latest change of held_mode or transaction.
   std::optional<Request> request;
@@ -118,7 +119,7 @@ struct Lock {
 // The period in which one Lock holds a persistent lock, and the orphan that it leaves.
 struct PersistentHold {
   const Lock* lock = nullptr;
-  std::set<TransactionNumber> transactions;  // Several only if the lock has been attached.
+  std::set<TransactionNumber> transactions;  // Several if it cannot be told from another one.
   Mode mode = Mode::NL;                      // It was granted, and has not been given up.
   // Also those of undelivered grants and unacknowledged releases, which a failure can leave.
   std::set<Mode> possible_modes;

@@ -68,12 +68,8 @@ void OrphanModel::record_request(Lock& lock, const Request& request) {
     hold.mode = request.mode;
   }
   hold.is_adopted = hold.is_adopted && hold.mode != Mode::NL;
-  record_attachment(lock);
-}
-
-void OrphanModel::record_attachment(const Lock& lock) {
-  if (PersistentHold* const hold = find_hold(lock); hold != nullptr && !hold->is_adopted) {
-    hold->transactions.insert(lock.transaction);
+  if (!hold.is_adopted) {
+    hold.transactions.insert(lock.owning_transaction);
   }
 }
 

@@ -33,9 +33,8 @@ class OrphanModel {
  public:
   explicit OrphanModel(Model& model) : model_(model) {}
 
-  // The lock already has its new request, or its new transaction.
+  // The lock already has its new request.
   void record_request(Lock& lock, const Request& request);
-  void record_attachment(const Lock& lock);
   // The grant that follows takes over a persistent lock of `transaction`.
   void record_adoption(Lock& lock, const Request& request, TransactionNumber transaction);
   void record_grant(Lock& lock, const Request& request);

@@ -40,6 +40,9 @@ void Client::call_engine(MemberId member, std::string_view operation_name, Opera
                (operation_name == "begin_transaction" || operation_name == "request_lock" ||
                 operation_name == "request_at_least" || operation_name == "adopt_lock")) {
       cluster_.increment_counter("outcome", "refused_at_limit");
+    } else if (status.get_code() == StatusCode::conflict &&
+               operation_name == "release_retained_lock") {
+      cluster_.increment_counter("outcome", "refused_release");
     } else {
       throw Violation("operation", "{} on {} failed with `{}`: {}", operation_name,
                       format_member(member), get_status_code_name(status.get_code()),
@@ -454,16 +457,25 @@ ReportedOrphan Client::make_reported_orphan(const LockDetails& orphan) const {
   return {orphan.name, orphan.held_mode.value_or(Mode::NL), number};
 }
 
-void Client::release_retained_lock(NodeId node, MemberId owner, std::string_view name) {
+bool Client::release_retained_lock(NodeId node, MemberId owner, std::string_view name) {
   INTERLOCK_TRACE(cluster_.get_scheduler(), "node {} releases {} of {}", node, name,
                   format_member(owner));
   ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
+  bool is_accepted = false;
   call_engine(
       query.owner, "release_retained_lock",
       [&](Engine& engine) {
         return engine.release_retained_lock(owner, name, {&query, kQueryQueue});
       },
-      [&](const Status&) { history_.record_retained_release(owner, name); });
+      [&](const Status&) {
+        is_accepted = true;
+        history_.record_retained_release(owner, name);
+      });
+  if (!is_accepted) {
+    query.is_answered = true;
+    history_.check_refused_release(name);
+  }
+  return is_accepted;
 }
 
 // The engine refuses the call if the recovery has meanwhile been completed or reassigned.

@@ -53,6 +53,23 @@ TEST_F(RegistryTransferTest, LeaseAndLeaveWaitForLastPart) {
   EXPECT_TRUE(has_lease(0));
 }
 
+TEST_F(RegistryTransferTest, LeaveReliesOnlyOnMemberThatRemains) {
+  const auto announce_leave = [this](NodeId node) {
+    std::ignore = cluster_.call_engine(node, [](Engine& engine) {
+      engine.announce_leave();
+      return true;
+    });
+    cluster_.run_for(200ms);
+  };
+  begin_transfer();
+  injector_.cut_links(get_node_bit(2), get_node_bit(0), false, 600ms);
+  announce_leave(2);
+  EXPECT_FALSE(cluster_.get_engine(2).must_transfer_persistent_locks());
+  announce_leave(1);
+  EXPECT_FALSE(has_lease(0));
+  EXPECT_TRUE(cluster_.get_engine(2).must_transfer_persistent_locks());
+}
+
 TEST_F(RegistryTransferTest, JoinerAppliesChangesBetweenParts) {
   begin_transfer();
   cluster_.get_client().release_lock(*locks_.front());

@@ -176,28 +176,44 @@ TEST_F(RetainedAdoptionTest, FailedConversionLeavesNoPersistentLockAtMaster) {
   EXPECT_TRUE(locks->empty());
 }
 
+TEST_F(RetainedAdoptionTest, AttachmentChangesNoTransactionOfOrphan) {
+  ClientLock& lock = *client_.request_lock(3, nullptr, kName, Mode::PR);
+  cluster_.wait_for_outcome(lock);
+  ClientTransaction& transaction = cluster_.begin_transaction(3);
+  client_.attach_lock(transaction, lock);
+  client_.request_conversion(lock, Mode::EX, {.persistent = true});
+  cluster_.wait_for_outcome(lock);
+  client_.describe_transaction(transaction, 0);
+  client_.end_transaction(transaction);
+  client_.release_lock(lock, {.orphan = true});
+  const std::vector<TransactionId> orphans = list_orphans();
+  ASSERT_EQ(orphans.size(), 1);
+  EXPECT_NE(orphans.front(), transaction.started.id);
+}
+
 // The survivors cannot tell whether the adoption was delivered.
-TEST_F(RetainedAdoptionTest, UnannouncedAdoptionIsRetainedForBothHolders) {
+TEST_F(RetainedAdoptionTest, RefusesReleaseOfUnannouncedAdoption) {
   const auto [owner, adopter] = crash_before_announcing_adoption();
-  client_.release_retained_lock(1, adopter, kName);
+  EXPECT_FALSE(client_.release_retained_lock(1, adopter, kName));
+  EXPECT_FALSE(client_.release_retained_lock(1, owner, kName));
+  client_.complete_recovery(1, adopter);
+  client_.complete_recovery(1, owner);
+  cluster_.wait_until_stable();
   EXPECT_EQ(list_orphans().size(), 1);
-  client_.release_retained_lock(1, owner, kName);
+  client_.query_locks(1, LockQueryType::purge_orphans, std::string(kName));
   cluster_.run_for(10ms);
+  EXPECT_TRUE(list_orphans().empty());
+}
+
+TEST_F(RetainedAdoptionTest, AdoptionEndsBothHoldersOfUnannouncedAdoption) {
+  const auto [owner, adopter] = crash_before_announcing_adoption();
+  ClientLock& lock = *client_.request_lock(1, nullptr, kName, Mode::EX, {}, true);
+  ASSERT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+  client_.release_lock(lock);
   client_.complete_recovery(1, adopter);
   client_.complete_recovery(1, owner);
   cluster_.wait_until_stable();
   EXPECT_TRUE(list_orphans().empty());
-}
-
-// tests/test_known_issues.py runs this as an expected failure.
-TEST_F(RetainedAdoptionTest, DISABLED_ReleasedAdoptionLeavesNoOrphan) {
-  const auto [owner, adopter] = crash_before_announcing_adoption();
-  client_.release_retained_lock(1, adopter, kName);
-  cluster_.run_for(10ms);
-  client_.complete_recovery(1, adopter);
-  client_.complete_recovery(1, owner);
-  cluster_.wait_until_stable();
-  EXPECT_TRUE(list_orphans().empty()) << "known issue: the released lock is an orphan";
 }
 
 }  // namespace

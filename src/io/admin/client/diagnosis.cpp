@@ -240,7 +240,7 @@ class Diagnoser {
     }
     return fmt::format("it has been healthy for {}{}",
                        format_duration(get_promotion_delay(record_, node)),
-                       record_.needs_recovery() ? " and every recovery is complete" : "");
+                       record_.needs_repair() ? " and every recovery is complete" : "");
   }
 
   // The member in the earliest phase is the one for which the others wait.
