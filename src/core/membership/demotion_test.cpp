@@ -76,6 +76,18 @@ TEST_P(DemotionTest, OneRequestInIdleClusterSufficesForDemotion) {
   expect_demoted_within(0x02, 45ms);
 }
 
+TEST_P(DemotionTest, DemotesNodeThatPausesBeforeItsFirstAnswer) {
+  for (NodeId node = 0; node < 3; ++node) {
+    MembershipConfig config = cluster_.make_config(node);
+    config.timing.suspicion_timeout = 60s;
+    cluster_.start_process(config);
+  }
+  cluster_.run_until_members(0x07);
+  cluster_.run_for(5ms);
+  cluster_.set_paused(0x02, true);
+  expect_demoted_within(0x02, 1600ms);
+}
+
 TEST_P(DemotionTest, IdleNodeRunsNoFrequentTimer) {
   form_cluster();
   const int start_count = cluster_.get_process(0).timer_count;

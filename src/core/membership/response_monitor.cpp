@@ -28,6 +28,8 @@ constexpr int kMarginPeakFactor = 6;
 constexpr int kMarginTimeoutDivisor = 40;
 // Leaves a third of 100 ms for the ping and the takeover.
 constexpr Duration kMaxMargin = 67500us;
+// The lowest threshold for a member's first answer, which may wait for its connection.
+constexpr Duration kFirstResponseThreshold = 1s;
 
 // What the two rebuilds of a demotion cost, in reference times. A peer is slow once it has caused
 // this much lag.
@@ -198,7 +200,8 @@ Duration ResponseMonitor::get_reference_time(NodeId node) const {
 // A demoted peer must not look healthy because its own demotion has raised the threshold.
 Duration ResponseMonitor::get_threshold(NodeId node) const {
   return std::max({kOverdueFactor * get_reference_time(node), margin_,
-                   view_.is_demoted(node) ? Duration() : wrong_demotion_margin_});
+                   view_.is_demoted(node) ? Duration() : wrong_demotion_margin_,
+                   links_[node].response_time ? Duration() : kFirstResponseThreshold});
 }
 
 Duration ResponseMonitor::get_response_time(NodeId node) const {
@@ -257,18 +260,17 @@ void ResponseMonitor::update_reference_time() {
   });
 }
 
-// The first answer of a member may wait for its connection.
 void ResponseMonitor::classify_peers(MonotonicTime now) {
   update_reference_time();
   late_nodes_ = select_nodes(pinged_nodes_, [this](NodeId node) {
-    return links_[node].response_time && links_[node].ping_age >= get_threshold(node) * 2 / 3;
+    return links_[node].ping_age >= get_threshold(node) * 2 / 3;
   });
   overdue_nodes_ = select_nodes(
       late_nodes_, [this](NodeId node) { return links_[node].ping_age >= get_threshold(node); });
   silent_nodes_ = select_nodes(pinged_nodes_, [&](NodeId node) {
     const Link& link = links_[node];
-    return link.response_time &&
-           std::min(link.ping_age, peers_.get_silence(now, node)) >= link.ping_reference_time;
+    return std::min(link.ping_age, peers_.get_silence(now, node)) >=
+           (link.response_time ? link.ping_reference_time : kFirstResponseThreshold);
   });
   lagging_nodes_ =
       select_nodes(get_peer_nodes(), [this](NodeId node) { return links_[node].lag > Duration(); });
