@@ -20,7 +20,7 @@ from support.disk_access import create_volume, read_bytes, write_bytes
 from support.fault_cluster import FAULT_TIMING, create_fault_cluster
 from support.known_issues import BugReproducedError
 from support.namespaces import Namespace
-from support.operator_commands import list_membership_events
+from support.operator_commands import record_membership_events
 from support.resp import get_error_code
 from support.waiting import TIMEOUT, wait_until
 
@@ -205,12 +205,12 @@ def test_copy_is_refused_and_forms_a_separate_cluster_once_accepted(start_cluste
     write_bytes(production, 0, "sold")
     staging = create_staging_cluster(create_cluster, production)
     shutil.copy2(production.image_file, staging.image_file)
-    events = list_membership_events(production)
-    run_successfully(*verify_refusal(staging, "copy"), "--highest-token", 0)
-    assert read_bytes(staging.start(), 2) == b"sold"
-    write_bytes(staging, 0, "test")
-    assert read_bytes(production, 1) == b"sold"
-    assert list_membership_events(production) == events
+    with record_membership_events(production) as events:
+        run_successfully(*verify_refusal(staging, "copy"), "--highest-token", 0)
+        assert read_bytes(staging.start(), 2) == b"sold"
+        write_bytes(staging, 0, "test")
+        assert read_bytes(production, 1) == b"sold"
+    assert events == []
 
 
 def test_clone_of_the_volume_is_refused_or_harms_no_member(create_cluster):
@@ -222,25 +222,25 @@ def test_clone_of_the_volume_is_refused_or_harms_no_member(create_cluster):
             production.start_node(node_id)
         production.wait_for_members([0, 1])
         production.connect(0).acquire_lock("seat", "EX")
-        events = list_membership_events(production)
-        clone_file = volume.copy_device(staging.directory / "clone")
+        with record_membership_events(production) as events:
+            clone_file = volume.copy_device(staging.directory / "clone")
 
-        (staging.directory / "volume").mkdir()
-        host.run_command("mount", "-o", "loop", clone_file, staging.directory / "volume")
-        staging.image_file.symlink_to(staging.directory / "volume/disk.img")
-        assert staging.spawn_process("refused", "disk", prefix=host.prefix).wait(20) == 2
-        assert "it is a copy" in staging.read_log("refused")
+            (staging.directory / "volume").mkdir()
+            host.run_command("mount", "-o", "loop", clone_file, staging.directory / "volume")
+            staging.image_file.symlink_to(staging.directory / "volume/disk.img")
+            assert staging.spawn_process("refused", "disk", prefix=host.prefix).wait(20) == 2
+            assert "it is a copy" in staging.read_log("refused")
 
-        # With the same host name and path, the clone looks like the original at a new address.
-        host.run_command("mount", "--bind", staging.directory / "volume", volume.mount_point)
-        staging.image_file.unlink()
-        staging.image_file.symlink_to(volume.mount_point / "disk.img")
-        staging.start_disk(host.prefix)
-        staging.spawn_node(2)
-        staging.wait_for_members([2])
-        production.wait_for_members([0, 1])
-        assert not production.connect(1).can_lock("seat")
-        assert list_membership_events(production) == events
+            # With the same host name and path, the clone looks like the original at a new address.
+            host.run_command("mount", "--bind", staging.directory / "volume", volume.mount_point)
+            staging.image_file.unlink()
+            staging.image_file.symlink_to(volume.mount_point / "disk.img")
+            staging.start_disk(host.prefix)
+            staging.spawn_node(2)
+            staging.wait_for_members([2])
+            production.wait_for_members([0, 1])
+            assert not production.connect(1).can_lock("seat")
+        assert events == []
         assert "another copy of the disk image" in production.read_log("node-0")
 
 

@@ -10,7 +10,8 @@ from support.cluster import TOLERANT_TIMING
 from support.counter_load import CounterLoad
 from support.fault_cluster import start_fault_cluster
 from support.namespaces import list_two_way_links
-from support.operator_commands import get_report, get_text, run_operator
+from support.operator_commands import (get_report, get_text, is_explained_by_stall,
+                                       record_membership_events, run_operator)
 from support.waiting import wait_until
 
 # No pause in these tests lasts until an eviction.
@@ -135,3 +136,20 @@ def test_crashed_node_rejoins_demoted():
         wait_for_promotion(cluster, 2)
         assert (("joined", None), ("demoted", "recent_failure")) in itertools.pairwise(
             list_events(cluster, 2))
+
+
+def test_only_a_measured_stall_explains_a_demotion():
+    with start_fault_cluster(3, NO_EVICTION_TIMING) as cluster:
+        cluster.pause_node(1)
+        wait_until(lambda: is_demoted(cluster, 1), "node 1 is demoted")
+        demotion = get_report(cluster, "events", "--node", 1)["events"][-1]
+        assert not is_explained_by_stall(demotion, [(0, 1), (time.time() + 1, time.time() + 2)])
+        cluster.resume_node(1)
+        wait_for_promotion(cluster, 1)
+
+        with record_membership_events(cluster) as events:
+            cluster.pause_node(1)
+            wait_until(lambda: is_demoted(cluster, 1), "node 1 is demoted again")
+            cluster.resume_node(1)
+            run_operator(cluster, "drain", 2)
+        assert {event["node"] for event in events} == {2}

@@ -9,7 +9,7 @@ import pytest
 from support.fault_cluster import (DISK, FAULT_TIMING, LEASE_PERIOD, SUSPICION_TIMEOUT,
                                    start_fault_cluster)
 from support.namespaces import DROP, REJECT_ICMP, REJECT_TCP, list_links, list_two_way_links
-from support.operator_commands import list_membership_events
+from support.operator_commands import record_membership_events
 from support.survival import check_survival
 from support.waiting import TIMEOUT, wait_until
 
@@ -73,9 +73,9 @@ def run_lasting_partition(partition):
 def test_losers_do_not_rejoin_until_the_partition_heals(partition):
     with run_lasting_partition(partition) as (cluster, _, _):
         prefix = cluster.network.hosts[DISK].prefix
-        events = list_membership_events(cluster, prefix=prefix)
-        time.sleep(4)  # Twice the first rejoin delay.
-        assert list_membership_events(cluster, prefix=prefix) == events
+        with record_membership_events(cluster, prefix=prefix) as events:
+            time.sleep(4)  # Twice the first rejoin delay.
+        assert events == []
 
 
 @pytest.mark.parametrize("partition", ["four_four", "one_link"])

@@ -8,8 +8,8 @@ import time
 from support.cluster import run_interlock
 from support.counter_load import CounterLoad
 from support.fault_cluster import create_fault_cluster, start_fault_cluster
-from support.operator_commands import (get_codes, get_report, list_membership_events, run_operator,
-                                       wait_for_problems)
+from support.operator_commands import (get_codes, get_report, record_membership_events,
+                                       run_operator, wait_for_problems)
 from support.waiting import TIMEOUT
 
 
@@ -112,16 +112,16 @@ def test_client_without_the_key_learns_and_changes_nothing(cluster):
     identity = (cluster.directory / "cluster.key").read_text().split(":")[0]
     config_file, _ = write_host_config(cluster, "other", [f"{identity}:{secrets.token_hex(32)}\n"])
     cluster.connect(0).acquire_lock("secret-name", "EX")
-    events = list_membership_events(cluster)
-
-    report = get_report(cluster, "locks", status=1, config_file=config_file)
-    assert report["locks"] == []
-    assert ["same key file" in node["error"] for node in report["unanswered_nodes"]] == [True] * 3
-    assert get_report(cluster, "status", status=1, config_file=config_file)["members"] == []
-    for arguments in (["events"], ["evict", 0]):
-        assert run_operator(cluster, *arguments, status=1, config_file=config_file).stdout == ""
-    assert "rejected an operator connection" in cluster.read_log("node-0")
-    assert list_membership_events(cluster) == events
+    with record_membership_events(cluster) as events:
+        report = get_report(cluster, "locks", status=1, config_file=config_file)
+        assert report["locks"] == []
+        assert ["same key file" in node["error"]
+                for node in report["unanswered_nodes"]] == [True] * 3
+        assert get_report(cluster, "status", status=1, config_file=config_file)["members"] == []
+        for arguments in (["events"], ["evict", 0]):
+            assert run_operator(cluster, *arguments, status=1, config_file=config_file).stdout == ""
+        assert "rejected an operator connection" in cluster.read_log("node-0")
+    assert events == []
 
 
 def test_node_refuses_a_query_for_another_cluster(cluster):

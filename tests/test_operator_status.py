@@ -9,7 +9,7 @@ import pytest
 from support.cluster import TOLERANT_TIMING, pause_process
 from support.fault_cluster import FAULT_TIMING, create_fault_cluster, start_fault_cluster
 from support.operator_commands import (connect_session, get_report, get_text,
-                                       list_membership_events, run_operator, wait_for_problems)
+                                       record_membership_events, run_operator, wait_for_problems)
 from support.resp import get_error_code
 from support.waiting import wait_until
 
@@ -103,26 +103,27 @@ def test_status_names_the_demoted_node_that_stalls_a_rebuild(age_index, extra_co
 def test_disk_outage_is_explained_and_locks_are_still_listed(is_paused):
     with start_fault_cluster(2) as cluster:
         cluster.connect(0).acquire_lock("row", "EX")
-        events = list_membership_events(cluster)
-        if is_paused:
-            pause_process(cluster.disk)
-        else:
-            cluster.kill_disk()
-        report = wait_for_problems(cluster, ["disk_unavailable", "lease_lapsed"],
-                                   timeout=PAUSE_TIMEOUT)
-        assert (report["members"], report["disk"]["is_available"]) == ([0, 1], False)
-        assert "held locks stay held" in get_message(report, "disk_unavailable")
-        assert get_report(cluster, "locks", timeout=PAUSE_TIMEOUT)["match_count"] == 1
-        for arguments in (["events"], ["evict", 1], ["admit", 1]):
-            result = run_operator(cluster, *arguments, status=1, timeout=0.2)
-            assert "cannot use the disk" in result.stderr and cluster.addresses[0] in result.stderr
+        with record_membership_events(cluster) as events:
+            if is_paused:
+                pause_process(cluster.disk)
+            else:
+                cluster.kill_disk()
+            report = wait_for_problems(cluster, ["disk_unavailable", "lease_lapsed"],
+                                       timeout=PAUSE_TIMEOUT)
+            assert (report["members"], report["disk"]["is_available"]) == ([0, 1], False)
+            assert "held locks stay held" in get_message(report, "disk_unavailable")
+            assert get_report(cluster, "locks", timeout=PAUSE_TIMEOUT)["match_count"] == 1
+            for arguments in (["events"], ["evict", 1], ["admit", 1]):
+                result = run_operator(cluster, *arguments, status=1, timeout=0.2)
+                assert "cannot use the disk" in result.stderr
+                assert cluster.addresses[0] in result.stderr
 
-        if is_paused:
-            cluster.disk.send_signal(signal.SIGCONT)
-        else:
-            cluster.start_disk()
-        wait_for_problems(cluster, [])
-        assert list_membership_events(cluster) == events
+            if is_paused:
+                cluster.disk.send_signal(signal.SIGCONT)
+            else:
+                cluster.start_disk()
+            wait_for_problems(cluster, [])
+        assert events == []
 
 
 def test_status_explains_each_stage_of_a_cluster_without_running_nodes():
@@ -198,19 +199,22 @@ def test_evict_fences_a_node_which_then_rejoins():
 
 def test_evict_keeps_a_node_out_until_admit():
     with start_fault_cluster(2) as cluster:
-        assert "stays out until `interlock admit 1`" in get_text(cluster, "evict", 1, "--keep-out")
-        wait_until(lambda: "keeps node 1 out" in get_message(
-            wait_for_problems(cluster, ["not_member"]), "not_member"), "the node says why it waits")
-        cluster.kill_nodes(1)
-        assert "keeps it out" in get_message(wait_for_problems(cluster, ["node_down"]), "node_down")
-        assert not get_report(cluster, "evict", 1, status=1)["is_evicted"]
-        cluster.spawn_node(1)
-        assert wait_for_problems(cluster, ["not_member"])["kept_out_nodes"] == [1]
+        with record_membership_events(cluster) as events:
+            output = get_text(cluster, "evict", 1, "--keep-out")
+            assert "stays out until `interlock admit 1`" in output
+            wait_until(lambda: "keeps node 1 out" in get_message(
+                wait_for_problems(cluster, ["not_member"]), "not_member"),
+                "the node says why it waits")
+            cluster.kill_nodes(1)
+            report = wait_for_problems(cluster, ["node_down"])
+            assert "keeps it out" in get_message(report, "node_down")
+            assert not get_report(cluster, "evict", 1, status=1)["is_evicted"]
+            cluster.spawn_node(1)
+            assert wait_for_problems(cluster, ["not_member"])["kept_out_nodes"] == [1]
 
-        assert get_report(cluster, "admit", 1)["is_changed"]
-        assert wait_for_problems(cluster, [])["members"] == [0, 1]
-        assert get_text(cluster, "admit", 1) == "Node 1 was not kept out.\n"
-        events = list_membership_events(cluster, "--node", 1)
-        assert [(event["type"], event.get("cause")) for event in events] == [
-            ("joined", None), ("evicted", "operator_request"), ("kept_out", None),
-            ("admitted", None), ("joined", None)]
+            assert get_report(cluster, "admit", 1)["is_changed"]
+            assert wait_for_problems(cluster, [])["members"] == [0, 1]
+            assert get_text(cluster, "admit", 1) == "Node 1 was not kept out.\n"
+        assert [(event["type"], event["node"], event.get("cause")) for event in events] == [
+            ("evicted", 1, "operator_request"), ("kept_out", 1, None), ("admitted", 1, None),
+            ("joined", 1, None)]
