@@ -10,7 +10,8 @@ task ran again. The task got `CancelledError`, but the orphan was gone.
 **Fix.** Invariant: no end or rollback releases an adopted lock that the application has not received. Both first make such a lock an
 orphan again. The transaction's later commands, and the next transaction, wait behind them.
 
-**Test.** `tests/bugs/clients/python_cancelled_adoption_ends_orphan.py`. It does not cover the rollback.
+**Test.** `tests/bugs/clients/python_cancelled_adoption_ends_orphan.py`, and for the rollback
+`test_rollback_keeps_the_orphan_of_a_cancelled_adoption`.
 
 **Cost.** Beside an unreceived adoption, one round trip, and one more for each such adoption.
 

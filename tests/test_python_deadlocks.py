@@ -1,5 +1,6 @@
-"""Deadlocks through the `with` blocks of the blocking Python client."""
+"""Deadlocks through the `with` blocks of the Python clients."""
 
+import asyncio
 import concurrent.futures
 import contextlib
 import threading
@@ -7,6 +8,7 @@ import threading
 import pytest
 
 import interlock
+from interlock import aio
 from support.waiting import TIMEOUT
 
 
@@ -53,3 +55,116 @@ def test_lock_that_another_thread_releases_closes_no_cycle(cluster, name, is_in_
             assert not concurrent.futures.wait([waiter], timeout=0.3).done
         lock.release()
         assert waiter.result(TIMEOUT).mode == "EX"
+
+
+def test_deadlock_is_found_while_two_waits_share_a_lock(cluster, name):
+    """The first wait, which takes the lock into its group, is on no cycle."""
+    def wait_in_block():
+        with shared_lock:
+            client.acquire(f"{name}/busy", "EX").release()
+
+    def convert_in_block():
+        with client.acquire(f"{name}/row", "EX"):
+            shared_lock.convert("EX", timeout=10)
+
+    holder, rival = cluster.connect(1), cluster.connect(1, protocol=3)
+    holder.acquire_lock(f"{name}/busy", "EX")
+    rival.run_command("TXN.COST", 1)
+    rival.acquire_lock(name, "PR")
+    with (concurrent.futures.ThreadPoolExecutor(2) as executor,
+          interlock.Client(cluster.get_socket_file(0)) as client):
+        shared_lock = client.acquire(name, "PR")
+        first_wait = executor.submit(wait_in_block)
+        cluster.wait_for_pending_requests(0, 1)
+        assert not concurrent.futures.wait([first_wait], timeout=0.1).done
+        second_wait = executor.submit(convert_in_block)
+        cluster.wait_for_pending_requests(0, 2)
+        rival.acquire_lock(f"{name}/row", "EX", "ASYNC")
+        error = second_wait.exception()
+        holder.run_command("UNLOCKALL")
+        assert isinstance(error, interlock.DeadlockError)
+        first_wait.result(TIMEOUT)
+
+
+async def await_in_task_group(coroutine):
+    try:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(coroutine)
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
+
+
+async def await_after_delay(coroutine):
+    task = asyncio.create_task(coroutine)
+    await asyncio.sleep(0.2)
+    await task
+
+
+async def await_with_wait(coroutine):
+    [task], _ = await asyncio.wait([asyncio.create_task(coroutine)])
+    task.result()
+
+
+@pytest.mark.parametrize("is_transactional", [False, True])
+@pytest.mark.parametrize("await_child", [
+    await_in_task_group, await_after_delay, await_with_wait, asyncio.shield,
+    lambda coroutine: next(iter(asyncio.as_completed([coroutine]))),
+    lambda coroutine: asyncio.wait_for(asyncio.gather(coroutine), TIMEOUT)])
+def test_deadlock_through_an_awaited_task_has_a_victim(cluster, name, await_child,
+                                                       is_transactional):
+    """An earlier sibling of the task waits too, and is on no cycle."""
+    async def run_test():
+        async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
+                    client.begin_transaction() as transaction,
+                    (transaction if is_transactional else client).acquire(name, "EX")):
+            rival.queue_lock(name, "EX")
+            with pytest.raises(interlock.DeadlockError):
+                await asyncio.gather(client.acquire(f"{name}/busy", "EX"),
+                                     run_child(client.acquire(f"{name}/row", "EX")))
+
+    async def run_child(coroutine):
+        await await_child(coroutine)
+
+    rival = cluster.connect(1, protocol=3)
+    cluster.connect(1).acquire_lock(f"{name}/busy", "EX")
+    rival.run_command("TXN.COST", 1)
+    rival.acquire_lock(f"{name}/row", "EX")
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("was_awaited", [False, True])
+def test_task_that_is_not_awaited_closes_no_cycle(cluster, name, was_awaited):
+    async def run_test():
+        async with asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client:
+            async with client.acquire(name, "EX"):
+                task = asyncio.create_task(client.acquire(f"{name}/row", "EX"))
+                if was_awaited:
+                    await asyncio.wait([task], timeout=0.3)
+                    await asyncio.sleep(0.3)
+                    await client.get_info()  # Its reply follows the end of the group.
+                lock_id = rival.acquire_lock(name, "EX", "ASYNC")
+                assert rival.read_outcome() == ("queued", lock_id, "EX")
+                await asyncio.sleep(0.5)
+            assert rival.read_outcome() == ("granted", lock_id, "EX")
+            rival.run_command("UNLOCKALL")
+            await task
+
+    rival = cluster.connect(1, protocol=3)
+    rival.acquire_lock(f"{name}/row", "EX")
+    asyncio.run(run_test())
+
+
+def test_sibling_tasks_wait_for_each_other_without_a_victim(cluster, name):
+    async def update_row(client):
+        async with client.acquire(f"{name}/row", "EX"), client.acquire(f"{name}/busy", "EX"):
+            pass
+
+    async def run_test():
+        async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
+                    client.begin_transaction(), client.acquire(name, "EX")):
+            asyncio.get_running_loop().call_later(1.5, holder.run_command, "UNLOCKALL")
+            await asyncio.gather(*(update_row(client) for _ in range(3)))
+
+    holder = cluster.connect(1)
+    holder.acquire_lock(f"{name}/busy", "EX")
+    asyncio.run(run_test())

@@ -10,6 +10,8 @@ from interlock.core.protocol import Protocol
 from interlock.errors import ConnectionClosedError
 
 RECEIVE_SIZE = 64 << 10
+# A Unix socket accepts this many bytes whole or not at all, whatever its buffer size.
+MAX_ATOMIC_SEND_SIZE = 2048
 
 
 class Channel:
@@ -21,6 +23,7 @@ class Channel:
 
     def __init__(self, socket_file: str | os.PathLike[str]) -> None:
         self.protocol = Protocol()
+        self.may_have_partial_command = False  # The node may have received only a part of one.
         self._owner_pid = os.getpid()
         with _sockets_mutex:
             self.socket = socket.socket(socket.AF_UNIX)
@@ -63,8 +66,10 @@ class Channel:
         """Sends as much as the socket accepts."""
         output = self.protocol.output
         try:
+            self.may_have_partial_command |= len(output) > MAX_ATOMIC_SEND_SIZE
             while output:
                 del output[:self.socket.send(output, socket.MSG_NOSIGNAL)]
+            self.may_have_partial_command = False
         except BlockingIOError:
             pass
         except OSError:

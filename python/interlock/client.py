@@ -9,6 +9,7 @@ from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
 from interlock.core.protocol import NoticeState
 from interlock.core.query_calls import LockDetails
+from interlock.core.state import Scope
 from interlock.interrupts import protect_entry
 from interlock.locks import BlockingNotice, Lock
 from interlock.modes import Mode
@@ -66,7 +67,7 @@ class Client:
 
     def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
         """Takes over an orphan, outside any transaction, or raises ConflictError."""
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, set())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, Scope())
         return self._connection.create_handle(call, Lock._get_handle)
 
     def list_orphans(self, name: str | bytes | None = None, *,

@@ -4,9 +4,9 @@ import contextlib
 import math
 import os
 import queue
+import sys
 import threading
 import time
-import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -17,8 +17,9 @@ from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
 from interlock.core.protocol import Protocol
 from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError, InterlockError
+from interlock.exit_commands import run_exit_command
 from interlock.interrupts import protect_entry
-from interlock.io_thread import IoThread, Task
+from interlock.io_thread import CLOSE_REASON, IoThread, Task
 
 Handle = TypeVar("Handle")
 
@@ -28,7 +29,17 @@ MAX_WAIT_INTERVAL = 0.1
 
 class _ThreadState(threading.local):
     def __init__(self) -> None:
-        self.scope: Scope = set()
+        self.scope = Scope()
+
+
+class _ThreadCloser:
+    """Closes the connection of `thread` when it is destroyed."""
+
+    def __init__(self, thread: IoThread) -> None:
+        self._thread = thread
+
+    def __del__(self) -> None:
+        self._thread.request_close()
 
 
 class Connection:
@@ -38,7 +49,6 @@ class Connection:
         self._channel = Channel(socket_file)
         self._thread = IoThread(self._channel)
         self._thread_state = _ThreadState()
-        weakref.finalize(self, self._thread.post_task, _close_protocol).atexit = False
         call = client_calls.open_session(name)
         try:
             completions = self._submit_call(call)
@@ -46,8 +56,14 @@ class Connection:
             completions.get()
             call.get_result()
         except BaseException:
-            self._thread.post_task(_close_protocol)
+            self._thread.request_close()
             raise
+
+    def __del__(self) -> None:
+        # Other finalizers of the same reference cycle may still release locks. An object that is
+        # created now is not in that cycle, and is destroyed only after all of them have run.
+        if hasattr(self, "_thread"):
+            self._closer = _ThreadCloser(self._thread)
 
     def get_scope(self) -> Scope:
         return self._thread_state.scope
@@ -75,11 +91,14 @@ class Connection:
             raise
 
     def run_finalizer_call(self, call: Call[None]) -> None:
-        """As run_call(), but returns at once if the caller is a finalizer that cannot wait."""
+        """As run_call(), but also for a finalizer that cannot wait for the client's thread."""
         self._channel.check_owner()
         if self._thread.can_be_awaited():
             self.run_call(call)
+        elif sys.is_finalizing():
+            run_exit_command(self._channel, call)
         else:
+            self._thread.finish_before_close(call)
             self._submit_call(call)
 
     @protect_entry
@@ -110,9 +129,12 @@ class Connection:
 
     @protect_entry
     def close(self) -> None:
-        self._thread.post_task(_close_protocol)
-        if self._thread.can_be_awaited() and not self._channel.is_inherited():
+        self._thread.request_close()
+        if sys.is_finalizing():
+            self._channel.shut_down()
+        elif self._thread.can_be_awaited() and not self._channel.is_inherited():
             completions: queue.SimpleQueue[object] = queue.SimpleQueue()
+            self._thread.post_task(lambda protocol: protocol.close(CLOSE_REASON))
             while not self._thread.has_ended:
                 self._run_task(completions.put)
                 completions.get()
@@ -146,7 +168,3 @@ class Connection:
                 deadline = remaining = math.inf
             with contextlib.suppress(queue.Empty):
                 completions.get(timeout=min(MAX_WAIT_INTERVAL, remaining))
-
-
-def _close_protocol(protocol: Protocol) -> None:
-    protocol.close("the client was closed")

@@ -30,7 +30,7 @@ class TryAgainError(InterlockError):
 
 
 class UnacknowledgedError(InterlockError):
-    """A down-conversion has lowered the mode, but other nodes may not see that yet."""
+    """A down-conversion or a release is done, but other nodes may not see that yet."""
 
 
 class FencedError(InterlockError):

@@ -11,12 +11,15 @@ from typing import Any
 
 from interlock.channel import Channel
 from interlock.core.call import Call
+from interlock.core.grant_waits import update_groups
 from interlock.core.protocol import Protocol
 from interlock.direct_exchange import MAX_CHAIN_LENGTH, DirectExchange, ExchangeSlot
 from interlock.event_descriptor import EVENT_INCREMENT, EventDescriptor
 from interlock.interrupts import protect_entry
 
 Task = Callable[[Protocol], object]
+
+CLOSE_REASON = "the client was closed"
 
 
 class IoThread:
@@ -30,7 +33,8 @@ class IoThread:
         self.has_ended = False  # From then on, a posted task may never run.
         self._channel = channel
         self._tasks: deque[Task] = deque()
-        self._is_reading = self._is_lending = False
+        self._is_reading = self._is_lending = self._is_closing = False
+        self._finalizer_calls: deque[Call[Any]] = deque()
         self._poller = select.epoll()
         self._takeover_event = EventDescriptor()
         self._slot = ExchangeSlot()  # Free only while nobody uses the socket.
@@ -52,6 +56,16 @@ class IoThread:
                 self._tasks.append(task)
             finally:
                 os.write(wakeup.value, EVENT_INCREMENT)
+
+    def finish_before_close(self, call: Call[Any]) -> None:
+        """For a finalizer on this thread, which cannot wait for `call` itself."""
+        self._finalizer_calls.append(call)
+
+    @protect_entry
+    def request_close(self) -> None:
+        """The connection closes once the calls of finish_before_close() are done."""
+        self._is_closing = True
+        self.post_task(lambda protocol: None)
 
     def try_start_directly(self, call: Call[Any]) -> bool:
         """Returns whether `call` has started. It is then done, or this thread continues it."""
@@ -112,15 +126,24 @@ class IoThread:
                 channel.read_input()
                 self._is_reading = False
             self._run_tasks(len(self._tasks))
+            update_groups(channel.protocol)
             channel.write_output()
+            self._close_if_requested()
+
+    def _close_if_requested(self) -> None:
+        while self._finalizer_calls and self._finalizer_calls[0].is_done:
+            self._finalizer_calls.popleft()
+        if self._is_closing and not self._finalizer_calls:
+            self._channel.protocol.close(CLOSE_REASON)
 
     def _wait_for_events(self) -> dict[int, int]:
         slot = ExchangeSlot()
+        timeout = self._channel.protocol.groups.get_update_delay()
         if self._channel.protocol.is_idle():
             self._is_lending = True
             self._slot = slot
         try:
-            return dict(self._poller.poll(maxevents=2))
+            return dict(self._poller.poll(timeout, maxevents=2))
         finally:
             slot.take_over_chain()
             self._is_lending = False

@@ -27,7 +27,8 @@ class Lock(LockHandle[Connection]):
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         has_failed = error is not None
         self._connection.run_release(
-            lambda: lock_calls.release_lock(self._state, has_failed), has_failed)
+            lambda: lock_calls.release_lock(self._state, has_failed, is_block_exit=True),
+            has_failed)
 
     @property
     def mode(self) -> Mode | None:
@@ -94,7 +95,7 @@ class Lock(LockHandle[Connection]):
 
     def set_value(self, value: bytes) -> None:
         """Needs PW or EX. The value is written when the lock is released or converted down."""
-        self._connection.run_finalizer_call(client_calls.run_command("VALUE.SET", self.id, value))
+        self._connection.run_finalizer_call(lock_calls.set_value(self._state, value))
 
     def _finish_exchange(self) -> None:
         if call := lock_calls.finish_exchange(self._state):

@@ -6,6 +6,7 @@ from interlock.connection import Connection
 from interlock.core import client_calls, lock_calls
 from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
+from interlock.core.state import Scope
 from interlock.handles import TransactionHandle
 from interlock.interrupts import protect_entry
 from interlock.locks import Lock
@@ -34,7 +35,8 @@ class Transaction(TransactionHandle[Connection]):
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         has_failed = error is not None
         self._connection.run_release(
-            lambda: client_calls.end_transaction(self._state, has_failed), has_failed)
+            lambda: client_calls.end_transaction(self._state, has_failed, is_block_exit=True),
+            has_failed)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None, persistent: bool = False,
@@ -63,7 +65,7 @@ class Transaction(TransactionHandle[Connection]):
 
     def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
         """Takes over an orphan, by preference one of this ID, or raises ConflictError."""
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, set())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, Scope())
         return self._connection.create_handle(call, Lock._get_handle)
 
     def create_savepoint(self) -> int:

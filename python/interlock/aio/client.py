@@ -13,6 +13,7 @@ from interlock.core import client_calls, lock_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
 from interlock.core.query_calls import LockDetails
+from interlock.core.state import Scope
 from interlock.modes import Mode
 from interlock.notices import AbortNotice, FencedNotice
 
@@ -59,7 +60,7 @@ class Client:
 
     @allow_async_with
     async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, set())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, Scope())
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def list_orphans(self, name: str | bytes | None = None, *,

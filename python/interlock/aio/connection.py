@@ -5,9 +5,11 @@ import select
 import time
 import weakref
 
+from interlock.aio.task_scopes import TaskScopes
 from interlock.channel import Channel
 from interlock.core import client_calls
 from interlock.core.call import Call, Result
+from interlock.core.grant_waits import update_groups
 from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
 from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError
@@ -20,6 +22,7 @@ class _ChannelWatcher:
         self.loop = asyncio.get_running_loop()
         self._channel = channel
         self._is_watching_output = False
+        self._group_timer: asyncio.TimerHandle | None = None
         self.loop.add_reader(channel.socket.fileno(), self._read_input)
 
     def flush_output(self) -> None:
@@ -35,10 +38,18 @@ class _ChannelWatcher:
         elif self._is_watching_output and not has_output:
             self.loop.remove_writer(descriptor)
         self._is_watching_output = has_output
+        delay = channel.protocol.groups.get_update_delay()
+        if delay is not None and self._group_timer is None:
+            self._group_timer = self.loop.call_later(delay, self._update_groups)
         if is_closed:
             self.loop.remove_reader(descriptor)
             channel.shut_down()
             channel.socket.close()
+
+    def _update_groups(self) -> None:
+        self._group_timer = None
+        update_groups(self._channel.protocol)
+        self.flush_output()
 
     def _read_input(self) -> None:
         self._channel.read_input()
@@ -51,11 +62,11 @@ class Connection:
     def __init__(self, channel: Channel) -> None:
         self._channel = channel
         self._watcher = _ChannelWatcher(channel)
-        self._scopes: weakref.WeakKeyDictionary[object, Scope] = weakref.WeakKeyDictionary()
+        self._scopes = TaskScopes()
         weakref.finalize(self, channel.shut_down)
 
     def get_scope(self) -> Scope:
-        return self._scopes.setdefault(asyncio.current_task(), set())
+        return self._scopes.get_current_scope()
 
     async def run_call(self, call: Call[Result]) -> Result:
         """Starts `call` before it suspends. Cancellation reverts the call."""

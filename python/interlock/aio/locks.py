@@ -21,7 +21,7 @@ class Lock(LockHandle[Connection]):
                         _traceback: object) -> None:
         has_failed = error is not None
         await self._connection.run_release(
-            lock_calls.release_lock(self._state, has_failed), has_failed)
+            lock_calls.release_lock(self._state, has_failed, is_block_exit=True), has_failed)
 
     async def get_mode(self) -> Mode | None:
         """Returns the held mode, or None unless the lock is held and the lease is valid."""
@@ -69,7 +69,7 @@ class Lock(LockHandle[Connection]):
         return await self._connection.run_call(lock_calls.get_value(self._state))
 
     async def set_value(self, value: bytes) -> None:
-        await self._connection.run_call(client_calls.run_command("VALUE.SET", self.id, value))
+        await self._connection.run_call(lock_calls.set_value(self._state, value))
 
     def _finish_exchange(self) -> None:
         if call := lock_calls.finish_exchange(self._state):

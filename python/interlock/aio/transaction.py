@@ -8,6 +8,7 @@ from interlock.aio.locks import Lock
 from interlock.core import client_calls, lock_calls
 from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
+from interlock.core.state import Scope
 from interlock.handles import TransactionHandle
 from interlock.modes import Mode
 
@@ -27,7 +28,7 @@ class Transaction(TransactionHandle[Connection]):
                         _traceback: object) -> None:
         has_failed = error is not None
         await self._connection.run_release(
-            client_calls.end_transaction(self._state, has_failed), has_failed)
+            client_calls.end_transaction(self._state, has_failed, is_block_exit=True), has_failed)
 
     @allow_async_with
     async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
@@ -56,7 +57,7 @@ class Transaction(TransactionHandle[Connection]):
 
     @allow_async_with
     async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, set())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, Scope())
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def create_savepoint(self) -> int:

@@ -35,6 +35,7 @@ class Call(Generic[Result]):
 
     A call is abandoned if its caller stops waiting. It then takes no further step, unless
     is_cancellable is false, and `undo` reverts its effect, even if it had finished.
+    make_exit_command replaces the steps once the interpreter has stopped the client's thread.
     Unless is_deferrable, its steps start at once, and call Protocol.wait_for_reverts() themselves.
     """
 
@@ -42,7 +43,10 @@ class Call(Generic[Result]):
                  timeout: float | None = None,
                  get_timeout_result: Callable[[Protocol], Any] = lambda protocol: None,
                  is_cancellable: bool = True, is_deferrable: bool = True,
-                 fast_path: FastPath | None = None) -> None:
+                 fast_path: FastPath | None = None,
+                 make_exit_command: Callable[[Protocol], tuple[Argument, ...] | None] = (
+                     lambda protocol: None)) -> None:
+        self.make_exit_command = make_exit_command
         self.fast_path = fast_path
         self.make_steps = make_steps
         self.timeout = None if timeout is None else max(timeout, 0)

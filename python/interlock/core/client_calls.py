@@ -11,7 +11,14 @@ from interlock.core.call import Call, FastPath, Result, Steps
 from interlock.core.protocol import NoticeState, Protocol, read_lease_clock
 from interlock.core.resp import Argument
 from interlock.core.state import TransactionState
-from interlock.errors import CommandError, ConnectionClosedError, FencedError, InterlockError
+from interlock.errors import (
+    CommandError,
+    ConnectionClosedError,
+    FencedError,
+    InterlockError,
+    TryAgainError,
+    UnacknowledgedError,
+)
 
 # Seconds after which a node that has not answered LEASE is taken to have no lease.
 LEASE_QUERY_TIMEOUT = 1.0
@@ -29,6 +36,23 @@ def wait_for_begin(transaction: TransactionState) -> Steps[None]:
         yield transaction.begin_waiters
 
 
+def send_release(command: Steps[Any], remove_locks: Callable[[], object],
+                 is_block_exit: bool) -> Steps[None]:
+    """Runs `command`, whose TRYAGAIN means that the release is done, but may not be visible yet.
+
+    The application must not take that for a failure of its transaction, and repeat it.
+    """
+    try:
+        yield from command
+    except TryAgainError as error:
+        remove_locks()
+        if not is_block_exit:
+            raise UnacknowledgedError(
+                f"the release is done, but other nodes may not see it yet: {error}") from None
+    else:
+        remove_locks()
+
+
 def send_bulk_release(protocol: Protocol, transaction: TransactionState,
                       command: tuple[Argument, ...], savepoint: int = 0) -> Steps[Any]:
     """Returns the reply to `command`, which releases the locks taken since `savepoint`.
@@ -43,7 +67,7 @@ def send_bulk_release(protocol: Protocol, transaction: TransactionState,
         for delivery, lock in list(transaction.adoptions.items()):
             if lock and not delivery.is_complete and min(lock.rollback_modes) >= savepoint:
                 lock.is_release_sent = True
-                with contextlib.suppress(CommandError):  # It has ended already.
+                with contextlib.suppress(CommandError, TryAgainError):  # It has ended either way.
                     yield ("UNLOCK", lock.id, "ORPHAN")
                 protocol.remove_lock(lock)
         return (yield command)
@@ -201,7 +225,7 @@ def get_transaction_id(transaction: TransactionState) -> Call[str]:
 
 
 def end_transaction(transaction: TransactionState, has_failed: bool = False,
-                    orphan: bool = False) -> Call[None]:
+                    orphan: bool = False, is_block_exit: bool = False) -> Call[None]:
     is_prepared = False
 
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
@@ -210,8 +234,8 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
             transaction.has_ended = True
             yield from wait_for_begin(transaction)
             options = protocol.get_release_options(transaction, has_failed, orphan)
-            yield from send_bulk_release(protocol, transaction, ("TXN.END", *options))
-            remove_locks(protocol)
+            yield from send_release(send_bulk_release(protocol, transaction, ("TXN.END", *options)),
+                                    lambda: remove_locks(protocol), is_block_exit)
 
     def prepare_command() -> tuple[Argument, ...] | None:
         nonlocal is_prepared
@@ -225,7 +249,14 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
             for lock in list(resource.locks):
                 protocol.remove_lock(lock)
 
+    def make_exit_command(protocol: Protocol) -> tuple[Argument, ...] | None:
+        if transaction.has_ended or transaction.has_undelivered_adoption():
+            return None
+        transaction.has_ended = True
+        return ("TXN.END", *protocol.get_release_options(transaction, has_failed, orphan))
+
     fast_path = None if has_failed or orphan else FastPath(
         prepare_command, INTEGER_PATTERN, lambda reply: None,
         lambda protocol, call, result: remove_locks(protocol))
-    return Call(make_steps, is_cancellable=False, fast_path=fast_path)
+    return Call(make_steps, is_cancellable=False, fast_path=fast_path,
+                make_exit_command=make_exit_command)

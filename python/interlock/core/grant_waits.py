@@ -3,6 +3,7 @@
 import copy
 
 from interlock.core.call import Call, Steps
+from interlock.core.group_table import QueuedWait
 from interlock.core.protocol import Protocol
 from interlock.core.resp import Argument
 from interlock.core.state import LockState, Scope, TransactionState
@@ -14,20 +15,27 @@ MAX_GROUP_SIZE = 250
 
 def await_grant(protocol: Protocol, lock: LockState, scope: Scope) -> Steps[None]:
     """If the node cannot count `scope` in deadlock detection, the request ends with that error."""
-    request, group_end_count = lock.request, None
-    while request.is_pending:
-        if not request.is_queued or group_end_count == request.group_end_count:
-            yield lock.waiters
-            continue
-        group_end_count = request.group_end_count
+    request = lock.request
+    while request.is_pending and not request.is_queued:
+        yield lock.waiters
+    if request.is_pending:
+        wait = protocol.groups.add_wait(lock, scope)
         try:
-            yield from _group_with_scope(protocol, lock, scope)
-        except InterlockError as error:
-            if request.is_pending and (yield ("CANCEL", lock.id)):
-                if isinstance(request.error, CancelledError):
-                    request.error = copy.copy(error)
+            yield from _await_queued_request(protocol, wait)
+        finally:
+            protocol.groups.remove_wait(wait)
     if request.error is not None:
         raise copy.copy(request.error)
+
+
+def update_groups(protocol: Protocol) -> None:
+    """The driver calls it after protocol.groups.get_update_delay(), or earlier."""
+    if protocol.groups.get_update_delay() == 0:
+        ended_groups, extended_groups = protocol.groups.assign_scopes()
+        for lock in ended_groups:
+            protocol.start_call(end_group(lock))
+        for lock in extended_groups:
+            protocol.repeat_group(lock)
 
 
 def end_group(lock: LockState) -> Call[None]:
@@ -36,15 +44,31 @@ def end_group(lock: LockState) -> Call[None]:
         request = lock.request
         if request.is_pending and request.is_queued:
             yield ("LOCK.UNGROUP", lock.id)
-            protocol.ungrouped_locks.add(lock)
+            protocol.groups.refused_locks[lock] = None
             protocol.retry_groups()
 
     return Call(make_steps)
 
 
+def _await_queued_request(protocol: Protocol, wait: QueuedWait) -> Steps[None]:
+    lock, request, group_end_count = wait.lock, wait.lock.request, None
+    while request.is_pending:
+        if group_end_count == request.group_end_count:
+            yield lock.waiters
+            continue
+        group_end_count = request.group_end_count
+        try:
+            for scope in [wait.scope, *wait.outer_scopes]:
+                yield from _group_with_scope(protocol, wait, scope)
+        except InterlockError as error:
+            if request.is_pending and (yield ("CANCEL", lock.id)):
+                if isinstance(request.error, CancelledError):
+                    request.error = copy.copy(error)
+
+
 def _list_group_arguments(protocol: Protocol, lock: LockState, scope: Scope) -> list[Argument]:
     lock_ids, has_transaction = [], False
-    for member in scope - {lock}:
+    for member in scope.members - {lock}:
         if isinstance(member, TransactionState):
             has_transaction |= not member.has_ended
         elif isinstance(member, LockState) and member.id in protocol.locks:
@@ -56,8 +80,10 @@ def _list_group_arguments(protocol: Protocol, lock: LockState, scope: Scope) -> 
     return [*keywords, *sorted(lock_ids)]
 
 
-def _group_with_scope(protocol: Protocol, lock: LockState, scope: Scope) -> Steps[None]:
-    while arguments := _list_group_arguments(protocol, lock, scope):
+def _group_with_scope(protocol: Protocol, wait: QueuedWait, scope: Scope) -> Steps[None]:
+    lock = wait.lock
+    while wait.counts_scope(scope) and (arguments := _list_group_arguments(protocol, lock, scope)):
+        lock.request.has_group = True
         try:
             for start in range(0, len(arguments), MAX_GROUP_SIZE):
                 yield ("LOCK.GROUP", lock.id, *arguments[start:start + MAX_GROUP_SIZE])
@@ -65,5 +91,5 @@ def _group_with_scope(protocol: Protocol, lock: LockState, scope: Scope) -> Step
         except CommandError:
             # A lock has just ended, or else one is in the group of another request.
             if arguments == _list_group_arguments(protocol, lock, scope):
-                protocol.ungrouped_locks.add(lock)
+                protocol.groups.refused_locks[lock] = None
                 return

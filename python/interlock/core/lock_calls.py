@@ -6,7 +6,13 @@ import re
 from typing import NamedTuple, NoReturn
 
 from interlock.core.call import Call, FastPath, Steps
-from interlock.core.client_calls import check_active, run_query, send_bulk_release
+from interlock.core.client_calls import (
+    check_active,
+    run_command,
+    run_query,
+    send_bulk_release,
+    send_release,
+)
 from interlock.core.grant_waits import await_grant, end_group
 from interlock.core.protocol import Protocol
 from interlock.core.request_order import (
@@ -154,7 +160,7 @@ def finish_exchange(lock: LockState) -> Call[None] | None:
     if mode is None:
         return None
     call = request_conversion(lock, Request(mode, no_wait=False, timeout=None, persistent=False,
-                                            fail_if_retained=False), set())
+                                            fail_if_retained=False), Scope())
     make_conversion_steps = call.make_steps
 
     def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
@@ -208,10 +214,9 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
 def wait_for_grant(lock: LockState, timeout: float | None, scope: Scope) -> Call[bool]:
     def make_steps(protocol: Protocol, call: Call[bool]) -> Steps[bool]:
         # The request outlasts an abandoned wait, after which the caller can release its locks.
-        kept_scope = scope - {lock} if call.timeout != 0 else set()
-        if kept_scope:
-            call.undo = lambda: end_group(lock)
-        yield from await_grant(protocol, lock, kept_scope)
+        if call.timeout != 0:
+            call.undo = lambda: end_group(lock) if lock.request.has_group else None
+        yield from await_grant(protocol, lock, scope if call.timeout != 0 else Scope())
         return True
 
     return Call(make_steps, timeout=timeout, get_timeout_result=lambda protocol: False)
@@ -230,15 +235,28 @@ def get_value(lock: LockState) -> Call[bytes | None]:
     return run_query(lambda reply: None if reply is None else bytes(reply), "VALUE.GET", lock.id)
 
 
-def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False) -> Call[None]:
+def set_value(lock: LockState, value: bytes) -> Call[None]:
+    call = run_command("VALUE.SET", lock.id, value)
+    call.make_exit_command = lambda protocol: ("VALUE.SET", lock.id, value)
+    return call
+
+
+def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False,
+                 is_block_exit: bool = False) -> Call[None]:
+    def make_command(protocol: Protocol) -> tuple[Argument, ...]:
+        lock.is_release_sent = True
+        return ("UNLOCK", lock.id, *protocol.get_release_options(lock, has_failed, orphan))
+
+    def send_command(protocol: Protocol) -> Steps[None]:
+        # The node refuses the ID if the request has just failed, or it was released already.
+        with contextlib.suppress(CommandError):
+            yield make_command(protocol)
+
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         lock.leave_scope()
         if lock.id in protocol.locks:
-            lock.is_release_sent = True
-            # The node refuses the ID if the request has just failed, or it was released already.
-            with contextlib.suppress(CommandError):
-                yield ("UNLOCK", lock.id, *protocol.get_release_options(lock, has_failed, orphan))
-            protocol.remove_lock(lock)
+            yield from send_release(send_command(protocol), lambda: protocol.remove_lock(lock),
+                                    is_block_exit)
 
     def prepare_command() -> tuple[Argument, ...] | None:
         if lock.get_held_mode() is None:
@@ -250,7 +268,8 @@ def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False
     fast_path = None if has_failed or orphan else FastPath(
         prepare_command, OK_PATTERN, lambda reply: None,
         lambda protocol, call, result: protocol.remove_lock(lock))
-    return Call(make_steps, is_cancellable=False, fast_path=fast_path)
+    return Call(make_steps, is_cancellable=False, fast_path=fast_path,
+                make_exit_command=make_command)
 
 
 def create_savepoint(transaction: TransactionState) -> Call[int]:

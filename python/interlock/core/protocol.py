@@ -5,6 +5,7 @@ from collections import OrderedDict, deque
 from typing import Any
 
 from interlock.core.call import Call, Steps
+from interlock.core.group_table import GroupTable
 from interlock.core.resp import MessageParser, Push, encode_command
 from interlock.core.state import LockState, ScopeMember, TransactionState, Waiters
 from interlock.errors import (
@@ -36,7 +37,7 @@ class Protocol:
     def __init__(self) -> None:
         self.output = bytearray()
         self.locks: dict[int, LockState] = {}
-        self.ungrouped_locks: set[LockState] = set()  # They await the end of another group.
+        self.groups = GroupTable()
         self.transaction: TransactionState | None = None
         # Unread notices in arrival order. The keys bound them to one per held lock and mode.
         self.notices: OrderedDict[object, NoticeState] = OrderedDict()
@@ -135,10 +136,13 @@ class Protocol:
         self._end_request(lock, None, error)
 
     def retry_groups(self) -> None:
-        while self.ungrouped_locks:
-            lock = self.ungrouped_locks.pop()
-            lock.request.group_end_count += 1
-            self.wake_waiters(lock.waiters)
+        while self.groups.refused_locks:
+            self.repeat_group(self.groups.refused_locks.popitem(last=False)[0])
+
+    def repeat_group(self, lock: LockState) -> None:
+        """Makes the calls that wait for `lock` send LOCK.GROUP again."""
+        lock.request.group_end_count += 1
+        self.wake_waiters(lock.waiters)
 
     def apply_rollback(self, lock_id: int, mode_name: bytes | None) -> None:
         if lock := self.locks.get(lock_id):

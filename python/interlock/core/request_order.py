@@ -16,6 +16,7 @@ from interlock.core.state import (
     LockState,
     RequestState,
     ResourceState,
+    Scope,
     TransactionState,
     Waiters,
 )
@@ -135,13 +136,16 @@ def _can_change_outcome(request: RequestState) -> bool:
 def _restore_mode(lock: LockState) -> Call[None]:
     request = lock.request
 
-    def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
+    def lower_mode() -> None:
+        lock.mode = intersect_modes(lock.mode, request.prior_mode)  # A rollback may lower it too.
+
+    def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         yield ("CANCEL", lock.id)
-        yield from await_grant(protocol, lock, set())
-        mode = intersect_modes(lock.mode, request.prior_mode)  # A rollback may have lowered it.
-        if mode is not None and mode != lock.mode:
-            yield ("CONVERT", lock.id, mode, "ASYNC")
-            begin_request(lock, call, mode)
-            yield from await_grant(protocol, lock, set())
+        yield from await_grant(protocol, lock, Scope())
+        lower_mode()
+        try:
+            yield ("LOCK.REVERT", lock.id)
+        finally:
+            lower_mode()
 
     return Call(make_steps)

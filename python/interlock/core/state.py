@@ -24,15 +24,20 @@ class ScopeMember:
     def enter_scope(self, scope: Scope) -> None:
         self.leave_scope()
         self._scope = scope
-        scope.add(self)
+        scope.members.add(self)
 
     def leave_scope(self) -> None:
         if self._scope is not None:
-            self._scope.discard(self)
+            self._scope.members.discard(self)
 
 
-# What the open `with` blocks of one thread or task own. It keeps them while it waits for a grant.
-Scope = set[ScopeMember]
+class Scope:
+    """What the open `with` blocks of one thread or task own. It keeps them while it waits."""
+
+    def __init__(self, list_outer_scopes: Callable[[], list[Scope]] | None = None) -> None:
+        self.members: set[ScopeMember] = set()
+        # Returns the scopes of the tasks that now await this one, directly or not.
+        self.list_outer_scopes = list_outer_scopes
 
 
 @dataclass(eq=False)
@@ -95,6 +100,7 @@ class RequestState:
     is_queued: bool = False
     is_reused: bool = False  # A later request may rely on its grant.
     error: InterlockError | None = None
+    has_group: bool = False  # LOCK.GROUP has been sent.
     group_end_count: int = 0  # Each increment makes its waiters send LOCK.GROUP again.
 
     def get_unreported_mode(self) -> Mode | None:

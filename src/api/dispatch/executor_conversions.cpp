@@ -200,8 +200,14 @@ void OperationExecutor::withdraw_conversion() {
   const HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
   Conversion* const conversion =
       client_.conversions.find_conversion(get_handle_index(operation_.lock));
-  if (binding == nullptr || binding->has_deferred_end || conversion == nullptr ||
-      conversion->number != operation_.argument) {
+  if (binding == nullptr || binding->has_deferred_end || conversion == nullptr) {
+    return;
+  }
+  if (operation_.size != 0) {
+    static_cast<void>(engine_.remove_persistence(binding->get_lock()));
+    return;
+  }
+  if (conversion->number != operation_.argument) {
     return;
   }
   complete_conversion(*binding, *conversion);

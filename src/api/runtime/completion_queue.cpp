@@ -361,6 +361,35 @@ LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
   return {request->mode, request->lowers_mode()};
 }
 
+LockSnapshot get_lock_snapshot(CompletionQueue& queue, LockId lock) {
+  LockSnapshot snapshot;
+  HandleAccess::get_queue(queue).get_client().get_lock_states().update_state(
+      lock, [&](const detail::LockState& state) {
+        snapshot = {state.explicit_ticket_end, state.explicit_mode, state.mode,
+                    state.is_persistent};
+      });
+  return snapshot;
+}
+
+LockRollback restore_lock_snapshot(CompletionQueue& queue, LockId lock,
+                                   const LockSnapshot& snapshot, void* context) {
+  detail::Client& client = HandleAccess::get_queue(queue).get_client();
+  bool was_persistent = false;
+  client.get_lock_states().update_state(lock, [&](detail::LockState& state) {
+    was_persistent = state.is_persistent;
+    state.is_persistent = snapshot.is_persistent;
+    state.explicit_mode = snapshot.explicit_mode;
+    state.explicit_ticket_end = snapshot.explicit_ticket_end;
+  });
+  if (was_persistent && !snapshot.is_persistent && !client.is_stopped()) {
+    const detail::Client::FailureGuard failure_guard(client);
+    client.get_session()->submit_operation({.type = OperationType::withdraw_conversion,
+                                            .lock = static_cast<detail::Handle>(lock),
+                                            .size = 1});
+  }
+  return roll_back_lock(queue, {lock, snapshot.mode}, /*savepoint_ticket=*/UINT64_MAX, {}, context);
+}
+
 void defer_exchange_confirmation(CompletionQueue& queue) {
   EventQueue::Submission(HandleAccess::get_queue(queue))
       .get_pending()

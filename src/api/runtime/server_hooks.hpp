@@ -61,4 +61,16 @@ LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
                             std::uint64_t savepoint_ticket, const ReleaseOptions& options,
                             void* context);
 
+// What the grant of an up-conversion changes.
+struct LockSnapshot {
+  std::uint64_t explicit_ticket_end = 0;  // See LockState.
+  Mode explicit_mode = Mode::NL;
+  Mode mode = Mode::NL;
+  bool is_persistent = false;
+};
+LockSnapshot get_lock_snapshot(CompletionQueue& queue, LockId lock);
+// Returns `lock`, which has no pending request, to `snapshot`, but never raises its mode.
+LockRollback restore_lock_snapshot(CompletionQueue& queue, LockId lock,
+                                   const LockSnapshot& snapshot, void* context);
+
 }  // namespace interlock

@@ -85,7 +85,7 @@ enum class OperationType : std::uint8_t {
   take_query_result,     // argument (port), size (key) -> QueryResultReply.
   discard_query_result,  // argument (port), size (key).
   get_lock_state,        // lock -> LockStateReply.
-  withdraw_conversion,   // lock, argument (request number).
+  withdraw_conversion,   // lock, argument (request number), size (1: ends only its persistence).
   confirm_grant,   // lock. The application has an adoption, or a conversion between CW and PR.
   get_membership,  // -> MembershipReply.
   get_statistics,  // -> Statistics.

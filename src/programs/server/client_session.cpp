@@ -355,10 +355,7 @@ void ClientSession::handle_event(const Event& event) {
       }
       break;
     case EventType::abort_requested:
-      if (transaction_ && event.context == make_event_context(id_, transaction_count_) &&
-          begin_push("abort", 1)) {
-        writer_.write_string(format_transaction_id(transaction_->get_id()));
-      }
+      handle_abort_request(event);
       break;
     case EventType::located:
       if (reply_) {
@@ -375,6 +372,19 @@ void ClientSession::handle_event(const Event& event) {
       break;
     default:
       break;
+  }
+}
+
+void ClientSession::handle_abort_request(const Event& event) {
+  std::optional<TransactionId> id = get_transaction_id();
+  if (event.context != make_event_context(id_, transaction_count_)) {
+    const std::optional<TransactionId> group_id = locks_.get_groups().find_transaction_id(
+        [&](std::uint64_t number) { return event.context == make_group_context(id_, number); });
+    // The connection's transaction gets an event of its own.
+    id = group_id != id ? group_id : std::nullopt;
+  }
+  if (id && begin_push("abort", 1)) {
+    writer_.write_string(format_transaction_id(*id));
   }
 }
 

@@ -27,7 +27,12 @@ inline constexpr int kConnectionIdBitCount = 44;
 // has the low bits of the transaction's number, since a notice may outlive its transaction.
 inline void* make_event_context(ConnectionId id, std::uint64_t transaction_number = 0) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  return reinterpret_cast<void*>(id | transaction_number << kConnectionIdBitCount);
+  return reinterpret_cast<void*>(id | transaction_number << (kConnectionIdBitCount + 1));
+}
+
+// The same for the transaction of a LOCK.GROUP, which has a sequence of numbers of its own.
+inline void* make_group_context(ConnectionId id, std::uint64_t group_number) {
+  return make_event_context(id | ConnectionId{1} << kConnectionIdBitCount, group_number);
 }
 
 // Returns the connection that `event` concerns, or 0 if it concerns none.
@@ -171,6 +176,7 @@ class ClientSession {
   void run_cancellation_slice();
   void run_fence_report_slice();
 
+  void handle_abort_request(const Event& event);
   void handle_queued_event(const Event& event);
   void handle_request_outcome(const Event& event);
   // Writes the pending reply if this was the last event that it awaited.

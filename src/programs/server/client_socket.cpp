@@ -1,6 +1,7 @@
 #include "server/client_socket.hpp"
 
 #include <linux/sockios.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -121,9 +122,12 @@ void ClientSocket::end_write(ByteQueue& output) {
   }
 }
 
+// The peer's close() also empties its queue, but sets POLLHUP before that.
 bool ClientSocket::is_output_read() const {
   int unread_size = 0;
-  return ::ioctl(socket_.get(), SIOCOUTQ, &unread_size) == 0 && unread_size == 0;
+  pollfd request{socket_.get()};
+  return ::ioctl(socket_.get(), SIOCOUTQ, &unread_size) == 0 && unread_size == 0 &&
+         ::poll(&request, 1, 0) == 0;
 }
 
 posix::FileDescriptor ClientSocket::release_descriptor() {

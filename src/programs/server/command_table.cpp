@@ -55,6 +55,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"LOCK.UNGROUP", " pending_lock_id", 1, 1, run_lock_ungroup},
     {"LOCK.TOKEN", " lock_id", 1, 1, run_lock_token},
     {"CANCEL", " lock_id", 1, 1, run_cancel},
+    {"LOCK.REVERT", " lock_id", 1, 1, run_lock_revert},
     {"DISK.READ", " offset length", 2, 2, run_disk_read},
     {"DISK.WRITE", " offset bytes name", 2, 3, run_disk_write},
     {"LEASE", "", 0, 0, run_lease, Requirement::request},

@@ -23,6 +23,7 @@ Progress run_cancel(ClientSession& session, Arguments arguments);
 Progress run_unlock(ClientSession& session, Arguments arguments);
 Progress run_value_get(ClientSession& session, Arguments arguments);
 Progress run_value_set(ClientSession& session, Arguments arguments);
+Progress run_lock_revert(ClientSession& session, Arguments arguments);
 Progress run_lock_token(ClientSession& session, Arguments arguments);
 Progress run_lease(ClientSession& session, Arguments arguments);
 Progress run_locate(ClientSession& session, Arguments arguments);

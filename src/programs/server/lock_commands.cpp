@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "lock/mode.hpp"
+#include "runtime/server_hooks.hpp"
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
 #include "server/limits.hpp"
@@ -11,13 +12,13 @@ namespace {
 
 constexpr RequestSyntax kLockSyntax{.allows_notxn = true, .allows_adopt = true};
 
-Status make_lock_error(LockId lock, std::string_view problem) {
+Status make_lock_id_error(LockId lock, std::string_view problem) {
   return {StatusCode::invalid_argument,
           fmt::format("lock {} {}", static_cast<std::uint64_t>(lock), problem)};
 }
 
 Status make_foreign_lock_error(LockId lock) {
-  return make_lock_error(lock, "is not a lock of this connection");
+  return make_lock_id_error(lock, "is not a lock of this connection");
 }
 
 Result<LockId> parse_lock_id(std::string_view text) {
@@ -28,7 +29,7 @@ Result<LockId> parse_lock_id(std::string_view text) {
 Result<LockId> parse_held_lock(ClientSession& session, std::string_view text) {
   Result<LockId> lock = parse_own_lock(session, text);
   if (lock.is_ok() && !session.get_locks().find_lock(*lock)->held_mode) {
-    return make_lock_error(*lock, "is not granted yet");
+    return make_lock_id_error(*lock, "is not granted yet");
   }
   return lock;
 }
@@ -81,6 +82,16 @@ Progress submit_lock(ClientSession& session, std::string_view name,
   return session.await_request({.type = ReplyType::lock_id, .lock = *lock}, request.is_async);
 }
 
+// Returns nothing unless LOCK.REVERT can undo the conversion of `lock` to `mode`.
+std::optional<LockSnapshot> prepare_revert(ClientSession& session, LockId lock, Mode mode,
+                                           bool is_async) {
+  if (!is_async) {
+    return std::nullopt;
+  }
+  const LockSnapshot snapshot = get_lock_snapshot(session.get_service().queue, lock);
+  return is_at_least(mode, snapshot.mode) ? std::optional(snapshot) : std::nullopt;
+}
+
 Progress submit_hold(ClientSession& session, std::string_view name,
                      const RequestArguments& request) {
   const Result<Transaction*> transaction = prepare_new_lock(session, request);
@@ -100,16 +111,20 @@ Progress submit_hold(ClientSession& session, std::string_view name,
     return session.reply_with_status(hold.get_status());
   }
   session.get_savepoints().record_request(*hold, request.mode);
+  const Mode mode = combine_modes(hold->prior_mode.value_or(Mode::NL), request.mode);
   if (session.get_locks().find_lock(hold->lock) == nullptr) {
     session.get_locks().add_lock(service.locks, hold->lock, name,
                                  /*is_transactional=*/true);
+  } else {
+    // The request changes the state only when its grant is polled.
+    session.get_locks().set_snapshot(hold->lock,
+                                     prepare_revert(session, hold->lock, mode, request.is_async));
   }
-  return session.await_request(
-      {.type = ReplyType::hold_result,
-       .lock = hold->lock,
-       .prior_mode = hold->prior_mode,
-       .granted_mode = combine_modes(hold->prior_mode.value_or(Mode::NL), request.mode)},
-      request.is_async);
+  return session.await_request({.type = ReplyType::hold_result,
+                                .lock = hold->lock,
+                                .prior_mode = hold->prior_mode,
+                                .granted_mode = mode},
+                               request.is_async);
 }
 
 Progress submit_conversion(ClientSession& session, std::string_view lock_id,
@@ -120,14 +135,16 @@ Progress submit_conversion(ClientSession& session, std::string_view lock_id,
   }
   LockSet& locks = session.get_locks();
   if (locks.get_async_requests().contains(*lock)) {
-    return session.reply_with_status(make_lock_error(*lock, "already has a pending request"));
+    return session.reply_with_status(make_lock_id_error(*lock, "already has a pending request"));
   }
   session.confirm_exchanges(locks.find_lock(*lock)->name.get_view());
+  const auto snapshot = prepare_revert(session, *lock, request.mode, request.is_async);
   const Status status = session.get_service().queue.request_conversion(
       *lock, request.mode, request.options, session.get_context());
   if (!status.is_ok()) {
     return session.reply_with_status(status);
   }
+  locks.set_snapshot(*lock, snapshot);
   locks.begin_conversion(*locks.find_lock(*lock), request.mode);
   return session.await_request({.lock = *lock}, request.is_async);
 }
@@ -196,6 +213,30 @@ Progress run_cancel(ClientSession& session, Arguments arguments) {
   }
   // The reply awaits the `failed` event, so that the next command finds no pending request.
   return session.await_event({}, {.type = ReplyType::integer, .lock = *lock, .integer = 1});
+}
+
+Progress run_lock_revert(ClientSession& session, Arguments arguments) {
+  const Result<LockId> lock = parse_own_lock(session, arguments[0]);
+  if (!lock.is_ok()) {
+    return session.reply_with_status(lock.get_status());
+  }
+  LockSet& locks = session.get_locks();
+  if (locks.get_async_requests().contains(*lock)) {
+    return session.reply_with_status(make_lock_id_error(*lock, "already has a pending request"));
+  }
+  const std::optional<LockSnapshot> snapshot = locks.take_snapshot(*lock);
+  if (!snapshot) {
+    return session.reply_with_status(make_lock_id_error(
+        *lock, "has no ASYNC conversion to the same or a higher mode to revert"));
+  }
+  const LockRollback rollback =
+      restore_lock_snapshot(session.get_service().queue, *lock, *snapshot, session.get_context());
+  if (!rollback.is_converting) {
+    return session.reply_with_status(
+        rollback.mode ? Status() : Status(StatusCode::fenced, "the node has stopped"));
+  }
+  locks.begin_conversion(*locks.find_lock(*lock), snapshot->mode);
+  return session.await_request({.lock = *lock}, /*is_async=*/false);
 }
 
 Progress run_unlock(ClientSession& session, Arguments arguments) {

@@ -22,10 +22,11 @@ Status LockGroups::extend_group(LockId request_lock, std::span<const LockId> loc
   }
   if (const auto entry = groups_.find(request_lock);
       entry == groups_.end() || (is_part && !entry->second.is_part)) {
-    Result<Transaction> transaction = begin_transaction(is_part);
+    Result<Transaction> transaction = begin_transaction(is_part, ++transaction_count_);
     INTERLOCK_RETURN_IF_ERROR(transaction.get_status());
     Group& group = groups_[request_lock];
     group.transaction = std::move(*transaction);
+    group.number = transaction_count_;
     group.is_part = is_part;
     for (const LockId lock : group.locks) {
       attach_to_group(lock);
@@ -46,6 +47,16 @@ void LockGroups::end_group(LockId request_lock) {
       request_locks_.erase(lock);
     }
   }
+}
+
+std::optional<TransactionId> LockGroups::find_transaction_id(
+    const std::function<bool(std::uint64_t number)>& is_selected) const {
+  for (const auto& [request_lock, group] : groups_) {
+    if (is_selected(group.number)) {
+      return group.transaction.get_id();
+    }
+  }
+  return std::nullopt;
 }
 
 Status LockGroups::attach_lock(Transaction& transaction, LockId lock) {

@@ -18,12 +18,16 @@ namespace interlock::server {
 class LockGroups {
  public:
   // Begins the transaction of a group, which is a part of the connection's if `is_part`.
-  using TransactionFactory = std::function<Result<Transaction>(bool is_part)>;
+  // `number` is unique in the connection.
+  using TransactionFactory = std::function<Result<Transaction>(bool is_part, std::uint64_t number)>;
 
   // Adds the NOTXN locks `locks` to the group of the pending request of `request_lock`.
   Status extend_group(LockId request_lock, std::span<const LockId> locks, bool is_part,
                       const TransactionFactory& begin_transaction);
   void end_group(LockId request_lock);
+  // Returns the transaction ID of a group whose number satisfies `is_selected`.
+  std::optional<TransactionId> find_transaction_id(
+      const std::function<bool(std::uint64_t number)>& is_selected) const;
 
   // `transaction` is the connection's.
   Status attach_lock(Transaction& transaction, LockId lock);
@@ -35,6 +39,7 @@ class LockGroups {
  private:
   struct Group {
     Transaction transaction;
+    std::uint64_t number = 0;
     bool is_part = false;
     std::vector<LockId> locks;
   };
@@ -44,6 +49,7 @@ class LockGroups {
   std::map<LockId, Group> groups_;          // By the lock of the request.
   std::map<LockId, LockId> request_locks_;  // For each lock of a group, the key of that group.
   std::set<LockId> attached_locks_;
+  std::uint64_t transaction_count_ = 0;
 };
 
 }  // namespace interlock::server

@@ -34,6 +34,7 @@ ClientLock& LockSet::add_lock(ClientLockTable& table, LockId lock, std::string_v
 void LockSet::remove_lock(ClientLock& record) {
   get_list(record.is_transactional).erase(List::s_iterator_to(record));
   groups_.remove_lock(record.lock);
+  snapshots_.erase(record.lock);
   table_->erase_record(record);
 }
 
@@ -57,6 +58,19 @@ LockId LockSet::take_async_request() {
   const LockId lock = async_requests_.begin()->first;
   end_async_request(lock);
   return lock;
+}
+
+void LockSet::set_snapshot(LockId lock, const std::optional<LockSnapshot>& snapshot) {
+  if (snapshot) {
+    snapshots_[lock] = *snapshot;
+  } else {
+    snapshots_.erase(lock);
+  }
+}
+
+std::optional<LockSnapshot> LockSet::take_snapshot(LockId lock) {
+  const auto entry = snapshots_.extract(lock);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
 void LockSet::clear() {

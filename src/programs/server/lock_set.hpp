@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "runtime/server_hooks.hpp"
 #include "server/client_lock_table.hpp"
 #include "server/lock_groups.hpp"
 
@@ -57,6 +58,10 @@ class LockSet {
   LockId take_async_request();
   LockGroups& get_groups() { return groups_; }
 
+  // `snapshot` is the state before the lock's latest request, if LOCK.REVERT can undo that.
+  void set_snapshot(LockId lock, const std::optional<LockSnapshot>& snapshot);
+  std::optional<LockSnapshot> take_snapshot(LockId lock);
+
  private:
   using Names = std::multiset<std::string, std::less<>>;
   using List = boost::intrusive::list<ClientLock>;
@@ -74,6 +79,7 @@ class LockSet {
   Names async_names_;
   std::map<LockId, std::optional<Names::iterator>> async_requests_;
   LockGroups groups_;
+  std::map<LockId, LockSnapshot> snapshots_;
 };
 
 }  // namespace interlock::server

@@ -29,10 +29,11 @@ Progress end_transaction(ClientSession& session, Arguments arguments, bool inclu
 }
 
 // Begins the transaction of a group, which is a part of the connection's if `is_part`.
-Result<Transaction> begin_group(ClientSession& session, bool is_part) {
+Result<Transaction> begin_group(ClientSession& session, bool is_part, std::uint64_t number) {
   Node& node = session.get_service().node;
   const TransactionOptions options{.label = session.get_label(),
-                                   .notice_context = session.get_context()};
+                                   .notice_queue = &session.get_service().queue,
+                                   .notice_context = make_group_context(session.get_id(), number)};
   if (!is_part) {
     return node.begin_transaction(options);
   }
