@@ -60,14 +60,35 @@ ClusterOptions draw_cluster_options(Random& random) {
   return options;
 }
 
-void run_scenario(CheckedCluster& cluster, Random& random, Duration network_delay) {
+// Draws from the ranges of docs/reference/configuration.md. A run has at most some thousands of
+// renewals per timeout, and its network and disk are fast enough for the renewal interval.
+void randomize_timing(Random& random, ClusterOptions& options) {
+  MembershipTiming& timing = options.engine.membership.timing;
+  do {
+    timing = {random.draw_choice<Duration>({20ms, 100ms, 300ms, 300ms, 2s, 10s, 60s}),
+              random.draw_choice<Duration>({5ms, 20ms, 50ms, 50ms, 200ms, 500ms}),
+              random.draw_choice<Duration>({50ms, 300ms, 1s, 1s, 3s, 10s, 40s})};
+  } while (timing.lease_period < 2 * timing.renewal_interval ||
+           timing.suspicion_timeout < 4 * timing.renewal_interval ||
+           std::max(timing.lease_period, timing.suspicion_timeout) >
+               1200 * timing.renewal_interval);
+  const Duration max_delay = timing.renewal_interval / 10;
+  for (Duration* delay : {&options.network.min_delay, &options.network.max_delay,
+                          &options.disk.min_delay, &options.disk.max_delay}) {
+    *delay = std::min(*delay, max_delay);
+  }
+  options.join_timeout = random.draw_choice<Duration>({3s, 30s});
+}
+
+void run_scenario(CheckedCluster& cluster, Random& random, Duration network_delay,
+                  bool is_extended) {
   Client client(cluster);
   FaultInjector injector(cluster, random);
   Workload workload(cluster, client, random,
                     draw_workload_profile(random, cluster.get_node_count(), network_delay));
-  const RecoveryHandler recovery_handler(cluster, client, injector, workload, random);
+  RecoveryHandler recovery_handler(cluster, client, injector, workload, random, is_extended);
   OrphanResolver orphan_resolver(cluster, client, workload, random, network_delay);
-  FaultSchedule schedule(cluster, injector, workload, random);
+  FaultSchedule schedule(cluster, injector, workload, random, is_extended);
 
   for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
     if (node == 0 || random.draw_chance(92)) {
@@ -89,14 +110,22 @@ void run_scenario(CheckedCluster& cluster, Random& random, Duration network_dela
 
 SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   Random random(seed);
-  const ClusterOptions options = draw_cluster_options(random);
+  const bool is_extended = seed >= kFirstExtendedSeed;
+  ClusterOptions options = draw_cluster_options(random);
+  if (is_extended) {
+    randomize_timing(random, options);
+  }
   CheckedCluster cluster(options);
   if (is_traced) {
     cluster.get_scheduler().enable_trace();
+    const MembershipTiming& timing = options.engine.membership.timing;
+    fmt::print("lease_period_ms={} renewal_interval_ms={} suspicion_timeout_ms={}\n",
+               timing.lease_period / 1ms, timing.renewal_interval / 1ms,
+               timing.suspicion_timeout / 1ms);
   }
   SeedResult result;
   try {
-    run_scenario(cluster, random, options.network.max_delay);
+    run_scenario(cluster, random, options.network.max_delay, is_extended);
   } catch (const std::exception& error) {
     result.failure = fmt::format("{} (at {:.6f} s)", error.what(),
                                  get_seconds(cluster.get_scheduler().get_time()));

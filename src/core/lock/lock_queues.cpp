@@ -376,7 +376,9 @@ bool LockQueues::enqueue_blocked_suspended(QueueHeads& heads) {
   }
   contentions_[heads.contention].last_suspended_sequences = {};
   for (const PendingRequest& pending : copy_requests(contentions_[heads.contention].suspended)) {
-    enqueue_or_suspend(heads, pending);
+    if (can_wait(pending.lock, pending.request)) {
+      enqueue_or_suspend(heads, pending);
+    }
   }
   return true;
 }
@@ -415,9 +417,11 @@ void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pen
     contention.deferred_conversion_modes &= ~conversion_modes;
     for (const PendingRequest& pending : copy_requests(contention.deferred)) {
       const bool is_conversion = locks_[pending.lock].held_mode.has_value();
-      if (can_wait(pending.lock, pending.request) &&
-          ((is_conversion ? conversion_modes : new_modes) & get_mode_bit(pending.request.mode)) !=
-              0) {
+      if (!can_wait(pending.lock, pending.request)) {
+        // Otherwise each later request would copy it again.
+        suspend_deferred(contentions_[heads.contention], locks_[pending.lock].request);
+      } else if (((is_conversion ? conversion_modes : new_modes) &
+                  get_mode_bit(pending.request.mode)) != 0) {
         is_conversion ? enqueue_at_deferred_sequence(heads, pending)
                       : enqueue_or_suspend(heads, pending);
       }

@@ -185,7 +185,7 @@ void LockQueryClient::begin_epoch() {
 
 void LockQueryClient::resume_queries() {
   for (const std::uint64_t id : std::exchange(suspended_reads_, {})) {
-    orphans_.schedule_retry([this, id] { read_orphans(id); });
+    orphans_.schedule_after_barrier([this, id] { read_orphans(id); });
   }
   if (std::exchange(is_suspended_, false)) {
     for (const auto& [id, query] : queries_) {
@@ -202,6 +202,7 @@ void LockQueryClient::fail_older(MonotonicTime time, StatusCode status) {
       finish_query(id, status);
     }
   }
+  std::erase_if(suspended_reads_, [this](std::uint64_t id) { return !queries_.contains(id); });
 }
 
 }  // namespace interlock

@@ -163,30 +163,60 @@ void OrphanLocks::publish_labels(TransactionHandle handle) {
   if (index == 0 || registry_.get_locks(context_.self).get_entries().empty()) {
     return;
   }
-  const TransactionRecord& transaction = table_.get_transactions()[index];
-  if (transaction.lock_count > context_.slice_size) {
-    return publish_label_slice(handle, 0);
+  LabelScan& scan = label_scans_[index];
+  if (scan.transaction != handle) {
+    scan = {handle};
   }
-  const auto publish_label = [this](PoolIndex lock) { publisher_.publish_label(lock); };
-  transaction.granted_locks.visit_all(table_.get_locks(), publish_label);
-  transaction.active_locks.visit_all(table_.get_locks(), publish_label);
+  scan.needs_another_pass = scan.cursor != 0U;
+  if (!is_label_slice_scheduled_) {
+    publish_label_slice();
+  }
 }
 
-// A transaction's lists change between slices, so this scans the pool.
-void OrphanLocks::publish_label_slice(TransactionHandle handle, std::uint32_t cursor) {
-  const PoolIndex transaction = table_.get_transactions().find_transaction(handle);
-  if (transaction == 0) {
-    return;
+void OrphanLocks::publish_label_slice() {
+  const TransactionTable& transactions = table_.get_transactions();
+  bool has_sent_message = false;
+  for (std::uint64_t count = 0; count < context_.slice_size && !label_scans_.empty(); ++count) {
+    auto entry = label_scans_.upper_bound(last_label_scan_);
+    entry = entry != label_scans_.end() ? entry : label_scans_.begin();
+    last_label_scan_ = entry->first;
+    const PoolIndex transaction = transactions.find_transaction(entry->second.transaction);
+    if (transaction != 0) {
+      has_sent_message |= advance_label_scan(entry->second, transaction);
+      count += transactions[transaction].lock_count;
+    }
+    if (transaction == 0 || !entry->second.cursor) {
+      label_scans_.erase(entry);
+    }
   }
-  const ScanCursor next_cursor =
-      table_.get_locks().scan(cursor, context_.slice_size, [&](PoolIndex lock) {
-        if (table_[lock].transaction == transaction) {
-          publisher_.publish_label(lock);
-        }
-      });
-  if (next_cursor) {
-    schedule_task([this, handle, cursor = *next_cursor] { publish_label_slice(handle, cursor); });
+  is_label_slice_scheduled_ = has_sent_message || !label_scans_.empty();
+  const Task publish_next_slice = [this] { publish_label_slice(); };
+  if (has_sent_message) {
+    schedule_after_barrier(publish_next_slice);
+  } else if (is_label_slice_scheduled_) {
+    schedule_task(publish_next_slice);
   }
+}
+
+// A transaction's lists change between slices, so a large one is found by a scan of the pool.
+bool OrphanLocks::advance_label_scan(LabelScan& scan, PoolIndex transaction) {
+  bool has_sent_message = false;
+  const auto publish_label = [&](PoolIndex lock) {
+    has_sent_message |= table_[lock].transaction == transaction && publisher_.publish_label(lock);
+  };
+  if (const TransactionRecord& record = table_.get_transactions()[transaction];
+      record.lock_count <= context_.slice_size) {
+    record.granted_locks.visit_all(table_.get_locks(), publish_label);
+    record.active_locks.visit_all(table_.get_locks(), publish_label);
+    scan.cursor.reset();
+    return has_sent_message;
+  }
+  scan.cursor =
+      table_.get_locks().scan(scan.cursor.value_or(0), context_.slice_size, publish_label);
+  if (!scan.cursor && std::exchange(scan.needs_another_pass, false)) {
+    scan.cursor = 0;
+  }
+  return has_sent_message;
 }
 
 LockDescription OrphanLocks::describe_lock(PoolIndex lock) const {

@@ -37,7 +37,8 @@ class OrphanLocks {
   Result<LockId> request_adoption(const LockRequest& request);
   // See Engine::confirm_adoption().
   void confirm_adoption(LockId id) { publisher_.confirm_adoption(table_.find_lock(id)); }
-  // Sends the label of a transaction to every member, for each of its persistent locks.
+  // Sends the label of a transaction to every member, for each of its persistent locks. One slice
+  // of locks is in flight, and a label that changes again meanwhile is not sent.
   void publish_labels(TransactionHandle handle);
   // Releases the orphan `id` and describes it, unless another adoption or purge came first.
   std::optional<LockDetails> purge_orphan(LockId id);
@@ -93,8 +94,16 @@ class OrphanLocks {
     bool is_completed = false;  // The recovery handler can no longer adopt its locks.
   };
 
+  struct LabelScan {
+    TransactionHandle transaction = TransactionHandle::none;
+    ScanCursor cursor = 0;
+    bool needs_another_pass = false;
+  };
+
   bool has_runnable_task() const { return !ready_tasks_.empty() && context_.is_lease_valid(); }
-  void publish_label_slice(TransactionHandle handle, std::uint32_t cursor);
+  void publish_label_slice();
+  // Returns whether it has sent a message.
+  bool advance_label_scan(LabelScan& scan, PoolIndex transaction);
   bool is_available(PoolIndex lock) const;
   void release_orphan(PoolIndex lock, bool invalidate_value);
 
@@ -128,6 +137,9 @@ class OrphanLocks {
   // The results of adopt_retained_lock(), each with the hash of its name.
   std::set<std::pair<std::uint64_t, LockId>> handler_locks_;
   MemberId last_listed_member_ = MemberId::none;
+  std::map<PoolIndex, LabelScan> label_scans_;  // By transaction. They take turns.
+  PoolIndex last_label_scan_ = 0;
+  bool is_label_slice_scheduled_ = false;
   bool can_inherit_slice_ = true;  // One slice per call of run_timers().
   std::deque<Task> ready_tasks_;
   std::vector<Task> retried_tasks_;

@@ -70,12 +70,15 @@ bool PersistentLockPublisher::has_withdrawn_predecessor(PoolIndex lock) const {
   }
 }
 
-void PersistentLockPublisher::publish_label(PoolIndex lock) {
+bool PersistentLockPublisher::publish_label(PoolIndex lock) {
   const PersistentLock* const entry = has_publication(lock) ? find_entry(lock) : nullptr;
-  if (entry != nullptr && entry->mode != Mode::NL && entry->key.id == entry->key.holder &&
-      !table_[lock].is_attached && entry->label != table_.summarize_transaction(lock).label) {
+  const bool is_outdated = entry != nullptr && entry->mode != Mode::NL &&
+                           entry->key.id == entry->key.holder && !table_[lock].is_attached &&
+                           entry->label != table_.summarize_transaction(lock).label;
+  if (is_outdated) {
     publish_entry(lock, get_publication(lock), /*is_new=*/false);
   }
+  return is_outdated;
 }
 
 void PersistentLockPublisher::confirm_adoption(PoolIndex lock) {

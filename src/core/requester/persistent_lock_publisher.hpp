@@ -51,8 +51,9 @@ class PersistentLockPublisher {
     erase_publication(lock);
     return true;
   }
-  // Publishes the entry of `lock` again, if it has one with an outdated label.
-  void publish_label(PoolIndex lock);
+  // Publishes the entry of `lock` again, if it has one with an outdated label. Returns whether it
+  // has.
+  bool publish_label(PoolIndex lock);
   // Clears PersistentLock::is_unconfirmed, if `lock` has an entry.
   void confirm_adoption(PoolIndex lock);
   void publish_orphan(PoolIndex lock);

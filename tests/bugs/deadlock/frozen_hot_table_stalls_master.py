@@ -5,7 +5,10 @@ is frozen. An index build holds the table in PR. 20,000 readers request CR, and 
 request CW. Meanwhile one session on each survivor locks and releases a name of that survivor.
 
 Trigger: the readers precede the writers, so 20,000 requests are deferred when each writer arrives.
+--null-locks: the readers request NL.
 --control: the same requests, with the writers first.
+
+Demotion is disabled, since one during a recovery blocks the probes' names (NODE-22).
 """
 
 import subprocess
@@ -20,6 +23,8 @@ TABLE_NAME = f"@{FAILED_NODE_ID}/table"
 REQUEST_COUNT_PER_MODE = 20000
 PROBE_TIME_S = 5
 MAX_UNRELATED_WAIT_S = 1
+READER_MODE = "NL" if "--null-locks" in sys.argv else "CR"
+CONFIG = "[sessions]\nhas_recovery_handler = true\n[policy]\nis_demotion_enabled = false\n"
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.hpp>
@@ -71,9 +76,7 @@ def compile_client(cluster):
 
 
 def reproduce():
-    with Cluster(
-        FAILED_NODE_ID + 1, extra_config="[sessions]\nhas_recovery_handler = true\n"
-    ) as cluster:
+    with Cluster(FAILED_NODE_ID + 1, extra_config=CONFIG) as cluster:
         program = compile_client(cluster)
         probes = [cluster.connect(node_id) for node_id in SURVIVOR_IDS]
         index_build = cluster.connect(0)
@@ -96,7 +99,7 @@ def reproduce():
             client.stdout.readline() == "ready\n" for client in clients
         ), "a client did not attach"
         cluster.stop_node(FAILED_NODE_ID)
-        for mode in ("CW", "CR") if "--control" in sys.argv else ("CR", "CW"):
+        for mode in ("CW", READER_MODE) if "--control" in sys.argv else (READER_MODE, "CW"):
             time.sleep(0.5)
             for client in clients:
                 client.stdin.write(f"{mode}\n")

@@ -64,6 +64,8 @@ void SimulatedCluster::start_node(NodeId node) {
   }
   state.is_later_version = config.membership.protocol_range.maximum > kMaxProtocolVersion;
   state.engine = std::make_unique<Engine>(config, read_clock(node));
+  state.engine->set_observer(*state.handler_state);
+  state.start_time = read_clock(node);
   collect_output(node);
 }
 
@@ -287,6 +289,12 @@ void SimulatedCluster::report_progress(NodeId node) {
 }
 
 void SimulatedCluster::report_events(NodeId node) {
+  for (const Incarnation failed :
+       std::exchange(nodes_[node].handler_state->withdrawn_recoveries, {})) {
+    for (ClusterObserver* observer : observers_) {
+      observer->handle_withdrawn_recovery(node, make_member_id(failed.node, failed.number));
+    }
+  }
   for (const EngineEvent& event : std::exchange(nodes_[node].engine->get_events(), {})) {
     if (observers_.empty()) {
       nodes_[node].events.push_back(event);
@@ -361,6 +369,10 @@ void SimulatedCluster::run_timer(NodeId node) {
   if (!is_running(node) || is_paused(node)) {
     return;
   }
+  if (has_join_timed_out(node)) {
+    INTERLOCK_TRACE(scheduler_, "node {} reaches its join_timeout", node);
+    return exit_process(node, /*refuses_connections=*/true);
+  }
   Engine& engine = prepare_engine(node);
   if (engine.get_next_deadline() <= read_clock(node)) {
     engine.run_timers();
@@ -372,6 +384,13 @@ void SimulatedCluster::run_timer(NodeId node) {
                     node, kMaxBusyAdvanceCount);
   }
   collect_output(node);
+}
+
+bool SimulatedCluster::has_join_timed_out(NodeId node) const {
+  return options_.join_timeout && get_member(node) == MemberId::none &&
+         read_clock(node) - nodes_[node].start_time >=
+             *options_.join_timeout +
+                 get_engine(node).get_membership().get_required_join_duration();
 }
 
 void SimulatedCluster::exit_process(NodeId node, bool refuses_connections) {

@@ -33,6 +33,8 @@ struct ClusterOptions {
   std::int64_t max_clock_drift_ppm = 0;
   // Added to the time before each slice of background work, as by a saturated event loop.
   Duration loop_delay{};
+  // As NodeOptions::join_timeout. A process that has not joined by then exits.
+  std::optional<Duration> join_timeout;
 };
 
 // Called between calls of an engine. To act on the cluster, an observer schedules an action.
@@ -53,6 +55,8 @@ class ClusterObserver {
   virtual void handle_renewal(MemberId /*member*/) {}
   // The disk refuses `member`, and every earlier incarnation of its node, from now on.
   virtual void handle_fence(MemberId /*member*/) {}
+  // Another member's handler takes over the recovery of `failed`.
+  virtual void handle_withdrawn_recovery(NodeId /*node*/, MemberId /*failed*/) {}
   // The engine has begun to leave, or has reached a final state. The observer may call it.
   virtual void handle_stop(NodeId /*node*/, Engine& /*engine*/) {}
   // The process crashed, or its engine reached a final state. The engine is destroyed next.
@@ -77,6 +81,11 @@ class SimulatedCluster : private NetworkEndpoints {
   // A paused node's clock keeps running, and its input waits.
   void pause_node(NodeId node);
   void resume_node(NodeId node);
+  // Each incarnation starts with a running recovery handler.
+  void set_handler_running(NodeId node, bool is_running) {
+    nodes_[node].handler_state->is_running = is_running;
+  }
+  bool is_handler_running(NodeId node) const { return nodes_[node].handler_state->is_running; }
 
   // Returns operation(engine) for a node that runs and is not paused. Then calls
   // handle_result(result), and only then passes on the engine's output.
@@ -100,6 +109,8 @@ class SimulatedCluster : private NetworkEndpoints {
   bool is_paused(NodeId node) const { return nodes_[node].is_paused; }
   // Whether the node runs, is not paused, and believes that it is a member.
   bool is_active_member(NodeId node) const;
+  // The node must be running.
+  bool has_join_timed_out(NodeId node) const;
   // Whether all running nodes are active members of one view that has no other member, with valid
   // leases and no rebuild in progress.
   bool is_converged() const;
@@ -119,8 +130,18 @@ class SimulatedCluster : private NetworkEndpoints {
   SimulatedDisk& get_disk() { return disk_; }
 
  private:
+  struct HandlerState : RequesterObserver {
+    bool is_recovery_handler_running() const override { return is_running; }
+    void withdraw_recovery(Incarnation failed) override { withdrawn_recoveries.push_back(failed); }
+
+    bool is_running = true;
+    std::vector<Incarnation> withdrawn_recoveries;
+  };
+
   struct Node {
+    std::unique_ptr<HandlerState> handler_state = std::make_unique<HandlerState>();
     std::unique_ptr<Engine> engine;
+    MonotonicTime start_time;
     std::uint32_t start_count = 0;
     bool is_paused = false;
     bool is_later_version = false;

@@ -1,5 +1,7 @@
 #include "simulator/scenario/checked_cluster.hpp"
 
+#include <ranges>
+
 namespace interlock::simulator {
 namespace {
 
@@ -38,6 +40,14 @@ ModelOptions make_model_options(const ClusterOptions& options) {
           .has_recovery_handlers = options.engine.membership.has_recovery_handler};
 }
 
+// The longest rejoin delay is 16 times suspicion_timeout.
+Duration compute_timing_allowance(const MembershipTiming& timing) {
+  const auto compute_duration = [](const MembershipTiming& values) {
+    return 20 * values.suspicion_timeout + 4 * values.lease_period + 40 * values.renewal_interval;
+  };
+  return std::max(compute_duration(timing) - compute_duration({}), Duration::zero());
+}
+
 void add_statistics(const Engine& engine, Coverage& coverage) {
   const Statistics statistics = engine.get_statistics();
   for (const StatisticField& counter : kCounters) {
@@ -48,16 +58,30 @@ void add_statistics(const Engine& engine, Coverage& coverage) {
 }  // namespace
 
 CheckedCluster::CheckedCluster(const ClusterOptions& options)
-    : SimulatedCluster(options), history_(get_scheduler(), make_model_options(options)) {
+    : SimulatedCluster(options),
+      timing_(options.engine.membership.timing),
+      timing_allowance_(compute_timing_allowance(timing_)),
+      history_(get_scheduler(), make_model_options(options)) {
   add_observer(*this);
   check_deadlines();
 }
 
 void CheckedCluster::wait_until_stable() {
   const auto is_stable = [this] { return history_.get_faults().get_stable_since().has_value(); };
-  if (!get_scheduler().run_until(is_stable, kMaxConvergenceTime)) {
-    throw Violation("liveness", "the cluster did not converge within {} s",
-                    get_seconds(kMaxConvergenceTime));
+  const Duration timeout = kMaxConvergenceTime + timing_allowance_;
+  if (!get_scheduler().run_until(is_stable, timeout)) {
+    throw Violation("liveness", "the cluster did not converge within {} s", get_seconds(timeout));
+  }
+}
+
+void CheckedCluster::wait_until_all_joined() {
+  const auto have_all_joined = [this] {
+    return std::ranges::all_of(std::views::iota(NodeId{0}, get_node_count()),
+                               [this](NodeId node) { return is_active_member(node); });
+  };
+  const Duration timeout = kMaxConvergenceTime + timing_allowance_;
+  if (!get_scheduler().run_until(have_all_joined, timeout)) {
+    throw Violation("liveness", "a node did not join within {} s", get_seconds(timeout));
   }
 }
 
@@ -125,13 +149,15 @@ void CheckedCluster::handle_epoch_change(NodeId node, const View& view) {
 
 void CheckedCluster::handle_fence(MemberId member) { history_.record_fence(member); }
 
-void CheckedCluster::handle_process_exit(NodeId, const Engine& engine) {
+void CheckedCluster::handle_process_exit(NodeId node, const Engine& engine) {
   add_statistics(engine, coverage_);
   if (engine.get_membership().get_state() == MemberState::fenced) {
     increment_counter("engine", "fenced_while_running");
   }
   if (const MemberId member = engine.get_membership().get_self(); member != MemberId::none) {
     history_.record_exit(member);
+  } else if (has_join_timed_out(node)) {
+    increment_counter("fault", "join_timeout");
   }
 }
 

@@ -14,10 +14,15 @@ class CheckedCluster : public SimulatedCluster, private ClusterObserver {
 
   // Each runs the simulation, and throws Violation if its condition does not become true in time.
   void wait_until_stable();
+  void wait_until_all_joined();
   // Every lock must have been released. `timeout` must cover the longest idle lifetime.
   void wait_until_empty(Duration timeout);
 
   bool has_orphans() const;
+
+  // How much the timing settings can prolong a series of failures, beyond the default settings.
+  Duration get_timing_allowance() const { return timing_allowance_; }
+  const MembershipTiming& get_timing() const { return timing_; }
 
   History& get_history() { return history_; }
   void increment_counter(std::string_view group, std::string_view name) {
@@ -40,6 +45,8 @@ class CheckedCluster : public SimulatedCluster, private ClusterObserver {
   // Describes the first table of a running node that is not empty.
   std::optional<std::string> find_leak() const;
 
+  const MembershipTiming timing_;
+  const Duration timing_allowance_;
   History history_;
   Coverage coverage_;
 };

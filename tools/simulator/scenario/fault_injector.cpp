@@ -20,6 +20,18 @@ Fault make_node_failure(NodeId node, Duration silence) {
   return {FaultSeverity::node_failure, silence, get_node_bit(node), 1};
 }
 
+// FaultLog assumes the default timing, and only with that does the deadlock bound hold through a
+// node's failure.
+Fault scale_fault(Fault fault, const MembershipTiming& timing) {
+  const MembershipTiming default_timing;
+  fault.silence =
+      fault.silence * (default_timing.suspicion_timeout / 1ms) / (timing.suspicion_timeout / 1ms);
+  if (timing != default_timing && fault.severity == FaultSeverity::node_failure) {
+    fault.severity = FaultSeverity::severe;
+  }
+  return fault;
+}
+
 }  // namespace
 
 void FaultInjector::delay_recoveries(Duration duration) {
@@ -34,7 +46,7 @@ void FaultInjector::record_fault(std::string_view name, const Fault& fault, Dura
   INTERLOCK_TRACE(scheduler, "fault {} begins, duration={:.3f} s suspect_nodes={:#b}", name,
                   get_seconds(duration), fault.suspect_nodes);
   cluster_.increment_counter("fault", name);
-  cluster_.get_history().get_faults().begin_fault(fault);
+  cluster_.get_history().get_faults().begin_fault(scale_fault(fault, cluster_.get_timing()));
   scheduler.schedule_after(duration, [this, name, undo = std::move(undo)] {
     INTERLOCK_TRACE(cluster_.get_scheduler(), "fault {} ends", name);
     if (undo) {

@@ -26,8 +26,12 @@ constexpr std::array<std::uint32_t, 13> kFaultWeights{30, 12, 8, 5, 2, 8, 15, 28
 }  // namespace
 
 FaultSchedule::FaultSchedule(CheckedCluster& cluster, FaultInjector& injector, Workload& workload,
-                             Random& random)
-    : cluster_(cluster), injector_(injector), workload_(workload), random_(random) {
+                             Random& random, bool is_extended)
+    : cluster_(cluster),
+      injector_(injector),
+      workload_(workload),
+      random_(random),
+      is_extended_(is_extended) {
   cluster.add_observer(*this);
 }
 
@@ -42,16 +46,22 @@ void FaultSchedule::run_faults() {
           {OrphanClaim::kType, OrphanClaimReply::kType, PersistentLockEnd::kType,
            PersistentLockEnd::kType, PersistentLockChange::kType});
     }
+    targets_snapshot_ = is_extended_ && random_.draw_chance(60);
     inject_fault(draw_node());
     scheduler.run_for(random_.draw_duration({}, random_.draw_choice({5ms, 500ms, 1500ms, 3000ms})));
   }
   scheduler.run_for(random_.draw_duration(200ms, 1500ms));
   is_finishing_ = true;
   const FaultLog& faults = cluster_.get_history().get_faults();
-  if (!scheduler.run_until([&] { return !faults.has_active_fault(); }, 120s)) {
-    throw Violation("liveness", "a recovery did not complete within 120 s");
+  const Duration timeout = 120s + cluster_.get_timing_allowance();
+  if (!scheduler.run_until([&] { return !faults.has_active_fault(); }, timeout)) {
+    throw Violation("liveness", "a recovery did not complete within {} s", get_seconds(timeout));
   }
   visit_nodes(injector_.get_all_nodes(), [this](NodeId node) { injector_.start_node(node); });
+  if (is_extended_) {
+    supervised_nodes_ = injector_.get_all_nodes();
+    cluster_.wait_until_all_joined();
+  }
   cluster_.wait_until_stable();
 }
 
@@ -82,7 +92,15 @@ void FaultSchedule::handle_process_exit(NodeId node, const Engine&) {
   }
 }
 
-void FaultSchedule::handle_send(MemberId sender, MemberId, std::string_view bytes) {
+void FaultSchedule::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
+  for (std::string_view rest = bytes; targets_snapshot_ && !is_finishing_ && !rest.empty();) {
+    if (take_frame(rest).type == PersistentLockSnapshot::kType && receiver > sender) {
+      targets_snapshot_ = false;
+      injector_.record_fault("delayed_snapshot", {FaultSeverity::benign}, {}, [=, this] {
+        inject_snapshot_fault(get_node(sender), get_node(receiver));
+      });
+    }
+  }
   while (target_message_type_ && !is_finishing_ && !bytes.empty()) {
     if (take_frame(bytes).type == target_message_type_) {
       target_message_type_.reset();
@@ -91,6 +109,22 @@ void FaultSchedule::handle_send(MemberId sender, MemberId, std::string_view byte
                              [this, sender] { inject_adoption_fault(get_node(sender)); });
     }
   }
+}
+
+// Other members may then fail or leave, so that the joiner may be the only survivor.
+void FaultSchedule::inject_snapshot_fault(NodeId sender, NodeId receiver) {
+  const Duration duration = draw_fault_duration();
+  injector_.cut_links(get_node_bit(sender), get_node_bit(receiver), false, duration);
+  const NodeMask nodes =
+      random_.draw_choice<NodeMask>({0, get_node_bit(sender), injector_.get_all_nodes()}) &
+      ~get_node_bit(receiver);
+  injector_.record_fault("fault_in_snapshot", {FaultSeverity::benign},
+                         random_.draw_duration({}, duration), [=, this] {
+                           visit_nodes(nodes, [this](NodeId node) {
+                             random_.draw_chance(50) ? injector_.leave_cluster(node)
+                                                     : injector_.crash_node(node, true);
+                           });
+                         });
 }
 
 // What only a demoted member has received then reaches the others after the recovery could end.
@@ -290,7 +324,11 @@ Duration FaultSchedule::draw_fault_duration() {
       {{1ms, 200ms}, {200ms, 800ms}, {900ms, 1400ms}, {1400ms, 3s}, {10s, 12s}}};
   constexpr std::array<std::uint32_t, kRanges.size()> kWeights{20, 18, 25, 35, 2};
   const auto [minimum, maximum] = kRanges[random_.draw_weighted_index(kWeights)];
-  return random_.draw_duration(minimum, maximum);
+  const Duration duration = random_.draw_duration(minimum, maximum);
+  // The ranges are those of the default suspicion_timeout.
+  return is_extended_ && maximum <= 3s && random_.draw_chance(50)
+             ? duration / 1000 * (cluster_.get_timing().suspicion_timeout / 1ms)
+             : duration;
 }
 
 }  // namespace interlock::simulator

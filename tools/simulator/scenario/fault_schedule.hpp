@@ -8,8 +8,9 @@ namespace interlock::simulator {
 
 class FaultSchedule : private ClusterObserver {
  public:
+  // With `is_extended`, see kFirstExtendedSeed.
   FaultSchedule(CheckedCluster& cluster, FaultInjector& injector, Workload& workload,
-                Random& random);
+                Random& random, bool is_extended);
 
   // Runs the simulation until every fault has ended, every node runs and the cluster is stable.
   void run_faults();
@@ -22,6 +23,7 @@ class FaultSchedule : private ClusterObserver {
   void draw_target_phase();
   void inject_phase_fault(NodeId node);
   void inject_adoption_fault(NodeId node);
+  void inject_snapshot_fault(NodeId sender, NodeId receiver);
   void inject_fault(NodeId node);
   void inject_demotion(NodeId node);
   void inject_faults_in_recovery(NodeId node);
@@ -37,6 +39,8 @@ class FaultSchedule : private ClusterObserver {
   FaultInjector& injector_;
   Workload& workload_;
   Random& random_;
+  const bool is_extended_;
+  bool targets_snapshot_ = false;  // The next snapshot for a joiner triggers a fault.
   // The next node to enter this phase triggers a fault.
   std::optional<RebuildPhase> target_phase_;
   // So does the next sender of this message.

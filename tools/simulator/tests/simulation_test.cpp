@@ -8,8 +8,10 @@
 namespace interlock::simulator {
 namespace {
 
+using RequiredCoverage = std::map<std::string_view, std::vector<std::string_view>>;
+
 // Each must occur in the fixed seeds, or the checks that depend on it prove nothing.
-const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverage{
+const RequiredCoverage kRequiredCoverage{
     {"engine",
      {"fenced_while_running", "rebuild", "rebuilt_resource", "recall", "remastered_resource"}},
     {"event", {"blocking", "queued", "released"}},
@@ -75,19 +77,34 @@ const std::map<std::string_view, std::vector<std::string_view>> kRequiredCoverag
     {"value", {"empty", "invalid", "written"}},
 };
 
-TEST(SimulationTest, KeepsEveryPromiseOnFixedSeeds) {
+const RequiredCoverage kRequiredExtendedCoverage{
+    {"fault", {"delayed_snapshot", "fault_in_snapshot", "handler_kill", "join_timeout"}},
+    {"operation", {"adopt_lock", "withdraw_recovery"}},
+};
+
+void verify_seeds(std::uint64_t first_seed, std::uint64_t seed_count,
+                  const RequiredCoverage& required_coverage) {
   BatchResult result =
-      run_batch({.seed_count = INTERLOCK_SIMULATOR_SEED_COUNT,
+      run_batch({.first_seed = first_seed,
+                 .seed_count = seed_count,
                  .thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U)});
 
   for (const auto& [seed, failure] : result.failures) {
     ADD_FAILURE() << format_failure(seed, failure);
   }
-  for (const auto& [group, names] : kRequiredCoverage) {
+  for (const auto& [group, names] : required_coverage) {
     for (const std::string_view name : names) {
       EXPECT_GT((result.coverage[{group, name}]), 0) << group << "." << name;
     }
   }
+}
+
+TEST(SimulationTest, KeepsEveryPromiseOnFixedSeeds) {
+  verify_seeds(0, INTERLOCK_SIMULATOR_SEED_COUNT, kRequiredCoverage);
+}
+
+TEST(SimulationTest, KeepsEveryPromiseOnExtendedSeeds) {
+  verify_seeds(kFirstExtendedSeed, 200, kRequiredExtendedCoverage);
 }
 
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {
