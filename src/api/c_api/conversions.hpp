@@ -9,19 +9,24 @@
 #include <new>
 #include <stdexcept>
 
+#include "posix/cancellation_guard.hpp"
 #include "posix/fork.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming): the C API declares these names.
 struct interlock_node {
   interlock::Node value;
   interlock::posix::ProcessIdentity process;
+  std::shared_ptr<void> lifetime = std::make_shared<char>();
 };
 struct interlock_queue {
   interlock::CompletionQueue value;
   interlock::posix::ProcessIdentity process;
+  std::weak_ptr<void> node_lifetime;
 };
 struct interlock_transaction {
   interlock::Transaction value;
+  interlock::posix::ProcessIdentity process;
+  std::weak_ptr<void> node_lifetime;
 };
 struct interlock_lock {
   interlock::Lock value;
@@ -40,6 +45,7 @@ interlock_status record_error(StatusCode code, std::string_view message,
 // Runs `call`, which returns a Status or nothing.
 template <typename Call>
 interlock_status run_call(Call call) noexcept {
+  const posix::CancellationGuard cancellation_guard;  // For the application's visitors.
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {
       call();
@@ -80,6 +86,13 @@ inline const Node& unwrap(const interlock_node* node) { return unwrap_own(node, 
 inline CompletionQueue& unwrap(interlock_queue* queue) { return unwrap_own(queue, "queue"); }
 inline Transaction& unwrap(interlock_transaction* transaction) {
   return require_pointer(transaction, "transaction").value;
+}
+// Ends those calls on a queue or a transaction whose C++ form returns no Status.
+template <typename Handle>
+Status check_node_exists(const Handle& handle) {
+  return handle.node_lifetime.expired()
+             ? Status(StatusCode::fenced, "the handle's node has been destroyed")
+             : Status();
 }
 template <typename Handle>
 auto* unwrap_optional(Handle* handle) {
@@ -171,6 +184,16 @@ interlock_status run_handle_call(Handle** output, Call call) {
     return store_result(
         call(), [&](auto&& value) { handle = new Handle{std::forward<decltype(value)>(value)}; });
   });
+}
+
+// For a handle that may outlive `node`.
+template <typename Handle, typename Call>
+interlock_status run_node_handle_call(interlock_node* node, Handle** output, Call call) {
+  const interlock_status status = run_handle_call(output, [&] { return call(unwrap(node)); });
+  if (status == INTERLOCK_OK) {
+    (*output)->node_lifetime = node->lifetime;
+  }
+  return status;
 }
 
 template <typename Call>

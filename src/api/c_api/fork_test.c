@@ -36,6 +36,8 @@ static void run_exiting_child(void) {
   CHECK_REFUSED(interlock_queue_poll(queue, &event, sizeof event, 1, -1, &event_count));
   CHECK_REFUSED(interlock_node_write_disk(node, 0, "x", 1, false));
   CHECK_REFUSED(interlock_node_leave(node));
+  CHECK_REFUSED(interlock_node_begin_batch(node, &(interlock_batch*){NULL}));
+  CHECK_REFUSED(interlock_transaction_get_id(transaction, &(interlock_transaction_id){0}));
   interlock_lock_destroy(lock);
   interlock_transaction_destroy(transaction);
   interlock_queue_destroy(queue);

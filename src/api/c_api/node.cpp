@@ -46,7 +46,11 @@ interlock_status interlock_node_leave(interlock_node* node) {
   return run_call([&] { return unwrap(node).leave(); });
 }
 
-void interlock_node_destroy(interlock_node* node) { delete node; }
+void interlock_node_destroy(interlock_node* node) {
+  // Running transactions continue during the leave.
+  const std::shared_ptr<void> lifetime = node != nullptr ? std::move(node->lifetime) : nullptr;
+  delete node;
+}
 
 bool interlock_node_is_lease_valid(const interlock_node* node) {
   return node != nullptr && node->value.is_lease_valid();
@@ -132,8 +136,11 @@ interlock_status interlock_node_complete_recovery(interlock_node* node,
   });
 }
 
-interlock_status interlock_node_begin_batch(interlock_node* /*node*/, interlock_batch** batch) {
-  return run_call([&] { require_pointer(batch, "batch") = nullptr; });
+interlock_status interlock_node_begin_batch(interlock_node* node, interlock_batch** batch) {
+  return run_call([&] {
+    require_pointer(batch, "batch") = nullptr;
+    unwrap(node);
+  });
 }
 
 void interlock_batch_end(interlock_batch* /*batch*/) {}

@@ -44,7 +44,7 @@ std::size_t poll_events(CompletionQueue& queue, std::span<std::byte> buffer, std
 }  // namespace
 
 interlock_status interlock_node_create_queue(interlock_node* node, interlock_queue** queue) {
-  return run_handle_call(queue, [&] { return unwrap(node).create_queue(); });
+  return run_node_handle_call(node, queue, [](Node& owner) { return owner.create_queue(); });
 }
 
 void interlock_queue_destroy(interlock_queue* queue) { delete queue; }
@@ -175,12 +175,17 @@ interlock_status interlock_queue_poll(interlock_queue* queue, interlock_event* e
 }
 
 interlock_status interlock_queue_wake(interlock_queue* queue) {
-  return run_call([&] { unwrap(queue).wake(); });
+  return run_call([&] {
+    unwrap(queue).wake();
+    return check_node_exists(*queue);
+  });
 }
 
 interlock_status interlock_queue_get_file_descriptor(interlock_queue* queue, int* descriptor) {
-  return run_call(
-      [&] { require_pointer(descriptor, "descriptor") = unwrap(queue).get_file_descriptor(); });
+  return run_call([&] {
+    require_pointer(descriptor, "descriptor") = unwrap(queue).get_file_descriptor();
+    return check_node_exists(*queue);
+  });
 }
 
 interlock_status interlock_queue_watch_descriptor(interlock_queue* queue, int descriptor) {

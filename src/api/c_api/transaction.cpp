@@ -7,15 +7,16 @@ using namespace interlock::c_api;
 interlock_status interlock_node_begin_transaction(interlock_node* node,
                                                   const interlock_transaction_options* options,
                                                   interlock_transaction** transaction) {
-  return run_handle_call(transaction,
-                         [&] { return unwrap(node).begin_transaction(convert_options(options)); });
+  return run_node_handle_call(node, transaction, [&](Node& owner) {
+    return owner.begin_transaction(convert_options(options));
+  });
 }
 
 interlock_status interlock_node_join_transaction(interlock_node* node, interlock_transaction_id id,
                                                  const interlock_transaction_options* options,
                                                  interlock_transaction** transaction) {
-  return run_handle_call(transaction, [&] {
-    return unwrap(node).join_transaction({id.origin, id.sequence}, convert_options(options));
+  return run_node_handle_call(node, transaction, [&](Node& owner) {
+    return owner.join_transaction({id.origin, id.sequence}, convert_options(options));
   });
 }
 
@@ -54,8 +55,9 @@ void interlock_transaction_destroy(interlock_transaction* transaction) { delete 
 interlock_status interlock_transaction_get_id(const interlock_transaction* transaction,
                                               interlock_transaction_id* id) {
   return run_call([&] {
-    const TransactionId source = require_pointer(transaction, "transaction").value.get_id();
+    const TransactionId source = unwrap_own(transaction, "transaction").get_id();
     require_pointer(id, "id") = {source.origin, source.sequence};
+    return check_node_exists(*transaction);
   });
 }
 

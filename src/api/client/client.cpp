@@ -7,14 +7,12 @@
 #include <random>
 #include <thread>
 
+#include "posix/cancellation_guard.hpp"
 #include "posix/descriptor_passing.hpp"
 
 namespace interlock::detail {
 namespace {
 
-// How often a sleeping thread of an attached process checks that its node is alive. Each check is a
-// wake-up, and thousands of processes may wait at once.
-constexpr Duration kConnectionCheckInterval = std::chrono::milliseconds(500);
 // How long detach() waits for the node to end this client's locks.
 constexpr int kDetachTimeoutMs = 5000;
 // The delays of pass_descriptor() add up to five times this.
@@ -62,7 +60,10 @@ std::shared_ptr<Client> Client::create(std::shared_ptr<const posix::MemoryMappin
                                        posix::FileDescriptor socket, Duration clock_offset) {
   // A forked child may have reused the numbers of the descriptors.
   return {new Client(std::move(page), std::move(channel), std::move(socket), clock_offset),
-          [](const Client* client) { delete (client->is_forked_child() ? nullptr : client); }};
+          [](const Client* client) {
+            const posix::CancellationGuard cancellation_guard;
+            delete (client->is_forked_child() ? nullptr : client);
+          }};
 }
 
 Client::Client(std::shared_ptr<const posix::MemoryMapping> page,
@@ -163,7 +164,7 @@ Client::QueueBlockEntry& Client::borrow_queue_block() {
 std::uint32_t Client::allocate_block() {
   std::uint32_t last_block = header_.last_block;
   do {
-    if (last_block + 1 >= kMaxBlockCount) {
+    if (last_block + 1 >= get_segment().get_block_count()) {
       throw std::bad_alloc();
     }
     get_segment().get_block<char>(last_block + 1);

@@ -16,10 +16,15 @@
 #include "client/spare_sequences.hpp"
 #include "client/thread_role.hpp"
 #include "client/value_cache.hpp"
+#include "posix/cancellation_guard.hpp"
 #include "posix/clock.hpp"
 #include "posix/fork.hpp"
 
 namespace interlock::detail {
+
+// How often a sleeping thread of an attached process checks that its node is alive. Each check is a
+// wake-up, and thousands of processes may wait at once.
+inline constexpr Duration kConnectionCheckInterval = std::chrono::milliseconds(500);
 
 enum class LeaseState : std::uint8_t {
   valid,
@@ -105,6 +110,8 @@ class Client : public std::enable_shared_from_this<Client> {
   bool is_attached() const { return socket_.is_open(); }
   // Hangs up when the node's process dies. -1 in the embedding process.
   int get_socket() const { return socket_.get(); }
+  // The queues whose exported descriptors contain that socket.
+  std::atomic<int>& get_socket_watcher_count() { return socket_watcher_count_; }
   // The asynchronous writes whose completion the application has not seen.
   std::atomic<std::uint64_t>& get_write_count() { return write_count_; }
 
@@ -162,6 +169,7 @@ class Client : public std::enable_shared_from_this<Client> {
   // Runs the body of a destructor, unless the client has stopped.
   template <typename Function>
   void run_cleanup(Function&& function) noexcept {
+    const posix::CancellationGuard cancellation_guard;
     try {
       if (!is_stopped()) {
         static_cast<void>(function());
@@ -202,6 +210,7 @@ class Client : public std::enable_shared_from_this<Client> {
   DiskBlockPool disk_blocks_;
   alignas(kCacheLineSize) std::atomic<std::uint64_t> write_count_ = 0;
   std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
+  std::atomic<int> socket_watcher_count_ = 0;
 };
 
 }  // namespace interlock::detail

@@ -13,6 +13,8 @@ namespace {
 
 // By default the kernel ends a thread's timed sleep this much later than requested.
 constexpr Duration kTimerSlack = std::chrono::microseconds(50);
+// Linux refuses more than 500 paths from one file through two epoll instances, and 50 through four.
+constexpr int kMaxSocketWatcherCount = 50;
 
 bool is_readable(int descriptor) {
   pollfd request{descriptor, POLLIN};
@@ -108,6 +110,9 @@ Status EventQueue::open() {
 
 EventQueue::~EventQueue() {
   client_->get_cancels().remove_listener(this);
+  if (is_exported_ && epoll_.is_open() && !checks_connection_periodically_) {
+    --client_->get_socket_watcher_count();
+  }
   client_->run_cleanup([this] {
     if (port_ == 0) {
       return;
@@ -234,6 +239,11 @@ void EventQueue::advance_node_check(const RequestLimit& limit) {
 }
 
 void EventQueue::set_node_check_time(MonotonicTime time) {
+  if (checks_connection_periodically_ && !has_reported_stop_) [[unlikely]] {
+    const MonotonicTime now = posix::read_boot_clock();
+    time = std::min(
+        time, now - now.time_since_epoch() % kConnectionCheckInterval + kConnectionCheckInterval);
+  }
   if (node_check_time_.load() == time) [[likely]] {
     return;
   }
@@ -344,6 +354,11 @@ void EventQueue::interrupt() {
 
 int EventQueue::export_descriptor() {
   if (const std::lock_guard lock(mutex_); !is_exported_.exchange(true)) {
+    if (epoll_.is_open() && ++client_->get_socket_watcher_count() > kMaxSocketWatcherCount) {
+      --client_->get_socket_watcher_count();
+      checks_connection_periodically_ = true;
+      epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, client_->get_socket(), nullptr);
+    }
     set_node_check_time(node_check_time_.exchange(kNever));
     wake_consumer();
     update_exported_descriptor();

@@ -99,6 +99,7 @@ class EventQueue {
   std::atomic<bool> has_pending_operations_ = false;
   std::atomic<bool> has_activity_ = false;
   std::atomic<bool> is_exported_ = false;
+  bool checks_connection_periodically_ = false;  // The socket has been removed from epoll_.
   std::atomic<bool> has_reported_stop_ = false;
   std::atomic<MonotonicTime> node_check_time_ = kNever;
   std::atomic<bool> has_new_check_time_ = false;      // A poll in progress must shorten its wait.

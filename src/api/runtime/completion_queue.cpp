@@ -7,6 +7,7 @@
 #include "client/lock_calls.hpp"
 #include "client/lock_queries.hpp"
 #include "client/request_submitter.hpp"
+#include "posix/cancellation_guard.hpp"
 #include "protocol/validation.hpp"
 #include "runtime/handle_access.hpp"
 #include "runtime/server_hooks.hpp"
@@ -145,12 +146,15 @@ CompletionQueue& CompletionQueue::operator=(CompletionQueue&& other) noexcept {
 }
 
 CompletionQueue::~CompletionQueue() {
+  const posix::CancellationGuard cancellation_guard;
   if (queue_ && queue_->get_client().is_forked_child()) {
     static_cast<void>(queue_.release());  // Another thread may have been changing it.
   }
+  queue_.reset();
 }
 
 Result<bool> CompletionQueue::request_admission(Transaction& transaction, void* context) {
+  const posix::CancellationGuard cancellation_guard;
   detail::Client& client = queue_->get_client();
   const auto state = HandleAccess::get_transaction(client, &transaction);
   INTERLOCK_RETURN_IF_ERROR(state.get_status());
@@ -184,6 +188,7 @@ Result<bool> CompletionQueue::request_admission(Transaction& transaction, void* 
 Result<LockId> CompletionQueue::request_lock(Transaction* transaction, std::string_view name,
                                              Mode mode, const RequestOptions& options,
                                              void* context) {
+  const posix::CancellationGuard cancellation_guard;
   return get_lock_id(submit_request(*queue_, transaction, {.type = OperationType::request_lock},
                                     {name, mode}, options, context));
 }
@@ -192,6 +197,7 @@ Status CompletionQueue::request_locks(Transaction* transaction,
                                       std::span<const LockSpecification> specifications,
                                       std::span<LockId> locks, const RequestOptions& options,
                                       void* context) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_ids(specifications.size(), locks));
   return submit_requests(
       *queue_, transaction, {.type = OperationType::request_lock}, specifications, options, context,
@@ -201,6 +207,7 @@ Status CompletionQueue::request_locks(Transaction* transaction,
 Result<HoldResult> CompletionQueue::request_at_least(Transaction& transaction,
                                                      std::string_view name, Mode mode,
                                                      const RequestOptions& options, void* context) {
+  const posix::CancellationGuard cancellation_guard;
   return submit_request(*queue_, &transaction,
                         {.type = OperationType::request_lock, .flags = detail::kHoldFlag},
                         {name, mode}, options, context);
@@ -208,6 +215,7 @@ Result<HoldResult> CompletionQueue::request_at_least(Transaction& transaction,
 
 Result<LockId> CompletionQueue::adopt_lock(Transaction* transaction, std::string_view name,
                                            Mode mode, void* context) {
+  const posix::CancellationGuard cancellation_guard;
   const Operation operation{.type = OperationType::request_lock, .flags = detail::kAdoptionFlag};
   return get_lock_id(
       submit_request(*queue_, transaction, operation, {name, mode}, {.no_wait = true}, context));
@@ -215,6 +223,7 @@ Result<LockId> CompletionQueue::adopt_lock(Transaction* transaction, std::string
 
 Status CompletionQueue::request_conversion(LockId lock, Mode mode, const RequestOptions& options,
                                            void* context) {
+  const posix::CancellationGuard cancellation_guard;
   detail::Client& client = queue_->get_client();
   INTERLOCK_RETURN_IF_ERROR(client.check_running());
   INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, options));
@@ -234,6 +243,7 @@ Status CompletionQueue::request_conversion(LockId lock, Mode mode, const Request
 }
 
 Status CompletionQueue::release(LockId lock, const ReleaseOptions& options, void* context) {
+  const posix::CancellationGuard cancellation_guard;
   return submit_release(*queue_, lock, options, context,
                         [lock](ClientSession& session, const Operation& operation) {
                           return detail::release_lock(session, lock, operation);
@@ -242,6 +252,7 @@ Status CompletionQueue::release(LockId lock, const ReleaseOptions& options, void
 
 Status CompletionQueue::end_transaction(Transaction& transaction, const ReleaseOptions& options,
                                         void* context) {
+  const posix::CancellationGuard cancellation_guard;
   const auto state = HandleAccess::get_transaction(queue_->get_client(), &transaction);
   INTERLOCK_RETURN_IF_ERROR(state.get_status());
   return submit_release(*queue_, LockId::none, options, context,
@@ -249,6 +260,7 @@ Status CompletionQueue::end_transaction(Transaction& transaction, const ReleaseO
 }
 
 Status CompletionQueue::locate(std::string_view name, void* context) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(queue_->get_client().check_running());
   INTERLOCK_RETURN_IF_ERROR(validate_name(name));
   EventQueue::Submission submission(*queue_);
@@ -262,19 +274,23 @@ Status CompletionQueue::locate(std::string_view name, void* context) {
 
 Status CompletionQueue::read_disk(std::uint64_t offset, std::span<std::byte> buffer,
                                   void* context) {
+  const posix::CancellationGuard cancellation_guard;
   return submit_disk_call(*queue_, {OperationType::read_disk, offset, buffer}, context);
 }
 
 Status CompletionQueue::write_disk(std::uint64_t offset, std::span<const std::byte> bytes,
                                    bool is_durable, void* context) {
+  const posix::CancellationGuard cancellation_guard;
   return submit_disk_call(*queue_, detail::make_disk_write(offset, bytes, is_durable), context);
 }
 
 Status CompletionQueue::flush_disk(void* context) {
+  const posix::CancellationGuard cancellation_guard;
   return submit_disk_call(*queue_, {OperationType::flush_disk}, context);
 }
 
 Status CompletionQueue::subscribe_membership(void* context) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(queue_->get_client().check_running());
   return queue_->get_client().get_session()->call_engine(
       {.type = OperationType::subscribe,
@@ -283,26 +299,31 @@ Status CompletionQueue::subscribe_membership(void* context) {
 }
 
 std::size_t CompletionQueue::poll(std::span<Event> events, std::chrono::nanoseconds timeout) {
+  const posix::CancellationGuard cancellation_guard;
   return queue_->get_client().is_forked_child() ? report_fork(events)
                                                 : queue_->poll(events, timeout);
 }
 
 std::size_t CompletionQueue::take_events(std::span<Event> events) {
+  const posix::CancellationGuard cancellation_guard;
   return queue_->get_client().is_forked_child() ? report_fork(events)
                                                 : queue_->take_local_events(events);
 }
 
 void CompletionQueue::wake() {
+  const posix::CancellationGuard cancellation_guard;
   if (!queue_->get_client().is_forked_child()) {
     queue_->interrupt();
   }
 }
 
 int CompletionQueue::get_file_descriptor() {
+  const posix::CancellationGuard cancellation_guard;
   return queue_->get_client().is_forked_child() ? -1 : queue_->export_descriptor();
 }
 
 Status CompletionQueue::watch_descriptor(int descriptor) {
+  const posix::CancellationGuard cancellation_guard;
   if (queue_->get_client().is_forked_child()) {
     return {StatusCode::invalid_argument, posix::kForkedChildMessage};
   }
@@ -310,7 +331,7 @@ Status CompletionQueue::watch_descriptor(int descriptor) {
     return {StatusCode::invalid_argument, fmt::format("descriptor={} is not open", descriptor)};
   }
   queue_->set_watched_descriptor(descriptor);
-  return {};
+  return queue_->get_client().check_running();
 }
 
 Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::uint64_t key,

@@ -10,7 +10,7 @@
 #include "runtime/handle_access.hpp"
 #include "runtime/heap_trimmer.hpp"
 #include "runtime/runtime.hpp"
-#include "runtime/testing/cluster_fixture.hpp"
+#include "runtime/testing/attachment.hpp"
 
 namespace {
 
@@ -96,6 +96,49 @@ TEST(HeapTrimmerTest, TrimsOnlyAfterRebuilds) {
 
 TEST(HeapTrimmerTest, DoesNotTrimAboveMaxResidentSize) {
   EXPECT_EQ(record_trim_counts(4096), std::vector(7, 0));
+}
+
+TEST_F(HostProcessTest, NoCallIsCancellationPoint) {
+  const auto run_calls = [](Node node) {
+    CompletionQueue queue = get_value(node.create_queue());
+    Transaction transaction = get_value(node.begin_transaction());
+    const Lock holder = get_value(node.acquire("row", Mode::EX));
+    EXPECT_CODE(transaction.acquire("row", Mode::EX, {.timeout = std::chrono::milliseconds(20)}),
+                timeout);
+    EXPECT_OK(node.write_disk(0, std::vector<std::byte>(1 << 20)));
+    EXPECT_GE(queue.get_file_descriptor(), 0);
+    Event event;
+    EXPECT_EQ(queue.poll({&event, 1}, std::chrono::milliseconds(20)), 0);
+    queue.wake();
+    EXPECT_EQ(node.get_status().state, NodeState::member);
+  };
+  nodes_.pop_back();
+  Node attached_node = attach_to_node(nodes_[0]);
+  int final_state = -1;
+  std::thread([&] {
+    pthread_cancel(pthread_self());
+    run_calls(std::move(attached_node));
+    run_calls(get_value(Node::open(config_file_, 2)));
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &final_state);
+  }).join();
+  EXPECT_EQ(final_state, PTHREAD_CANCEL_ENABLE);
+}
+
+TEST_F(HostProcessTest, FileSizeLimitBoundsAttachedProcessWithoutSignal) {
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit limit{16 * detail::kBlockSize, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  Node node = attach_to_node(nodes_[0]);
+  EXPECT_CODE(node.write_disk(0, std::vector<std::byte>(2 * limit.rlim_cur)), io_error);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::vector<CompletionQueue> queues;
+  while (queues.size() < 14) {  // The header and this thread's session take two blocks.
+    queues.push_back(get_value(node.create_queue()));
+  }
+  EXPECT_THROW(static_cast<void>(node.create_queue()), std::bad_alloc);
+  EXPECT_OK(queues.back().request_lock(nullptr, "row", Mode::EX, {}, nullptr));
+  EXPECT_EQ(take_event(queues.back()).type, EventType::granted);
 }
 
 TEST_F(HostProcessTest, ClosedStandardDescriptorIsNotReused) {

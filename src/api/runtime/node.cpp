@@ -3,6 +3,7 @@
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
 #include "client/lock_queries.hpp"
+#include "posix/cancellation_guard.hpp"
 #include "posix/standard_descriptors.hpp"
 #include "protocol/validation.hpp"
 #include "runtime/fault_injection.hpp"
@@ -76,6 +77,7 @@ Node HandleAccess::make_attached_node(std::shared_ptr<Client> client) {
 
 Result<Node> Node::open(const std::filesystem::path& config_path, NodeId id,
                         const NodeOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(posix::reserve_standard_descriptors());
   return HandleAccess::make_opened_node(detail::Runtime::open(config_path, id, options, nullptr));
 }
@@ -97,6 +99,7 @@ Result<Node> HandleAccess::make_opened_node(Result<std::unique_ptr<detail::Runti
 }
 
 Result<Node> Node::attach(const std::filesystem::path& socket_path) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(posix::reserve_standard_descriptors());
   Result<std::shared_ptr<Client>> client = detail::attach_client(socket_path);
   INTERLOCK_RETURN_IF_ERROR(client.get_status());
@@ -114,6 +117,7 @@ Node& Node::operator=(Node&& other) noexcept {
 }
 
 Node::~Node() {
+  const posix::CancellationGuard cancellation_guard;
   if (!client_) {
     return;
   }
@@ -126,6 +130,7 @@ Node::~Node() {
 }
 
 Result<CompletionQueue> Node::create_queue() try {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(client_->check_running());
   CompletionQueue queue;
   queue.queue_ = std::make_unique<detail::EventQueue>(client_);
@@ -145,6 +150,7 @@ Result<Transaction> Node::join_transaction(TransactionId id, const TransactionOp
 
 Result<Transaction> Node::start_transaction(std::optional<TransactionId> joined_id,
                                             const TransactionOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   const auto notice_target =
       HandleAccess::get_target(*client_, options.notice_queue, options.notice_context);
   INTERLOCK_RETURN_IF_ERROR(notice_target.get_status());
@@ -157,6 +163,7 @@ Result<Transaction> Node::start_transaction(std::optional<TransactionId> joined_
 
 Result<Lock> Node::acquire(std::string_view name, Mode mode, const RequestOptions& options,
                            CompletionQueue* notice_queue, void* notice_context) {
+  const posix::CancellationGuard cancellation_guard;
   const auto notice_target = HandleAccess::get_target(*client_, notice_queue, notice_context);
   INTERLOCK_RETURN_IF_ERROR(notice_target.get_status());
   const Result<HoldResult> hold =
@@ -169,6 +176,7 @@ Result<Lock> Node::acquire(std::string_view name, Mode mode, const RequestOption
 }
 
 Status Node::convert(LockId lock, Mode mode, const RequestOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   return call_with_lock(*client_, OperationType::convert, lock,
                         [&](ClientSession& session, const Operation&) {
                           INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, options));
@@ -177,6 +185,7 @@ Status Node::convert(LockId lock, Mode mode, const RequestOptions& options) {
 }
 
 Status Node::release(LockId lock, const ReleaseOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   return detail::run_release(*client_, options,
                              [&](ClientSession& session, const Operation& operation) {
                                return detail::release_lock(session, lock, operation);
@@ -184,6 +193,7 @@ Status Node::release(LockId lock, const ReleaseOptions& options) {
 }
 
 Status Node::prefetch_lock(std::string_view name, Mode mode) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(client_->check_running());
   INTERLOCK_RETURN_IF_ERROR(validate_name(name));
   INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(mode, {}));
@@ -193,6 +203,7 @@ Status Node::prefetch_lock(std::string_view name, Mode mode) {
 }
 
 Status Node::prefetch_release(LockId lock) {
+  const posix::CancellationGuard cancellation_guard;
   return call_with_lock(*client_, OperationType::prefetch_release, lock,
                         [](ClientSession& session, const Operation& operation) {
                           session.submit_operation(operation);
@@ -201,10 +212,12 @@ Status Node::prefetch_release(LockId lock) {
 }
 
 Result<bool> Node::cancel(LockId lock) {
+  const posix::CancellationGuard cancellation_guard;
   return call_with_lock(*client_, OperationType::cancel, lock, detail::run_cancel);
 }
 
 Result<ValueBlock> Node::get_value(LockId lock) {
+  const posix::CancellationGuard cancellation_guard;
   return call_with_lock(*client_, OperationType::get_value, lock,
                         [lock](ClientSession& session, const Operation&) {
                           return detail::read_value(session, lock);
@@ -212,6 +225,7 @@ Result<ValueBlock> Node::get_value(LockId lock) {
 }
 
 Status Node::set_value(LockId lock, std::string_view bytes) {
+  const posix::CancellationGuard cancellation_guard;
   return call_with_lock(*client_, OperationType::set_value, lock,
                         [&](ClientSession& session, const Operation& operation) {
                           INTERLOCK_RETURN_IF_ERROR(validate_value(bytes));
@@ -222,6 +236,7 @@ Status Node::set_value(LockId lock, std::string_view bytes) {
 }
 
 Result<FencingToken> Node::get_fencing_token(LockId lock) {
+  const posix::CancellationGuard cancellation_guard;
   return call_with_lock(*client_, OperationType::get_fencing_token, lock,
                         [](ClientSession& session, const Operation& operation) {
                           return session.query_engine<FencingToken>(operation);
@@ -229,6 +244,7 @@ Result<FencingToken> Node::get_fencing_token(LockId lock) {
 }
 
 Result<ResourceLocation> Node::locate(std::string_view name) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(client_->check_running());
   INTERLOCK_RETURN_IF_ERROR(validate_name(name));
   ClientSession& session = *client_->get_session();
@@ -237,36 +253,46 @@ Result<ResourceLocation> Node::locate(std::string_view name) {
 }
 
 Result<std::vector<LockDetails>> Node::query_resource(std::string_view name) {
+  const posix::CancellationGuard cancellation_guard;
   return detail::run_lock_query(*client_, {LockQueryType::resource, {name}});
 }
 
 Result<std::vector<LockDetails>> Node::list_orphans(const OrphanFilter& filter) {
+  const posix::CancellationGuard cancellation_guard;
   return detail::run_lock_query(*client_, {LockQueryType::list_orphans, filter});
 }
 
 Result<std::vector<LockDetails>> Node::purge_orphans(const OrphanFilter& filter) {
+  const posix::CancellationGuard cancellation_guard;
   return detail::run_lock_query(*client_, {LockQueryType::purge_orphans, filter});
 }
 
 Status Node::read_disk(std::uint64_t offset, std::span<std::byte> buffer) {
+  const posix::CancellationGuard cancellation_guard;
   return run_disk_call(*client_, {OperationType::read_disk, offset, buffer});
 }
 
 Status Node::write_disk(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable) {
+  const posix::CancellationGuard cancellation_guard;
   return run_disk_call(*client_, detail::make_disk_write(offset, bytes, is_durable));
 }
 
-Status Node::flush_disk() { return run_disk_call(*client_, {OperationType::flush_disk}); }
+Status Node::flush_disk() {
+  const posix::CancellationGuard cancellation_guard;
+  return run_disk_call(*client_, {OperationType::flush_disk});
+}
 
 std::uint64_t Node::get_disk_size() const { return client_->get_page().disk_size; }
 
 Result<std::vector<RetainedLock>> Node::list_retained_locks(Incarnation incarnation) {
+  const posix::CancellationGuard cancellation_guard;
   Operation operation{.type = OperationType::list_retained_locks};
   INTERLOCK_RETURN_IF_ERROR(prepare_recovery_call(*client_, incarnation, operation));
   return detail::run_retained_lock_query(*client_->get_session(), operation);
 }
 
 Status Node::release_retained_lock(Incarnation incarnation, std::string_view name) {
+  const posix::CancellationGuard cancellation_guard;
   Operation operation{.type = OperationType::release_retained_lock};
   INTERLOCK_RETURN_IF_ERROR(prepare_recovery_call(*client_, incarnation, operation));
   INTERLOCK_RETURN_IF_ERROR(validate_name(name));
@@ -274,6 +300,7 @@ Status Node::release_retained_lock(Incarnation incarnation, std::string_view nam
 }
 
 Status Node::complete_recovery(Incarnation incarnation) {
+  const posix::CancellationGuard cancellation_guard;
   Operation operation{.type = OperationType::complete_recovery};
   INTERLOCK_RETURN_IF_ERROR(prepare_recovery_call(*client_, incarnation, operation));
   return client_->get_session()->call_engine(operation);
@@ -285,11 +312,15 @@ std::chrono::nanoseconds Node::get_remaining_lease() const {
   return client_->promise_remaining_lease();
 }
 
-NodeStatus Node::get_status() const { return client_->get_status(); }
+NodeStatus Node::get_status() const {
+  const posix::CancellationGuard cancellation_guard;
+  return client_->get_status();
+}
 
 Incarnation Node::get_incarnation() const { return client_->get_page().incarnation; }
 
 Membership Node::get_membership() const {
+  const posix::CancellationGuard cancellation_guard;
   const detail::MembershipReply reply =
       query_node(*client_, OperationType::get_membership, client_->get_page().final_membership);
   Membership membership{.epoch = reply.epoch, .is_rebuilding = reply.is_rebuilding};
@@ -301,10 +332,12 @@ Membership Node::get_membership() const {
 }
 
 Statistics Node::get_statistics() const {
+  const posix::CancellationGuard cancellation_guard;
   return query_node(*client_, OperationType::get_statistics, client_->get_page().final_statistics);
 }
 
 Status Node::leave() {
+  const posix::CancellationGuard cancellation_guard;
   if (client_->is_forked_child()) {
     return client_->make_stopped_error();
   }

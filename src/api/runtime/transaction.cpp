@@ -4,6 +4,7 @@
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
 #include "client/rollback.hpp"
+#include "posix/cancellation_guard.hpp"
 #include "protocol/validation.hpp"
 
 namespace interlock {
@@ -50,26 +51,31 @@ Transaction::~Transaction() {
 TransactionId Transaction::get_id() const { return state_ ? state_->get_id() : TransactionId(); }
 
 Status Transaction::set_label(std::string_view label) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   INTERLOCK_RETURN_IF_ERROR(validate_label(label));
   return state_->submit_operation({.type = OperationType::set_label}, label);
 }
 
 Status Transaction::set_victim_cost(std::uint32_t cost) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return state_->submit_operation({.type = OperationType::set_victim_cost, .size = cost});
 }
 
 Status Transaction::attach(LockId lock) {
+  const posix::CancellationGuard cancellation_guard;
   return change_attachment(state_, OperationType::attach_lock, lock);
 }
 
 Status Transaction::detach(LockId lock) {
+  const posix::CancellationGuard cancellation_guard;
   return change_attachment(state_, OperationType::detach_lock, lock);
 }
 
 Result<LockId> Transaction::acquire(std::string_view name, Mode mode,
                                     const RequestOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   const Result<HoldResult> hold =
       detail::acquire_lock(make_request(*state_, options), {name, mode});
@@ -78,32 +84,38 @@ Result<LockId> Transaction::acquire(std::string_view name, Mode mode,
 
 Status Transaction::acquire_all(std::span<const LockSpecification> specifications,
                                 std::span<LockId> locks, const RequestOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return detail::acquire_all_locks(make_request(*state_, options), specifications, locks);
 }
 
 Result<HoldResult> Transaction::hold_at_least(std::string_view name, Mode mode,
                                               const RequestOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return detail::acquire_lock(make_request(*state_, options), {name, mode}, /*reuses_lock=*/true);
 }
 
 Result<bool> Transaction::cancel_requests() {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return state_->cancel_requests();
 }
 
 Result<Savepoint> Transaction::create_savepoint() {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return state_->create_savepoint();
 }
 
 Status Transaction::roll_back_to(Savepoint savepoint, const ReleaseOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return detail::roll_back_transaction(*state_, savepoint, options);
 }
 
 Status Transaction::end(const ReleaseOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   return detail::run_release(state_->get_client(), options,
                              std::bind_front(&ClientTransaction::end, state_.get()));
@@ -131,6 +143,7 @@ Lock::~Lock() {
 LockId Lock::get_id() const { return id_.load(std::memory_order_relaxed); }
 
 Status Lock::release(const ReleaseOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
   if (get_id() == LockId::none) {
     return detail::make_handle_error("lock", nullptr);
   }

@@ -149,6 +149,9 @@ struct ClientChannel {
   // For the engine, which must survive a client that names more blocks than fit its address space.
   template <typename Block>
   Block& map_block(std::uint32_t index) try {
+    if (index >= segment.get_block_count()) {
+      throw SessionError("a block lies beyond the end of the segment");
+    }
     return segment.get_block<Block>(index);
   } catch (const std::bad_alloc&) {
     throw SessionError("the node cannot map the memory of this process");

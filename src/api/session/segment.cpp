@@ -1,9 +1,22 @@
 #include "session/segment.hpp"
 
+#include <algorithm>
+
 namespace interlock::detail {
 
+Segment::Segment(posix::FileDescriptor file) : file_(std::move(file)), is_shared_(file_.is_open()) {
+  if (is_shared_) {
+    struct stat status {};
+    posix::check_result(::fstat(file_.get(), &status), "fstat");
+    block_count_ = std::min<std::size_t>(status.st_size / kBlockSize, kMaxBlockCount);
+  }
+}
+
 posix::FileDescriptor Segment::create_file() {
-  return posix::create_memory_file("interlock-sessions", kMaxBlockCount * kBlockSize);
+  constexpr std::size_t kMinBlockCount = 2;  // The header and one session.
+  const auto block_count = std::clamp<std::size_t>(posix::get_file_size_limit() / kBlockSize,
+                                                   kMinBlockCount, kMaxBlockCount);
+  return posix::create_memory_file("interlock-sessions", block_count * kBlockSize);
 }
 
 std::byte* Segment::map_chunk(std::uint32_t chunk) {

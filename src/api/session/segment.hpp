@@ -19,15 +19,17 @@ inline constexpr std::uint32_t kMaxBlockCount = 65532;
 class Segment {
  public:
   // With an open `file` from create_file(), the blocks are shared with its other users.
-  explicit Segment(posix::FileDescriptor file = {})
-      : file_(std::move(file)), is_shared_(file_.is_open()) {}
-  // Throws std::system_error.
+  explicit Segment(posix::FileDescriptor file = {});
+  // The file has kMaxBlockCount blocks, or as many as RLIMIT_FSIZE permits. Throws
+  // std::system_error.
   static posix::FileDescriptor create_file();
+
+  std::uint32_t get_block_count() const { return block_count_; }
 
   // The segment stays usable. Needs that block 0 has been used, and is not thread-safe.
   posix::FileDescriptor take_file() { return std::move(file_); }
 
-  // Needs index < kMaxBlockCount. Throws std::bad_alloc.
+  // Needs index < get_block_count(). Throws std::bad_alloc.
   template <typename Block>
   Block& get_block(std::uint32_t index) {
     static_assert(sizeof(Block) <= kBlockSize);
@@ -56,6 +58,7 @@ class Segment {
 
   posix::FileDescriptor file_;
   const bool is_shared_;
+  std::uint32_t block_count_ = kMaxBlockCount;
   std::array<std::atomic<std::byte*>, kChunkCount> addresses_{};
   std::array<posix::MemoryMapping, kChunkCount> mappings_;
 };

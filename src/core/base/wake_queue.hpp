@@ -1,6 +1,7 @@
 // The order in which a node wakes its sleeping sessions. See journal/wake-order.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <queue>
 #include <vector>
@@ -56,13 +57,14 @@ class WakeQueue {
   // Calls try_wake(Session&) for as many sessions as the window admits. One for which that returns
   // true stays in the window until has_run(const Session&).
   void wake_sessions(MonotonicTime now, auto&& try_wake, auto&& has_run) {
-    if (window_.size() + waiting_sessions_.size() > window_size_) {
-      update_window(now, has_run);
-    }
+    std::size_t burst_count =
+        window_.size() + waiting_sessions_.size() > window_size_ ? update_window(now, has_run) : 0;
     while (has_backlog() && window_.size() < window_size_) {
       Session session = waiting_sessions_.top().session;
       waiting_sessions_.pop();
-      if (try_wake(session)) {
+      const bool is_in_burst = burst_count != 0;
+      burst_count -= is_in_burst ? 1 : 0;
+      if (try_wake(session) && !is_in_burst) {
         window_.push_back({now, session});
       }
     }
@@ -85,18 +87,35 @@ class WakeQueue {
     bool operator>(const Entry& other) const { return time > other.time; }
   };
 
-  void update_window(MonotonicTime now, auto&& has_run) {
+  // Returns the number of sessions to wake beyond the window. It doubles with each further window
+  // of stopped sessions, so n of them delay the others by a time that is logarithmic in n.
+  std::size_t update_window(MonotonicTime now, auto&& has_run) {
     std::erase_if(window_, [&](const Entry& entry) {
       return now >= entry.time + kSessionTimeout || has_run(entry.session);
     });
-    if (window_.size() == window_size_ && now >= window_.back().time + kWindowTimeout) {
-      window_.clear();
+    if (window_.size() != window_size_ || now < window_.back().time + kWindowTimeout) {
+      return 0;
     }
+    // On a host that is only overloaded, sessions of the previous window have run by now.
+    const bool is_stop_confirmed =
+        now < window_expiry_time_ + kSessionTimeout && !expired_window_.empty() &&
+        std::ranges::none_of(expired_window_,
+                             [&](const Entry& entry) { return has_run(entry.session); });
+    burst_size_ = is_stop_confirmed
+                      ? std::min(std::max(2 * burst_size_, window_size_), waiting_sessions_.size())
+                      : 0;
+    window_expiry_time_ = now;
+    expired_window_.swap(window_);
+    window_.clear();
+    return burst_size_;
   }
 
   const std::size_t window_size_;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> waiting_sessions_;
   std::vector<Entry> window_;
+  std::vector<Entry> expired_window_;  // The latest one in which no session ran.
+  MonotonicTime window_expiry_time_;
+  std::size_t burst_size_ = 0;
   MonotonicTime congestion_end_time_;
 };
 

@@ -71,6 +71,29 @@ TEST_F(WakeQueueTest, WindowOfStoppedSessionsExpires) {
   EXPECT_THAT(wake_sessions(), ElementsAre(1));
 }
 
+TEST_F(WakeQueueTest, ManyStoppedSessionsExpireInLogarithmicTime) {
+  for (int session = 1000; session < 6000; ++session) {
+    add_session(session);
+  }
+  for (int count = 0; count < 9; ++count) {
+    now_ += Queue::kWindowTimeout;
+    wake_sessions();
+  }
+  EXPECT_FALSE(queue_.has_backlog());
+}
+
+TEST_F(WakeQueueTest, SlowSessionsCauseNoBurst) {
+  for (int session = 1000; session < 6000; ++session) {
+    add_session(session);
+  }
+  for (int count = 0, late_session = 100; count < 9; ++count) {
+    now_ += Queue::kWindowTimeout;
+    const std::vector<int> woken_sessions = wake_sessions();
+    ASSERT_THAT(woken_sessions, SizeIs(Queue::kWindowSizePerCpu));
+    running_sessions_.insert(std::exchange(late_session, woken_sessions.front()));
+  }
+}
+
 TEST_F(WakeQueueTest, StoppedSessionsExpireLaterWhileAnotherRuns) {
   for (const int session : {1, 2, 3}) {
     add_session(session);

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <cstddef>
@@ -64,9 +65,19 @@ class MemoryMapping {
   std::span<std::byte> bytes_;
 };
 
+// Returns RLIMIT_FSIZE, which also applies to a memfd.
+inline std::size_t get_file_size_limit() {
+  rlimit limit{RLIM_INFINITY};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  return limit.rlim_cur;
+}
+
 // Returns a memfd of `size` zeros. It cannot shrink, so no process can invalidate the mapping of
 // another. Throws std::system_error.
 inline FileDescriptor create_memory_file(const char* name, std::size_t size) {
+  if (size > get_file_size_limit()) {  // ftruncate() would raise SIGXFSZ.
+    throw std::system_error(EFBIG, std::generic_category(), "shared memory exceeds RLIMIT_FSIZE");
+  }
   FileDescriptor file(
       check_result(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
   check_result(::ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate");

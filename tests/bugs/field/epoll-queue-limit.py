@@ -1,5 +1,5 @@
 """An attached process must be able to add the descriptors of 600 completion queues to one epoll
-instance.
+instance, and each must report the death of the node.
 
 --control uses 400 queues.
 """
@@ -11,6 +11,7 @@ from harness import BUILD_DIRECTORY, Cluster, run_reproduction
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/epoll.h>
@@ -28,12 +29,21 @@ int main(int argument_count, char** arguments) {
     if (interlock_node_create_queue(node, &queue) ||
         interlock_queue_get_file_descriptor(queue, &descriptor))
       return 2;
-    if (epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &(struct epoll_event){EPOLLIN})) {
+    if (epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &(struct epoll_event){EPOLLIN, {queue}})) {
       printf("epoll_ctl of queue %d: %m\n", count);
       return 0;
     }
   }
-  puts("ok");
+  kill(atoi(arguments[3]), SIGKILL);
+  int fenced_count = 0;
+  for (struct epoll_event ready; epoll_wait(epoll, &ready, 1, 2000) == 1;) {
+    interlock_event event;
+    size_t event_count;
+    if (interlock_queue_poll(ready.data.ptr, &event, sizeof event, 1, 0, &event_count))
+      return 2;
+    fenced_count += event_count == 1 && event.type == INTERLOCK_EVENT_FENCED;
+  }
+  printf(fenced_count == atoi(arguments[2]) ? "ok" : "%d fenced events", fenced_count);
 }
 """
 
@@ -66,6 +76,7 @@ def register_queues():
             compile_client(cluster),
             cluster.directory / "node-0.sock",
             "400" if "--control" in sys.argv else "600",
+            str(cluster.nodes[0].pid),
         ]
         outcome = subprocess.check_output(command, text=True).strip()
         return outcome != "ok", f"expected: ok; actual: {outcome}"
