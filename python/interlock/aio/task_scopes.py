@@ -33,10 +33,13 @@ def _list_outer_scopes(scopes_reference: weakref.ref[Any],
                        task_reference: weakref.ref[Any]) -> list[Scope]:
     scopes = scopes_reference() or {}
     futures: list[object] = [task_reference()]
+    visited_futures = set(futures)
     for future in futures:
         for callback, _context in getattr(future, "_callbacks", None) or ():
-            futures += [dependent for dependent in _list_dependents(future, callback)
-                        if dependent not in futures]
+            for dependent in _list_dependents(future, callback):
+                if dependent not in visited_futures:
+                    visited_futures.add(dependent)
+                    futures.append(dependent)
     return [scopes[future] for future in futures[1:] if future in scopes]
 
 
@@ -59,11 +62,24 @@ def _list_bound_values(callback: object) -> Iterator[object]:
     elif isinstance(callback, functools.partial) and _is_asyncio_function(callback.func):
         yield from callback.args  # wait_for()
     elif isinstance(callback, types.FunctionType) and _is_asyncio_function(callback):
-        for cell in callback.__closure__ or ():  # gather(), wait(), shield(), as_completed()
-            with contextlib.suppress(ValueError):  # The cell is empty.
-                value = cell.cell_contents
-                yield from (getattr(value, "_getters", ()) if isinstance(value, asyncio.Queue)
-                            else [value])
+        variables = _get_closure_variables(callback)
+        # A wait for the first of several futures depends on none of them.
+        if "return_when" in variables:  # wait()
+            if variables["return_when"] != asyncio.FIRST_COMPLETED or variables.get("counter") == 1:
+                yield variables.get("waiter")
+        elif "todo" in variables:  # as_completed()
+            if len(variables["todo"]) == 1:
+                yield from getattr(variables.get("done"), "_getters", ())
+        else:  # gather(), shield()
+            yield variables.get("outer")
+
+
+def _get_closure_variables(function: types.FunctionType) -> dict[str, Any]:
+    variables = {}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            variables[name] = cell.cell_contents
+    return variables
 
 
 def _is_asyncio_function(function: object) -> bool:

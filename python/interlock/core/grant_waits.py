@@ -1,6 +1,7 @@
 """The wait for a grant, and what deadlock detection learns of the locks that the waiter keeps."""
 
 import copy
+from typing import Any
 
 from interlock.core.call import Call, Steps
 from interlock.core.group_table import QueuedWait
@@ -47,7 +48,25 @@ def end_group(lock: LockState) -> Call[None]:
             protocol.groups.refused_locks[lock] = None
             protocol.retry_groups()
 
-    return Call(make_steps)
+    return Call(make_steps, is_deferrable=False)
+
+
+def send_lock_command(protocol: Protocol, transaction: TransactionState | None,
+                      command: tuple[Argument, ...]) -> Steps[Any]:
+    """Returns the reply to `command`, which starts a request of `transaction`, or of none."""
+    if transaction is None:
+        return (yield command)
+    _end_joined_group(protocol)
+    protocol.groups.transaction_command_count += 1
+    try:
+        return (yield command)
+    finally:
+        protocol.groups.transaction_command_count -= 1
+
+
+def _end_joined_group(protocol: Protocol) -> None:
+    if lock := protocol.groups.take_joined_lock():
+        protocol.start_call(end_group(lock))
 
 
 def _await_queued_request(protocol: Protocol, wait: QueuedWait) -> Steps[None]:
@@ -84,8 +103,12 @@ def _group_with_scope(protocol: Protocol, wait: QueuedWait, scope: Scope) -> Ste
     lock = wait.lock
     while wait.counts_scope(scope) and (arguments := _list_group_arguments(protocol, lock, scope)):
         lock.request.has_group = True
+        if scope is wait.scope and "TXN" in arguments:
+            _end_joined_group(protocol)
         try:
             for start in range(0, len(arguments), MAX_GROUP_SIZE):
+                if not wait.counts_scope(scope):
+                    break
                 yield ("LOCK.GROUP", lock.id, *arguments[start:start + MAX_GROUP_SIZE])
             return
         except CommandError:

@@ -4,13 +4,14 @@ The node counts a lock toward one request at a time. A lock that depends on seve
 counts toward each in turn, so every edge that the node sees is a real one.
 """
 
+import functools
 import math
 import random
 import time
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
-from interlock.core.state import LockState, Scope, ScopeMember, TransactionState
+from interlock.core.state import LockState, RequestState, Scope, ScopeMember, TransactionState
 
 # Seconds between two updates, and their increase for each queued wait.
 UPDATE_INTERVAL = 0.05
@@ -38,11 +39,20 @@ class QueuedWait:
 
 
 class GroupTable:
-    """Invariant: an outer scope is assigned to at most one wait. Not thread-safe."""
+    """Not thread-safe. Invariants:
+
+    1. An outer scope is assigned to at most one wait.
+    2. An outer scope makes a request a part of the transaction only while that has no other
+       request, for which the request's locks would seem to wait.
+    """
 
     def __init__(self) -> None:
         # They await the end of another group, the longest waiting first.
         self.refused_locks: OrderedDict[LockState, None] = OrderedDict()
+        # The transaction's commands that may start a request, and the requests that may be pending.
+        self.transaction_command_count = 0
+        self._transaction_requests: deque[RequestState] = deque()
+        self._joined_wait: QueuedWait | None = None  # See invariant 2.
         self._waits: dict[QueuedWait, None] = {}  # The one whose turn is next comes first.
         self._task_wait_count = 0  # Those that can have outer scopes.
         self._update_time = self._rotation_time = math.inf
@@ -56,7 +66,21 @@ class GroupTable:
 
     def remove_wait(self, wait: QueuedWait) -> None:
         del self._waits[wait]
+        if wait is self._joined_wait:
+            self._joined_wait = None
         self._task_wait_count -= wait.scope.list_outer_scopes is not None
+
+    def add_transaction_request(self, request: RequestState) -> None:
+        self._discard_ended_requests()
+        self._transaction_requests.append(request)
+
+    def take_joined_lock(self) -> LockState | None:
+        """Precedes each request of the transaction. Returns a lock whose group must end first."""
+        wait, self._joined_wait = self._joined_wait, None
+        if wait is None:
+            return None
+        wait.outer_scopes.clear()
+        return wait.lock
 
     def get_update_delay(self) -> float | None:
         """Returns the seconds until assign_scopes() is due, or None if it has nothing to do."""
@@ -72,9 +96,14 @@ class GroupTable:
         """Returns the locks whose groups must end, and those whose groups have grown."""
         is_rotation_due = time.monotonic() >= self._rotation_time
         candidates: dict[Scope, list[QueuedWait]] = {}
+        is_transactional = functools.cache(_is_transactional)
+        is_transaction_waiting = self._has_transaction_request() or any(
+            is_transactional(wait.scope) for wait in self._waits)
         for wait in self._waits:
-            for scope in self._list_assignable_scopes(wait):
-                candidates.setdefault(scope, []).append(wait)
+            for scope in wait.scope.list_outer_scopes() if wait.scope.list_outer_scopes else ():
+                if scope.members and not (is_transaction_waiting and wait.lock.transaction is None
+                                          and is_transactional(scope)):
+                    candidates.setdefault(scope, []).append(wait)
         ended_waits = self._list_obstructing_waits() if is_rotation_due else []
         for wait in self._waits:
             if any(wait not in candidates.get(scope, ())
@@ -84,11 +113,17 @@ class GroupTable:
         for wait in ended_waits:
             wait.outer_scopes.clear()
             self._waits[wait] = self._waits.pop(wait)
+            if wait is self._joined_wait:
+                self._joined_wait = None
         assigned_scopes = {scope for wait in self._waits for scope in wait.outer_scopes}
         extended_locks = []
         for scope, waits in candidates.items():
             if scope not in assigned_scopes:
-                wait = min(waits, key=ended_waits.__contains__)
+                wait = min(waits, key=set(ended_waits).__contains__)
+                if wait.lock.transaction is None and is_transactional(scope):
+                    if self._joined_wait not in (None, wait):
+                        continue
+                    self._joined_wait = wait
                 wait.outer_scopes.append(scope)
                 extended_locks.append(wait.lock)
         self._schedule_update(time.monotonic(), is_rotation_due)
@@ -100,18 +135,16 @@ class GroupTable:
             jitter = min(self._random.expovariate(1 / MEAN_ROTATION_JITTER), MAX_ROTATION_JITTER)
             self._rotation_time = now + MIN_ROTATION_INTERVAL + jitter
 
-    def _list_assignable_scopes(self, wait: QueuedWait) -> list[Scope]:
-        scopes = wait.scope.list_outer_scopes() if wait.scope.list_outer_scopes else []
-        return [scope for scope in scopes
-                if scope.members and not self._adds_false_edges(wait, scope)]
+    def _discard_ended_requests(self) -> None:
+        requests = self._transaction_requests
+        while requests and not requests[0].is_pending:
+            requests.popleft()
+        while requests and not requests[-1].is_pending:
+            requests.pop()
 
-    def _adds_false_edges(self, wait: QueuedWait, scope: Scope) -> bool:
-        """Whether the locks of `wait` would seem to wait for the transaction's other requests.
-
-        Those requests then stand for the transaction, until they end.
-        """
-        return (wait.lock.transaction is None and any(map(_is_transactional, scope.members))
-                and any(other.lock.transaction is not None for other in self._waits))
+    def _has_transaction_request(self) -> bool:
+        self._discard_ended_requests()
+        return bool(self._transaction_requests or self.transaction_command_count)
 
     def _list_obstructing_waits(self) -> list[QueuedWait]:
         """Returns those whose groups may have a lock that a refused group needs."""
@@ -122,6 +155,7 @@ class GroupTable:
                 and not needed_members.isdisjoint(wait.list_members())]
 
 
-def _is_transactional(member: ScopeMember) -> bool:
-    return isinstance(member, TransactionState) or (
-        isinstance(member, LockState) and member.transaction is not None)
+def _is_transactional(scope: Scope) -> bool:
+    return any(member.transaction is not None or member.was_attached
+               if isinstance(member, LockState) else isinstance(member, TransactionState)
+               for member in list(scope.members))

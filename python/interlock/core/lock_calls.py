@@ -13,7 +13,7 @@ from interlock.core.client_calls import (
     send_bulk_release,
     send_release,
 )
-from interlock.core.grant_waits import await_grant, end_group
+from interlock.core.grant_waits import await_grant, end_group, send_lock_command
 from interlock.core.protocol import Protocol
 from interlock.core.request_order import (
     begin_request,
@@ -130,9 +130,11 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             yield from wait_to_convert(protocol, lock, conversion)
             mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
             # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
-            yield (("CONVERT", lock.id, mode, "ASYNC") if conversion.cannot_fail
-                   else ("CONVERT", lock.id, mode, *options))
-            begin_request(lock, call, mode)
+            command: tuple[Argument, ...] = (
+                ("CONVERT", lock.id, mode, "ASYNC") if conversion.cannot_fail
+                else ("CONVERT", lock.id, mode, *options))
+            yield from send_lock_command(protocol, lock.transaction, command)
+            begin_request(protocol, lock, call, mode)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
         finally:
             lock.conversions.remove(conversion)
@@ -182,7 +184,7 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
         def record_hold(reply: tuple[int, bytes | None, bytes]) -> HoldResult:
             lock_id, prior_mode = reply[0], parse_optional_mode(reply[1])
             if lock := protocol.locks.get(lock_id):
-                begin_request(lock, call, Mode(reply[2].decode()))
+                begin_request(protocol, lock, call, Mode(reply[2].decode()))
                 savepoint = transaction.latest_savepoint
                 lock.rollback_modes[savepoint] = intersect_modes(
                     prior_mode, lock.rollback_modes.get(savepoint, prior_mode))

@@ -129,6 +129,7 @@ class Protocol:
         if lock.transaction is not None:
             lock.transaction.get_resource(lock.name).locks.add(lock)
             lock.rollback_modes[lock.transaction.latest_savepoint] = None
+            self.groups.add_transaction_request(lock.request)
         return lock
 
     def remove_lock(self, lock: LockState) -> None:

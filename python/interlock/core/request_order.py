@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from interlock.core.call import Call, Result, Steps
-from interlock.core.grant_waits import await_grant
+from interlock.core.grant_waits import await_grant, send_lock_command
 from interlock.core.protocol import Protocol
 from interlock.core.resp import Argument, encode_command
 from interlock.core.state import (
@@ -33,7 +33,7 @@ def send_request(protocol: Protocol, transaction: TransactionState | None, name:
     resource = transaction.get_resource(name)
     resource.unanswered_count += 1
     try:
-        return record_reply((yield command))
+        return record_reply((yield from send_lock_command(protocol, transaction, command)))
     finally:
         resource.unanswered_count -= 1
         transaction.discard_unused_resource(name)
@@ -96,13 +96,15 @@ def wait_to_convert(protocol: Protocol, lock: LockState, conversion: Conversion)
             return
 
 
-def begin_request(lock: LockState, call: Call[Any], mode: Mode) -> None:
+def begin_request(protocol: Protocol, lock: LockState, call: Call[Any], mode: Mode) -> None:
     """Records that the node has accepted a conversion of `lock` to `mode`.
 
     An accepted conversion to a lower mode has taken effect, whatever its options and its outcome.
     """
     is_down_conversion = _is_above(lock.mode, mode)
     lock.request = RequestState(call.delivery, lock.mode, mode, is_down_conversion)
+    if lock.transaction is not None:
+        protocol.groups.add_transaction_request(lock.request)
     if is_down_conversion:
         lock.mode = mode
     else:

@@ -130,6 +130,7 @@ class LockState(ScopeMember):
     # By the latest savepoint at the time: the lowest mode to which a rollback can return it.
     rollback_modes: dict[int, Mode | None] = field(default_factory=dict)
     is_release_sent: bool = False
+    was_attached: bool = False  # It may count as the transaction's in deadlock detection.
     waiters: Waiters = field(default_factory=dict)
     # Returns the application's object for this lock, if it still exists.
     find_handle: Callable[[], Any] = lambda: None
