@@ -130,10 +130,9 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             yield from wait_to_convert(protocol, lock, conversion)
             mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
             # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
-            command: tuple[Argument, ...] = (
-                ("CONVERT", lock.id, mode, "ASYNC") if conversion.cannot_fail
-                else ("CONVERT", lock.id, mode, *options))
-            yield from send_lock_command(protocol, lock.transaction, command)
+            sent_options: list[Argument] = ["ASYNC"] if conversion.cannot_fail else options
+            yield from send_lock_command(protocol, lock.transaction,
+                                         ("CONVERT", lock.id, mode, *sent_options))
             begin_request(protocol, lock, call, mode)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
         finally:
