@@ -6,6 +6,9 @@ import pytest
 
 import interlock
 from interlock import Mode
+from interlock.core import client_calls
+from interlock.core.protocol import Protocol
+from interlock.core.resp import encode_command
 
 
 def test_two_down_conversions_in_a_pause_both_take_effect(cluster, name):
@@ -75,3 +78,12 @@ def test_python_exchange_keeps_the_prior_mode_until_it_is_reported(cluster, name
         pytest.raises(interlock.ConflictError, rival.acquire, name, mode, no_wait=True)
         assert lock.wait_for_grant() and lock.mode == mode
         rival.acquire(name, mode, timeout=10)
+
+
+def test_refused_begin_leaves_no_victim_cost():
+    protocol, call = Protocol(), client_calls.begin_transaction(None, victim_cost=7)
+    protocol.start_call(call)
+    protocol.receive_data(b"+OK\r\n-TRYAGAIN thrashing: refused\r\n")
+    assert protocol.output.endswith(encode_command("TXN.COST", 0))
+    protocol.receive_data(b"+OK\r\n")
+    pytest.raises(interlock.TryAgainError, call.get_result)

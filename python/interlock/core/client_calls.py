@@ -195,7 +195,12 @@ def begin_transaction(join_id: str | None, victim_cost: int,
                 yield ("TXN.JOIN", join_id)
             if victim_cost != 0:
                 yield ("TXN.COST", victim_cost)
-            transaction.id = join_id.lower() if join_id else (yield ("TXN.BEGIN",)).decode()
+            try:
+                transaction.id = join_id.lower() if join_id else (yield ("TXN.BEGIN",)).decode()
+            except TryAgainError:
+                if victim_cost != 0:
+                    yield ("TXN.COST", 0)  # The node keeps its transaction for the next attempt.
+                raise
         except Exception as error:
             transaction.begin_error = copy.copy(error)
             # The end of a transaction that is in use reports the loss of the client's locks.
