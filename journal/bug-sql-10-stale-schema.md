@@ -4,9 +4,11 @@ Found by an independent model's test of SQLite. It committed a duplicate past a 
 
 **Cause.** The schema cookie had reached its earlier value with another schema.
 
-**Fix.** If page 1 has another commit ID after a reattachment, and no higher cookie, the connection sees the cookie with an
-offset. SQLite then reloads the schema.
+**Fix.** The stored page 1 names the commit that last changed the cookie, in bytes that were zero and that SQLite never sees. If it names
+another one after a reattachment, and has no higher cookie, the connection sees the cookie with an offset. SQLite then reloads the schema.
 
-**Tests.** SQL-10 in `tests/bugs/cases.txt`.
+**Tests.** SQL-10 in `tests/bugs/cases.txt`, `test_schema_version_is_the_stored_one_after_a_node_restart`.
 
-**Cost.** `schema_version` on that connection differs from the stored one.
+**Cost.** After a restore, `schema_version` on that connection differs from the stored one.
+
+**Failed attempt.** Comparing the commit ID of page 1 took `PRAGMA user_version` for a restore.

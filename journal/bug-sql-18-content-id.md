@@ -10,5 +10,7 @@ Found by an independent model's test of SQLite. Two readers had started together
 
 **Cost.** About 25 ms at worst, for a transaction that finds no ID.
 
-**Notes.** If all attempts of all readers fail, or a node failure invalidates the value under an open reader, the ID is
-missing until those readers end.
+**Without an ID.** If all attempts fail, or a node failure invalidates the value under an open reader, the ID is missing until those
+readers end. A step of a backup then compares the versions of the root and of the pages that it has read with the disk
+(`test_backup_without_a_content_id_restarts_only_after_a_commit`). Each such step reads those pages again, and the backup restarts once
+when the file gets its new ID.

@@ -6,26 +6,19 @@ Found by an independent model's test of SQLite. After the temporary file had no 
 **Cause.** The VFS truncated in phase one, and then stored SQLite's rollback. The journal lacks truncated pages, because
 SQLite truncates in phase two.
 
-**Fix.** If a later file has to write, the VFS first flushes SQLite's caches, so that most failures precede the commit. It
-then commits without truncating or renumbering, and under EX, so that nobody reads what may be reversed. Any other commit is
-final.
+**Fix.** No commit is reversed. If a later file has to write, phase one only prepares the commit: it takes the locks and a log segment,
+and writes everything but the record that commits. A rollback drops that. The record is written in the last call whose error SQLite
+reports, which is phase two, or with a super-journal its deletion.
 
 A second cause showed later. The rollback of an earlier file deletes the super-journal, since it finds no shared database's
 journal in a directory, and SQLite then skips the shared one's rollback. `JournalFile` now hides the name of a missing
 super-journal.
 
 **Tests.** SQL-2 in `tests/bugs/cases.txt`, `test_shrinking_commit_is_reversed_after_a_later_file_fails`,
-`scripts/check-sqlite io-faults`.
+`test_failure_of_a_later_file_stores_nothing_on_a_full_disk`, `scripts/check-sqlite io-faults`.
 
-**Cost.** Such a commit needs a second one if it shrinks the file. With `concurrent=1` it waits for all other transactions. A
-kill between the two leaves unused pages until the next shrinking commit.
+**Cost.** Such a commit holds its log segment while the later files write, and does not renumber pages. If the node or the disk fails
+in the last write, a file in WAL mode, or an earlier one that is temporary or in memory, may have committed.
 
-**Notes.** The reversal is a commit too. If it also fails, the transaction stays stored, whole, and the caller gets the later
-file's code. Stock SQLite 3.40 skips the rollback of `temp` for the same reason as above, also with only local files.
-
-The first fix took a local file without a journal for unchanged, and so did not reverse a commit beside `journal_mode=OFF`.
-Every later local file in the write transaction now counts.
-
-A refusal by a later, empty shared database needed a reversal, which failed on a full disk. That database now decides before
-anything is stored (`test_commit_is_reversed_on_a_full_disk`). After a stored commit, a local file's `SQLITE_FULL` becomes
-`SQLITE_IOERR_WRITE`, whose outcome the manual calls unknown. The reversal after a local file's failure can still fail.
+**Failed attempt.** Release 0.3.0 stored the commit in phase one, and then stored SQLite's rollback. That reversal failed on a full
+disk, and a kill could prevent it.

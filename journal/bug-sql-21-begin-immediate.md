@@ -15,7 +15,6 @@ created, one in memory replaces it.
 
 **Notes.** A written local file still needs the real super-journal: without it, recovery after a crash would skip its
 rollback. A change to only page 1 of an empty local file that commits later shows only in its write. `LocalFileGuard` fails that
-write, and SQLite reverses the shared commit (`test_header_of_an_empty_local_file_is_a_change`).
+write, before the shared commit is stored (`test_header_of_an_empty_local_file_is_a_change`).
 
 The first fix trusted `sqlite3_db_cacheflush()`, which writes nothing with `cache_spill=OFF`, and no page that a cursor uses.
-In those two cases an empty file that commits later still counts as changed.

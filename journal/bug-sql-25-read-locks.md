@@ -6,6 +6,9 @@ Found by an independent model's test of SQLite. A scan of 12,000 pages failed wi
 
 **Fix.** Beyond 4,096 page locks, it releases each one after the read.
 
-**Test.** SQL-25 in `tests/bugs/cases.txt`.
+A transaction that reaches the limit all the same, as with `concurrent=1`, takes the access lock in PR and releases its read locks.
 
-**Cost.** Reading such a page again takes a lock request. A commit, and a transaction with `concurrent=1`, still need a lock for each page.
+**Tests.** SQL-25 in `tests/bugs/cases.txt`, `test_query_reads_more_pages_than_the_lock_limit`.
+
+**Cost.** Reading such a page again takes a lock request. A concurrent transaction at the limit excludes other commits. A commit still
+needs a lock for each page that it writes.

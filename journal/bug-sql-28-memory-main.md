@@ -4,11 +4,12 @@ Found by an independent model's test of the SQLite fixes. The transaction also c
 
 **Cause.** The caches are not flushed after a temporary database's phase one, so the later, empty database counted as changed.
 
-**Fix.** The commit is deferred to the phase one of the last empty shared database, which has written its pages by then.
+**Fix.** A later, empty file no longer counts as changed. The shared commit is [only prepared](bug-sql-2-reversed-commit.md) until that
+file's phase one has shown its change, and is then refused.
 
-**Test.** SQL-28 in `tests/bugs/cases.txt`.
+**Tests.** SQL-28 in `tests/bugs/cases.txt`, `test_commit_with_a_memory_main_succeeds_beside_an_empty_local_file`.
 
-**Notes.** A later, empty local file still counts as changed in that case, since the VFS gets no call after its phase one.
+**Cost.** None.
 
-A review found that the first fix let a later WAL file commit before a deferred commit that then failed. No commit is now deferred
-past such a file (`test_conflict_commits_no_later_wal_file`).
+**Failed attempt.** Deferring the whole commit to the last empty shared database did not cover an empty local file. It also let a later
+WAL file commit before a conflict (`test_conflict_commits_no_later_wal_file`).

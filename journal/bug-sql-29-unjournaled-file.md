@@ -6,15 +6,23 @@ shared database to a local file with `journal_mode=OFF`. Its `COMMIT` succeeds, 
 **Cause.** The extension recognizes a changed local file by its journal. A file without one looks like a file that
 `BEGIN IMMEDIATE` has only locked.
 
-**Fix.** `LocalFileGuard` intercepts the local file's writes. Once a changed shared file has EXCLUSIVE, which precedes phase one of
-every file, the first write fails. Both files are then unchanged.
+**Fix.** `LocalFileGuard` intercepts the local file's writes. Once the shared file's journal shows a change, the first write fails.
+Both files are then unchanged. The shared commit is [stored only after](bug-sql-2-reversed-commit.md) every later file's phase one, so
+no kill finds it stored before such a refusal.
 
-**Tests.** SQL-29 in `tests/bugs/cases.txt`, `test_changed_file_without_a_journal_is_refused`.
+**Tests.** SQL-29 in `tests/bugs/cases.txt`, `test_changed_file_without_a_journal_is_refused`,
+`test_file_without_a_journal_is_not_written_after_a_shared_change`, `test_nothing_is_stored_before_a_later_file_has_written`.
 
-**Cost.** An empty shared database in the write transaction, as after `BEGIN IMMEDIATE`, counts as changed beside such a file.
+**Cost.** Such a transaction can fail in the statement that exceeds the local cache, and not only in `COMMIT`.
 
-**Open.** If the local file has spilled its cache before that, the commit still succeeds: stock SQLite cannot roll such a file back,
-so a refusal would corrupt it without any fault. `test_spilled_file_without_a_journal_is_refused` is expected to fail. If a later
-file writes only in its own phase one, the shared commit is stored and reversed, and a kill in between leaves it stored.
+**Open.** The commit succeeds if the local file has spilled its cache before the shared change showed. That change shows late if the
+shared database is empty or has `journal_mode=MEMORY`. A file with `locking_mode=EXCLUSIVE` counts as spilled if it was changed before
+the first shared read. `test_spilled_file_without_a_journal_is_refused` is expected to fail.
 
-**Rejected.** `PRAGMA journal_mode` loads the schema and may commit, so it is safe neither in a lock call nor in a commit.
+No fix is possible for the spill. It can precede the `ATTACH` of the shared database, and it overwrites pages of which no copy exists.
+So "changes neither" is already false when the extension gets its first call, and success is the only outcome that leaves the local
+file whole. Nor can that success survive a kill, since stock SQLite opens the local file without any log of the extension. Stock SQLite
+3.40 with only local files does the same: after an `UPDATE` of 100 rows with a cache of 10 pages, `ROLLBACK` left 93 of them changed.
+
+**Rejected.** `PRAGMA journal_mode` loads the schema and may commit, so it is safe neither in a lock call nor in a commit. Failing only
+the shared statement makes the program roll back, which corrupts the local file without any fault.

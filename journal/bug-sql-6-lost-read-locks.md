@@ -17,5 +17,12 @@ once its commit has every page lock. A conflict that has ended another file's lo
 locks, commits and WAL writes, and verifies the shared locks there. A commit hook would have replaced the program's own. The test is
 `test_local_commit_fails_after_the_loss_of_shared_read_locks`.
 
-**Open.** `ATTACH` makes no call to the shared file, so a file that is attached after the read has no guard.
-`test_commit_of_a_file_attached_after_the_read_fails` is expected to fail. Wrapping the process's default VFS has not been tried.
+**Files attached later.** `ATTACH` makes no call to the shared file. So the extension replaces `xOpen` of the `unix` VFS, and every
+local database gets the forwarding table and learns its connection from `SQLITE_FCNTL_PDB`. Its first lock finds that connection's
+guards. The test is `test_commit_of_a_file_attached_after_the_read_fails`. It costs each local lock and write of the process one mutex.
+
+**Open.** With `cache=shared`, `ATTACH` reuses another connection's handle. If that was opened before the extension was loaded, neither
+the `ATTACH` nor the commit calls a method that the extension owns, and SQLite lists neither its connections nor its open files. The
+commit hook, the authorizer and the trace callback cannot be chained, so each would disable the program's own. A limit of 0 attached
+databases would refuse every `ATTACH` in a transaction. Stock SQLite has no such case, since its locks end only with the process.
+`test_shared_cache_that_predates_the_extension_is_guarded` is expected to fail.

@@ -22,5 +22,7 @@ Running the query to its end consumed the WAL hook's call, so a local WAL was ne
 pragma on a local `main`, also if it is qualified, which a file cannot see. The test is
 `test_exclusive_mode_inside_a_transaction_is_refused`.
 
-**Open.** A `main` in memory has no file, so neither the pragma nor the end of the transaction reaches any VFS. The connection keeps
-its lock, as in stock SQLite. That case of the test is expected to fail.
+**Open.** A `main` in memory has no file. The pragma only sets a field in each pager, and with that field the end of a reading
+transaction skips `xUnlock`. So no VFS gets any call, and none can tell this from a transaction that is still open. The authorizer and the
+trace callback would see the pragma, but cannot be chained to the program's own. Stock SQLite 3.40 keeps the lock of an attached local
+file in the same case, and another connection's write gets `SQLITE_BUSY`. That case of the test is expected to fail.

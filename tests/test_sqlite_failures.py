@@ -269,21 +269,6 @@ def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, 
         assert query_value(connection, "SELECT n FROM a") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="SQL-6: ATTACH makes no call to the shared file")
-def test_commit_of_a_file_attached_after_the_read_fails(create_cluster, tmp_path):
-    cluster = create_cluster(2).start()
-    with contextlib.closing(connect_uri(get_uri(cluster, 1, "db"))) as connection:
-        create_counters(connection, "a")
-        connection.executescript("BEGIN; SELECT * FROM a")
-        connection.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
-        connection.execute("CREATE TABLE local.b(n)")
-        cluster.stop_node(1, signal.SIGKILL)
-        cluster.wait_for_members([0])
-        with expect_code(sqlite3.SQLITE_IOERR):
-            connection.execute("COMMIT")
-
-
 def test_commit_is_reversed_on_a_full_disk(create_cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     cluster = start_small_cluster(create_cluster, "4MiB")
@@ -337,14 +322,12 @@ def test_each_connection_has_a_private_cache(connect):
     assert query_value(reader, "SELECT n FROM a") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="SQL-10: another commit of page 1 looks like a restore")
 def test_schema_version_is_the_stored_one_after_a_node_restart(create_cluster):
     cluster = create_cluster(2).start()
     with (contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as first,
           contextlib.closing(connect_uri(get_uri(cluster, 1, "db"))) as second):
         create_counters(first, "a")
-        second.execute("PRAGMA user_version=3")
+        second.executescript("PRAGMA user_version=3; UPDATE a SET n = 1; PRAGMA user_version=4")
         cluster.stop_node(0, signal.SIGKILL)
         cluster.wait_for_members([1])
         cluster.start_node(0)
@@ -440,3 +423,75 @@ def test_conflict_commits_no_later_wal_file(connect, cluster, name, tmp_path):
     with expect_code(sqlite3.SQLITE_IOERR_BLOCKED):
         writer.execute("COMMIT")
     assert query_value(writer, "SELECT n FROM b") == 0
+
+
+@concurrent_mode
+@pytest.mark.parametrize("main, code", [("shared", sqlite3.SQLITE_BUSY_SNAPSHOT),
+                                        (":memory:", sqlite3.SQLITE_INTERRUPT)])
+def test_integrity_check_reports_no_conflict_as_damage(connect, cluster, name, main, code):
+    writer = connect(1)
+    create_counters(writer, "a", "b")
+    uri = get_uri(cluster, 0, name + "-main") if main == "shared" else main
+    with contextlib.closing(connect_uri(uri)) as checker:
+        checker.execute("ATTACH ? AS other", (get_uri(cluster, 0, name) + "&concurrent=1",))
+        checker.executescript("BEGIN; SELECT * FROM a")
+        writer.execute("INSERT INTO b VALUES (zeroblob(20000))")
+        with expect_code(code):
+            checker.execute("PRAGMA integrity_check(1)").fetchall()
+        checker.rollback()
+        assert_intact(checker)
+
+
+def test_integrity_check_reports_no_node_failure_as_damage(create_cluster):
+    cluster = create_cluster(2).start()
+    with (contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as writer,
+          contextlib.closing(connect_uri(get_uri(cluster, 1, "db"))) as checker):
+        insert_rows(writer, "t", 100, 3000)
+        checker.executescript("BEGIN; SELECT * FROM sqlite_schema")
+        cluster.stop_node(1, signal.SIGKILL)
+        with expect_code(sqlite3.SQLITE_INTERRUPT):
+            checker.execute("PRAGMA integrity_check(1)").fetchall()
+
+
+@both_modes
+def test_query_reads_more_pages_than_the_lock_limit(create_cluster, mode):
+    cluster = create_cluster(2, TOLERANT_TIMING + "[limits]\nmax_lock_count = 1000\n").start()
+    uri = get_uri(cluster, 0, "db") + "&cache_pages=128" + get_mode_parameter(mode, 0)
+    with contextlib.closing(connect_uri(uri)) as connection:
+        create_counters(connection, "a")
+        for _ in range(15):
+            insert_rows(connection, "t", 100, 4000)
+        connection.executescript(
+            "BEGIN; UPDATE a SET n = (SELECT count(*) FROM t WHERE value > x'00'); COMMIT")
+        assert query_value(connection, "SELECT count(*) FROM t WHERE value > x'00'") == 1500
+        assert query_value(connection, "SELECT n FROM a") == 1500
+
+
+@pytest.mark.parametrize("has_commit", [False, True])
+def test_backup_without_a_content_id_restarts_only_after_a_commit(create_cluster, has_commit):
+    """The socket's lock stands for a reader that was open when a node failure erased the ID."""
+    cluster = start_small_cluster(create_cluster, "8MiB")
+    uri = get_uri(cluster, 0, "db")
+    reader = cluster.connect(0)
+    remaining_counts = []
+
+    def commit_and_lock():
+        writer.execute("UPDATE a SET n = n + 1")
+        return reader.run_command("LOCK", "sqlite/128/access", "PR")
+
+    def record_step(_, remaining_count, __):
+        remaining_counts.append(remaining_count)
+        assert len(remaining_counts) < 20
+        if has_commit and len(remaining_counts) == 2:
+            reader.run_command("UNLOCK", lock_id)
+            commit_and_lock()
+
+    with (contextlib.closing(connect_uri(uri + "&concurrent=1")) as writer,
+          contextlib.closing(connect_uri(uri)) as source,
+          contextlib.closing(connect_uri(":memory:")) as copy):
+        create_counters(writer, "a")
+        insert_rows(writer, "t", 40, 3000)
+        lock_id = commit_and_lock()
+        source.backup(copy, pages=10, progress=record_step, sleep=0)
+        assert len(remaining_counts) == 5 + 2 * has_commit
+        assert query_value(copy, "SELECT n FROM a") == 1 + has_commit

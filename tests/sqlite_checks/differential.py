@@ -18,6 +18,7 @@ FIRST_TRUNK_PAGE_OFFSET = 32
 CONFLICT_CODES = ("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_BLOCKED", "SQLITE_IOERR_LOCK")
 # SQLite reports these if it gets no lock to check for a new schema, or to load it.
 SCHEMA_CODES = ("SQLITE_ERROR", "SQLITE_SCHEMA")
+READ_LOCKS = ("access/CR", "access/PR", "page/CR")
 DDL_KEYWORDS = ("CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX", "VACUUM")
 
 
@@ -114,10 +115,14 @@ class ConnectionPair:
             if sql.startswith("RELEASE"):
                 shared.rollback()  # SQLite has rolled back, but leaves autocommit mode off.
             self._commit_after_conflict(generator)
-        elif target and code_name in SCHEMA_CODES:
-            return self.compare_outcomes(run_statement, sql)
         else:
-            return self._compare_with_local(actual, run_statement, [sql])
+            code_name = (self.compare_outcomes(run_statement, sql)
+                         if target and code_name in SCHEMA_CODES
+                         else self._compare_with_local(actual, run_statement, [sql]))
+            if target in READ_LOCKS:
+                # SQLite ignores a refusal in its load of sqlite_stat1, and then plans without it.
+                self.compare_outcomes(run_statement, "PRAGMA writable_schema = RESET")
+            return code_name
         if sql.startswith(DDL_KEYWORDS) or code_name in CONFLICT_CODES:
             # Only the shared connection may have reloaded the query planner's statistics.
             self.close_cursors()

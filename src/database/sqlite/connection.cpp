@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sqlite/errors.hpp"
+#include "sqlite/pragmas.hpp"
 #include "storage/error.hpp"
 
 namespace interlock::sqlite {
@@ -57,7 +58,8 @@ Connection::Activity Connection::get_activity(const File& file) const {
   activity.may_write |= !activity.has_statement;
   activity.is_autocommit_query = is_autocommit && !activity.may_write;
   activity.needs_serial_locks |=
-      !activity.has_statement || (is_autocommit && is_begin_exclusive(activity.sql)) ||
+      !activity.has_statement || is_checking_integrity() ||
+      (is_autocommit && is_begin_exclusive(activity.sql)) ||
       std::ranges::any_of(list_other_databases(file), [](const OpenDatabase& other) {
         return other.is_vacuum_target() || (other.commits_earlier && other.is_in_wal_mode());
       });
@@ -103,6 +105,24 @@ void Connection::roll_back_transaction() const {
   }
 }
 
+void Connection::protect_temporary_rollbacks() const {
+  for (const OpenDatabase& database : list_databases()) {
+    if (!database.is_persistent() && database.has_local_handle() && database.is_writing()) {
+      database.hide_super_journal();
+    }
+  }
+}
+
+bool Connection::is_checking_integrity() const {
+  return std::ranges::any_of(list_running_statements(), [](sqlite3_stmt* statement) {
+    const char* const sql = sqlite3_sql(statement);
+    return sql != nullptr && sqlite3_data_count(statement) == 0 &&
+           sqlite3_column_count(statement) == 1 &&
+           is_integrity_check(sqlite3_column_name(statement, 0)) &&
+           sqlite3_strlike("%pragma%", sql, 0) == 0;
+  });
+}
+
 bool Connection::has_changed_local_file() const {
   return std::ranges::any_of(list_databases(), [](const OpenDatabase& database) {
     return database.is_local_file() && database.has_active_journal();
@@ -134,15 +154,10 @@ void Connection::require_normal_locking_mode(const File& file) const {
   }
 }
 
-Connection::CommitPlan Connection::prepare_commit(const File& file,
-                                                  const File& current_file) const {
+Connection::CommitPlan Connection::plan_commit(const File& file) const {
   require_normal_locking_mode(file);
   const OpenDatabase own = get_database(file);
-  std::vector<OpenDatabase> others = list_databases(&current_file);
-  for (OpenDatabase& other : others) {
-    other.commits_earlier |= find_file(other.handle) == &current_file;
-  }
-  std::erase_if(others, [&](const OpenDatabase& other) { return other.handle == own.handle; });
+  const std::vector<OpenDatabase> others = list_other_databases(file);
   if (!own.has_active_journal()) {
     throw storage::Error(
         storage::ErrorKind::unsupported,
@@ -154,35 +169,15 @@ Connection::CommitPlan Connection::prepare_commit(const File& file,
     return !other.commits_earlier && other.handle->pMethods != nullptr && other.is_writing() &&
            !other.is_vacuum_target() && (other.is_local_file() || other.has_active_journal());
   });
-  const bool is_flushed = has_later_write && flush_caches(others);
-  const bool has_other_change = std::ranges::any_of(others, [&](const OpenDatabase& other) {
-    return other.is_persistent() && other.has_changes(is_flushed || other.commits_earlier);
-  });
-  const bool has_changes = own.has_changes(/*is_flushed=*/true);
-  if (has_other_change && has_changes) {
+  const bool has_changes = own.has_changes();
+  if (has_changes && std::ranges::any_of(others, [](const OpenDatabase& other) {
+        return other.is_persistent() && other.has_changes();
+      })) {
     throw storage::Error(storage::ErrorKind::unsupported, kTwoFilesMessage);
   }
-  return {.is_reversible = has_later_write,
-          .is_optional = has_other_change,
+  return {.has_later_write = has_later_write,
+          .is_optional = !has_changes && std::ranges::any_of(others, &OpenDatabase::is_writing),
           .has_changes = has_changes};
-}
-
-// Makes SQLite write the changed pages that no cursor uses, so that a lack of space shows before
-// anything is committed. Returns whether it has written all but page 1.
-bool Connection::flush_caches(std::span<const OpenDatabase> others) const {
-  // A temporary database keeps changed pages after its phase one, and must not write them then.
-  if (std::ranges::any_of(others, [](const OpenDatabase& other) {
-        return other.commits_earlier && !other.is_persistent() && other.has_active_journal();
-      })) {
-    return false;
-  }
-  if (const int code = sqlite3_db_cacheflush(*handle_); code != SQLITE_OK) {
-    throw storage::Error(code == SQLITE_FULL ? storage::ErrorKind::full : storage::ErrorKind::io,
-                         std::string("nothing was committed: cannot write another database: ") +
-                             sqlite3_errstr(code));
-  }
-  const std::string spill_size = query_setting(*handle_, "PRAGMA cache_spill");
-  return !spill_size.empty() && spill_size != "0" && list_running_statements().size() <= 1;
 }
 
 std::vector<OpenDatabase> Connection::list_databases(const File* file) const {

@@ -27,14 +27,15 @@ class Connection {
 
   struct CommitPlan {
     // Another file has yet to write, and its failure would make SQLite roll this one back.
-    bool is_reversible = false;
-    // The transaction changes another file, and only gives this empty one its page 1.
+    bool has_later_write = false;
+    // The write transaction has other files, and only gives this empty one its page 1.
     bool is_optional = false;
     bool has_changes = false;  // Other than the initial page 1.
   };
 
   // The arguments of SQLITE_FCNTL_PDB and SQLITE_FCNTL_BUSYHANDLER.
   void set_handle(void* argument) { handle_ = static_cast<sqlite3**>(argument); }
+  sqlite3* get_handle() const { return *handle_; }
   void set_busy_handler(void* argument);
 
   // Returns whether to keep waiting. The handler of busy_timeout sleeps first.
@@ -49,6 +50,12 @@ class Connection {
   const char* find_commit_sql(bool needs_write = true) const;
   // Call it only while SQLite prepares a pragma, when no pager operation is in progress.
   void roll_back_transaction() const;
+  // Makes SQLite write the changed pages that no cursor uses. Call it only before a rollback.
+  void flush_caches() const { sqlite3_db_cacheflush(*handle_); }
+  // If a temporary database's journal names the super-journal, SQLite skips its rollback once that
+  // of `main` has deleted that file, and version 3.53 otherwise crashes.
+  void protect_temporary_rollbacks() const;
+  bool is_checking_integrity() const;
   bool has_changed_local_file() const;
   // Returns the connection's files on a shared disk, except `file`.
   std::vector<File*> list_other_shared_files(const File& file) const;
@@ -56,15 +63,13 @@ class Connection {
   // SQLite shows a pragma without a schema only to `main`, but applies it to every file. This runs
   // a statement, which resets the call count of the busy handler.
   void require_normal_locking_mode(const File& file) const;
-  // Call it in phase one of `current_file`, which is `file` or a later one. Throws if the commit of
-  // `file` could not be atomic.
-  CommitPlan prepare_commit(const File& file, const File& current_file) const;
+  // Call it in phase one of `file`. Throws if its commit could not be atomic.
+  CommitPlan plan_commit(const File& file) const;
   OpenDatabase get_database(const File& file) const;
   std::vector<OpenDatabase> list_other_databases(const File& file) const;
 
  private:
   std::vector<OpenDatabase> list_databases(const File* file = nullptr) const;
-  bool flush_caches(std::span<const OpenDatabase> others) const;
 
   sqlite3** handle_ = nullptr;
   int (*busy_handler_)(void*) = nullptr;

@@ -103,10 +103,22 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> 
     }
     return size;
   }
-  throw_if_aborted();
-  run_page_access(read);
-  if (!are_commits_excluded_) {
-    verify_other_files();
+  try {
+    throw_if_aborted();
+    if (!are_commits_excluded_ && connection_.is_checking_integrity()) {
+      min_wait_time_ = kMinLockTimeout;
+      exclude_commits();  // The pragma has reached only a `main` that is not shared.
+    }
+    run_page_access(read);
+    if (!are_commits_excluded_) {
+      verify_other_files();
+    }
+  } catch (const Error& error) {
+    // An integrity check would return the failure as a row that reports damage.
+    if (error.get_kind() != ErrorKind::corrupt && connection_.is_checking_integrity()) {
+      sqlite3_interrupt(connection_.get_handle());
+    }
+    throw;
   }
   return size;
 }
@@ -116,6 +128,7 @@ void DatabaseFile::write_bytes(std::uint64_t offset, std::span<const std::byte> 
   if (commit_state_ == CommitState::ended) {
     throw Error(ErrorKind::unsupported, kExclusiveModeMessage);
   }
+  cancel_commit();  // After phase one, only a rollback writes.
   has_uncommitted_writes_ = true;
   if (offset == 0) {
     record_header_write(bytes);
@@ -128,6 +141,7 @@ void DatabaseFile::write_bytes(std::uint64_t offset, std::span<const std::byte> 
 void DatabaseFile::truncate_bytes(std::uint64_t size) {
   if (size == 0) {
     has_commit_header_ = false;
+    cancel_commit();
   }
   get_file().set_size(size);
 }
@@ -157,10 +171,11 @@ void DatabaseFile::raise_lock(int level) {
     }
     get_file().get_file_locks().lock_for_commit();
   }
-  // This precedes phase one of every file, after which one without a journal cannot roll back.
+  // This precedes phase one of every file. With journal_mode=MEMORY, no earlier call shows a
+  // change.
   if (level == SQLITE_LOCK_EXCLUSIVE && lock_level_ < level &&
       connection_.get_database(*this).has_active_journal()) {
-    forbid_local_changes(/*includes_journaled_files=*/false);
+    record_change();
   }
   lock_level_ = std::max(lock_level_, level);
 }
@@ -171,7 +186,6 @@ void DatabaseFile::lower_lock(int level) {
   }
   lock_level_ = level;
   has_uncommitted_writes_ = has_commit_header_ = was_exclusive_refused_ = false;
-  commit_state_ = CommitState::none;
   if (local_guard_ && local_guard_->take_failure() &&
       is_release_statement(connection_.find_commit_sql(/*needs_write=*/false))) {
     failed_release_code_ = SQLITE_IOERR_LOCK;
@@ -181,8 +195,10 @@ void DatabaseFile::lower_lock(int level) {
   } else if (local_guard_) {
     local_guard_->end_write_transaction();
   }
-  get_file().discard_writes();
   try {
+    cancel_commit();
+    commit_state_ = CommitState::none;
+    get_file().discard_writes();
     get_file().get_file_locks().unlock_writer();
   } catch (const Error&) {
     abort_transaction(std::current_exception());  // A finished commit must not seem to fail.
@@ -196,7 +212,7 @@ int DatabaseFile::control_file(int operation, void* argument) {
   switch (operation) {
     case SQLITE_FCNTL_SYNC:
       min_wait_time_ = kMinLockTimeout;
-      synchronize_file();
+      synchronize_file(static_cast<const char*>(argument));
       return SQLITE_OK;
     case SQLITE_FCNTL_COMMIT_PHASETWO:
       finish_commit();
@@ -297,14 +313,7 @@ bool DatabaseFile::should_keep_waiting(std::chrono::nanoseconds wait_time) {
 storage::SharedFile& DatabaseFile::get_file() { return attachment_->file; }
 
 void DatabaseFile::attach_to_node() {
-  if (attachment_ != nullptr) {
-    schema_cookie_.record_reattachment(get_file().get_header_commit_id());
-  }
-  const auto validate_commit = [this] {
-    if (commit_state_ == CommitState::none) {  // Otherwise it reverses or truncates a stored one.
-      verify_other_files();
-    }
-  };
+  schema_cookie_.record_reattachment();
   attachment_ = std::make_unique<Attachment>(
       options_, storage::StoreOptions{
                     .lock_prefix = kLockPrefix,
@@ -312,7 +321,7 @@ void DatabaseFile::attach_to_node() {
                     .may_format = options_.may_create && attachment_ == nullptr,
                     .cache_size = options_.cache_size,
                     .busy_handler = std::bind_front(&DatabaseFile::should_keep_waiting, this),
-                    .validate_commit = validate_commit});
+                    .validate_commit = [this] { verify_other_files(); }});
 }
 
 void DatabaseFile::begin_transaction() {
@@ -339,7 +348,11 @@ void DatabaseFile::begin_transaction() {
   };
   const bool may_release_root = !are_commits_excluded_ && !activity.is_autocommit_query;
   try {
-    get_file().begin_transaction(may_release_root, lock_file);
+    // A step of a backup has no statement, and a changed counter would restart that backup.
+    get_file().begin_transaction(
+        may_release_root, lock_file,
+        /*may_compare_pages=*/std::exchange(are_page_versions_known_, false) &&
+            !activity.has_statement);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::disconnected) {
       throw;
@@ -359,16 +372,17 @@ void DatabaseFile::begin_transaction() {
   }
   written_counter_ = change_counter_;
   is_cache_stale_ = false;
+  are_page_versions_known_ = true;
   has_released_locks_ = false;
+  local_guard_.emplace(connection_.get_handle(), options_.name,
+                       LocalFileGuard::Callbacks{.verify_locks = [this] { verify_locks(); },
+                                                 .add_databases = [this] { guard_local_files(); }});
   guard_local_files();
 }
 
 void DatabaseFile::guard_local_files() {
   for (const OpenDatabase& other : connection_.list_other_databases(*this)) {
     if (other.has_local_handle()) {
-      if (!local_guard_) {
-        local_guard_.emplace(options_.name, [this] { verify_locks(); });
-      }
       local_guard_->add_database(other);
     }
   }
@@ -461,6 +475,7 @@ void DatabaseFile::end_transaction() {
 // Takes only page locks, and so waits for no more than a commit that is being written.
 void DatabaseFile::run_without_lock(const std::function<void()>& operation) try {
   min_wait_time_ = kMinLockTimeout;
+  are_page_versions_known_ = false;
   get_file().begin_transaction(/*may_release_root=*/false, [](storage::FileLocks&) {});
   operation();
   get_file().end_transaction();
@@ -471,12 +486,24 @@ void DatabaseFile::run_without_lock(const std::function<void()>& operation) try 
 
 // A write also reads, if it covers only part of a stored page.
 void DatabaseFile::run_page_access(const std::function<void()>& operation) {
-  if (are_commits_excluded_) {
-    run_serial_operation(operation);
-  } else {
+  if (!are_commits_excluded_) {
     min_wait_time_ = lock_level_ == SQLITE_LOCK_SHARED ? kMinReadTimeout : kMinLockTimeout;
-    operation();
+    try {
+      operation();
+      return;
+    } catch (const storage::LockLimitError&) {
+      get_file().escalate_read_locks();
+      exclude_commits();
+    }
   }
+  run_serial_operation([&] {
+    try {
+      operation();
+    } catch (const storage::LockLimitError&) {
+      get_file().escalate_read_locks();
+      throw;
+    }
+  });
 }
 
 // No other transaction keeps a lock that `operation` needs. A refusal thus has a transient cause,
@@ -506,6 +533,17 @@ int DatabaseFile::handle_pragma(void* argument) try {
   if (announces_full_scan(argument)) {
     prepare_full_scan(
         may_start_serialization(argument, connection_.get_activity(*this).sql.c_str()));
+  }
+  // Without a schema, the pragma reaches only `main`, but checks every database.
+  if (is_integrity_check(static_cast<char**>(argument)[1]) &&
+      connection_.get_database(*this).is_main()) {
+    for (File* const file : connection_.list_other_shared_files(*this)) {
+      if (auto& other = static_cast<DatabaseFile&>(*file); other.lock_level_ != SQLITE_LOCK_NONE) {
+        if (const int code = other.handle_pragma(argument); code != SQLITE_NOTFOUND) {
+          return code;
+        }
+      }
+    }
   }
   return check_pragma(argument);
 } catch (const std::exception&) {

@@ -29,7 +29,8 @@ struct DatabaseOptions {
 //   1. Only raise_lock() fails with SQLITE_BUSY, and it has then changed nothing.
 //   2. Any other failure aborts the transaction, which can then neither read nor commit.
 //   3. A serial transaction has no conflict, and so never fails with SQLITE_BUSY_SNAPSHOT.
-//   4. A commit is stored in SQLite's phase one, since SQLite may discard the errors of phase two.
+//   4. A commit gets its locks and space in phase one. It is stored once no other file can fail, in
+//      a call whose error SQLite reports, and is never reversed.
 //   5. A transaction reads and commits only while all its shared files have their locks.
 class DatabaseFile : public File {
  public:
@@ -43,6 +44,7 @@ class DatabaseFile : public File {
   std::uint64_t get_size() override;
   void raise_lock(int level) override;
   void lower_lock(int level) override;
+  void record_change() override;
   int control_file(int operation, void* argument) override;
   int handle_exception(int io_code) noexcept override;
 
@@ -55,10 +57,10 @@ class DatabaseFile : public File {
 
   enum class CommitState : std::uint8_t {
     none,
-    deferred,      // Phase one of a later shared file stores it.
-    reversible,    // Stored, but not truncated. No other transaction can see it yet.
-    irreversible,  // Stored.
-    ended,         // Phase two is over, and SQLite is about to unlock the file.
+    optional,  // Only the initial page 1 is written. Phase two tries to store it.
+    prepared,  // Phase one is over, and another file may still fail.
+    stored,
+    ended,  // Phase two is over, and SQLite is about to unlock the file.
   };
 
   storage::SharedFile& get_file();
@@ -75,11 +77,13 @@ class DatabaseFile : public File {
 
   // database_commit.cpp
   void record_header_write(std::span<const std::byte> header);
-  void synchronize_file();
-  void forbid_local_changes(bool includes_journaled_files);
-  void commit_transaction();
-  void store_commit(const Connection::CommitPlan& plan);
+  void synchronize_file(const char* super_journal_path);
+  void commit_transaction(const char* super_journal_path);
+  void prepare_commit(bool may_renumber);
+  void store_commit();
+  void cancel_commit();
   void finish_commit();
+  void store_initial_page();
 
   void run_without_lock(const std::function<void()>& operation);
   void run_page_access(const std::function<void()>& operation);
@@ -104,6 +108,7 @@ class DatabaseFile : public File {
   CommitState commit_state_ = CommitState::none;
   bool has_commit_header_ = false;  // SQLite has written page 1 for a commit, and not restored it.
   bool is_cache_stale_ = false;     // SQLite's copies of the pages may differ from the stored ones.
+  bool are_page_versions_known_ = false;  // To the SharedFile, for all of those copies.
   // The result of an outermost RELEASE whose SQL transaction may still be open.
   int failed_release_code_ = SQLITE_OK;
   bool was_lock_busy_ = false;  // SQLite may be repeating the call under its busy handler.
@@ -116,7 +121,7 @@ class DatabaseFile : public File {
   bool has_uncommitted_writes_ = false;
   bool expects_full_scan_ = false;
   std::atomic<bool> has_released_locks_ = false;  // Before SQLite's transaction has ended.
-  std::optional<LocalFileGuard> local_guard_;     // In a transaction, if there is a local file.
+  std::optional<LocalFileGuard> local_guard_;     // In a transaction.
 };
 
 }  // namespace interlock::sqlite

@@ -14,6 +14,8 @@ constexpr std::size_t kReservedSizeOffset = 20;
 constexpr std::size_t kChangeCounterOffset = 24;
 constexpr std::size_t kAllocationOffset = 28;  // Page count, first trunk page, free page count.
 constexpr std::size_t kAllocationSize = 12;
+// The stored page has the schema ID there. 0 stands for the ID of the page's own commit.
+constexpr std::size_t kSchemaIdOffset = kAllocationOffset;
 constexpr std::size_t kSchemaCookieOffset = 40;
 constexpr std::size_t kAutoVacuumOffset = 52;
 constexpr std::size_t kUserVersionOffset = 60;
@@ -36,6 +38,11 @@ Header read_header(storage::SharedFile& file) {
   return header;
 }
 
+std::uint64_t get_schema_id(const storage::SharedFile& file, std::span<const std::byte> header) {
+  const auto stored_id = storage::load_value<std::uint64_t>(header.subspan(kSchemaIdOffset));
+  return stored_id != 0 ? stored_id : file.get_header_commit_id();
+}
+
 std::uint64_t get_page_size(const Header& header) {
   const std::uint32_t field = load_big_endian(header, kPageSizeOffset, 2);
   return field == 1 ? 65536 : field;
@@ -46,8 +53,8 @@ std::uint64_t get_image_size(const storage::AllocationState& state, const Header
 }
 
 // Then every written page is a b-tree or overflow page, and only those refer to the new pages. A
-// new table's root page is named in the schema, whose cookie is in page 1. The file is longer than
-// its image if the truncation after a reversible commit has failed.
+// new table's root page is named in the schema, whose cookie is in page 1. Release 0.3.0 could
+// leave the file longer than its image.
 bool can_renumber_pages(storage::SharedFile& file) {
   const Header header = read_header(file);
   return get_image_size(file.get_committed_allocation_state(), header) ==
@@ -104,10 +111,10 @@ void read_image(storage::SharedFile& file, std::uint32_t change_counter, SchemaC
   file.read_bytes(offset, buffer);
   if (offset < kHeaderSize) {
     Header header = read_header(file);
-    set_changing_fields(header, change_counter, file.get_allocation_state());
     store_big_endian(header, kSchemaCookieOffset,
                      cookie.translate_read(load_big_endian(header, kSchemaCookieOffset),
-                                           file.get_header_commit_id()));
+                                           get_schema_id(file, header)));
+    set_changing_fields(header, change_counter, file.get_allocation_state());
     std::copy_n(&header[offset], std::min(buffer.size(), kHeaderSize - offset), buffer.begin());
   }
 }
@@ -131,12 +138,20 @@ void write_image(storage::SharedFile& file, SchemaCookie& cookie, std::uint64_t 
                kRollbackVersion);
   std::vector<std::byte> stored_page(std::min<std::uint64_t>(page.size(), file.get_size()));
   file.read_bytes(0, stored_page);
+  if (file.get_committed_size() != 0 && stored_page.size() >= kHeaderSize &&
+      load_big_endian(page, kSchemaCookieOffset) ==
+          load_big_endian(stored_page, kSchemaCookieOffset)) {
+    const std::uint64_t schema_id = get_schema_id(file, stored_page);
+    for (std::vector<std::byte>* const copy : {&page, &stored_page}) {
+      std::ranges::copy(storage::get_bytes(schema_id), &(*copy)[kSchemaIdOffset]);
+    }
+  }
   if (page != stored_page) {
     file.write_bytes(0, page);
   }
 }
 
-void commit_image(storage::SharedFile& file, const std::function<void()>& report_move) {
+void prepare_image_commit(storage::SharedFile& file, const std::function<void()>& report_move) {
   storage::MoveHandler move_handler;
   if (report_move && can_renumber_pages(file)) {
     move_handler = [&](std::uint64_t offset, std::uint64_t distance) {
@@ -146,13 +161,7 @@ void commit_image(storage::SharedFile& file, const std::function<void()>& report
   }
   file.set_size(
       std::min(file.get_size(), get_image_size(file.get_allocation_state(), read_header(file))));
-  file.commit_writes(move_handler);
-}
-
-void commit_image_reversibly(storage::SharedFile& file) {
-  const std::uint64_t image_size = get_image_size(file.get_allocation_state(), read_header(file));
-  file.set_size(std::min(file.get_size(), std::max(image_size, file.get_committed_size())));
-  file.commit_writes();
+  file.prepare_commit(move_handler);
 }
 
 bool is_initial_header(std::span<const std::byte> header) {

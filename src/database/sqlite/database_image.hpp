@@ -18,12 +18,10 @@ void read_image(storage::SharedFile& file, std::uint32_t change_counter, SchemaC
 // `bytes` is a whole page.
 void write_image(storage::SharedFile& file, SchemaCookie& cookie, std::uint64_t offset,
                  std::span<const std::byte> bytes);
-// Commits with the size that the header states. SQLite itself truncates only after the commit.
+// Prepares a commit with the size that the header states. SQLite itself truncates only after it.
 // With `report_move`, the commit may renumber the transaction's new pages instead of having a
 // conflict. It calls that function first, since SQLite's own copies of the pages become wrong.
-void commit_image(storage::SharedFile& file, const std::function<void()>& report_move);
-// Commits without shrinking the file, since SQLite's journal lacks the pages beyond the new end.
-void commit_image_reversibly(storage::SharedFile& file);
+void prepare_image_commit(storage::SharedFile& file, const std::function<void()>& report_move);
 
 // Whether `header` is as SQLite initializes it at the start of an empty file's write transaction.
 bool is_initial_header(std::span<const std::byte> header);

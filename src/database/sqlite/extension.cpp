@@ -10,6 +10,7 @@
 #include "sqlite/errors.hpp"
 #include "sqlite/journal_file.hpp"
 #include "sqlite/super_journal.hpp"
+#include "sqlite/unix_vfs_hooks.hpp"
 
 SQLITE_EXTENSION_INIT1
 
@@ -57,6 +58,7 @@ DatabaseOptions parse_options(const char* path, int flags) {
 
 int open_super_journal(sqlite3_vfs* local_vfs, const char* path, sqlite3_file* handle, int flags,
                        int* output_flags) try {
+  record_super_journal(path, flags);
   if (!SubstituteSuperJournal::has_path(path)) {
     const int code = local_vfs->xOpen(local_vfs, path, handle, flags, output_flags);
     if (handle->pMethods != nullptr) {
@@ -86,7 +88,9 @@ int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flag
     if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
       install_file(handle, std::make_unique<DatabaseFile>(path, parse_options(path, flags)));
     } else if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
-      install_file(handle, std::make_unique<JournalFile>(get_database_name(path)));
+      install_file(handle,
+                   std::make_unique<JournalFile>(get_database_name(path),
+                                                 find_file(sqlite3_database_file_object(path))));
     } else {
       throw storage::Error(storage::ErrorKind::unsupported, "journal_mode=WAL is not supported");
     }
@@ -100,13 +104,15 @@ int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flag
 }
 
 int delete_file(sqlite3_vfs* vfs, const char* path, int must_sync) {
-  if (SubstituteSuperJournal::has_path(path)) {
-    SubstituteSuperJournal::delete_file();
-    return SQLITE_OK;
-  }
-  return is_journal_on_shared_disk(path)
-             ? SQLITE_OK
-             : get_local_vfs(vfs)->xDelete(get_local_vfs(vfs), path, must_sync);
+  return run_deletion(path, must_sync, [=] {
+    if (SubstituteSuperJournal::has_path(path)) {
+      SubstituteSuperJournal::delete_file();
+      return SQLITE_OK;
+    }
+    return is_journal_on_shared_disk(path)
+               ? SQLITE_OK
+               : get_local_vfs(vfs)->xDelete(get_local_vfs(vfs), path, must_sync);
+  });
 }
 
 int check_access(sqlite3_vfs* vfs, const char* path, int flags, int* result) {
@@ -131,6 +137,7 @@ int sleep_thread(sqlite3_vfs* vfs, int duration_us) {
 
 // The other methods of the default VFS, such as its clock, do not depend on their first argument.
 sqlite3_vfs make_vfs() {
+  install_unix_vfs_hooks();
   sqlite3_vfs* const local_vfs = sqlite3_vfs_find(nullptr);
   sqlite3_vfs vfs = *local_vfs;
   vfs.szOsFile = std::max<int>(vfs.szOsFile, sizeof(FileHandle));

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "sqlite/database_image.hpp"
 #include "sqlite/errors.hpp"
@@ -13,11 +14,13 @@
 namespace interlock::sqlite {
 
 struct LocalFileGuard::State {
+  sqlite3* connection = nullptr;
   std::string database_name;
   std::mutex verification_mutex;
-  std::function<void()> verify_locks;  // Empty once the guard is destroyed.
-  std::atomic<bool> is_committed = false;
+  Callbacks callbacks;  // Empty once the guard is destroyed.
+  std::atomic<ChangeState> change_state = ChangeState::none;
   std::atomic<bool> has_failure = false;
+  std::vector<sqlite3_file*> handles;  // Some may be closed. GuardTable::mutex protects it.
 
   int report_failure(int code, std::string_view cause) {
     has_failure = true;
@@ -27,13 +30,50 @@ struct LocalFileGuard::State {
 
 namespace {
 
-struct GuardedFile {
-  std::shared_ptr<LocalFileGuard::State> guard;
+using Guard = std::shared_ptr<LocalFileGuard::State>;
+
+struct DeferredWrite {
+  sqlite3_int64 offset = 0;
+  std::vector<std::byte> bytes;
+};
+
+struct GuardEntry {
+  Guard guard;
   bool is_main = false;
+};
+
+// A database or a write-ahead log that has the forwarding table.
+struct LocalFile {
+  sqlite3** connection = nullptr;    // Its current user. Null if it predates the extension.
+  sqlite3_file* database = nullptr;  // Only of a log.
+  sqlite3_file* journal = nullptr;   // Null in WAL mode.
+  const char* wal_path = nullptr;
+  std::vector<GuardEntry> entries;
   bool is_temporary = false;
-  bool is_wal = false;  // The log itself, and not its database.
+  // Both concern the current transaction.
   bool was_written = false;
-  bool is_change_forbidden = false;
+  bool has_unjournaled_write = false;
+  std::vector<DeferredWrite> deferred_writes;
+  std::thread::id deferring_thread;
+
+  bool has_guard(const Guard& guard) const {
+    return std::ranges::count(entries, guard, &GuardEntry::guard) != 0;
+  }
+  bool is_unjournaled() const { return journal != nullptr && journal->pMethods == nullptr; }
+  void set_written(bool is_written) {
+    was_written = is_written;
+    has_unjournaled_write = is_written && is_unjournaled();
+  }
+  // Returns those that concern the current call.
+  std::vector<Guard> list_guards() const {
+    std::vector<Guard> guards;
+    for (const GuardEntry& entry : entries) {
+      if (!is_temporary && (connection == nullptr || *connection == entry.guard->connection)) {
+        guards.push_back(entry.guard);
+      }
+    }
+    return guards;
+  }
 };
 
 struct ForwardingMethods : sqlite3_io_methods {
@@ -42,15 +82,9 @@ struct ForwardingMethods : sqlite3_io_methods {
 
 struct GuardTable {
   std::mutex mutex;
-  std::multimap<sqlite3_file*, GuardedFile> files;
+  std::map<sqlite3_file*, LocalFile> files;
+  std::multimap<sqlite3*, Guard> guards;
   std::map<const sqlite3_io_methods*, ForwardingMethods> methods;  // By the original table.
-
-  auto find_entries(sqlite3_file* handle) {
-    const auto [first, end] = files.equal_range(handle);
-    std::vector<GuardedFile*> entries;
-    std::for_each(first, end, [&](auto& entry) { entries.push_back(&entry.second); });
-    return entries;
-  }
 };
 
 // Never destroyed, since a program's static destructors may close connections.
@@ -59,47 +93,104 @@ GuardTable& get_guard_table() {
   return *table;
 }
 
+// Returns visit(the LocalFile of `handle`), which runs under the table's mutex.
+template <typename Visit>
+auto visit_file(sqlite3_file* handle, Visit visit) {
+  const std::lock_guard lock(get_guard_table().mutex);
+  return visit(get_guard_table().files[handle]);
+}
+
+// Calls visit(handle, file) for each open file of `guard`, under the table's mutex.
+template <typename Visit>
+void visit_guarded_files(const Guard& guard, Visit visit) {
+  GuardTable& table = get_guard_table();
+  const std::lock_guard lock(table.mutex);
+  for (sqlite3_file* const handle : guard->handles) {
+    if (const auto file = table.files.find(handle);
+        file != table.files.end() && file->second.has_guard(guard)) {
+      visit(handle, file->second);
+    }
+  }
+}
+
 const sqlite3_io_methods& get_original_methods(sqlite3_file* handle) {
   return *static_cast<const ForwardingMethods*>(handle->pMethods)->original;
 }
 
-std::vector<GuardedFile> copy_entries(sqlite3_file* handle) {
-  const std::lock_guard lock(get_guard_table().mutex);
-  std::vector<GuardedFile> entries;
-  for (const GuardedFile* const entry : get_guard_table().find_entries(handle)) {
-    entries.push_back(*entry);
-  }
-  return entries;
+std::vector<Guard> list_guards(sqlite3_file* handle) {
+  return visit_file(handle, std::mem_fn(&LocalFile::list_guards));
 }
 
-void reset_entries(sqlite3_file* handle, bool was_written) {
-  const std::lock_guard lock(get_guard_table().mutex);
-  for (GuardedFile* const entry : get_guard_table().find_entries(handle)) {
-    entry->was_written = was_written;
-    entry->is_change_forbidden = false;
-  }
+Guard find_guard(std::span<const Guard> guards, ChangeState change_state) {
+  const auto found = std::ranges::find_if(
+      guards, [=](const Guard& guard) { return guard->change_state == change_state; });
+  return found == guards.end() ? nullptr : *found;
 }
 
-bool has_stored_commit(std::span<const GuardedFile> entries) {
-  return std::ranges::any_of(entries, [](auto& entry) { return entry.guard->is_committed.load(); });
-}
-
-int verify_shared_locks(std::span<const GuardedFile> entries) {
-  if (has_stored_commit(entries) || std::ranges::any_of(entries, &GuardedFile::is_temporary)) {
-    return SQLITE_OK;
-  }
-  for (const GuardedFile& entry : entries) {
+int verify_shared_locks(std::span<const Guard> guards) {
+  for (const Guard& guard : guards) {
     try {
-      const std::lock_guard lock(entry.guard->verification_mutex);
-      if (entry.guard->verify_locks) {
-        entry.guard->verify_locks();
+      const std::lock_guard lock(guard->verification_mutex);
+      if (guard->callbacks.verify_locks) {
+        guard->callbacks.verify_locks();
       }
     } catch (const storage::Error& error) {
-      return entry.guard->report_failure(
+      return guard->report_failure(
           SQLITE_IOERR_LOCK, std::string("the transaction has lost its locks: ") + error.what());
     }
   }
   return SQLITE_OK;
+}
+
+bool has_unjournaled_write(const Guard& guard) {
+  bool has_write = false;
+  visit_guarded_files(guard, [&](sqlite3_file* /*handle*/, const LocalFile& file) {
+    has_write |= file.has_unjournaled_write;
+  });
+  return has_write;
+}
+
+// For a file that was attached after a shared file's transaction began.
+void add_missing_guards(sqlite3_file* handle) {
+  std::vector<Guard> missing_guards;
+  visit_file(handle, [&](const LocalFile& file) {
+    const auto [first, end] =
+        get_guard_table().guards.equal_range(file.connection ? *file.connection : nullptr);
+    for (auto entry = first; entry != end; ++entry) {
+      if (!file.has_guard(entry->second)) {
+        missing_guards.push_back(entry->second);
+      }
+    }
+  });
+  for (const Guard& guard : missing_guards) {
+    guard->callbacks.add_databases();
+  }
+}
+
+// `call` returns a result code.
+template <typename Call>
+int catch_exceptions(int io_code, Call call) noexcept try {
+  return call();
+} catch (const std::exception&) {
+  return report_current_exception(io_code, "local");
+}
+
+int perform_deferred_writes(sqlite3_file* handle) {
+  const std::vector<DeferredWrite> writes = visit_file(handle, [](LocalFile& file) {
+    if (!file.deferred_writes.empty()) {
+      file.set_written(true);
+    }
+    return std::exchange(file.deferred_writes, {});
+  });
+  const sqlite3_io_methods& methods = get_original_methods(handle);
+  for (const auto& [offset, bytes] : writes) {
+    if (const int code =
+            methods.xWrite(handle, bytes.data(), static_cast<int>(bytes.size()), offset);
+        code != SQLITE_OK) {
+      return code;
+    }
+  }
+  return writes.empty() ? SQLITE_OK : methods.xSync(handle, SQLITE_SYNC_NORMAL);
 }
 
 int close_local_file(sqlite3_file* handle) {
@@ -112,49 +203,113 @@ int close_local_file(sqlite3_file* handle) {
 }
 
 // EXCLUSIVE precedes the first write, so this failure needs no journal.
-int lock_local_file(sqlite3_file* handle, int level) try {
-  const int code = verify_shared_locks(copy_entries(handle));
-  return code != SQLITE_OK ? code : get_original_methods(handle).xLock(handle, level);
-} catch (const std::bad_alloc&) {
-  return SQLITE_IOERR_NOMEM;
+int lock_local_file(sqlite3_file* handle, int level) {
+  return catch_exceptions(SQLITE_IOERR_LOCK, [&] {
+    add_missing_guards(handle);
+    visit_file(handle, [](LocalFile& file) {
+      file.set_written(false);
+      file.deferred_writes.clear();
+    });
+    const int code = verify_shared_locks(list_guards(handle));
+    return code != SQLITE_OK ? code : get_original_methods(handle).xLock(handle, level);
+  });
 }
 
-int write_local_file(sqlite3_file* handle, const void* data, int size, sqlite3_int64 offset) try {
-  const std::vector<GuardedFile> entries = copy_entries(handle);
-  const std::span bytes(static_cast<const std::byte*>(data), size);
-  if (std::ranges::any_of(entries, &GuardedFile::is_wal)) {
-    if (const int code = verify_shared_locks(entries); code != SQLITE_OK) {
-      return code;
+// With cache=shared, this can be a connection's first call to a file in WAL mode.
+int lock_wal_index(sqlite3_file* handle, int offset, int count, int flags) {
+  return catch_exceptions(SQLITE_IOERR_SHMLOCK, [&] {
+    if ((flags & SQLITE_SHM_LOCK) != 0) {
+      add_missing_guards(handle);
     }
-  } else if (offset != 0 || bytes.size() < kHeaderSize || !is_initial_header(bytes)) {
-    const auto forbidding = std::ranges::find_if(entries, &GuardedFile::is_change_forbidden);
-    reset_entries(handle, /*was_written=*/forbidding == entries.end());
-    if (forbidding != entries.end()) {
-      return forbidding->guard->report_failure(SQLITE_IOERR_WRITE, kTwoFilesMessage);
-    }
+    return get_original_methods(handle).xShmLock(handle, offset, count, flags);
+  });
+}
+
+// Returns the result of the write, or nothing if it is to be performed.
+std::optional<int> intercept_write(sqlite3_file* handle, std::span<const std::byte> bytes,
+                                   sqlite3_int64 offset) {
+  std::unique_lock lock(get_guard_table().mutex);
+  LocalFile& file = get_guard_table().files[handle];
+  const bool is_wal = file.database != nullptr;
+  const std::vector<Guard> guards =
+      (is_wal ? get_guard_table().files[file.database] : file).list_guards();
+  if (guards.empty() || (!is_wal && (file.journal == nullptr || file.was_written))) {
+    return std::nullopt;
   }
-  const int code = get_original_methods(handle).xWrite(handle, data, size, offset);
-  return code == SQLITE_FULL && has_stored_commit(entries) ? SQLITE_IOERR_WRITE : code;
-} catch (const std::bad_alloc&) {
-  return SQLITE_IOERR_NOMEM;
+  const bool is_unjournaled = file.is_unjournaled();
+  if (!is_wal && offset == 0 && bytes.size() >= kHeaderSize && is_initial_header(bytes)) {
+    return std::nullopt;
+  }
+  if (!file.deferred_writes.empty()) {
+    file.deferred_writes.push_back({offset, {bytes.begin(), bytes.end()}});
+    return SQLITE_OK;
+  }
+  file.was_written = !is_unjournaled;  // The next write may belong to a rollback.
+  lock.unlock();
+  Guard changed_guard = find_guard(guards, ChangeState::committing);
+  if (!changed_guard && is_unjournaled) {
+    changed_guard = find_guard(guards, ChangeState::changed);
+  }
+  if (changed_guard && !is_wal) {
+    return changed_guard->report_failure(SQLITE_IOERR_WRITE, kTwoFilesMessage);
+  }
+  if (const int code = verify_shared_locks(guards); code != SQLITE_OK) {
+    return code;
+  }
+  if (!is_unjournaled) {
+    return std::nullopt;
+  }
+  lock.lock();
+  // Only phase one writes page 1. It starts with it, and reads no page afterwards.
+  if (offset == 0 && find_guard(guards, ChangeState::unknown)) {
+    file.deferred_writes.push_back({offset, {bytes.begin(), bytes.end()}});
+    file.deferring_thread = std::this_thread::get_id();
+    return SQLITE_OK;
+  }
+  file.set_written(true);
+  return std::nullopt;
 }
 
-int control_local_file(sqlite3_file* handle, int operation, void* argument) try {
-  if (operation == SQLITE_FCNTL_COMMIT_PHASETWO) {
-    reset_entries(handle, /*was_written=*/false);
+int write_local_file(sqlite3_file* handle, const void* data, int size, sqlite3_int64 offset) {
+  return catch_exceptions(SQLITE_IOERR_WRITE, [&] {
+    const std::optional<int> code =
+        intercept_write(handle, std::span(static_cast<const std::byte*>(data), size), offset);
+    return code ? *code : get_original_methods(handle).xWrite(handle, data, size, offset);
+  });
+}
+
+// Returns SQLITE_OK if the call is to be forwarded.
+int intercept_control(sqlite3_file* handle, int operation, void* argument) {
+  if (operation == SQLITE_FCNTL_PDB) {
+    visit_file(handle,
+               [&](LocalFile& file) { file.connection = static_cast<sqlite3**>(argument); });
+  } else if (operation == SQLITE_FCNTL_COMMIT_PHASETWO) {
+    const int code = perform_deferred_writes(handle);  // A backup commits no other file.
+    visit_file(handle, [](LocalFile& file) { file.set_written(false); });
+    return code;
   } else if (operation == SQLITE_FCNTL_SYNC) {  // A rollback has written every page by now.
-    if (const int code = verify_shared_locks(copy_entries(handle)); code != SQLITE_OK) {
-      return code;
+    const std::vector<Guard> guards = list_guards(handle);
+    if (std::ranges::none_of(guards, has_unjournaled_write)) {
+      return verify_shared_locks(guards);
     }
   } else if (operation == SQLITE_FCNTL_PRAGMA && sets_exclusive_mode(argument) &&
-             std::ranges::any_of(copy_entries(handle), &GuardedFile::is_main)) {
+             visit_file(handle, [](const LocalFile& file) {
+               return std::ranges::any_of(file.entries, &GuardEntry::is_main);
+             })) {
     *static_cast<char**>(argument) = sqlite3_mprintf(
         "cannot set locking_mode=EXCLUSIVE inside a transaction on a database of vfs=interlock");
     return SQLITE_ERROR;
   }
-  return get_original_methods(handle).xFileControl(handle, operation, argument);
-} catch (const std::bad_alloc&) {
-  return SQLITE_IOERR_NOMEM;
+  return SQLITE_OK;
+}
+
+int control_local_file(sqlite3_file* handle, int operation, void* argument) {
+  return catch_exceptions(SQLITE_IOERR_FSYNC, [&] {
+    const int code = intercept_control(handle, operation, argument);
+    return code != SQLITE_OK
+               ? code
+               : get_original_methods(handle).xFileControl(handle, operation, argument);
+  });
 }
 
 ForwardingMethods make_forwarding_methods(const sqlite3_io_methods* original) {
@@ -169,64 +324,126 @@ ForwardingMethods make_forwarding_methods(const sqlite3_io_methods* original) {
   methods.xLock = lock_local_file;
   methods.xWrite = write_local_file;
   methods.xFileControl = control_local_file;
+  methods.xShmLock = methods.xShmLock != nullptr ? lock_wal_index : nullptr;
   return methods;
 }
 
-// `handle` keeps the forwarding table until it is closed.
-void add_entry(sqlite3_file* handle, GuardedFile entry) {
+// The caller holds the table's mutex. `handle` keeps the forwarding table until it is closed.
+LocalFile& install_forwarding_methods(sqlite3_file* handle) {
   GuardTable& table = get_guard_table();
-  const std::lock_guard lock(table.mutex);
   if (const sqlite3_io_methods* const original = handle->pMethods;
       original->xClose != close_local_file) {
     handle->pMethods =
         &table.methods.try_emplace(original, make_forwarding_methods(original)).first->second;
   }
-  if (std::ranges::count(table.find_entries(handle), entry.guard, &GuardedFile::guard) == 0) {
-    table.files.emplace(handle, std::move(entry));
-  }
+  return table.files[handle];
 }
 
 }  // namespace
 
-LocalFileGuard::LocalFileGuard(std::string database_name, std::function<void()> verify_locks)
+LocalFileGuard::LocalFileGuard(sqlite3* connection, std::string database_name, Callbacks callbacks)
     : state_(std::make_shared<State>()) {
+  state_->connection = connection;
   state_->database_name = std::move(database_name);
-  state_->verify_locks = std::move(verify_locks);
+  state_->callbacks = std::move(callbacks);
+  const std::lock_guard lock(get_guard_table().mutex);
+  get_guard_table().guards.emplace(connection, state_);
 }
 
 LocalFileGuard::~LocalFileGuard() {
-  const std::scoped_lock lock(get_guard_table().mutex, state_->verification_mutex);
-  state_->verify_locks = nullptr;
-  std::erase_if(get_guard_table().files, [&](auto& entry) { return entry.second.guard == state_; });
+  end_write_transaction();
+  visit_guarded_files(state_, [&](sqlite3_file* /*handle*/, LocalFile& file) {
+    std::erase_if(file.entries, [&](const GuardEntry& entry) { return entry.guard == state_; });
+  });
+  GuardTable& table = get_guard_table();
+  const std::scoped_lock lock(table.mutex, state_->verification_mutex);
+  state_->callbacks = {};
+  const auto [first, end] = table.guards.equal_range(state_->connection);
+  table.guards.erase(
+      std::find_if(first, end, [&](const auto& entry) { return entry.second == state_; }));
+}
+
+void LocalFileGuard::record_open_file(const char* path, sqlite3_file* handle, int flags) {
+  if ((flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) == 0) {
+    return;
+  }
+  const std::lock_guard lock(get_guard_table().mutex);
+  if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
+    install_forwarding_methods(handle);
+    return;
+  }
+  // Otherwise add_database() finds the open log.
+  for (auto& [database, file] : get_guard_table().files) {
+    if (file.wal_path == path && !file.entries.empty()) {
+      file.journal = nullptr;
+      install_forwarding_methods(handle).database = database;
+      return;
+    }
+  }
 }
 
 void LocalFileGuard::add_database(const OpenDatabase& database) {
-  add_entry(database.handle, {.guard = state_,
-                              .is_main = database.schema == sqlite3_db_name(database.connection, 0),
-                              .is_temporary = !database.is_persistent(),
-                              .was_written = database.may_have_spilled()});
-  if (sqlite3_file* const wal = database.find_wal()) {
-    add_entry(wal, {.guard = state_, .is_wal = true});
-  }
-}
-
-void LocalFileGuard::forbid_change(const OpenDatabase& database) {
+  const bool is_main = database.is_main();
+  const bool is_temporary = !database.is_persistent();
+  const bool is_in_wal_mode = database.is_in_wal_mode();
+  const bool may_have_spilled = database.may_have_spilled();
+  sqlite3_file* const journal = database.get_journal();
+  const char* const path = sqlite3_db_filename(database.connection, database.schema);
   const std::lock_guard lock(get_guard_table().mutex);
-  for (GuardedFile* const entry : get_guard_table().find_entries(database.handle)) {
-    entry->is_change_forbidden |= entry->guard == state_ && !entry->was_written;
+  LocalFile& file = install_forwarding_methods(database.handle);
+  if (file.has_guard(state_)) {
+    return;
+  }
+  state_->handles.push_back(database.handle);
+  file.entries.push_back({state_, is_main});
+  file.is_temporary = is_temporary;
+  if (is_temporary) {
+    return;
+  }
+  file.wal_path = sqlite3_filename_wal(path);
+  file.journal = is_in_wal_mode ? nullptr : journal;
+  if (file.entries.size() == 1) {
+    file.set_written(may_have_spilled);
+  }
+  if (is_in_wal_mode && journal->pMethods != nullptr) {
+    install_forwarding_methods(journal).database = database.handle;
   }
 }
 
-void LocalFileGuard::record_commit() { state_->is_committed = true; }
+void LocalFileGuard::set_change_state(ChangeState change_state) {
+  state_->change_state = change_state;
+}
 
-bool LocalFileGuard::take_failure() { return state_->has_failure.exchange(false); }
+void LocalFileGuard::resolve_deferred_writes() {
+  std::vector<sqlite3_file*> handles;
+  visit_guarded_files(state_, [&](sqlite3_file* handle, const LocalFile& file) {
+    if (file.deferred_writes.empty() || file.deferring_thread != std::this_thread::get_id()) {
+      return;
+    }
+    if (state_->change_state == ChangeState::committing) {
+      throw storage::Error(storage::ErrorKind::unsupported, kTwoFilesMessage);
+    }
+    if (!find_guard(file.list_guards(), ChangeState::unknown)) {
+      handles.push_back(handle);
+    }
+  });
+  for (sqlite3_file* const handle : handles) {
+    if (const int code = perform_deferred_writes(handle); code != SQLITE_OK) {
+      throw storage::Error(code == SQLITE_FULL ? storage::ErrorKind::full : storage::ErrorKind::io,
+                           std::string("cannot write a local file: ") + sqlite3_errstr(code));
+    }
+  }
+}
 
 void LocalFileGuard::end_write_transaction() {
-  state_->is_committed = false;
-  const std::lock_guard lock(get_guard_table().mutex);
-  for (auto& [handle, entry] : get_guard_table().files) {
-    entry.is_change_forbidden &= entry.guard != state_;
-  }
+  state_->change_state = ChangeState::none;
+  visit_guarded_files(state_, [](sqlite3_file* /*handle*/, LocalFile& file) {
+    if (file.deferring_thread == std::this_thread::get_id()) {
+      file.deferred_writes.clear();
+    }
+  });
 }
+
+bool LocalFileGuard::take_failure() { return state_->has_failure.exchange(false); }
 
 }  // namespace interlock::sqlite

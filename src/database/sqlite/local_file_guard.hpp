@@ -8,32 +8,48 @@
 
 namespace interlock::sqlite {
 
-// SQLite makes no call to a shared file when it locks or commits another file. So the guard gives
-// each local file a method table that forwards every call, and fails these:
+// What the transaction has done to the shared file.
+enum class ChangeState : std::uint8_t {
+  none,
+  unknown,  // The file was empty, and its phase one will tell.
+  changed,
+  committing,  // It has changed, and its phase one has begun.
+};
+
+// SQLite makes no call to a shared file when it locks or commits another file. So each local file
+// gets a method table that forwards every call, and the guard fails these:
 //   1. A lock or a commit, once the shared file has lost its locks.
-//   2. The first write after forbid_change().
+//   2. The first write to a file whose journal does not reveal its change, beside a changed shared
+//      file. In ChangeState::unknown, the writes of the local commit are deferred.
 //   3. PRAGMA locking_mode=EXCLUSIVE on `main`, after which SQLite might not unlock the shared
-//   file.
-// It never fails a write of a rollback.
+//      file.
+// It never fails a write of a rollback, or the commit of a file that cannot roll back. Such a file
+// had EXCLUSIVE while the shared locks were in force, so the transaction is serializable.
 class LocalFileGuard {
  public:
   struct State;
 
-  // `verify_locks` throws if the locks have ended. With cache=shared, another connection's thread
-  // may call it, but not after the destructor has returned.
-  LocalFileGuard(std::string database_name, std::function<void()> verify_locks);
+  struct Callbacks {
+    // Throws if the locks have ended. With cache=shared, another connection's thread may call it,
+    // but not after the destructor has returned.
+    std::function<void()> verify_locks;
+    // Calls add_database() for each local file. It runs in a call from the guard's connection.
+    std::function<void()> add_databases;
+  };
+
+  LocalFileGuard(sqlite3* connection, std::string database_name, Callbacks callbacks);
   LocalFileGuard(const LocalFileGuard&) = delete;
   LocalFileGuard& operator=(const LocalFileGuard&) = delete;
   ~LocalFileGuard();
 
+  // The arguments are those of a successful xOpen of any local file.
+  static void record_open_file(const char* path, sqlite3_file* handle, int flags);
+
   void add_database(const OpenDatabase& database);
-  // Has no effect if SQLite has already written to `database` in this transaction: without a
-  // journal, a failure would then leave that file corrupt.
-  void forbid_change(const OpenDatabase& database);
-  // The shared file's commit is stored. Its locks no longer matter, and a local file reports
-  // SQLITE_IOERR_WRITE for SQLITE_FULL, which would promise that the reversal succeeds.
-  void record_commit();
-  // Ends the effects of forbid_change() and record_commit().
+  void set_change_state(ChangeState change_state);
+  // Call it when phase one has set the state. Performs the deferred writes, or refuses the commit.
+  void resolve_deferred_writes();
+  // Returns to ChangeState::none, and discards the deferred writes.
   void end_write_transaction();
   // Returns whether the guard has failed a call since the previous take_failure().
   bool take_failure();

@@ -9,6 +9,8 @@ namespace {
 // The header of a rollback journal, from SQLite's "Database File Format".
 constexpr std::size_t kJournalPageCountOffset = 16;
 constexpr std::size_t kJournalHeaderSize = 28;
+constexpr std::array<std::uint8_t, 8> kJournalMagic = {0xD9, 0xD5, 0x05, 0xF9,
+                                                       0x20, 0xA1, 0x63, 0xD7};
 
 // The result has zeros beyond the end of the file, and for a file that is not open.
 template <std::size_t kSize>
@@ -54,11 +56,6 @@ bool OpenDatabase::has_local_handle() const {
   return vfs != nullptr && std::string_view(vfs->zName) != "memdb";
 }
 
-sqlite3_file* OpenDatabase::find_wal() const {
-  sqlite3_file* const journal = find_journal();
-  return journal != nullptr && is_in_wal_mode() ? journal : nullptr;
-}
-
 bool OpenDatabase::may_have_spilled() const {
   if (!is_writing() || sqlite3_get_autocommit(connection) != 0) {
     return false;
@@ -68,15 +65,29 @@ bool OpenDatabase::may_have_spilled() const {
   return level == SQLITE_LOCK_EXCLUSIVE;
 }
 
-sqlite3_file* OpenDatabase::find_journal() const {
+sqlite3_file* OpenDatabase::get_journal() const {
   sqlite3_file* journal = nullptr;
   sqlite3_file_control(connection, schema, SQLITE_FCNTL_JOURNAL_POINTER, &journal);
-  return journal != nullptr && journal->pMethods != nullptr ? journal : nullptr;
+  return journal;
 }
 
-bool OpenDatabase::has_changes(bool is_flushed) const {
+// The name counts only if the magic number after it ends the journal.
+void OpenDatabase::hide_super_journal() const {
+  sqlite3_file* const journal = get_journal();
+  std::array<std::uint8_t, kJournalMagic.size()> bytes{};
+  constexpr int kSize = bytes.size();
+  sqlite3_int64 size = 0;
+  if (journal->pMethods != nullptr && journal->pMethods->xFileSize(journal, &size) == SQLITE_OK &&
+      size >= kSize &&
+      journal->pMethods->xRead(journal, bytes.data(), kSize, size - kSize) == SQLITE_OK &&
+      bytes == kJournalMagic) {
+    journal->pMethods->xTruncate(journal, size - kSize);
+  }
+}
+
+bool OpenDatabase::has_changes() const {
   const std::optional<std::uint32_t> page_count = read_original_page_count();
-  if (page_count != 0U || !is_flushed) {
+  if (page_count != 0U) {
     return page_count.has_value();
   }
   sqlite3_int64 size = 0;
@@ -93,7 +104,7 @@ std::optional<std::uint32_t> OpenDatabase::read_original_page_count() const {
   if (!is_writing() || is_in_wal_mode()) {
     return std::nullopt;
   }
-  const auto header = read_file_prefix<kJournalHeaderSize>(find_journal());
+  const auto header = read_file_prefix<kJournalHeaderSize>(get_journal());
   if (storage::is_zero(header)) {
     return std::nullopt;
   }

@@ -14,6 +14,7 @@ struct OpenDatabase {
   sqlite3_file* handle = nullptr;
   bool commits_earlier = false;  // Than the file that the connection is calling.
 
+  bool is_main() const { return schema == sqlite3_db_name(connection, 0); }
   bool is_writing() const;
   // It is neither temporary nor in memory.
   bool is_persistent() const;
@@ -22,18 +23,19 @@ struct OpenDatabase {
   bool is_in_wal_mode() const;
   // Whether `handle` is an open file in the local file system, which may be temporary.
   bool has_local_handle() const;
-  // Returns null unless the database has an open write-ahead log.
-  sqlite3_file* find_wal() const;
   // Whether an earlier statement of the transaction may have written to the local file.
   bool may_have_spilled() const;
   // Whether the transaction has changed a page. Always false with journal_mode=OFF or WAL.
   bool has_active_journal() const { return read_original_page_count().has_value(); }
-  // The same, but not for the page 1 that BEGIN IMMEDIATE gives an empty file. That case is
-  // recognized only if `is_flushed`, which says that SQLite has written its other changed pages.
-  bool has_changes(bool is_flushed) const;
+  // The same, but not for the page 1 that BEGIN IMMEDIATE gives an empty file. For such a file it
+  // covers only the pages that SQLite has written, which are all after the file's phase one.
+  bool has_changes() const;
+  // Returns the open log in WAL mode, and otherwise the rollback journal, which may be closed.
+  sqlite3_file* get_journal() const;
+  // Makes the journal name no super-journal. Call it only in a commit or a rollback.
+  void hide_super_journal() const;
 
  private:
-  sqlite3_file* find_journal() const;
   std::optional<std::uint32_t> read_original_page_count() const;
 };
 

@@ -56,10 +56,13 @@ bool sets_exclusive_mode(void* argument) {
   return elements[2] != nullptr && is_exclusive_mode(elements[1], elements[2]);
 }
 
+bool is_integrity_check(const char* name) {
+  return sqlite3_stricmp(name, "integrity_check") == 0 || sqlite3_stricmp(name, "quick_check") == 0;
+}
+
 bool announces_full_scan(void* argument) {
   const char* const name = static_cast<char**>(argument)[1];
-  return sqlite3_stricmp(name, "integrity_check") == 0 ||
-         sqlite3_stricmp(name, "page_count") == 0 || sqlite3_stricmp(name, "quick_check") == 0 ||
+  return is_integrity_check(name) || sqlite3_stricmp(name, "page_count") == 0 ||
          sqlite3_stricmp(name, "writable_schema") == 0;
 }
 

@@ -16,5 +16,7 @@ bool announces_full_scan(void* argument);
 // `running_sql` has the statements that are executing while the pragma is prepared.
 bool may_start_serialization(void* argument, const char* running_sql);
 bool is_serialization_statement(const char* sql);
+// `name` is that of a pragma or of its result column, and may be null.
+bool is_integrity_check(const char* name);
 
 }  // namespace interlock::sqlite

@@ -1,11 +1,24 @@
-// The super-journal of a commit that changes no local file.
+// The super-journal of a commit on several files.
 #pragma once
+
+#include <functional>
 
 #include "sqlite/journal_file.hpp"
 
 namespace interlock::sqlite {
 
 class Connection;
+
+// SQLite commits several files by deleting their super-journal, and discards all later errors. So
+// phase two of a shared file runs just before that deletion. These concern the calling thread.
+
+// The arguments are those of any xOpen.
+void record_super_journal(const char* path, int flags);
+// `path` is the argument of SQLITE_FCNTL_SYNC. Returns false if its VFS is not intercepted.
+bool schedule_phase_two(const char* path, sqlite3_file* database);
+void cancel_phase_two(const File& database);
+// Implements xDelete with `delete_path`, after a scheduled phase two.
+int run_deletion(const char* path, int must_sync, const std::function<int()>& delete_path);
 
 // SQLite creates a super-journal beside `main` once two databases are in a write transaction. For a
 // shared `main` that is in the working directory, which need not be writable. This substitute is in

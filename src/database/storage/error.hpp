@@ -26,6 +26,12 @@ class Error : public std::runtime_error {
   ErrorKind kind_;
 };
 
+// A node has reached max_lock_count.
+class LockLimitError : public Error {
+ public:
+  LockLimitError() : Error(ErrorKind::busy, "a node has reached its limit of locks") {}
+};
+
 inline void throw_if_error(const Status& status) {
   switch (status.get_code()) {
     case StatusCode::ok:

@@ -47,13 +47,13 @@ bool FileLocks::lock_writer(Mode mode, bool may_wait) {
   return writer_.mode >= mode || raise_lock(writer_, mode, may_wait) == StatusCode::ok;
 }
 
-void FileLocks::lock_for_commit(bool excludes_readers) {
+void FileLocks::lock_for_commit() {
   const auto wait_for_readers = [this](Mode mode) {
     throw_if_error(raise_lock(access_, mode, /*may_wait=*/true),
                    "the wait for the database's readers");
   };
-  if (excludes_readers || read_mode_ == Mode::PR) {
-    wait_for_readers(excludes_readers || is_serial_writer() ? Mode::EX : Mode::PW);
+  if (read_mode_ == Mode::PR) {
+    wait_for_readers(is_serial_writer() ? Mode::EX : Mode::PW);
     return;
   }
   wait_for_readers(Mode::CW);

@@ -41,8 +41,7 @@ class FileLocks {
   // `mode` is CW or EX. Returns whether it is held. A holder of the access lock must not wait,
   // since the present writer may be waiting for it.
   bool lock_writer(Mode mode, bool may_wait);
-  // With `excludes_readers`, a concurrent writer also takes the access lock in EX.
-  void lock_for_commit(bool excludes_readers = false);
+  void lock_for_commit();
   // Runs `operation` with the access lock in EX, unless that is not granted within `timeout`.
   void try_run_exclusively(std::chrono::nanoseconds timeout,
                            const std::function<void()>& operation);

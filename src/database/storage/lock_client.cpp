@@ -87,6 +87,7 @@ void LockClient::submit_request(Transaction* transaction, LockRequest& request,
     const Result<LockId> lock = queue_.request_lock(transaction, name_prefix_ + request.name,
                                                     request.mode, options, &request);
     request.status = lock.get_status().get_code();
+    request.retry_cause = lock.get_status().get_retry_cause();
     request.lock = lock.is_ok() ? *lock : LockId::none;
   }
   request.was_queued = false;
@@ -134,6 +135,7 @@ void LockClient::receive_events(std::chrono::nanoseconds timeout) {
       if (request != nullptr) {
         request->is_pending = false;
         request->status = event.status;
+        request->retry_cause = event.retry_cause;
         if (event.type == EventType::failed && !request->name.empty()) {
           request->lock = LockId::none;
         }

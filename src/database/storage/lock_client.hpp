@@ -18,6 +18,7 @@ struct LockRequest {
   LockId lock = LockId::none;  // The lock to convert. A granted new lock is stored here.
   Mode mode = Mode::NL;
   StatusCode status = StatusCode::ok;
+  RetryCause retry_cause = RetryCause::none;
   bool was_queued = false;
   bool is_pending = false;
 

@@ -40,7 +40,6 @@ struct Commit {
   std::vector<LoggedPage> pages;  // The log sets each location.
   // Stores the content of pages[index] in `bytes`.
   std::function<void(std::size_t index, PageBytes& bytes)> read_page;
-  bool may_be_stored = false;  // The log sets it before it writes the record.
 
   Frame make_frame(std::size_t index, std::uint32_t record_size) const {
     Frame frame{.commit_id = id,

@@ -57,6 +57,9 @@ void PageLocks::lock_for_read(std::span<const PageId> pages) {
     }
   }
   if (const auto refusal = raise_locks(pages, Mode::CR, {}, busy_handler_)) {
+    if (refusal->retry_cause == RetryCause::limit) {
+      throw LockLimitError();
+    }
     throw_if_error(refusal->status, "the request to read a page");
   }
 }
@@ -77,6 +80,16 @@ std::vector<LockedPage*> PageLocks::try_lock_for_read(std::span<const PageId> pa
 void PageLocks::unlock_page(PageId page) {
   client_.release_lock(held_pages_.at(page).lock);
   held_pages_.erase(page);
+}
+
+void PageLocks::unlock_read_pages(PageId kept_page) {
+  std::vector<PageId> pages;
+  for (const auto& [page, held] : held_pages_) {
+    if (held.mode == Mode::CR && page != kept_page) {
+      pages.push_back(page);
+    }
+  }
+  std::ranges::for_each(pages, std::bind_front(&PageLocks::unlock_page, this));
 }
 
 std::optional<PageVersion> PageLocks::peek_version(PageId page) {
@@ -200,7 +213,7 @@ std::optional<PageLocks::Refusal> PageLocks::raise_locks(std::span<const PageId>
     if (requests[index].is_granted()) {
       record_grant(requested_pages[index], requests[index]);
     } else if (!refusal) {
-      refusal = {requested_pages[index], requests[index].status};
+      refusal = {requested_pages[index], requests[index].status, requests[index].retry_cause};
     }
   }
   return refusal;

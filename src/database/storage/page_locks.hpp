@@ -32,6 +32,8 @@ class PageLocks {
   std::vector<LockedPage*> try_lock_for_read(std::span<const PageId> pages);
   std::size_t get_locked_page_count() const { return held_pages_.size(); }
   void unlock_page(PageId page);
+  // Releases the pages that are held in CR.
+  void unlock_read_pages(PageId kept_page);
   // Returns the latest published version of `page`, if it is known. Never waits for a commit.
   std::optional<PageVersion> peek_version(PageId page);
   // Stores the page's version in each value block that has none, unless that would have to wait.
@@ -58,6 +60,7 @@ class PageLocks {
   struct Refusal {
     PageId page = 0;
     StatusCode status = StatusCode::ok;
+    RetryCause retry_cause = RetryCause::none;
   };
 
   // Raises the locks that are below `mode`, and returns one of those that were not granted.

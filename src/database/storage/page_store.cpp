@@ -42,29 +42,39 @@ void PageStore::load_pages(std::vector<LockedPage*> pages) {
   locks_.repair_values(pages);
 }
 
-void PageStore::commit_pages(std::span<PageWrite> writes, std::uint64_t stamp, bool has_peeked_page,
-                             std::function<void(std::size_t, PageBytes&)> read_content) {
+bool PageStore::has_versions(std::span<const LoggedPage> pages) {
+  bool is_equal = true;
+  for_each_batch(pages, [&](std::span<const LoggedPage> batch) {
+    std::vector<PageId> page_ids(batch.size());
+    std::ranges::transform(batch, page_ids.begin(), &LoggedPage::page);
+    is_equal = is_equal &&
+               std::ranges::equal(batch, reader_.read_pages(page_ids), {}, &LoggedPage::version,
+                                  [](const LocatedFrame& found) { return found.frame.version; });
+  });
+  return is_equal;
+}
+
+PreparedCommit PageStore::prepare_commit(
+    std::span<const PageWrite> writes, std::uint64_t stamp,
+    std::function<void(std::size_t, PageBytes&)> read_content) {
   std::vector<PageId> pages(writes.size());
   std::ranges::transform(writes, pages.begin(), &PageWrite::page);
-  const std::vector<LockedPage*> locked_pages = locks_.lock_for_write(pages);
+  std::vector<LockedPage*> locked_pages = locks_.lock_for_write(pages);
   validate_commit_();
   Commit commit{.stamp = stamp, .read_page = std::move(read_content)};
   for (const PageId page : pages) {
     commit.pages.push_back({.page = page});
   }
-  try {
-    log_.append_commit(commit, [&] { return set_versions(commit, writes); });
-    publish_commit(commit, locked_pages, has_peeked_page);
-  } catch (const Error& error) {
-    if (commit.may_be_stored) {
-      throw Error(ErrorKind::io,
-                  std::string("the outcome of the commit is unknown: ") + error.what());
-    }
-    throw;
-  }
-  for (std::size_t index = 0; index < writes.size(); ++index) {
-    writes[index].version = commit.pages[index].version;
-  }
+  RedoLog::PreparedRecord record =
+      log_.prepare_record(commit, [&] { return set_versions(commit, writes); });
+  return {std::move(commit), std::move(locked_pages), std::move(record)};
+}
+
+void PageStore::store_commit(PreparedCommit& prepared, bool has_peeked_page) try {
+  log_.append_record(std::move(prepared.record));
+  publish_commit(prepared.commit, prepared.locked_pages, has_peeked_page);
+} catch (const Error& error) {
+  throw Error(ErrorKind::io, std::string("the outcome of the commit is unknown: ") + error.what());
 }
 
 void PageStore::trim_file(PageId root_page, const FrameCounter& get_frame_count) {

@@ -24,6 +24,13 @@ struct PageWrite {
   std::optional<std::uint64_t> version;
 };
 
+// A commit that has its locks and its space. Destroying it cancels the commit.
+struct PreparedCommit {
+  Commit commit;
+  std::vector<LockedPage*> locked_pages;
+  RedoLog::PreparedRecord record;
+};
+
 // Returns the number of frames that a file with the root page `root` needs.
 using FrameCounter = std::function<std::uint64_t(const PageBytes& root)>;
 
@@ -45,12 +52,15 @@ class PageStore {
                          const std::function<std::vector<PageId>()>& list_read_ahead = {});
   // Loads those of `pages`, at most kMinCacheSize, that are not in the cache.
   void load_pages(std::vector<LockedPage*> pages);
-  // Commits the distinct pages of `writes`, which stay locked in CR, and stores their new versions
-  // there. It fails if the disk has another version of a page that was read.
-  // read_content(index, bytes) supplies writes[index]. The outcome is unknown only after
-  // ErrorKind::io. `has_peeked_page` says that other sessions call peek_version() on a page.
-  void commit_pages(std::span<PageWrite> writes, std::uint64_t stamp, bool has_peeked_page,
-                    std::function<void(std::size_t, PageBytes&)> read_content);
+  // Whether the disk has these versions. The caller excludes commits of `pages`.
+  bool has_versions(std::span<const LoggedPage> pages);
+  // Locks the distinct pages of `writes`, and fails if the disk has another version of one that was
+  // read. read_content(index, bytes) supplies writes[index].
+  PreparedCommit prepare_commit(std::span<const PageWrite> writes, std::uint64_t stamp,
+                                std::function<void(std::size_t, PageBytes&)> read_content);
+  // The pages stay locked in CR. It fails only with ErrorKind::io, and the outcome is then unknown.
+  // `has_peeked_page` says that other sessions call peek_version() on a page.
+  void store_commit(PreparedCommit& prepared, bool has_peeked_page);
   // Frees the extents of the file `root_page` beyond get_frame_count(its current root). The caller
   // holds the file's access lock in EX, since any other transaction may still use those extents.
   void trim_file(PageId root_page, const FrameCounter& get_frame_count);

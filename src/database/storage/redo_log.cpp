@@ -41,8 +41,8 @@ RedoLog::~RedoLog() {
   }
 }
 
-void RedoLog::append_commit(Commit& commit,
-                            const std::function<std::vector<IndexEntry>()>& set_versions) {
+RedoLog::PreparedRecord RedoLog::prepare_record(
+    Commit& commit, const std::function<std::vector<IndexEntry>()>& set_versions) {
   const bool is_overflow = commit.pages.size() > kSegmentSize;
   const std::uint32_t record_size = is_overflow ? 1 : commit.pages.size();
   LockedSegment segment = lock_segment_with_space(record_size);
@@ -64,9 +64,14 @@ void RedoLog::append_commit(Commit& commit,
       frames.push_back(commit.make_frame(index, record_size));
     }
   }
-  commit.may_be_stored = true;
-  write_record(disk_, segment.first + position, frames);
-  segment.used_size = position + record_size;
+  return {std::move(segment), position, std::move(frames)};
+}
+
+void RedoLog::append_record(PreparedRecord record) {
+  LockedSegment& segment = record.segment;
+  const std::uint32_t record_size = record.frames.size();
+  write_record(disk_, segment.first + record.position, record.frames);
+  segment.used_size = record.position + record_size;
   is_checkpoint_due_ = segment.used_size + std::max(record_size, 4U) > kSegmentSize;
   unlock_segment(segment);
 }

@@ -11,23 +11,6 @@ namespace interlock::storage {
 // up. Not thread-safe.
 class RedoLog {
  public:
-  RedoLog(Disk& disk, LockClient& locks, Catalog& catalog, PageReader& reader,
-          const Layout& layout);
-  RedoLog(const RedoLog&) = delete;
-  RedoLog& operator=(const RedoLog&) = delete;
-  ~RedoLog();
-
-  // Commits atomically and durably, and sets commit.id and the pages' locations. The caller holds
-  // the pages in EX. `set_versions` runs once a segment is locked. It sets the versions of
-  // commit.pages, and returns the log's whole index as it has read it.
-  void append_commit(Commit& commit, const std::function<std::vector<IndexEntry>()>& set_versions);
-  // Empties the segment of the latest commit if it is nearly full, or one whose overflow record has
-  // slowed a read. Call it without page locks.
-  void checkpoint_if_due();
-  // Empties every segment, and frees the extents of dead writers. Returns false if one was in use.
-  bool checkpoint_all();
-
- private:
   struct LockedSegment {
     Transaction transaction;  // Its destructor invalidates the value block.
     LockId lock = LockId::none;
@@ -35,6 +18,33 @@ class RedoLog {
     std::uint32_t used_size = 0;
   };
 
+  // A record that has its space. Destroying it cancels the commit.
+  struct PreparedRecord {
+    LockedSegment segment;
+    std::uint32_t position = 0;
+    std::vector<Frame> frames;
+  };
+
+  RedoLog(Disk& disk, LockClient& locks, Catalog& catalog, PageReader& reader,
+          const Layout& layout);
+  RedoLog(const RedoLog&) = delete;
+  RedoLog& operator=(const RedoLog&) = delete;
+  ~RedoLog();
+
+  // Sets commit.id and the pages' locations, and commits nothing. The caller holds the pages in EX.
+  // `set_versions` runs once a segment is locked. It sets the versions of commit.pages, and returns
+  // the log's whole index as it has read it.
+  PreparedRecord prepare_record(Commit& commit,
+                                const std::function<std::vector<IndexEntry>()>& set_versions);
+  // Commits atomically and durably. After a failure the outcome is unknown.
+  void append_record(PreparedRecord record);
+  // Empties the segment of the latest commit if it is nearly full, or one whose overflow record has
+  // slowed a read. Call it without page locks.
+  void checkpoint_if_due();
+  // Empties every segment, and frees the extents of dead writers. Returns false if one was in use.
+  bool checkpoint_all();
+
+ private:
   std::optional<LockedSegment> lock_segment(std::uint32_t index, const RequestOptions& options);
   LockedSegment lock_segment_with_space(std::uint32_t frame_count);
   void unlock_segment(LockedSegment& segment);

@@ -34,11 +34,13 @@ SharedFile::SharedFile(PageStore& store, const std::string& name, bool may_creat
                   store.get_locks().get_busy_handler(), root_page_) {}
 
 void SharedFile::begin_transaction(bool may_release_root,
-                                   const std::function<void(FileLocks&)>& lock_file) {
+                                   const std::function<void(FileLocks&)>& lock_file,
+                                   bool may_compare_pages) {
   PageLocks& locks = store_.get_locks();
   locks.begin_transaction(/*may_write=*/may_release_root);
   lock_file(file_locks_);
-  is_unchanged_ = content_id_ && content_id_ == file_locks_.get_content_id();
+  is_unchanged_ = file_locks_.get_content_id() ? content_id_ == file_locks_.get_content_id()
+                                               : may_compare_pages && are_known_pages_current();
   if (!is_unchanged_) {
     content_id_.reset();
     if (file_locks_.is_serial_writer() && known_versions_.size() <= kMaxPrefetchSize) {
@@ -51,10 +53,10 @@ void SharedFile::begin_transaction(bool may_release_root,
     read_root();
   } else if (!locks.try_lock_for_read({&root_page_, 1}).empty() || !is_root_copy_usable()) {
     read_root();
-    if (root_.size != 0) {
+    if (root_.size != 0) {  // Otherwise only the root's lock keeps the file empty.
       read_page(0, 0, {});  // An engine starts at its header, which thus never has a conflict.
+      locks.unlock_page(root_page_);
     }
-    locks.unlock_page(root_page_);
   }
   content_id_ = file_locks_.get_content_id();
   if (is_unchanged_) {
@@ -73,6 +75,11 @@ void SharedFile::lock_root() {
   if (store_.read_page(root_page_).version != root_version_) {
     throw_root_conflict();
   }
+}
+
+void SharedFile::escalate_read_locks() {
+  file_locks_.lock_for_read(Mode::PR, /*may_wait=*/true);
+  store_.get_locks().unlock_read_pages(/*kept_page=*/root_page_);
 }
 
 void SharedFile::read_bytes(std::uint64_t offset, std::span<std::byte> buffer) {
@@ -109,15 +116,14 @@ std::vector<std::uint64_t> SharedFile::list_written_offsets() const {
   return offsets;
 }
 
-void SharedFile::commit_writes(const MoveHandler& move_handler) {
+void SharedFile::prepare_commit(const MoveHandler& move_handler) {
   PageLocks& locks = store_.get_locks();
-  const bool is_shrinking = root_.get_frame_count() < committed_root_.get_frame_count();
-  for (bool has_reclaimed = false; has_writes(); has_reclaimed = true) {
+  for (bool has_reclaimed = false; has_writes() && !pending_commit_; has_reclaimed = true) {
     try {
       if (move_handler && is_append_movable()) {
         move_appended_pages(move_handler);
       }
-      write_commit();
+      prepare_pages();
     } catch (const Error& error) {
       const ErrorKind kind = error.get_kind();
       if (kind != ErrorKind::io) {
@@ -136,15 +142,62 @@ void SharedFile::commit_writes(const MoveHandler& move_handler) {
       }
     }
   }
+}
+
+void SharedFile::store_commit() {
+  if (!pending_commit_) {
+    return;
+  }
+  auto& [root, indexes, prepared] = *pending_commit_;
+  const bool changes_root = root != committed_root_;
+  const bool is_shrinking = root.get_frame_count() < committed_root_.get_frame_count();
+  store_.store_commit(prepared, /*has_peeked_page=*/changes_root);
+  content_id_ = file_locks_.get_content_id();
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    known_versions_[indexes[position]] = prepared.commit.pages[position].version;
+    if (indexes[position] == 0) {
+      header_commit_id_ = prepared.commit.id;
+    }
+  }
+  snapshot_.truncate_bytes(0);
+  known_versions_.erase(known_versions_.lower_bound(root.get_page_count()), known_versions_.end());
+  if (changes_root) {
+    max_read_stamp_ = ++root_version_;
+  }
+  committed_root_ = root;
+  extents_.truncate_frames(root.get_frame_count());
+  discard_writes();
   if (is_shrinking) {
     reclaim_space(/*is_disk_full=*/false);
   }
 }
 
+void SharedFile::cancel_commit() {
+  if (pending_commit_) {
+    pending_commit_.reset();
+    store_.get_locks().cancel_writes();
+  }
+}
+
 void SharedFile::discard_writes() noexcept {
+  pending_commit_.reset();
   root_ = committed_root_;
   written_pages_.clear();
   write_buffer_.truncate_bytes(0);
+}
+
+// No session can set a missing content ID while another one holds PR.
+bool SharedFile::are_known_pages_current() {
+  if (file_locks_.get_read_mode() != Mode::PR || known_versions_.empty() ||
+      store_.read_page(root_page_).version != root_version_) {
+    return false;
+  }
+  std::vector<LoggedPage> pages;
+  pages.reserve(known_versions_.size());
+  for (const auto& [index, version] : known_versions_) {
+    pages.push_back({.page = get_page_id(index), .version = version});
+  }
+  return store_.has_versions(pages);
 }
 
 // Other writers wait for each round trip of this one, which probably uses the same pages again.
@@ -297,7 +350,7 @@ void SharedFile::move_appended_pages(const MoveHandler& move_handler) {
   move_handler(offset, distance);
 }
 
-void SharedFile::write_commit() {
+void SharedFile::prepare_pages() {
   std::vector<std::uint64_t> indexes = list_overwritten_indexes();
   std::vector<PageId> pages = list_page_ids(indexes);
   Root root = root_;
@@ -326,7 +379,7 @@ void SharedFile::write_commit() {
   if (changes_root) {
     writes.push_back({root_page_, root_version_});
   }
-  const auto read_content = [&](std::size_t position, PageBytes& bytes) {
+  const auto read_content = [this, indexes, root](std::size_t position, PageBytes& bytes) {
     if (position < indexes.size()) {
       read_page(indexes[position], 0, bytes);
     } else {
@@ -335,23 +388,9 @@ void SharedFile::write_commit() {
     }
   };
   file_locks_.replace_content_id();
-  store_.commit_pages(writes, changes_root ? root_version_ + 1 : max_read_stamp_, changes_root,
-                      read_content);
-  content_id_ = file_locks_.get_content_id();
-  for (std::size_t position = 0; position < indexes.size(); ++position) {
-    known_versions_[indexes[position]] = writes[position].version.value();
-    if (indexes[position] == 0) {
-      header_commit_id_ = store_.get_locks().find_page(pages[position])->version.value().commit_id;
-    }
-  }
-  snapshot_.truncate_bytes(0);
-  known_versions_.erase(known_versions_.lower_bound(root.get_page_count()), known_versions_.end());
-  if (changes_root) {
-    max_read_stamp_ = ++root_version_;
-  }
-  committed_root_ = root;
-  extents_.truncate_frames(root.get_frame_count());
-  discard_writes();
+  pending_commit_ = {root, std::move(indexes),
+                     store_.prepare_commit(
+                         writes, changes_root ? root_version_ + 1 : max_read_stamp_, read_content)};
 }
 
 // Frees the log's extents, and those beyond the end of the file. A failure leaves them allocated,

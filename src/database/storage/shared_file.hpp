@@ -32,8 +32,11 @@ class SharedFile {
   SharedFile(PageStore& store, const std::string& name, bool may_create);
 
   // Without `may_release_root`, the root stays locked, so no read has a conflict. `lock_file` takes
-  // the transaction's first FileLocks.
-  void begin_transaction(bool may_release_root, const std::function<void(FileLocks&)>& lock_file);
+  // the transaction's first FileLocks. `may_compare_pages` says that the caller has kept only what
+  // it read since is_unchanged() was last false, and that losing it costs more than reading it
+  // again.
+  void begin_transaction(bool may_release_root, const std::function<void(FileLocks&)>& lock_file,
+                         bool may_compare_pages = false);
   FileLocks& get_file_locks() { return file_locks_; }
   // Whether nobody else has committed since the previous transaction, or can before this one ends.
   // Only then may the caller use what it has read earlier.
@@ -43,6 +46,8 @@ class SharedFile {
   // Locks the root until the transaction ends. It is a conflict if the root has changed. Call it
   // before following a reference in the allocation state.
   void lock_root();
+  // Replaces the read locks of the pages by PR on the access lock.
+  void escalate_read_locks();
 
   std::uint64_t get_size() const { return root_.size; }
   std::uint64_t get_committed_size() const { return committed_root_.size; }
@@ -70,7 +75,16 @@ class SharedFile {
   // A commit needs FileLocks::lock_for_commit(). After both, the transaction continues with its
   // read locks. After ErrorKind::busy, the commit may be repeated. With `move_handler`, appending
   // whole pages does not conflict with other commits.
-  void commit_writes(const MoveHandler& move_handler = {});
+  void commit_writes(const MoveHandler& move_handler = {}) {
+    prepare_commit(move_handler);
+    store_commit();
+  }
+  // The two steps of commit_writes(). Only the first can lack a lock or space, and only the second
+  // commits. Between them the session holds a log segment, and must not write.
+  void prepare_commit(const MoveHandler& move_handler = {});
+  void store_commit();
+  // Reverts prepare_commit(), and keeps the writes.
+  void cancel_commit();
   void discard_writes() noexcept;
 
  private:
@@ -84,6 +98,13 @@ class SharedFile {
     std::uint64_t get_frame_count() const { return round_up_to_extent(get_page_count()); }
   };
 
+  struct PendingCommit {
+    Root root;
+    std::vector<std::uint64_t> indexes;  // Of the pages of `prepared`, whose last may be the root.
+    PreparedCommit prepared;
+  };
+
+  bool are_known_pages_current();
   void prefetch_known_pages();
   void read_root();
   bool is_root_copy_usable();
@@ -95,7 +116,7 @@ class SharedFile {
   std::vector<PageId> list_page_ids(std::span<const std::uint64_t> indexes);
   bool is_append_movable() const;
   void move_appended_pages(const MoveHandler& move_handler);
-  void write_commit();
+  void prepare_pages();
   void reclaim_space(bool is_disk_full);
   [[noreturn]] void throw_root_conflict();
 
@@ -115,6 +136,7 @@ class SharedFile {
 
   std::map<std::uint64_t, std::uint64_t> written_pages_;  // Page index to offset in write_buffer_.
   SpillBuffer write_buffer_;
+  std::optional<PendingCommit> pending_commit_;
   SpillBuffer snapshot_;  // A prefix of the committed pages, all of which are locked.
 
   std::uint64_t read_ahead_end_ = 0;

@@ -1,0 +1,11 @@
+// Intercepts the calls to SQLite's own VFS that no shared file would see.
+#pragma once
+
+namespace interlock::sqlite {
+
+// Replaces xOpen and xDelete of `unix` and its variants, for the life of the process. So
+// LocalFileGuard finds a file that is attached inside a transaction, and a commit can be stored at
+// the deletion of a local super-journal. Call it once.
+void install_unix_vfs_hooks();
+
+}  // namespace interlock::sqlite

@@ -1,0 +1,233 @@
+"""Transactions on a shared database and the connection's other files."""
+
+import contextlib
+import signal
+import sqlite3
+import subprocess
+import sys
+
+import pytest
+
+from support.sqlite import EXTENSION, connect_uri, get_mode_parameter, get_uri, query_value
+from support.sqlite_fixtures import (  # noqa: F401
+    assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
+    insert_rows, make_connector, start_small_cluster)
+
+# Python cannot load a library that needs a sanitizer's runtime.
+pytestmark = pytest.mark.release_only
+
+# The kernel kills it at its first write to a local file.
+KILLED_CLIENT = """
+import resource, signal, sqlite3, sys
+extension, uri, path, script = sys.argv[1:]
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(extension)
+connection = sqlite3.connect(uri, uri=True, isolation_level=None)
+connection.execute("ATTACH ? AS local", (path,))
+connection.executescript(script)
+signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+connection.execute("COMMIT")
+"""
+# It opens the local file before it loads the extension.
+EARLY_CLIENT = """
+import sqlite3, sys
+extension, uri, local_uri = sys.argv[1:]
+owner, loader = sqlite3.connect(local_uri, uri=True), sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(extension)
+connection = sqlite3.connect(":memory:", uri=True, isolation_level=None)
+connection.execute("ATTACH ? AS shared", (uri,))
+connection.executescript("CREATE TABLE shared.a(n); BEGIN; SELECT * FROM a")
+connection.execute("ATTACH ? AS local", (local_uri,))
+connection.execute("CREATE TABLE local.b(n)")
+input("ready\\n")
+try:
+    connection.execute("COMMIT")
+except sqlite3.Error as error:
+    print(error.sqlite_errorname)
+"""
+
+
+@pytest.fixture(name="open_uri")
+def make_opener():
+    """Returns a function that opens a URI, and attaches others by their schema names."""
+    def open_uri(uri, **attached_uris):
+        connection = stack.enter_context(contextlib.closing(connect_uri(uri)))
+        for schema, attached_uri in attached_uris.items():
+            connection.execute(f"ATTACH ? AS {schema}", (attached_uri,))
+        return connection
+
+    with contextlib.ExitStack() as stack:
+        yield open_uri
+
+
+def kill_second_node(cluster):
+    cluster.stop_node(1, signal.SIGKILL)
+    cluster.wait_for_members([0])
+
+
+def test_commit_of_a_file_attached_after_the_read_fails(create_cluster, open_uri, tmp_path):
+    cluster = create_cluster(2).start()
+    shared_uri = get_uri(cluster, 1, "db")
+    create_counters(open_uri(shared_uri), "a")
+    connections = []
+    for main in ("shared", "memory", "local"):
+        for journal_mode in ("DELETE", "OFF", "WAL"):
+            for cache in ("private", "shared"):
+                uri = f"file:{tmp_path}/{main}-{journal_mode}-{cache}.db?cache={cache}"
+                owner = open_uri(uri)
+                owner.execute(f"PRAGMA journal_mode={journal_mode}").fetchall()
+                create_counters(owner, "b")
+                connection = open_uri(shared_uri) if main == "shared" else open_uri(
+                    ":memory:" if main == "memory" else f"file:{tmp_path}/main.db",
+                    shared=shared_uri)
+                connection.executescript("BEGIN; SELECT * FROM a")
+                connection.execute("ATTACH ? AS late", (uri,))
+                connection.execute(f"PRAGMA late.journal_mode={journal_mode}").fetchall()
+                connection.execute("UPDATE b SET n = 1")
+                connections.append((connection, owner))
+    kill_second_node(cluster)
+    for connection, owner in connections:
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute("COMMIT")
+        assert query_value(owner, "SELECT n FROM b") == 0
+
+
+def test_result_of_a_commit_matches_a_file_without_a_journal(create_cluster, open_uri, tmp_path):
+    """A file that has spilled its cache cannot roll back, so its commit must succeed."""
+    cluster = create_cluster(2).start()
+    create_counters(open_uri(get_uri(cluster, 1, "db")), "a")
+    cases = []
+    for locking_mode in ("NORMAL", "EXCLUSIVE"):
+        for row_count in (1, 100):
+            uri = f"file:{tmp_path}/{locking_mode}-{row_count}.db"
+            connection = open_uri(uri, shared=get_uri(cluster, 1, "db"))
+            connection.executescript("PRAGMA main.journal_mode=OFF; PRAGMA main.cache_size=10;"
+                                     f"PRAGMA main.locking_mode={locking_mode}")
+            create_counters(connection, "b")
+            connection.executescript("BEGIN; SELECT * FROM a; UPDATE b SET n = 1")
+            insert_rows(connection, "t", row_count, 3000)
+            cases.append((uri, connection, row_count > 1))
+    kill_second_node(cluster)
+    for uri, connection, has_spilled in cases:
+        with contextlib.nullcontext() if has_spilled else expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute("COMMIT")
+        connection.close()
+        assert query_value(open_uri(uri), "SELECT n FROM b") == has_spilled
+        assert_intact(open_uri(uri))
+
+
+@pytest.mark.parametrize("change", [
+    "PRAGMA local.journal_mode=WAL; BEGIN; PRAGMA local.user_version=1",
+    "PRAGMA local.journal_mode=MEMORY; BEGIN IMMEDIATE",
+    "PRAGMA local.journal_mode=OFF; BEGIN IMMEDIATE"])
+def test_nothing_is_stored_before_a_later_file_has_written(connect, cluster, name, tmp_path,
+                                                           change):
+    create_counters(connect(), "a")
+    process = subprocess.run([sys.executable, "-c", KILLED_CLIENT, EXTENSION,
+                              get_uri(cluster, 0, name), tmp_path / "local.db",
+                              change + "; UPDATE a SET n = 1"], check=False)
+    assert process.returncode == -signal.SIGXFSZ
+    assert query_value(connect(1), "SELECT n FROM a") == 0
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"])
+@pytest.mark.parametrize("row_count", [1, 100])
+def test_file_without_a_journal_is_not_written_after_a_shared_change(cluster, name, open_uri,
+                                                                     tmp_path, begin, row_count):
+    connection = open_uri(f"file:{tmp_path}/local.db", shared=get_uri(cluster, 0, name))
+    connection.executescript("PRAGMA main.journal_mode=OFF; PRAGMA main.cache_size=10")
+    create_counters(connection, "shared.a", "t")
+    content = (tmp_path / "local.db").read_bytes()
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.executescript(f"{begin}; UPDATE a SET n = 1;" +
+                                 "INSERT INTO t VALUES (zeroblob(3000));" * row_count + "COMMIT")
+    assert (tmp_path / "local.db").read_bytes() == content
+    assert query_value(connection, "SELECT n FROM a") == 0
+
+
+@both_modes
+@pytest.mark.parametrize("begin", ["BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"])
+@pytest.mark.parametrize("order", ["local empty", "empty local", "local other empty",
+                                   "other local empty"])
+def test_file_without_a_journal_commits_beside_an_empty_database(cluster, name, open_uri, tmp_path,
+                                                                 mode, begin, order):
+    uris = {key: f"file:{tmp_path}/local.db" if key == "local" else
+            get_uri(cluster, 0, name + key) + get_mode_parameter(mode, 0) for key in order.split()}
+    main, *attached = uris
+    schemas = {key: "main" if key == main else key for key in uris}
+    connection = open_uri(uris[main], **{key: uris[key] for key in attached})
+    connection.execute(f"PRAGMA {schemas['local']}.journal_mode=OFF").fetchall()
+    create_counters(connection, f"{schemas['local']}.b")
+    for change in (f"PRAGMA {schemas['empty']}.user_version=1",
+                   f"CREATE TABLE {schemas['empty']}.a(n)"):
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.executescript(f"{begin}; UPDATE b SET n = n + 1; {change}; COMMIT")
+    assert query_value(open_uri(uris["empty"]), "PRAGMA page_count") == 0
+    connection.executescript(f"{begin}; UPDATE b SET n = n + 2; COMMIT")
+    assert query_value(open_uri(uris["local"]), "SELECT n FROM b") == 2
+    assert query_value(open_uri(uris["empty"]), "PRAGMA page_count") == 1
+
+
+def test_commit_with_a_memory_main_succeeds_beside_an_empty_local_file(cluster, name, open_uri,
+                                                                       tmp_path):
+    connection = open_uri(":memory:", shared=get_uri(cluster, 0, name),
+                          local=f"file:{tmp_path}/local.db")
+    create_counters(connection, "shared.a", "b")
+    connection.executescript("BEGIN IMMEDIATE; UPDATE a SET n = 1; UPDATE b SET n = 1; COMMIT")
+    assert query_value(open_uri(get_uri(cluster, 1, name)), "SELECT n FROM a") == 1
+
+
+def test_failure_of_a_later_file_stores_nothing_on_a_full_disk(create_cluster, open_uri, tmp_path,
+                                                               monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    cluster = start_small_cluster(create_cluster, "4MiB")
+    connection = open_uri(get_uri(cluster, 0, "db"), local=f"file:{tmp_path}/local.db")
+    with expect_code(sqlite3.SQLITE_FULL):
+        while True:
+            insert_rows(connection, "t", 1, 100_000)
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.executescript("PRAGMA secure_delete=ON; BEGIN; DELETE FROM t;"
+                                 "PRAGMA local.user_version=1; COMMIT")
+    assert query_value(open_uri(get_uri(cluster, 0, "db")), "SELECT count(*) FROM t") != 0
+
+
+@concurrent_mode
+def test_reader_of_an_empty_database_excludes_its_first_commit(connect):
+    reader, writer = connect(0), connect(1, timeout=0)
+    reader.executescript("BEGIN; SELECT * FROM sqlite_schema")
+    with expect_code(sqlite3.SQLITE_BUSY_SNAPSHOT):
+        writer.execute("CREATE TABLE a(n)")
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_refused_commit_rolls_back_a_spilled_temporary_table(cluster, name, open_uri, tmp_path,
+                                                             monkeypatch, is_local):
+    monkeypatch.chdir(tmp_path)
+    connection = open_uri(f"file:{tmp_path}/local.db" if is_local else get_uri(cluster, 0, name),
+                          other=get_uri(cluster, 0, name + "-other"))
+    create_counters(connection, "a", "temp.b")
+    connection.executescript(
+        "PRAGMA temp.cache_size=10; BEGIN; UPDATE a SET n = 1; PRAGMA other.user_version=1;"
+        "UPDATE b SET n = 1; CREATE TEMP TABLE t AS SELECT zeroblob(500000)")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("COMMIT")
+    assert connection.execute("SELECT * FROM a, b").fetchall() == [(0, 0)]
+    assert_intact(connection)
+    assert not list(tmp_path.glob("*-mj*"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="SQL-6: ATTACH reuses a handle that predates the extension")
+def test_shared_cache_that_predates_the_extension_is_guarded(create_cluster, tmp_path):
+    cluster = create_cluster(2).start()
+    with subprocess.Popen([sys.executable, "-c", EARLY_CLIENT, EXTENSION, get_uri(cluster, 1, "db"),
+                           f"file:{tmp_path}/local.db?cache=shared"], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        if process.stdout.readline() != "ready\n":
+            pytest.fail("the client has failed its setup")
+        kill_second_node(cluster)
+        assert process.communicate("\n")[0].startswith("SQLITE_IOERR")
