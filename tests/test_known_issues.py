@@ -13,7 +13,7 @@ pytestmark = pytest.mark.release_only
 
 @pytest.mark.parametrize("seed, check_name", [
     pytest.param(817164, "notice", marks=mark_known_issue("ORDER-6", is_deterministic=False)),
-    pytest.param(763158, "deadlock", marks=mark_known_issue("TEST-2", is_deterministic=False)),
+    (763158, "deadlock"),
 ])
 def test_simulator_seed_passes(seed, check_name):
     """A protocol change can alter a seed's schedule, so a pass alone does not prove a fix."""
@@ -29,13 +29,15 @@ def contains_pattern(path, pattern):
     return bool(re.search(pattern, text, re.IGNORECASE))
 
 
-@mark_known_issue("TEST-4")
 def test_documents_state_hazards_and_victim_rule():
     expectations = [
         ("docs/reference/python.md", r"checks? no lock|not check\w* \w+ lock", True),
         ("docs/reference/disk-format.md", r"\b(no|not a) (consistent )?snapshot", True),
         # The victim cost decides before every other rule, not only among equal candidates.
         ("include/interlock/interlock.h", r"among equal candidates, the lowest cost", False),
+        # Only conflicting requests wait for a recovery, and persistent locks outlive a process.
+        ("include/interlock/interlock.hpp", r"exclude (// )?everyone", False),
+        ("man/interlock.3", r"leaves or dies\.", False),
     ]
     if mismatches := [(path, pattern, is_expected) for path, pattern, is_expected in expectations
                       if contains_pattern(path, pattern) != is_expected]:

@@ -1,4 +1,4 @@
-/* The C API of Interlock. It mirrors <interlock/interlock.hpp>.
+/* The C API of Interlock. Its names follow <interlock/interlock.hpp>.
  *
  * Errors: a function that can fail returns an interlock_status, and interlock_get_last_error()
  * then describes the cause. A null handle or output pointer gives INTERLOCK_INVALID_ARGUMENT.
@@ -69,7 +69,7 @@ enum {
   INTERLOCK_RETRY_THRASHING,       /* The transaction both waited and blocked. Roll it back. */
   INTERLOCK_RETRY_RECOVERY,        /* The failure of a node has delayed the operation. */
   INTERLOCK_RETRY_DISK_OUTAGE,     /* A lapsed lease or an unfinished write has delayed it. */
-  INTERLOCK_RETRY_NOT_MEMBER       /* The node has not joined the cluster yet. */
+  INTERLOCK_RETRY_NOT_MEMBER       /* The node is joining or leaving. */
 };
 
 /* Null, concurrent read, concurrent write, protected read, protected write, exclusive. */
@@ -117,7 +117,7 @@ typedef struct interlock_request_options {
   bool has_timeout;
   bool no_wait;            /* Fail with INTERLOCK_CONFLICT instead of waiting. */
   bool notify_blockers;    /* With no_wait: send blocking notices to the conflicting holders. */
-  bool acknowledge;        /* Complete a down-conversion only when every later request sees it. */
+  bool acknowledge;        /* A down-conversion is OK only once every later request sees it. */
   uint32_t padding;        /* Ignored. */
   bool persistent;         /* The lock outlives its process and its node, as an orphan. */
   bool fail_if_retained;   /* Fail with INTERLOCK_CONFLICT instead of waiting for a recovery. */
@@ -177,15 +177,15 @@ typedef struct interlock_transaction_options {
   /* Receives ABORT_REQUESTED, and BLOCKING for locks taken by the blocking calls. */
   interlock_queue* notice_queue;
   void* notice_context;
-  uint32_t victim_cost; /* Among equal candidates, the lowest cost is the deadlock victim. */
+  uint32_t victim_cost; /* The lowest cost on a cycle is the deadlock victim. */
 } interlock_transaction_options;
 
 typedef struct interlock_node_options {
   size_t size;
   int64_t join_timeout_ns;            /* 0 selects 30 s. */
   interlock_stop_source* stop_source; /* A stop request makes the join fail with CANCELLED. */
-  /* The application handles RECOVERY_REQUESTED. The locks of a fenced incarnation then exclude
-   * everyone until interlock_node_complete_recovery(). */
+  /* The application handles RECOVERY_REQUESTED. A fenced incarnation's CW, PW, EX and persistent
+   * locks then delay conflicting requests until interlock_node_complete_recovery(). */
   bool has_recovery_handler;
 } interlock_node_options;
 
@@ -329,8 +329,8 @@ void interlock_stop_source_destroy(interlock_stop_source* source);
 interlock_status interlock_node_open(const char* config_path, uint32_t node_id,
                                      const interlock_node_options* options, interlock_node** node);
 /* Uses the node that listens at `socket_path`, in another process on this host. The handle's locks
- * end when it leaves or this process dies. Fails with IO_ERROR if no node listens, and with
- * RETRYABLE while that node is not a member. */
+ * end when it leaves or this process dies, and persistent ones become orphans. Fails with IO_ERROR
+ * if no node listens, and with RETRYABLE while that node is not a member. */
 interlock_status interlock_node_attach(const char* socket_path, interlock_node** node);
 /* Gives running transactions leave_grace_period_ms to end, and leaves the cluster. An attached
  * handle gives up only its own locks. */

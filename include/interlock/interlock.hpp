@@ -237,10 +237,11 @@ class INTERLOCK_API CompletionQueue {
 };
 
 struct NodeOptions {
-  // How long open() tries to join before it fails with `timeout`.
+  // How long open() tries to join before it fails with `timeout`. The waits that a join requires,
+  // such as that for a fence agent, extend it.
   std::chrono::nanoseconds join_timeout = std::chrono::seconds(30);
-  // The application handles `recovery_requested`. The locks of a fenced incarnation then exclude
-  // everyone until complete_recovery().
+  // The application handles `recovery_requested`. A fenced incarnation's CW, PW, EX and
+  // persistent locks then delay conflicting requests until complete_recovery().
   bool has_recovery_handler = false;
   // A stop request makes open() fail with `cancelled`.
   std::stop_token stop_token;
@@ -276,8 +277,9 @@ class INTERLOCK_API Node {
   static Result<Node> open(const std::filesystem::path& config_path, NodeId id,
                            const NodeOptions& options = {});
   // Uses the node that listens at `socket_path`, in another process on this host. The handle's
-  // locks end when it leaves or this process dies, and its lock IDs are valid only with it. Fails
-  // with `io_error` if no node listens, and with `retryable` while that node is not a member.
+  // locks end when it leaves or this process dies, and persistent ones become orphans. Its lock IDs
+  // are valid only with it. Fails with `io_error` if no node listens, and with `retryable` while
+  // that node is not a member.
   static Result<Node> attach(const std::filesystem::path& socket_path);
   Node(Node&&) noexcept;
   Node& operator=(Node&&) noexcept;
@@ -300,7 +302,8 @@ class INTERLOCK_API Node {
   // Also cancels the lock's pending request. Blocks only with options.acknowledge. A lock in CW, PW
   // or EX is released, or converted down, only after this process's earlier asynchronous writes.
   Status release(LockId lock, const ReleaseOptions& options = {});
-  // Returns whether a request was pending. It then ends with `cancelled`.
+  // Returns whether a request was pending. It then ends with `cancelled`. So does a grant that
+  // waits for the lease, although the result is false.
   Result<bool> cancel(LockId lock);
 
   // Hints for a caller that takes or releases locks one after another, and knows the next ones.

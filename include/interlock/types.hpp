@@ -61,7 +61,7 @@ enum class RetryCause : std::uint8_t {
   thrashing,        // The transaction waited and blocked another in a thrashing period. Roll back.
   recovery,         // The failure of a node has delayed the operation too long.
   disk_outage,      // A lapsed lease or an unfinished write has delayed it too long.
-  not_member,       // The node has not joined the cluster yet.
+  not_member,       // The node is joining or leaving.
 };
 
 // Returns the enumerator's name, such as "thrashing".
@@ -253,7 +253,7 @@ struct Statistics {
   std::uint64_t demotion_count = 0;  // Of any member, as unresponsive or slow.
 
   std::uint64_t thrashing_period_count = 0;
-  // The parts of retryable_count, by RetryCause.
+  // The parts of retryable_count, by RetryCause. `not_member` has no counter.
   std::uint64_t limit_refusal_count = 0;
   std::uint64_t queue_overload_refusal_count = 0;
   std::uint64_t master_overload_refusal_count = 0;
