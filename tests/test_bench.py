@@ -246,6 +246,18 @@ def test_trace_counts_transactions_on_a_dead_node_apart(tmp_path):
     assert report["eviction_count"] == 1
 
 
+@pytest.mark.parametrize("model", ["processes", "socket"])
+def test_killed_node_releases_no_lock_of_its_session_processes(model, tmp_path):
+    """Such a release would let node 0 in while the history still has node 1 as the holder."""
+    trace = write_trace(tmp_path, """nodes 2
+        txn 0 1 0 L:EX:row W:600000000
+        txn 500000 0 0 L:EX:row
+        fault 1000000 kill 1
+        """)
+    report = run_report(f"--trace {trace} --sessions 2 --session-model {model}")
+    assert (report["committed_count"], report["violation_count"]) == (1, 0)
+
+
 def test_trace_line_of_several_megabytes_holds_all_its_locks(tmp_path):
     steps = " ".join(f"L:NL:@0/{index:0100}" for index in range(30_000))
     trace = write_trace(tmp_path, f"nodes 1\ntxn 0 0 0 {steps} W:500000")
