@@ -12,4 +12,4 @@ never committed.
 **Cost.** A program that rolls back and at once begins a deferred transaction repeats that one too.
 
 **Notes.** That `ROLLBACK` makes no VFS call. A rollback hook would replace the program's own, and would miss `ROLLBACK TO`
-with `RELEASE`.
+with `RELEASE`. [SQL-36](bug-sql-36-release-beside-local-file.md) covers local files.

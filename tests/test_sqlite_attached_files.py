@@ -8,10 +8,10 @@ import sys
 
 import pytest
 
-from support.sqlite import EXTENSION, connect_uri, get_mode_parameter, get_uri, query_value
+from support.sqlite import EXTENSION, get_mode_parameter, get_uri, query_value
 from support.sqlite_fixtures import (  # noqa: F401
     assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
-    insert_rows, make_connector, start_small_cluster)
+    insert_rows, make_connector, make_opener, start_small_cluster)
 
 # Python cannot load a library that needs a sanitizer's runtime.
 pytestmark = pytest.mark.release_only
@@ -49,19 +49,6 @@ try:
 except sqlite3.Error as error:
     print(error.sqlite_errorname)
 """
-
-
-@pytest.fixture(name="open_uri")
-def make_opener():
-    """Returns a function that opens a URI, and attaches others by their schema names."""
-    def open_uri(uri, **attached_uris):
-        connection = stack.enter_context(contextlib.closing(connect_uri(uri)))
-        for schema, attached_uri in attached_uris.items():
-            connection.execute(f"ATTACH ? AS {schema}", (attached_uri,))
-        return connection
-
-    with contextlib.ExitStack() as stack:
-        yield open_uri
 
 
 def kill_second_node(cluster):

@@ -379,13 +379,13 @@ def test_spilled_file_without_a_journal_is_refused(local):
             assert_intact(local)
 
 
-def test_statement_after_a_refused_release_ends_the_transaction(local):
+def test_refused_release_ends_the_transaction(local):
     local.executescript(
         "PRAGMA main.journal_mode=OFF; SAVEPOINT s; UPDATE a SET n = 1; UPDATE b SET n = 1")
-    for statement in ("RELEASE s", "UPDATE a SET n = 2"):
-        with expect_code(sqlite3.SQLITE_IOERR):
-            local.execute(statement)
+    with expect_code(sqlite3.SQLITE_IOERR):
+        local.execute("RELEASE s")
     assert not local.in_transaction
+    assert local.execute("SELECT * FROM a, b").fetchall() == [(0, 0)]
 
 
 @pytest.mark.parametrize("main", ["local", pytest.param("memory", marks=pytest.mark.xfail(

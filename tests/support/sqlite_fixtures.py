@@ -29,6 +29,19 @@ def make_connector(cluster, name, mode):
         yield connect_node
 
 
+@pytest.fixture(name="open_uri")
+def make_opener():
+    """Returns a function that opens a URI, and attaches others by their schema names."""
+    def open_uri(uri, **attached_uris):
+        connection = stack.enter_context(contextlib.closing(connect_uri(uri)))
+        for schema, attached_uri in attached_uris.items():
+            connection.execute(f"ATTACH ? AS {schema}", (attached_uri,))
+        return connection
+
+    with contextlib.ExitStack() as stack:
+        yield open_uri
+
+
 def insert_rows(connection, table, row_count, size):
     connection.execute(f"CREATE TABLE IF NOT EXISTS {table}(id INTEGER PRIMARY KEY, value)")
     connection.execute(

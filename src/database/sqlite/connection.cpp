@@ -9,15 +9,21 @@
 namespace interlock::sqlite {
 namespace {
 
+std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> prepare_internal_statement(
+    sqlite3* connection, const char* sql) {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, sql, -1, &statement, nullptr);
+  return {statement, sqlite3_finalize};
+}
+
 // `sql` must start no transaction. The result is empty if it fails, as under an authorizer. A
 // second step would call the WAL hook, which cannot checkpoint inside a commit.
 std::string query_setting(sqlite3* connection, const char* sql) {
-  sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, sql, -1, &statement, nullptr);
-  const std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> owner(statement, sqlite3_finalize);
-  const unsigned char* const text = statement != nullptr && sqlite3_step(statement) == SQLITE_ROW
-                                        ? sqlite3_column_text(statement, 0)
-                                        : nullptr;
+  const auto statement = prepare_internal_statement(connection, sql);
+  const unsigned char* const text =
+      statement != nullptr && sqlite3_step(statement.get()) == SQLITE_ROW
+          ? sqlite3_column_text(statement.get(), 0)
+          : nullptr;
   return text != nullptr ? reinterpret_cast<const char*>(text) : "";
 }
 
@@ -27,6 +33,24 @@ bool is_begin_exclusive(const std::string& sql) {
 }
 
 }  // namespace
+
+std::optional<ConnectionLock> try_lock_connection(sqlite3* connection) {
+  sqlite3_mutex* const mutex = sqlite3_db_mutex(connection);
+  if (mutex != nullptr && sqlite3_mutex_try(mutex) != SQLITE_OK) {
+    return std::nullopt;
+  }
+  return ConnectionLock(mutex, sqlite3_mutex_leave);
+}
+
+bool roll_back_in_schema_load(sqlite3* connection) {
+  if (sqlite3_get_autocommit(connection) != 0) {
+    return false;
+  }
+  // SQLite keeps the text of every statement, except while it loads a schema.
+  const auto statement = prepare_internal_statement(connection, "ROLLBACK");
+  return statement != nullptr && sqlite3_sql(statement.get()) == nullptr &&
+         sqlite3_step(statement.get()) == SQLITE_DONE;
+}
 
 void Connection::set_busy_handler(void* argument) {
   void** const elements = static_cast<void**>(argument);
@@ -77,6 +101,17 @@ std::vector<sqlite3_stmt*> Connection::list_running_statements() const {
   return statements;
 }
 
+bool Connection::has_executing_statement() const {
+  return std::ranges::count(list_running_statements(), 0, sqlite3_data_count) != 0;
+}
+
+bool Connection::has_transaction_on(const File& file) const {
+  return std::ranges::any_of(list_databases(), [&](const OpenDatabase& database) {
+    return find_file(database.handle) == &file &&
+           sqlite3_txn_state(*handle_, database.schema) != SQLITE_TXN_NONE;
+  });
+}
+
 bool Connection::has_partial_write_elsewhere(const File& file) const {
   const auto writer_count = std::ranges::count(list_running_statements(), 0, sqlite3_stmt_readonly);
   // In autocommit mode, the failure of the only writing statement rolls everything back.
@@ -84,7 +119,7 @@ bool Connection::has_partial_write_elsewhere(const File& file) const {
          std::ranges::any_of(list_other_databases(file), &OpenDatabase::is_writing);
 }
 
-const char* Connection::find_commit_sql(bool needs_write) const {
+sqlite3_stmt* Connection::find_commit_statement(bool needs_write) const {
   if (handle_ == nullptr) {
     return nullptr;
   }
@@ -93,7 +128,7 @@ const char* Connection::find_commit_sql(bool needs_write) const {
     if (sqlite3_stmt_readonly(statement) != 0 && sqlite3_column_count(statement) == 0 &&
         sqlite3_sql(statement) != nullptr && is_in_autocommit_mode() &&
         (!needs_write || sqlite3_txn_state(*handle_, nullptr) == SQLITE_TXN_WRITE)) {
-      return sqlite3_sql(statement);
+      return statement;
     }
   }
   return nullptr;

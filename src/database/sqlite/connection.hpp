@@ -12,6 +12,16 @@ inline constexpr const char* kExclusiveModeMessage =
     "locking_mode=EXCLUSIVE is not supported; name the schema, as in PRAGMA "
     "main.locking_mode=EXCLUSIVE";
 
+using ConnectionLock = std::unique_ptr<sqlite3_mutex, void (*)(sqlite3_mutex*)>;
+
+// Returns nothing if another thread is in a call on `connection`.
+std::optional<ConnectionLock> try_lock_connection(sqlite3* connection);
+
+// SQLite ends a transaction after an I/O error in a statement, but not after one with which it
+// starts to load a schema. Call this when a file fails on which it has no transaction yet. Returns
+// false, and changes nothing, unless it is loading a schema outside autocommit mode.
+bool roll_back_in_schema_load(sqlite3* connection);
+
 // Use it only inside a call from that connection.
 class Connection {
  public:
@@ -35,6 +45,7 @@ class Connection {
 
   // The arguments of SQLITE_FCNTL_PDB and SQLITE_FCNTL_BUSYHANDLER.
   void set_handle(void* argument) { handle_ = static_cast<sqlite3**>(argument); }
+  bool has_handle() const { return handle_ != nullptr; }
   sqlite3* get_handle() const { return *handle_; }
   void set_busy_handler(void* argument);
 
@@ -42,13 +53,16 @@ class Connection {
   bool invoke_busy_handler() const;
   Activity get_activity(const File& file) const;
   std::vector<sqlite3_stmt*> list_running_statements() const;
+  bool has_executing_statement() const;
+  // False until SQLite has locked `file` and read its page 1.
+  bool has_transaction_on(const File& file) const;
   // Whether SQLite would keep the part of a failed statement that has changed another database.
   bool has_partial_write_elsewhere(const File& file) const;
   bool is_in_autocommit_mode() const { return sqlite3_get_autocommit(*handle_) != 0; }
-  // Returns the text of the COMMIT or outermost RELEASE that is committing a write, or null.
+  // Returns the COMMIT or outermost RELEASE that is committing a write, or null.
   // Without `needs_write`, it is also found during the rollback after its failure.
-  const char* find_commit_sql(bool needs_write = true) const;
-  // Call it only while SQLite prepares a pragma, when no pager operation is in progress.
+  sqlite3_stmt* find_commit_statement(bool needs_write = true) const;
+  // Call it only when no pager operation is in progress.
   void roll_back_transaction() const;
   // Makes SQLite write the changed pages that no cursor uses. Call it only before a rollback.
   void flush_caches() const { sqlite3_db_cacheflush(*handle_); }

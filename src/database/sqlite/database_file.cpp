@@ -44,8 +44,8 @@ Error get_current_error() {
   }
 }
 
-bool is_release_statement(const char* commit_sql) {
-  return commit_sql != nullptr && sqlite3_strlike("%release%", commit_sql, 0) == 0;
+bool is_release_statement(sqlite3_stmt* commit) {
+  return commit != nullptr && sqlite3_strlike("%release%", sqlite3_sql(commit), 0) == 0;
 }
 
 Node attach_node(const std::filesystem::path& socket_path) {
@@ -59,8 +59,8 @@ Node attach_node(const std::filesystem::path& socket_path) {
 }
 
 // Fails a statement with `code`, a kind of SQLITE_IOERR, after which SQLite ends the transaction.
-struct FailedReleaseError : std::exception {
-  explicit FailedReleaseError(int result_code) : code(result_code) {}
+struct PendingFailureError : std::exception {
+  explicit PendingFailureError(int result_code) : code(result_code) {}
 
   int code;
 };
@@ -186,9 +186,11 @@ void DatabaseFile::lower_lock(int level) {
   }
   lock_level_ = level;
   has_uncommitted_writes_ = has_commit_header_ = was_exclusive_refused_ = false;
-  if (local_guard_ && local_guard_->take_failure() &&
-      is_release_statement(connection_.find_commit_sql(/*needs_write=*/false))) {
-    failed_release_code_ = SQLITE_IOERR_LOCK;
+  if (local_guard_ && local_guard_->take_failure()) {
+    if (sqlite3_stmt* const commit = connection_.find_commit_statement(/*needs_write=*/false);
+        is_release_statement(commit)) {
+      record_failed_release(commit, SQLITE_IOERR_LOCK);
+    }
   }
   if (level == SQLITE_LOCK_NONE) {
     local_guard_.reset();
@@ -236,16 +238,17 @@ int DatabaseFile::control_file(int operation, void* argument) {
 int DatabaseFile::handle_exception(int io_code) noexcept try {
   try {
     throw;
-  } catch (const FailedReleaseError& error) {
-    return report_error(error.code, options_.name,
-                        "the transaction of a failed RELEASE may still have been open, and is now "
-                        "rolled back; run the transaction again");
+  } catch (const PendingFailureError& error) {
+    roll_back_in_schema_load(connection_.get_handle());  // The statement can be ATTACH.
+    return report_error(
+        error.code, options_.name,
+        "the transaction of an earlier failure may still have been open, and is now "
+        "rolled back; run the transaction again");
   } catch (const std::exception&) {
     const int code = report_failure(io_code);
     was_lock_busy_ = (code & 0xFF) == SQLITE_BUSY;
-    const char* const sql = (code & 0xFF) == SQLITE_IOERR ? connection_.find_commit_sql() : nullptr;
-    if (is_release_statement(sql)) {
-      failed_release_code_ = code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK;
+    if ((code & 0xFF) == SQLITE_IOERR && connection_.has_handle()) {
+      record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
     }
     return code;
   }
@@ -274,7 +277,7 @@ int DatabaseFile::report_failure(int io_code) {
     return SQLITE_BUSY;
   }
   abort_transaction(std::current_exception());
-  if (connection_.find_commit_sql() != nullptr) {
+  if (connection_.find_commit_statement() != nullptr) {
     return report_error(kCommitConflictCode, options_.name, error.what());
   }
   // SQLite does not undo the part of a statement that ran before a busy code. This file can refuse
@@ -326,7 +329,7 @@ void DatabaseFile::attach_to_node() {
 
 void DatabaseFile::begin_transaction() {
   const Connection::Activity activity = connection_.get_activity(*this);
-  end_failed_release(activity);
+  end_failed_transaction(activity);
   if (!std::exchange(was_lock_busy_, false)) {
     connection_.require_normal_locking_mode(*this);
   }
@@ -399,20 +402,52 @@ void DatabaseFile::verify_locks() const {
   }
 }
 
-// After a failed outermost RELEASE, SQLite has rolled back but stays out of autocommit mode, so
-// later statements would never commit. No call tells whether the program has since ended that
-// transaction and begun another.
-void DatabaseFile::end_failed_release(const Connection::Activity& activity) {
-  if (!activity.has_statement) {
-    return;  // Only the failure of a statement ends a transaction.
+// SQLite stays out of autocommit mode after a failed outermost RELEASE, and after a failure outside
+// any statement. The program's later statements would then never commit.
+void DatabaseFile::record_io_error(int code) {
+  if (sqlite3_stmt* const commit = connection_.find_commit_statement();
+      is_release_statement(commit)) {
+    record_failed_release(commit, code);
+  } else if (!connection_.is_in_autocommit_mode() && !connection_.has_transaction_on(*this)) {
+    if (roll_back_in_schema_load(connection_.get_handle())) {
+      take_pending_failure();
+    } else if (!connection_.has_executing_statement()) {
+      pending_failure_code_ = code;  // SQLite may discard this error, which would hide a rollback.
+    }
   }
-  int code = std::exchange(failed_release_code_, SQLITE_OK);
+}
+
+// Without a local file, the program keeps its savepoints, as in stock SQLite.
+void DatabaseFile::record_failed_release(sqlite3_stmt* release, int code) {
+  pending_failure_code_ = code;
+  if (std::ranges::any_of(connection_.list_other_databases(*this), &OpenDatabase::is_local_file)) {
+    release_rollback_.emplace(release, [this] {
+      connection_.roll_back_transaction();
+      if (connection_.is_in_autocommit_mode()) {
+        take_pending_failure();
+      }
+    });
+  }
+}
+
+// Covers all of the connection's shared files.
+int DatabaseFile::take_pending_failure() {
+  int code = std::exchange(pending_failure_code_, SQLITE_OK);
   for (File* const file : connection_.list_other_shared_files(*this)) {
     code = std::max(
-        code, std::exchange(static_cast<DatabaseFile*>(file)->failed_release_code_, SQLITE_OK));
+        code, std::exchange(static_cast<DatabaseFile*>(file)->pending_failure_code_, SQLITE_OK));
   }
-  if (code != SQLITE_OK && !connection_.is_in_autocommit_mode()) {
-    throw FailedReleaseError(code);
+  return code;
+}
+
+// No call tells whether the program has since ended that transaction and begun another.
+void DatabaseFile::end_failed_transaction(const Connection::Activity& activity) {
+  if (!activity.has_statement) {
+    return;  // SQLite may discard the error of any other call.
+  }
+  if (const int code = take_pending_failure();
+      code != SQLITE_OK && !connection_.is_in_autocommit_mode()) {
+    throw PendingFailureError(code);
   }
 }
 

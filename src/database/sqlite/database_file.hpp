@@ -9,6 +9,7 @@
 #include "sqlite/file_methods.hpp"
 #include "sqlite/file_names.hpp"
 #include "sqlite/local_file_guard.hpp"
+#include "sqlite/release_rollback.hpp"
 
 namespace interlock::sqlite {
 
@@ -32,6 +33,7 @@ struct DatabaseOptions {
 //   4. A commit gets its locks and space in phase one. It is stored once no other file can fail, in
 //      a call whose error SQLite reports, and is never reversed.
 //   5. A transaction reads and commits only while all its shared files have their locks.
+//   6. After SQLITE_IOERR, no statement on a shared file succeeds in the same SQL transaction.
 class DatabaseFile : public File {
  public:
   // `path` is the argument of xOpen.
@@ -72,7 +74,10 @@ class DatabaseFile : public File {
   void verify_locks() const;
   void verify_other_files();
   void guard_local_files();
-  void end_failed_release(const Connection::Activity& activity);
+  void record_io_error(int code);
+  void record_failed_release(sqlite3_stmt* release, int code);
+  int take_pending_failure();
+  void end_failed_transaction(const Connection::Activity& activity);
   int report_failure(int io_code);
 
   // database_commit.cpp
@@ -109,8 +114,9 @@ class DatabaseFile : public File {
   bool has_commit_header_ = false;  // SQLite has written page 1 for a commit, and not restored it.
   bool is_cache_stale_ = false;     // SQLite's copies of the pages may differ from the stored ones.
   bool are_page_versions_known_ = false;  // To the SharedFile, for all of those copies.
-  // The result of an outermost RELEASE whose SQL transaction may still be open.
-  int failed_release_code_ = SQLITE_OK;
+  // The result of a failure whose SQL transaction may still be open.
+  int pending_failure_code_ = SQLITE_OK;
+  std::optional<ReleaseRollback> release_rollback_;
   bool was_lock_busy_ = false;  // SQLite may be repeating the call under its busy handler.
   // The statement that was refused RESERVED in the previous transaction.
   std::optional<std::string> refused_sql_;

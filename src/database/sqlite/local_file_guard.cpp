@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sqlite/connection.hpp"
 #include "sqlite/database_image.hpp"
 #include "sqlite/errors.hpp"
 #include "sqlite/pragmas.hpp"
@@ -202,6 +203,18 @@ int close_local_file(sqlite3_file* handle) {
   return handle->pMethods->xClose(handle);
 }
 
+// The rollback destroys the guard, so it runs without the guard's mutex.
+void roll_back_if_loading_schema(const Guard& guard) {
+  std::unique_lock lock(guard->verification_mutex);
+  if (!guard->callbacks.verify_locks) {
+    return;
+  }
+  if (const std::optional connection_lock = try_lock_connection(guard->connection)) {
+    lock.unlock();
+    roll_back_in_schema_load(guard->connection);
+  }
+}
+
 // EXCLUSIVE precedes the first write, so this failure needs no journal.
 int lock_local_file(sqlite3_file* handle, int level) {
   return catch_exceptions(SQLITE_IOERR_LOCK, [&] {
@@ -210,7 +223,11 @@ int lock_local_file(sqlite3_file* handle, int level) {
       file.set_written(false);
       file.deferred_writes.clear();
     });
-    const int code = verify_shared_locks(list_guards(handle));
+    const std::vector<Guard> guards = list_guards(handle);
+    const int code = verify_shared_locks(guards);
+    if (code != SQLITE_OK && level == SQLITE_LOCK_SHARED) {
+      std::ranges::for_each(guards, roll_back_if_loading_schema);
+    }
     return code != SQLITE_OK ? code : get_original_methods(handle).xLock(handle, level);
   });
 }

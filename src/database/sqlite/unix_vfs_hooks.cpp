@@ -1,6 +1,7 @@
 #include "sqlite/unix_vfs_hooks.hpp"
 
 #include "sqlite/local_file_guard.hpp"
+#include "sqlite/release_rollback.hpp"
 #include "sqlite/super_journal.hpp"
 
 namespace interlock::sqlite {
@@ -26,6 +27,12 @@ int delete_unix_file(sqlite3_vfs* vfs, const char* path, int must_sync) {
   return run_deletion(path, must_sync, [=] { return original_vfs.xDelete(vfs, path, must_sync); });
 }
 
+int get_last_unix_error(sqlite3_vfs* vfs, int capacity, char* message) {
+  const int error_number = original_vfs.xGetLastError(vfs, capacity, message);
+  ReleaseRollback::run_if_due();
+  return error_number;
+}
+
 }  // namespace
 
 void install_unix_vfs_hooks() {
@@ -37,9 +44,10 @@ void install_unix_vfs_hooks() {
   for (const char* const name : {"unix", "unix-dotfile", "unix-excl", "unix-none"}) {
     sqlite3_vfs* const vfs = sqlite3_vfs_find(name);
     if (vfs != nullptr && vfs->xOpen == original_vfs.xOpen &&
-        vfs->xDelete == original_vfs.xDelete) {
+        vfs->xDelete == original_vfs.xDelete && vfs->xGetLastError == original_vfs.xGetLastError) {
       vfs->xOpen = open_unix_file;
       vfs->xDelete = delete_unix_file;
+      vfs->xGetLastError = get_last_unix_error;
     }
   }
 }

@@ -3,9 +3,9 @@
 
 namespace interlock::sqlite {
 
-// Replaces xOpen and xDelete of `unix` and its variants, for the life of the process. So
-// LocalFileGuard finds a file that is attached inside a transaction, and a commit can be stored at
-// the deletion of a local super-journal. Call it once.
+// Replaces xOpen, xDelete and xGetLastError of `unix` and its variants, for the life of the
+// process. So LocalFileGuard finds a file that is attached inside a transaction, a commit can be
+// stored at the deletion of a local super-journal, and a ReleaseRollback runs. Call it once.
 void install_unix_vfs_hooks();
 
 }  // namespace interlock::sqlite

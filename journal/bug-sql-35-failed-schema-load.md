@@ -1,0 +1,18 @@
+# SQL-35: The transaction stayed open after an I/O error in a schema load
+
+Found by an independent model's test of SQLite. The node had stopped, and the first statement after `BEGIN` failed with `SQLITE_IOERR`.
+The manual says that the transaction has then ended. Later inserts succeeded, and were never committed.
+
+**Cause.** SQLite ends a transaction only after the failure of a running statement. It loads a schema while it prepares one, and in `ATTACH`.
+
+**Fix.** A shared file, or `LocalFileGuard` for a local one, runs `ROLLBACK` when it fails the start of a schema load. SQLite itself rolls
+back at the same depth when a later read of that load fails. After any other failure without a statement, the next statement fails, as in
+[SQL-8](bug-sql-8-failed-release.md).
+
+**Tests.** `test_failed_schema_load_ends_the_transaction`, `test_failed_schema_load_of_a_local_file_ends_the_transaction`,
+`test_statement_after_a_failure_without_a_statement_ends_the_transaction`.
+
+**Cost.** After a failed backup inside a transaction, one more transaction can fail.
+
+**Rejected.** A rollback after every such failure. When a name is missing, SQLite checks the schema cookie and discards that error. The
+program would see only "no such table", and commit the rest of its transaction statement by statement.
