@@ -11,4 +11,5 @@
 **Test:** `tests/bugs/recovery/cold_start_blocked_by_dead_fence_runner.py`,
 `StartsAloneAfterCrashOfAllNodesDuringItsFence`.
 
-**Cost:** The agent of a runner whose whole host is suspended for longer than that can still fence the new incarnation.
+**Cost:** The agent of a runner whose whole host is suspended for longer than that can still fence the new incarnation
+([OPS-18](bug-ops-18-agent-of-departed-runner.md)).

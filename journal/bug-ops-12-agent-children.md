@@ -5,10 +5,13 @@ command outlived the agent, and fenced the rejoined node.
 
 **Cause.** Only the agent's process group was killed, and timeout(1) starts another.
 
-**Fix.** A shell leads the agent's session, and kills all of it when the agent ends or times out, even if the node is
-dead. That costs two scans of `/proc` per run. A child that starts its own session still escapes. Finding it by a
-variable in `/proc/PID/environ` was rejected, since that read can block on a process whose storage hangs.
+**Fix.** A shell leads the agent's session as a child subreaper, so every descendant stays below it. When the agent ends or times out, it kills
+them all, even if the node is dead. It waits for one of another user, and the attempt has no result until then.
 
-**Test.** `tests/bugs/operator/timed_out_agent_fences_next_incarnation.py`.
+**Cost.** A few scans of `/proc` per run. A descendant of another user that never ends blocks further attempts and the target's rejoin.
+`confirm-fence` still ends the target's locks.
 
-**Failed attempt.** 8198490 ended every descendant of an agent. Under ThreadSanitizer its agents never finished, so it was undone.
+**Test.** `tests/bugs/operator/timed_out_agent_fences_next_incarnation.py`, also with `--setsid` and `--other-user`.
+
+**Failed attempts.** Finding children by a variable in `/proc/PID/environ` can block on a process whose storage hangs. `posix_spawn` cannot make a
+subreaper, and under ThreadSanitizer agents that `vfork` started never finished. The child now comes from `__clone`, which no sanitizer replaces.

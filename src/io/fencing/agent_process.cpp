@@ -2,16 +2,25 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <spawn.h>
+#include <sched.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
+#include <thread>
+#include <vector>
 
 #include "base/text.hpp"
 #include "membership/host_fence.hpp"
 #include "posix/system_call.hpp"
+
+// glibc's other name of clone(). ThreadSanitizer replaces clone() with code that treats the child
+// as a fork, and corrupts its own state if the two share memory.
+extern "C" int clone_without_interceptor(int (*function)(void*), void* stack, int flags,
+                                         void* argument, ...) __asm__("__clone");
 
 namespace interlock::fencing {
 namespace {
@@ -21,21 +30,26 @@ namespace {
 constexpr const char* kSupervisorScript =
     R"(trap '' PIPE; echo; read -r _ && { (trap - PIPE; exec "$0" >&2); echo $?; }; kill -KILL 0)";
 
-// Leads the session, and runs its arguments. When they end, or at SIGTERM, it kills the rest of the
-// session, since an agent's children may have their own process groups, as under timeout(1). It
-// repeats the scan until that finds no new process.
+// Leads the session as a child subreaper, and runs its arguments. When they end, or at SIGTERM, it
+// kills its descendants, which may have their own process groups or sessions. It repeats the scan
+// until that finds no new process. It waits for a process of another user, which it cannot kill.
 constexpr const char* kSessionLeaderScript = R"sh(
-kill_session() {
-  trap '' TERM
-  killed=" $$ " previous=
+kill_descendants() {
+  killed=$$ previous= status=0
   while [ "$killed" != "$previous" ]; do
     previous=$killed
     for file in $(cd /proc && echo [0-9]*/stat |
-                  LC_ALL=C xargs grep -lsE "\) . [0-9]+ [0-9]+ $$ [^)]*\$"); do
+                  LC_ALL=C xargs grep -lsE "\) . ($killed|[0-9]+ [0-9]+ $$) [^)]*\$"); do
       id=${file%/stat}
-      case $killed in *" $id "*) ;; *) kill -KILL "$id" && killed="$killed$id " ;; esac
+      case "|$killed|" in *"|$id|"*) continue ;; esac
+      if kill -KILL "$id"; then killed="$killed|$id"; elif [ -e "/proc/$id" ]; then status=1; fi
     done
   done
+  return $status
+}
+kill_session() {
+  trap '' TERM
+  until kill_descendants; do sleep 0.2; done
   exit
 }
 trap kill_session TERM
@@ -54,33 +68,51 @@ std::pair<posix::FileDescriptor, posix::FileDescriptor> create_sockets(Duration 
   return {posix::FileDescriptor(sockets[0]), posix::FileDescriptor(sockets[1])};
 }
 
-// Starts `arguments` in a session of its own, with default signal handling, and with `socket` as
-// its standard input and output.
-pid_t spawn_session(const char* const* arguments, int socket) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  int error = posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
-  error |= posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
-  error |= posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
-  error |= posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-  pid_t process_id = 0;
-  if (error == 0) {
-    error = ::posix_spawnp(&process_id, arguments[0], &actions, &attributes,
-                           const_cast<char* const*>(arguments), environ);
+struct SpawnRequest {
+  const char* const* arguments = nullptr;
+  int socket = -1;
+  int error = 0;  // Set by the child.
+};
+
+// Runs in the memory of the parent, with all signals blocked. So it is not instrumented, and calls
+// no function that a sanitizer replaces. Returns only after an error.
+[[gnu::no_sanitize("address", "thread", "undefined")]] int execute_session_leader(void* argument) {
+  auto& request = *static_cast<SpawnRequest*>(argument);
+  // request.socket may itself be a standard descriptor, which must not keep FD_CLOEXEC.
+  const long socket = ::syscall(SYS_fcntl, request.socket, F_DUPFD, STDERR_FILENO + 1);
+  if (socket >= 0 && ::syscall(SYS_setsid) >= 0 &&
+      ::syscall(SYS_prctl, PR_SET_CHILD_SUBREAPER, 1L) == 0 &&
+      ::syscall(SYS_dup3, socket, STDIN_FILENO, 0) >= 0 &&
+      ::syscall(SYS_dup3, socket, STDOUT_FILENO, 0) >= 0) {
+    ::closefrom(STDERR_FILENO);
+    // Zeros are both the kernel's sigaction for SIG_DFL, and its empty signal set.
+    static constexpr struct sigaction kZeros {};
+    for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+      ::syscall(SYS_rt_sigaction, signal_number, &kZeros, nullptr, sizeof(std::uint64_t));
+    }
+    ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &kZeros, nullptr, sizeof(std::uint64_t));
+    if (::syscall(SYS_openat, AT_FDCWD, "/dev/null", O_WRONLY) >= 0) {
+      ::syscall(SYS_execve, request.arguments[0], request.arguments, environ);
+    }
   }
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    throw std::system_error(error, std::generic_category(), arguments[0]);
+  request.error = errno;
+  return EXIT_FAILURE;
+}
+
+// Starts `arguments` as a child subreaper in a session of its own, with default signal handling,
+// and with `socket` as its standard input and output. posix_spawn() cannot make a subreaper, and
+// fork() would stall a large process. The calling thread blocks all signals.
+pid_t spawn_session(const char* const* arguments, int socket) {
+  constexpr std::size_t kStackSize = 256 << 10;
+  std::vector<char> stack(kStackSize);
+  SpawnRequest request{arguments, socket};
+  const pid_t process_id =
+      clone_without_interceptor(execute_session_leader, stack.data() + kStackSize,
+                                CLONE_VM | CLONE_VFORK | SIGCHLD, &request);
+  posix::check_result(process_id, arguments[0]);
+  if (request.error != 0) {
+    TEMP_FAILURE_RETRY(::waitpid(process_id, nullptr, 0));
+    throw std::system_error(request.error, std::generic_category(), arguments[0]);
   }
   return process_id;
 }
@@ -92,13 +124,22 @@ void AgentProcess::SocketShutdown::operator()() const { ::shutdown(socket, SHUT_
 AgentProcess::AgentProcess(const std::string& program, Duration timeout,
                            const std::stop_token& stop_token)
     : sockets_(create_sockets(timeout)),
+      stop_token_(stop_token),
       stop_callback_(stop_token, SocketShutdown{sockets_.first.get()}) {
   // timeout(1) takes 0 as no limit.
   const std::string seconds =
       fmt::format("{}e-3", std::max<std::int64_t>(timeout / std::chrono::milliseconds(1), 1));
-  const std::array<const char*, 12> arguments{
-      "sh", "-c", kSessionLeaderScript, "sh",           "timeout", "--signal=KILL", seconds.c_str(),
-      "sh", "-c", kSupervisorScript,    program.c_str()};
+  const std::array<const char*, 12> arguments{"/bin/sh",
+                                              "-c",
+                                              kSessionLeaderScript,
+                                              "sh",
+                                              "timeout",
+                                              "--signal=KILL",
+                                              seconds.c_str(),
+                                              "sh",
+                                              "-c",
+                                              kSupervisorScript,
+                                              program.c_str()};
   process_id_ = spawn_session(arguments.data(), sockets_.second.get());
   sockets_.second = {};
   read_line();
@@ -110,7 +151,12 @@ AgentProcess::~AgentProcess() {
   if (::waitid(P_PID, process_id_, &information, WEXITED | WNOHANG | WNOWAIT) == 0) {
     ::kill(process_id_, SIGTERM);
     ::kill(-process_id_, SIGCONT);
-    TEMP_FAILURE_RETRY(::waitpid(process_id_, nullptr, 0));
+    // The leader may wait for a process of another user, which must not block the node's stop.
+    const MonotonicTime deadline = std::chrono::steady_clock::now() + kMaxAgentOverrun;
+    while (::waitpid(process_id_, nullptr, WNOHANG) == 0 &&
+           (!stop_token_.stop_requested() || std::chrono::steady_clock::now() < deadline)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
   }
 }
 

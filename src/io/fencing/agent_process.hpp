@@ -19,7 +19,7 @@ class AgentProcess {
   AgentProcess(const std::string& program, Duration timeout, const std::stop_token& stop_token);
   AgentProcess(const AgentProcess&) = delete;
   AgentProcess& operator=(const AgentProcess&) = delete;
-  // Kills the processes of the agent's session.
+  // Kills the agent's descendants. Waits for those of another user, until a stop request.
   ~AgentProcess();
 
   // The ID of a process that lives as long as the agent.
@@ -37,6 +37,7 @@ class AgentProcess {
   std::string read_line() const;
 
   std::pair<posix::FileDescriptor, posix::FileDescriptor> sockets_;  // Ours, and the child's.
+  std::stop_token stop_token_;
   std::stop_callback<SocketShutdown> stop_callback_;
   pid_t process_id_ = 0;
 };

@@ -3,9 +3,13 @@
 The agent is a shell script that runs its storage command under timeout(1), which moves that command
 to a process group of its own. The first `off` takes 6 s, with fence_timeout_ms = 1000. The second
 succeeds at once, and the node rejoins. The first command then fences the healthy member.
+--setsid: the command runs in a session of its own instead.
+--other-user: it runs as another user, whose processes the nodes cannot kill.
 --control: the agent runs the same command without timeout(1).
 """
 
+import os
+import sys
 import time
 
 from harness import run_reproduction, wait_until
@@ -21,8 +25,14 @@ PREFIX sh -c "sleep $delay_s; touch fenced-$plug"
 """
 
 
+def get_command_prefix():
+    if "--other-user" in sys.argv:
+        return "setpriv --reuid 65534 --inh-caps +dac_override --ambient-caps +dac_override"
+    return "setsid --fork --wait" if "--setsid" in sys.argv else "timeout 30"
+
+
 def evict_with_slow_agent():
-    source = AGENT_SOURCE.replace("PREFIX", "" if IS_CONTROL else "timeout 30")
+    source = AGENT_SOURCE.replace("PREFIX", "" if IS_CONTROL else get_command_prefix())
     with FenceAgentCluster(3, source, fence_timeout_ms=1000) as cluster:
         cluster.stop_node(2)
         assert wait_until(lambda: cluster.is_fenced(2), 20)
@@ -36,4 +46,7 @@ def evict_with_slow_agent():
             f"is_fenced={cluster.is_fenced(2)} with is_healthy={is_healthy(cluster)}")
 
 
+if "--other-user" in sys.argv and "--without-cap-kill" not in sys.argv:
+    os.execvp("setpriv", ["setpriv", "--bounding-set", "-kill", sys.executable, *sys.argv,
+                          "--without-cap-kill"])
 run_reproduction(evict_with_slow_agent)
