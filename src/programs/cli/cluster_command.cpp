@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 using posix::TerminationSignals;
 
 constexpr Duration kJoinTimeout = 120s;
+// On a copied or moved image, the first node cannot join until the others run.
+constexpr Duration kFirstJoinTimeout = 5s;
 constexpr Duration kJoinPollInterval = 5ms;
 constexpr Duration kExitPollInterval = 500ms;
 // A graceful leave needs the disk. With the disk down, the nodes are killed after this long.
@@ -59,7 +61,7 @@ class ClusterSupervisor {
     }
   }
 
-  // The first node joins alone, so that it is the oldest member in every run. The others start
+  // The first node joins alone if it can, so that it is the oldest member. The others start
   // together. Returns ok also after a termination signal.
   Status start_processes(TerminationSignals& signals) {
     Result<ChildProcess> disk = start_disk(get_config_file(directory_), directory_ / "disk.log");
@@ -76,11 +78,15 @@ class ClusterSupervisor {
         return process.get_status();
       }
       running_[name] = &nodes_.emplace_back(*std::move(process));
-      if (nodes_.size() != 1 && nodes_.size() != config_.nodes.size()) {
+      const bool is_last = nodes_.size() == config_.nodes.size();
+      if (nodes_.size() != 1 && !is_last) {
         continue;
       }
-      if (Status status = wait_until_joined(signals);
-          !status.is_ok() || signals.wait_for_signal(0s)) {
+      Status status = wait_until_joined(signals, is_last ? kJoinTimeout : kFirstJoinTimeout);
+      if (!is_last && status.get_code() == StatusCode::timeout) {
+        continue;
+      }
+      if (!status.is_ok() || signals.wait_for_signal(0s)) {
         return status;
       }
     }
@@ -100,8 +106,8 @@ class ClusterSupervisor {
 
  private:
   // Waits for the nodes that were started, or for a termination signal.
-  Status wait_until_joined(TerminationSignals& signals) {
-    const auto deadline = std::chrono::steady_clock::now() + kJoinTimeout;
+  Status wait_until_joined(TerminationSignals& signals, Duration timeout) {
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
     for (const NodeConfig& node : std::span(config_.nodes).first(nodes_.size())) {
       while (!signals.wait_for_signal(0s) && !has_joined(node, nodes_.size())) {
         if (const std::optional<std::string> description = collect_exit()) {
@@ -109,7 +115,7 @@ class ClusterSupervisor {
         }
         if (std::chrono::steady_clock::now() > deadline) {
           return {StatusCode::timeout, fmt::format("node {} did not see {} members within {} s",
-                                                   node.id, nodes_.size(), kJoinTimeout / 1s)};
+                                                   node.id, nodes_.size(), timeout / 1s)};
         }
         signals.wait_for_signal(kJoinPollInterval);
       }
