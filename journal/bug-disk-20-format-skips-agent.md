@@ -8,4 +8,5 @@
 
 **Fix.** See [DISK-6](bug-disk-6-restore-within-lease.md).
 
-**Test.** Its cases in `tests/bugs/cases.txt`.
+**Test.** Its cases in `tests/bugs/cases.txt`. The nodes wait for the failed one on a formatted replacement ([DISK-8](bug-disk-8-two-copies.md)),
+so the script keeps it out. It still fails on 0102b31.

@@ -6,10 +6,13 @@
 
 **Cause.** The service ignored a backup's position of another image, since it may be a staging cluster's. The backup also presented only its host's newest position.
 
-**Fix.** The service remembers the images whose nodes it has refused in this run, and refuses a backup that presents one. The backup presents each image that its host's
-state files record.
+**Fix.** A backup needs evidence from outside the service, and none against it. It presents the position of each running node, and its host's state
+file of each other node. It fails if the image lacks one of them, or if there is none. A node that answers supersedes the file, which may be a staging
+cluster's. The service also refuses backups after it has refused a node, until a node with that ID has a heartbeat.
 
-**Test.** `tests/bugs/disk/backup_of_refused_image.py`, also with `--reverted`.
+**Test.** `tests/bugs/disk/backup_of_refused_image.py` in four variants, and `rollback_beside_silent_nodes.py no-node --backup`.
 
-**What remains.** The backup succeeds on a host without such a state file, or if no such node has connected since the service started. Refusing every backup after
-one refused node would let a misconfigured staging node stop production's backups.
+**Cost.** A backup fails if no node runs and its host has no node's state file, and on a staging host while a node with a state file there is down.
+A misconfigured node of another cluster stops backups until the service restarts, unless a member has its ID. A silent node delays a backup by 1 s.
+
+If only nodes that missed the lost write can be asked, this is [DISK-32](bug-disk-32-rollback-without-witness.md).

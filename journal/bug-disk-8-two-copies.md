@@ -20,29 +20,29 @@ operator if a host is down.
 
 ## The variants
 
-| Variant | Now | What remains |
-|---|---|---|
-| A silent or stopped node | The node on the copy waits. | A node that an operator kept out of the copy, and that starts on the original while the copy's nodes are silent. |
-| Another key | The same. | The same. |
-| No lease | The node on the copy waits, and the other checks again before its lease resumes. | Nothing while the nodes reach each other. |
-| A clone | The node that reaches it gets no lease. | A clone at the same address, or reached by a node without a state file, while the original's nodes are silent. |
-| An unlisted node | `restore` and `accept-image` ask the recorded members that the file omits. | `--highest-token`, which makes a staging cluster, and a node that no available record lists. |
+`tests/bugs/disk/unreachable_copy.py` has a case for each variant in which the two sides cannot reach each other.
 
-In the first four remainders, the node sees an image that continues its own history, and silence from the others. The sole
-survivor of a crash sees exactly that, and must continue. No rule can separate the two without a majority. In the last, no
-process has the other cluster's addresses. `test_node_on_the_original_notices_a_copy_whose_nodes_are_silent` shows the
-first remainder as an expected failure.
+| Variant | Fix |
+|---|---|
+| A silent or stopped node, or another key | The node on the copy waits. |
+| No lease | The node on the copy waits, and the other checks again before its lease resumes. |
+| A clone at another address, host name or path | It counts as moved. So do a renamed image and a container with a new host name, which have the same evidence: with a node down, the others then have no lease until it is kept out. |
+| No state file, on a clone or on the original | The node waits like one on a copy, unless another node uses the run. |
+| A node that agreed, and stopped before its admission | It stores `is_move_pending` before it agrees, and then waits on the original too. All nodes must agree in one attempt. |
+| An unlisted node | `restore` and `accept-image` ask the recorded members that the file omits. |
+
+[DISK-31](bug-disk-31-indistinguishable-copies.md) has the three variants that no rule can fix.
 
 ## Choices
 
 - Only a request for the same run is agreement. The first fix also took a refused connection, or a node that had reached no service.
-  A firewall can fake the former, and either node could later start on the original. Now each node records the copy in its state
-  file, after which the original refuses it (`test_node_on_a_copy_waits_until_a_stopped_node_has_moved_too`).
+  A firewall can fake the former, and either node could later start on the original
+  (`test_node_on_a_copy_waits_until_a_stopped_node_has_moved_too`).
 - The first fix did not wait on a newly formatted image, so a node without a state file could start on a second, empty service. Now an
   installation needs every configured node. A local cluster still starts node by node: `bind` proves that a node with a loopback address
   is stopped, and its state file that it has used no image (`test_node_without_state_waits_on_a_second_empty_service`).
-- A node without a state file does not wait on a clone at another address, since the service does not tell it whether a node has joined
-  since the address changed. This remainder is not forced, and no fix was tried.
+- A node without a state file is no survivor, so it may wait. That costs an `evict --keep-out` for each dead host if a replacement host starts
+  alone. For a node with a loopback address, it presents that node's state file to the service instead.
 - A restore that replaces the served file in place leaves no second copy, so it waits for nobody.
 
 ## Mistakes that a review found
@@ -50,9 +50,8 @@ first remainder as an expected failure.
 - The wait after a restart of the service equalled the suspicion timeout, and evicted a node whose file listed more nodes than
   the others'. The waits now scale with that timeout, and end once another node is admitted.
 - A node waited for a member's former address. Members of an accepted image are no longer awaited.
-- A node without a state file recognized a new copy by its departures, which an orderly stop does not leave. It now looks for
-  the skipped epochs. The service tells it whether the image was ever copied or moved, so a restore in place causes no wait. After
-  an earlier move, or 64 runs, the history cannot prove that, and the node still waits.
+- A node without a state file recognized a new copy by its departures, and then by the skipped epochs. Neither showed a clone or a copy in use.
+- Agreement lasted although the node had stopped, and had recorded nothing. An independent model's test of the operator's tools found that.
 - Two nodes that started together on two copies could keep revoking each other's admissions, or both become members. A node now
   gives the other one time to obtain its lease before it claims a run, and the lower ID claims first. This cause of one failure of
   `test_nodes_that_start_at_once_on_two_copies_do_not_both_serve` was found by reading the code.

@@ -6,21 +6,20 @@
 
 **Cause.** For up to 50 ms, only the memory of the writer's node had the write's position.
 
-**Fix.** Before a flush is confirmed, its position is in the writer's state file, and a second member has acknowledged
-it. Each member keeps a read outstanding for that (`FlushWitnesses`). After a restart of the service, a node also waits
-up to 1 s for the running nodes to present their positions.
+**Fix.** Before a flush is confirmed, its position is durable in the writer's state file, and every other member that answers within 25 ms
+has acknowledged it, or else one within 250 ms. Each member keeps a read outstanding for that (`FlushWitnesses`). After a restart of the service,
+a node also waits up to 1 s for the running nodes to present their positions.
+
+The first fix asked only two members, and did not synchronize the state file. So the fourth of four members could miss the write, and so could
+the writer after a power loss.
 
 **Test.** Its cases in `tests/bugs/cases.txt`, and `flush_witnesses_test.cpp`.
 
-**Cost.** One more round trip to the service, and one `pwrite`, for each flush. If the only other member pauses, flushes
-wait for 250 ms once. The disk protocol is version 3.
+**Cost.** Each flush takes one more round trip to the service, one read of each other member, and one `fdatasync` on the writer's host. On one busy
+host, the last two raised the median durable write from 1.0 to 1.3 ms with one node, and from 1.3 to 1.7 ms with eight. A member that fails
+delays flushes once by 25 ms, or by 250 ms if it is the only other one. The disk protocol is version 3.
 
-## What remains
-
-If every node that knows the position is silent, as when the writer was the only member, another node sees what the sole
-survivor of a crash sees, and continues. The image is refused when such a node returns.
-`test_node_notices_a_reverted_host_whose_only_writer_is_silent` is an expected failure. The state file is not synchronized for
-each flush, so a simultaneous power loss of the writer's and the witnesses' hosts can lose the position.
+[DISK-32](bug-disk-32-rollback-without-witness.md) has what no rule can fix.
 
 ## A mistake
 

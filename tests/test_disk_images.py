@@ -236,6 +236,9 @@ def test_clone_of_the_volume_is_refused_or_harms_no_member(create_cluster):
             staging.image_file.unlink()
             staging.image_file.symlink_to(volume.mount_point / "disk.img")
             staging.start_disk(host.prefix)
+            # Node 2 would wait for the other configured nodes on this clone.
+            staging.config_file.write_text(re.sub(r"\[\[node]]\nid = [01]\n(?:[^\[\n].*\n)*", "",
+                                                  staging.config_file.read_text()))
             staging.spawn_node(2)
             staging.wait_for_members([2])
             production.wait_for_members([0, 1])

@@ -39,4 +39,13 @@ void visit_nodes(NodeMask nodes, Visitor&& visit) {
   }
 }
 
+// Returns those of `nodes` for which predicate(node) is true.
+template <typename Predicate>
+NodeMask select_nodes(NodeMask nodes, Predicate&& predicate) {
+  NodeMask selected_nodes = 0;
+  visit_nodes(nodes,
+              [&](NodeId node) { selected_nodes |= predicate(node) ? get_node_bit(node) : 0; });
+  return selected_nodes;
+}
+
 }  // namespace interlock

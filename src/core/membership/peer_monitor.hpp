@@ -9,15 +9,6 @@
 
 namespace interlock {
 
-// Returns those of `nodes` for which predicate(node) is true.
-template <typename Predicate>
-NodeMask select_nodes(NodeMask nodes, Predicate&& predicate) {
-  NodeMask selected_nodes = 0;
-  visit_nodes(nodes,
-              [&](NodeId node) { selected_nodes |= predicate(node) ? get_node_bit(node) : 0; });
-  return selected_nodes;
-}
-
 class PeerMonitor {
  public:
   // Forgets the previous incarnation of `node`. Its silence starts at `now`.

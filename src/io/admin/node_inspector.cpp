@@ -96,7 +96,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
   }
   report.disk_run_id = disk_positions.get_connected_run_id();
   report.disk_position = disk_positions.get_position();
-  report.requested_disk_run_id = disk_positions.get_run_gate()->get_requested_run_id();
+  report.requested_disk_run_id = disk_positions.get_agreed_run_id();
   report.cpu_protection = cpu_protection;
 #define INTERLOCK_REPORT_STATISTIC(name) report.statistics.push_back({#name, statistics.name});
   INTERLOCK_FOR_EACH_STATISTIC(INTERLOCK_REPORT_STATISTIC)

@@ -8,6 +8,7 @@
 #include "admin/node_exchange.hpp"
 #include "base/status_macros.hpp"
 #include "config/key_file.hpp"
+#include "disk/blocking_read.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
 #include "transport/socket.hpp"
@@ -25,14 +26,8 @@ constexpr Duration kReconnectionTime = 1s;
 constexpr Duration kQueryInterval = 10ms;
 constexpr Duration kWaitLogDelay = 2s;
 
-// Returns whether no node has joined since an acceptance, which skips at least 20,000 epochs.
-bool may_be_newly_accepted(const MembershipRecord& record) {
-  constexpr std::uint32_t kMinSkippedEpochCount = 10'000;
-  std::uint32_t join_epoch = 0;
-  for (const MembershipEvent& event : record.events) {
-    join_epoch = event.type == MembershipEventType::joined ? event.epoch : join_epoch;
-  }
-  return record.members.empty() && record.epoch >= join_epoch + kMinSkippedEpochCount;
+Result<disk::StoredState> load_node_state(const ClusterConfig& config, const NodeConfig& node) {
+  return disk::StateFile(disk::get_state_file(node.pid_file), config.cluster_id).load_state();
 }
 
 // Returns whether `node` belongs to this host, is stopped, and has never used an image. A refused
@@ -41,9 +36,24 @@ bool is_unused_local_node(const ClusterConfig& config, const NodeConfig& node) {
   if (!transport::is_free_loopback_address(node.address)) {
     return false;
   }
-  const Result<disk::ImagePosition> position =
-      disk::StateFile(disk::get_state_file(node.pid_file), config.cluster_id).load_position();
-  return position.is_ok() && position->image_id == 0;
+  const Result<disk::StoredState> state = load_node_state(config, node);
+  return state.is_ok() && state->position.image_id == 0;
+}
+
+// Returns whether the served image continues `position`, which `node` has seen, without a
+// relocation.
+Result<bool> is_position_continued(const ClusterConfig& config, NodeId node,
+                                   const disk::ImagePosition& position) {
+  disk::PositionTracker positions;
+  positions.record_position(position);
+  disk::NbdChannel channel(config, disk::ExportKind::control, make_member_id(node, 0),
+                           kRequiredAnswerTimeout, positions);
+  std::array<char, 1> buffer{};
+  const int error = disk::run_blocking_read(channel, disk::kRecordOffset, buffer);
+  if (error == disk::kDisconnectedError) {
+    return Status(StatusCode::retryable, channel.get_failure_cause());
+  }
+  return error == 0 && !channel.get_identity().is_relocated;
 }
 
 // Decides one request of the RunGate, in as many attempts as that needs.
@@ -61,6 +71,12 @@ class RunVerifier {
   Duration get_age() const { return std::chrono::steady_clock::now() - start_time_; }
 
   Status find_verdict() {
+    if (request_.identity.is_relocated && get_seen_image_id() != 0) {
+      inspector_.disk_positions.record_pending_move();
+    }
+    if (inspector_.disk_positions.get_agreed_run_id() != get_run_id()) {
+      return {StatusCode::retryable, "this node's state file is being written"};
+    }
     query_nodes(undecided_nodes_ | (is_run_in_use_ ? 0 : requesting_nodes_), 0);
     INTERLOCK_RETURN_IF_ERROR(verify_reports());
     INTERLOCK_RETURN_IF_ERROR(verify_required_answers());
@@ -75,6 +91,9 @@ class RunVerifier {
 
  private:
   std::uint64_t get_run_id() const { return request_.identity.position.run_id; }
+  std::uint64_t get_seen_image_id() const {
+    return inspector_.disk_positions.get_position().image_id;
+  }
 
   void query_nodes(NodeMask nodes, std::uint64_t claimed_run_id) {
     const ClusterConfig& config = inspector_.config;
@@ -101,7 +120,11 @@ class RunVerifier {
     if (report.requested_disk_run_id == get_run_id()) {
       requesting_nodes_ |= get_node_bit(node);
       undecided_nodes_ &= ~get_node_bit(node);
-    } else if (report.requested_disk_run_id != 0) {
+      return;
+    }
+    // A node that has agreed earlier may have returned to the original since.
+    undecided_nodes_ |= get_node_bit(node);
+    if (report.requested_disk_run_id != 0) {
       reports_[node] = std::move(report);
     }
   }
@@ -150,11 +173,14 @@ class RunVerifier {
   }
 
   // On an unchanged image, a single node must be able to continue. On a new or relocated one, the
-  // first node needs the agreement of all others, since they may continue on the original.
+  // first node needs the agreement of all others, since they may continue on the original. So does
+  // one that cannot tell whether the others have moved to a copy: it has no state file, or has
+  // agreed to that move.
   Status verify_required_answers() {
-    const std::uint64_t seen_image_id = inspector_.disk_positions.get_position().image_id;
+    const std::uint64_t seen_image_id = get_seen_image_id();
     if (undecided_nodes_ == 0 || is_run_in_use_ ||
-        (seen_image_id != 0 && !request_.identity.is_relocated)) {
+        (seen_image_id != 0 && !request_.identity.is_relocated &&
+         !inspector_.disk_positions.is_move_pending())) {
       return {};
     }
     const Result<StoredRecord> stored =
@@ -163,7 +189,8 @@ class RunVerifier {
       return {StatusCode::retryable, stored.get_status().get_message()};
     }
     Status verdict = stored->revision == 0 ? verify_new_image()
-                                           : verify_used_image(stored->record, seen_image_id);
+                     : seen_image_id == 0  ? verify_unknown_image(stored->record)
+                                           : verify_move(stored->record, seen_image_id);
     if (!verdict.is_ok()) {
       answer_timeout_ = kRequiredAnswerTimeout;
     }
@@ -184,21 +211,64 @@ class RunVerifier {
     return {};
   }
 
-  Status verify_used_image(const MembershipRecord& record, std::uint64_t seen_image_id) const {
+  Status verify_unknown_image(const MembershipRecord& record) {
+    for (const NodeConfig& node : inspector_.config.nodes) {
+      if ((undecided_nodes_ & ~record.excluded_nodes & get_node_bit(node.id)) != 0 &&
+          (request_.identity.is_relocated || !is_unused_local_node(inspector_.config, node)) &&
+          !is_local_node_on_this_image(node)) {
+        return make_wait_verdict(
+            request_.identity.is_relocated
+                ? "this node has no state file, the image may have been copied or moved, and {} "
+                  "may still use the original"
+                : "this node has no state file, and {} may use a copy of the image",
+            node.id);
+      }
+    }
+    return {};
+  }
+
+  // Such a node can move to a copy only with the agreement of this one.
+  bool is_local_node_on_this_image(const NodeConfig& node) {
+    if (!transport::has_loopback_host(node.address)) {
+      return false;
+    }
+    const Result<disk::StoredState> state = load_node_state(inspector_.config, node);
+    if (!state.is_ok() || state->position.image_id == 0 || state->is_move_pending) {
+      return false;
+    }
+    auto& [verified_position, is_continued] = local_verdicts_[node.id];
+    if (verified_position != state->position) {
+      const Result<bool> result =
+          is_position_continued(inspector_.config, node.id, state->position);
+      verified_position = result.is_ok() ? state->position : disk::ImagePosition{};
+      is_continued = result.is_ok() && *result;
+    }
+    return is_continued;
+  }
+
+  Status verify_move(const MembershipRecord& record, std::uint64_t seen_image_id) const {
     // An acceptance removes every member, so those of another image have passed this check on it.
-    const NodeMask moved_nodes =
-        seen_image_id != request_.identity.position.image_id ? record.get_member_nodes() : 0;
+    const bool is_accepted_copy =
+        request_.identity.is_relocated && seen_image_id != request_.identity.position.image_id;
+    const NodeMask moved_nodes = is_accepted_copy ? record.get_member_nodes() : 0;
     const NodeMask awaited_nodes = undecided_nodes_ & ~record.excluded_nodes & ~moved_nodes;
-    if (awaited_nodes == 0 || !request_.identity.is_relocated ||
-        (seen_image_id == 0 && !may_be_newly_accepted(record))) {
+    if (awaited_nodes == 0) {
       return {};
     }
-    const auto node = static_cast<NodeId>(std::countr_zero(awaited_nodes));
-    return {StatusCode::retryable,
-            fmt::format("the image was copied or moved, and {} may still use the original. Restart "
-                        "that node with this disk.address and key, or make sure that it is stopped "
-                        "and run `interlock evict {} --keep-out`",
-                        describe_node(node), node)};
+    return make_wait_verdict(
+        request_.identity.is_relocated
+            ? "the image was copied or moved, and {} may still use the original"
+            : "this node has last reached a copied or moved image, which {} may use",
+        static_cast<NodeId>(std::countr_zero(awaited_nodes)));
+  }
+
+  // `cause_format` has one field, for the description of `node`.
+  Status make_wait_verdict(std::string_view cause_format, NodeId node) const {
+    return {
+        StatusCode::retryable,
+        fmt::format("{}. Restart that node with this disk.address and key, or make sure that it "
+                    "is stopped and run `interlock evict {} --keep-out`",
+                    fmt::format(fmt::runtime(cause_format), describe_node(node)), node)};
   }
 
   std::string describe_node(NodeId node) const {
@@ -218,6 +288,8 @@ class RunVerifier {
   std::map<NodeId, NodeReport> reports_;  // The latest answers that name another run.
   bool is_run_in_use_ = false;            // Another node has passed this check for the run.
   MonotonicTime lease_start_time_ = kNever;  // Since when every attempt has found another lease.
+  // The latest results of is_position_continued(), with their arguments.
+  std::map<NodeId, std::pair<disk::ImagePosition, bool>> local_verdicts_;
 };
 
 void decide_requests(const NodeInspector& inspector, spdlog::logger& logger,

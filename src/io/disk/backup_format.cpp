@@ -68,14 +68,6 @@ Result<std::uint64_t> encode_backup(const StreamReader& read_image,
                                     const std::filesystem::path& name) {
   Result<std::string> header = read_image(kDataOffset);
   INTERLOCK_RETURN_IF_ERROR(header.get_status());
-  // Only members write, so this image has no data. It may have been formatted in place of the real
-  // one.
-  if (const Result<ImageMetadata> metadata = decode_metadata(*header);
-      metadata.is_ok() && metadata->record.revision == 0) {
-    return Status(StatusCode::io_error,
-                  "the served image is empty, since no node has ever joined on it; is its volume "
-                  "mounted");
-  }
   header->replace(kMarkerOffset, kMarker.size(), kMarker);
   INTERLOCK_RETURN_IF_ERROR(write_backup(*header));
   const Result<std::string> checksum = copy_data(*header, read_image, write_backup, name);

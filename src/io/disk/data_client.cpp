@@ -60,7 +60,7 @@ struct Flush {
   std::string reply = std::string(sizeof(disk::ImagePosition), '\0');
 };
 
-// The process may be killed right after a confirmation, so the state file is written first.
+// The host may fail right after a confirmation, so the state file is written first.
 struct FlushedOperation {
   OperationHandle operation;
   std::uint64_t store_number = 0;

@@ -22,6 +22,20 @@ std::uint64_t read_link_count(int descriptor) {
   return ::fstat(descriptor, &attributes) == 0 ? attributes.st_nlink : 1;
 }
 
+// Ends the current run at `position`, and starts one whose ID exceeds `minimum_run_id`. When the
+// history drops the run of a relocation, its oldest run stands for that one.
+void append_run(ImageMetadata& metadata, const ImagePosition& position,
+                std::uint64_t minimum_run_id) {
+  const std::vector<ImagePosition>& runs = metadata.history.finished_runs;
+  std::uint64_t& relocation_run_id = metadata.relocation_run_id;
+  const bool is_relocated =
+      relocation_run_id != 0 &&
+      (relocation_run_id == position.run_id ||
+       std::ranges::count(runs, relocation_run_id, &ImagePosition::run_id) != 0);
+  metadata.history.start_run(position, minimum_run_id);
+  relocation_run_id = is_relocated ? std::max(relocation_run_id, runs.front().run_id) : 0;
+}
+
 }  // namespace
 
 PreviousImage inspect_previous_image(const ImageFile& file, const ImageOptions& options) {
@@ -50,9 +64,11 @@ Result<std::unique_ptr<DiskImage>> DiskImage::open(const ImageOptions& options) 
   if (metadata.history.run_id == 0) {  // Copies of a format-1 image also get different IDs.
     metadata.image_id = generate_random_id();
   }
-  metadata.history.start_run(image->position_, 0);
-  if (const std::uint64_t address_hash = metadata.history.location.address_hash;
-      address_hash != 0 && address_hash != image->location_.address_hash) {
+  append_run(metadata, image->position_, 0);
+  // A clone of the volume may differ from the original in either hash alone.
+  if (const ImageLocation& stored = metadata.history.location;
+      stored.address_hash != 0 && (stored.address_hash != image->location_.address_hash ||
+                                   stored.path_hash != image->location_.path_hash)) {
     metadata.relocation_run_id = metadata.history.run_id;
   }
   status = image->start_run(std::move(metadata));
@@ -77,11 +93,14 @@ Status DiskImage::accept(const ImageOptions& options, bool should_format,
   return image.state_file_.store_position(image.position_);
 }
 
-Status DiskImage::accept_replacement(const ImageOptions& options, const PreviousImage& previous,
+Status DiskImage::accept_replacement(const ImageOptions& options,
+                                     const std::filesystem::path& target,
+                                     const PreviousImage& previous,
                                      const MetadataEditor& edit_metadata,
                                      const FilePublisher& publish_file) {
   DiskImage image(options);
   INTERLOCK_RETURN_IF_ERROR(image.open_file(FormatPolicy::never));
+  image.location_.path_hash = hash_image_path(target);
   INTERLOCK_RETURN_IF_ERROR(image.start_accepted_run(previous, edit_metadata));
   INTERLOCK_RETURN_IF_ERROR(publish_file());
   return image.state_file_.store_position(image.position_);
@@ -99,14 +118,14 @@ Status DiskImage::start_accepted_run(const PreviousImage& previous,
                          &ImagePosition::image_id) == 0;
   metadata.image_id = generate_random_id();
   metadata.history.finished_runs = replaced.history.finished_runs;
-  metadata.history.start_run({replaced.image_id, replaced.history.run_id, replaced.sequence},
-                             std::max(recorded_position_.run_id, previous.metadata.history.run_id));
+  metadata.relocation_run_id = replaced.relocation_run_id;
+  append_run(metadata, {replaced.image_id, replaced.history.run_id, replaced.sequence},
+             std::max(recorded_position_.run_id, previous.metadata.history.run_id));
   if (ImagePosition& origin = metadata.history.finished_runs.front();
       is_foreign_image && origin.run_id == 0) {
     origin = {};  // The original may be served elsewhere. See is_relocated_since().
   }
   metadata.history.acceptance_run_id = metadata.history.run_id;
-  metadata.relocation_run_id = replaced.relocation_run_id;
   metadata.is_flushed = false;
   return start_run(std::move(metadata));
 }
@@ -211,15 +230,10 @@ Status DiskImage::start_run(ImageMetadata metadata) {
     // After a writeback error, clean pages hold bytes that the device lacks.
     ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   }
-  if (metadata.relocation_run_id != metadata.history.run_id &&
-      std::ranges::count(metadata.history.finished_runs, metadata.relocation_run_id,
-                         &ImagePosition::run_id) == 0) {
-    metadata.relocation_run_id = 0;
-  }
   metadata.history.location = location_;
   metadata.data_size = options_.data_size;
   // This also repairs a damaged copy.
-  if (const int error = file_.store_metadata(metadata)) {
+  if (const int error = file_.store_run_state(metadata)) {
     return posix::make_file_error("write", options_.file, error);
   }
   cache_id_ = metadata.cache_id;
@@ -259,8 +273,6 @@ std::string DiskImage::verify_client_position(const ImagePosition& seen) {
   const ImagePosition position = get_position();
   if (!history_.contains_position(position, seen)) {
     if (seen.image_id != position.image_id) {
-      const std::lock_guard lock(refusal_mutex_);
-      refused_image_ids_.insert(seen.image_id);
       return make_refusal(StatusCode::invalid_argument,
                           "it is not the image that this node's state file records; it may be an "
                           "empty replacement")
@@ -271,11 +283,6 @@ std::string DiskImage::verify_client_position(const ImagePosition& seen) {
     invalidate_image(kRepeatedTokensCause, seen);
   }
   return is_invalid_ ? invalidity_cause_ : "";
-}
-
-bool DiskImage::has_refused_image(std::uint64_t image_id) const {
-  const std::lock_guard lock(refusal_mutex_);
-  return refused_image_ids_.contains(image_id);
 }
 
 bool DiskImage::is_relocated_since(const ImagePosition& seen) const {
@@ -301,6 +308,7 @@ int DiskImage::write_data(std::uint64_t offset, std::string_view bytes) {
   if (const int error = verify_file()) {
     return error;
   }
+  has_written_ = true;
   const auto visit_snapshots = [this](const auto& visit) {
     for (const std::weak_ptr<ImageSnapshot>& entry : snapshots_) {
       if (const std::shared_ptr<ImageSnapshot> snapshot = entry.lock()) {
@@ -335,12 +343,12 @@ Result<std::shared_ptr<ImageSnapshot>> DiskImage::create_snapshot() {
 }
 
 int DiskImage::close() {
-  if (const int error = flush_data()) {
+  if (const int error = has_written_ ? flush_data() : verify_file()) {
     return error;
   }
   ImageMetadata metadata = get_metadata();
   metadata.is_flushed = true;
-  return store_metadata(std::move(metadata));
+  return file_.store_run_state(std::move(metadata));
 }
 
 // The stamp precedes the user data, so a sequential copy that has it also has the flushed writes.

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "disk/fair_shared_mutex.hpp"
 #include "disk/group_flusher.hpp"
@@ -58,9 +57,10 @@ class DiskImage {
   // image must instead be missing or empty.
   static Status accept(const ImageOptions& options, bool should_format,
                        const MetadataEditor& edit_metadata);
-  // Accepts options.file as the successor of another file. It stays locked during `publish_file`,
+  // Accepts options.file as the successor of `target`. It stays locked during `publish_file`,
   // and the state file changes only afterwards.
-  static Status accept_replacement(const ImageOptions& options, const PreviousImage& previous,
+  static Status accept_replacement(const ImageOptions& options, const std::filesystem::path& target,
+                                   const PreviousImage& previous,
                                    const MetadataEditor& edit_metadata,
                                    const FilePublisher& publish_file);
 
@@ -74,15 +74,12 @@ class DiskImage {
   // Returns why a client that has seen `seen` is refused, or an empty string. If `seen` proves that
   // this is an older copy, the image is invalid from then on, also after a restart.
   std::string verify_client_position(const ImagePosition& seen);
-  // Whether this run has refused a client because it had seen the other image `image_id`.
-  bool has_refused_image(std::uint64_t image_id) const;
-  // Whether `seen` is a later position of this image. Changes nothing.
-  bool is_older_than(const ImagePosition& seen) const {
-    const ImagePosition position = get_position();
-    return seen.image_id == position.image_id && !history_.contains_position(position, seen);
+  // Whether this image has every change up to `seen`, or was accepted later. Changes nothing.
+  bool contains_position(const ImagePosition& seen) const {
+    return history_.contains_position(get_position(), seen);
   }
   // Whether the image on which a client has seen `seen` may still be served elsewhere: this one was
-  // accepted as a copy since, or its address has changed. For the empty position, whether the
+  // accepted as a copy since, or its location has changed. For the empty position, whether the
   // history fails to exclude both since the formatting.
   bool is_relocated_since(const ImagePosition& seen) const;
   // An invalid image must serve nobody. The I/O methods also invalidate an image that another
@@ -133,6 +130,7 @@ class DiskImage {
 
   ImageFile file_;
   GroupFlusher flusher_;
+  std::atomic<bool> has_written_ = false;
   std::mutex stamp_mutex_;       // Held while the stamp is written.
   FairSharedMutex write_mutex_;  // Shared by writes. Guards snapshots_.
   std::vector<std::weak_ptr<ImageSnapshot>> snapshots_;
@@ -143,8 +141,6 @@ class DiskImage {
   ImagePosition position_;
   std::string invalidity_cause_;  // Constant once is_invalid_ is set.
   std::atomic<bool> is_invalid_ = false;
-  mutable std::mutex refusal_mutex_;
-  std::set<std::uint64_t> refused_image_ids_;
 };
 
 }  // namespace interlock::disk

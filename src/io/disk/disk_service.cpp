@@ -1,6 +1,9 @@
 #include "disk/disk_service.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 #include "protocol/codec.hpp"
@@ -45,25 +48,39 @@ std::uint64_t DiskService::get_export_size(const ExportName& connection) const {
 
 Status DiskService::open_connection(const ExportName& connection) {
   if (connection.kind == ExportKind::snapshot && !image_->is_invalid()) {
-    // The state files on the host of a backup may be those of a staging cluster. Its nodes do not
-    // connect to this service.
-    if (image_->has_refused_image(connection.seen_position.image_id)) {
-      return {StatusCode::invalid_argument,
-              "the served image is not the one that a node's state file on the backup's host "
-              "records, and a node has refused it"};
-    }
-    return image_->is_older_than(connection.seen_position)
-               ? Status(StatusCode::invalid_argument,
-                        "the served image is older than a node's state file on the backup's host")
-               : Status();
+    return verify_backup(connection.seen_position);
   }
   if (std::string cause = image_->verify_client_position(connection.seen_position);
       !cause.empty()) {
+    const std::lock_guard lock(memory_mutex_);
+    refused_nodes_ |= get_node_bit(get_node(connection.member));
     return {StatusCode::invalid_argument, std::move(cause)};
   }
   if (connection.kind == ExportKind::data && !is_observer(connection.member)) {
     std::this_thread::sleep_until(data_start_time_);
     gate_.open_connection(connection.member, connection.generation);
+  }
+  return {};
+}
+
+// A backup never invalidates the image, since `seen` may come from a staging cluster's state file.
+Status DiskService::verify_backup(const ImagePosition& seen) {
+  if (!image_->contains_position(seen)) {
+    return {StatusCode::invalid_argument,
+            "the served image is older than, or unrelated to, the one that a running node or a "
+            "node's state file on the backup's host records"};
+  }
+  const std::lock_guard lock(memory_mutex_);
+  // If a node has a heartbeat in this run, the refused one with its ID belongs to another cluster.
+  const NodeMask nodes =
+      select_nodes(refused_nodes_, [this](NodeId node) { return heartbeats_.slots[node].empty(); });
+  if (nodes != 0) {
+    return {
+        StatusCode::invalid_argument,
+        fmt::format("node {} has refused the served image, since it has used another one. If "
+                    "that node belongs to another cluster, correct its disk.address and restart "
+                    "this disk service",
+                    std::countr_zero(nodes))};
   }
   return {};
 }

@@ -47,6 +47,7 @@ class DiskService {
   int flush(const ExportName& connection);
 
  private:
+  Status verify_backup(const ImagePosition& seen);
   int read_data(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
   int write_data(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
   int read_owner_signature();
@@ -64,9 +65,10 @@ class DiskService {
   AccessGate gate_;
   FlushWitnesses witnesses_;
   std::mutex metadata_mutex_;  // Serializes the metadata methods of image_.
-  std::mutex memory_mutex_;    // Guards record_ and heartbeats_.
+  std::mutex memory_mutex_;    // Guards the members below.
   Record record_;
   HeartbeatTable heartbeats_;
+  NodeMask refused_nodes_ = 0;  // They have presented a position that the image lacks.
 };
 
 }  // namespace interlock::disk

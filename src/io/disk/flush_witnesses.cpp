@@ -1,14 +1,13 @@
 #include "disk/flush_witnesses.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace interlock::disk {
 namespace {
 
 // nbdkit ends a closed connection only after its commands have returned.
 constexpr Duration kWitnessPollTimeout = std::chrono::milliseconds(500);
-// With two, one that has just failed delays no flush.
-constexpr int kAskedWitnessCount = 2;
 
 }  // namespace
 
@@ -17,6 +16,10 @@ void FlushWitnesses::wait_for_flush(MemberId member, std::uint64_t seen_flush_co
   Witness& witness = witnesses_[get_node(member)];
   witness.member = std::max(witness.member, member);
   if (seen_flush_count > witness.seen_flush_count) {
+    if (witness.requested_flush_count > witness.seen_flush_count) {
+      const MonotonicTime now = std::chrono::steady_clock::now();
+      witness.is_slow = now - std::exchange(witness.request_time, now) > slowness_threshold_;
+    }
     witness.seen_flush_count = seen_flush_count;
     flush_acknowledged_.notify_all();
   }
@@ -29,14 +32,25 @@ void FlushWitnesses::wait_for_flush(MemberId member, std::uint64_t seen_flush_co
 
 void FlushWitnesses::wait_for_acknowledgement(MemberId writer, std::uint64_t flush_count) {
   std::unique_lock lock(mutex_);
-  const Witness& writer_entry = witnesses_[get_node(writer)];
-  const auto has_acknowledged = [&](const Witness& witness) {
-    return &witness != &writer_entry && witness.seen_flush_count >= flush_count;
-  };
-  if (request_acknowledgements(writer_entry, flush_count)) {
-    flush_acknowledged_.wait_for(lock, response_timeout_,
-                                 [&] { return std::ranges::any_of(witnesses_, has_acknowledged); });
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  const NodeMask asked_nodes = request_acknowledgements(start_time, get_node(writer), flush_count);
+  if (asked_nodes == 0) {
+    return;
   }
+  const auto has_acknowledged = [&](NodeId node) {
+    return witnesses_[node].seen_flush_count >= flush_count;
+  };
+  const auto get_awaited_nodes = [&] {
+    return select_nodes(asked_nodes, [&](NodeId node) {
+      return !witnesses_[node].is_slow && !has_acknowledged(node);
+    });
+  };
+  flush_acknowledged_.wait_until(lock, start_time + slowness_threshold_,
+                                 [&] { return get_awaited_nodes() == 0; });
+  visit_nodes(get_awaited_nodes(), [this](NodeId node) { witnesses_[node].is_slow = true; });
+  flush_acknowledged_.wait_until(lock, start_time + response_timeout_, [&] {
+    return select_nodes(~get_node_bit(get_node(writer)), has_acknowledged) != 0;
+  });
 }
 
 void FlushWitnesses::remove_member(MemberId member) {
@@ -46,22 +60,22 @@ void FlushWitnesses::remove_member(MemberId member) {
   }
 }
 
-bool FlushWitnesses::request_acknowledgements(const Witness& writer, std::uint64_t flush_count) {
-  const MonotonicTime now = std::chrono::steady_clock::now();
-  int asked_count = 0;
-  // The second pass takes those whose response is outstanding, which may be slow.
-  for (const bool is_waiting : {true, false}) {
-    for (Witness& witness : witnesses_) {
-      if (asked_count < kAskedWitnessCount && &witness != &writer &&
-          witness.member != MemberId::none && (witness.waiting_call_count != 0) == is_waiting &&
-          (is_waiting || now < witness.response_deadline)) {
-        witness.requested_flush_count = std::max(witness.requested_flush_count, flush_count);
-        witness.flush_requested.notify_all();
-        ++asked_count;
-      }
+NodeMask FlushWitnesses::request_acknowledgements(MonotonicTime now, NodeId writer,
+                                                  std::uint64_t flush_count) {
+  const NodeMask nodes = select_nodes(~get_node_bit(writer), [&](NodeId node) {
+    const Witness& witness = witnesses_[node];
+    return witness.member != MemberId::none &&
+           (witness.waiting_call_count != 0 || now < witness.response_deadline);
+  });
+  visit_nodes(nodes, [&](NodeId node) {
+    Witness& witness = witnesses_[node];
+    if (witness.requested_flush_count <= witness.seen_flush_count) {
+      witness.request_time = now;
     }
-  }
-  return asked_count != 0;
+    witness.requested_flush_count = std::max(witness.requested_flush_count, flush_count);
+    witness.flush_requested.notify_all();
+  });
+  return nodes;
 }
 
 }  // namespace interlock::disk

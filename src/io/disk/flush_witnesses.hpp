@@ -1,4 +1,4 @@
-// Passes the position of each flush to a second member before the flush is confirmed.
+// Passes the position of each flush to the other members before the flush is confirmed.
 #pragma once
 
 #include <array>
@@ -10,21 +10,24 @@
 
 namespace interlock::disk {
 
-// If the disk's host is reverted, only a node that knows a later position can prove it. The writer
-// may be silent then, so another member must know it too. Thread-safe.
+// If the disk's host is reverted, only a node that knows a later position can prove it. Any member
+// may be the only survivor then, so each must know it. Thread-safe.
 class FlushWitnesses {
  public:
   // A member that needs longer to acknowledge a position stops being a witness until it has.
   static constexpr Duration kDefaultResponseTimeout = std::chrono::milliseconds(250);
+  // A member is slow if its latest acknowledgement took longer than the timeout divided by this.
+  static constexpr int kTimeoutRatio = 10;
 
   explicit FlushWitnesses(Duration response_timeout = kDefaultResponseTimeout)
-      : response_timeout_(response_timeout) {}
+      : response_timeout_(response_timeout),
+        slowness_threshold_(response_timeout / kTimeoutRatio) {}
 
   // `member` acknowledges `seen_flush_count`. Returns when it must learn a later one, or after a
   // timeout. Each member calls this in a loop.
   void wait_for_flush(MemberId member, std::uint64_t seen_flush_count);
-  // Returns when a node other than that of `writer` has acknowledged `flush_count`, or after the
-  // response timeout. Returns at once if no other node is a witness.
+  // Returns when each witness that is not slow, and at least one, has acknowledged `flush_count`,
+  // or after the response timeout. `writer` does not count. Returns at once without a witness.
   void wait_for_acknowledgement(MemberId writer, std::uint64_t flush_count);
   // `member` and the earlier incarnations of its node are fenced.
   void remove_member(MemberId member);
@@ -36,13 +39,16 @@ class FlushWitnesses {
     std::uint64_t seen_flush_count = 0;
     std::size_t waiting_call_count = 0;
     MonotonicTime response_deadline;  // For its next call of wait_for_flush().
+    MonotonicTime request_time;       // Since when an acknowledgement has been due.
+    bool is_slow = false;
     std::condition_variable flush_requested;
   };
 
-  // Returns whether any witness was asked.
-  bool request_acknowledgements(const Witness& writer, std::uint64_t flush_count);
+  // Returns the nodes that were asked.
+  NodeMask request_acknowledgements(MonotonicTime now, NodeId writer, std::uint64_t flush_count);
 
   const Duration response_timeout_;
+  const Duration slowness_threshold_;
   std::mutex mutex_;
   std::condition_variable flush_acknowledged_;
   std::array<Witness, kMaxNodeCount> witnesses_;

@@ -7,36 +7,46 @@
 
 #include "base/status_macros.hpp"
 #include "disk/backup_format.hpp"
-#include "disk/nbd_channel.hpp"
+#include "disk/blocking_read.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::disk {
 namespace {
 
 constexpr Duration kSilenceTimeout = std::chrono::seconds(30);
-constexpr int kPollTimeoutMs = 10;
 
 // The first call connects, which takes the snapshot.
 Result<std::string> read_snapshot(NbdChannel& channel, std::uint64_t offset, std::size_t size) {
   std::string buffer(size, '\0');
-  std::optional<int> error;
-  channel.submit({NbdCommand::Type::read, offset, std::as_writable_bytes(std::span(buffer)),
-                  [&error](int result) { error = result; }});
-  channel.run_iteration(std::chrono::steady_clock::now(), 0);
-  while (!error) {
-    pollfd request = channel.get_poll_request();
-    ::poll(&request, 1, kPollTimeoutMs);
-    channel.run_iteration(std::chrono::steady_clock::now(), request.revents);
-  }
+  const int error = run_blocking_read(channel, offset, buffer);
   // Another connection has another snapshot.
-  if (*error == kDisconnectedError || *error == kRefusedError ||
+  if (error == kDisconnectedError || error == kRefusedError ||
       channel.get_connection_count() != 1) {
     return Status(StatusCode::io_error, channel.get_failure_cause());
   }
-  if (*error != 0) {
-    return posix::make_file_error("read", "the disk service's snapshot", *error);
+  if (error != 0) {
+    return posix::make_file_error("read", "the disk service's snapshot", error);
   }
   return buffer;
+}
+
+// Verifies what the service cannot, since a rollback or a replacement includes its own state file.
+Status verify_snapshot(std::string_view header, bool has_node_position) {
+  // Only members write, so this image has no data. It may have been formatted in place of the real
+  // one.
+  if (const Result<ImageMetadata> metadata = decode_metadata(header);
+      metadata.is_ok() && metadata->record.revision == 0) {
+    return {
+        StatusCode::io_error,
+        "the served image is empty, since no node has ever joined on it; is its volume mounted"};
+  }
+  if (!has_node_position) {
+    return {StatusCode::io_error,
+            "cannot tell whether the served image is current: no node that has used the disk "
+            "answers, and this host has no node's state file. Start a node, or run the backup on a "
+            "node's host"};
+  }
+  return {};
 }
 
 // Returns whether the backup had a checksum.
@@ -73,15 +83,12 @@ std::filesystem::path resolve_links(std::filesystem::path path) {
 }  // namespace
 
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
+                                    std::span<const ImagePosition> node_positions,
                                     const std::filesystem::path& backup_file) {
-  // The service refuses the backup if a node of this host has seen a later image, or refuses this
-  // one. A connection presents one position, so each further image needs its own.
+  // A connection presents one position, so each further image needs its own.
   std::map<std::uint64_t, PositionTracker> positions_by_image;
-  for (const NodeConfig& node : config.nodes) {
-    const StateFile file(get_state_file(node.pid_file), config.cluster_id);
-    if (const auto position = file.load_position(); position.is_ok() && position->image_id != 0) {
-      positions_by_image[position->image_id].record_position(*position);
-    }
+  for (const ImagePosition& position : node_positions) {
+    positions_by_image[position.image_id].record_position(position);
   }
   for (; positions_by_image.size() > 1; positions_by_image.erase(positions_by_image.begin())) {
     NbdChannel probe(config, ExportKind::snapshot, MemberId::none, kSilenceTimeout,
@@ -92,8 +99,12 @@ Result<std::uint64_t> create_backup(const ClusterConfig& config,
       positions_by_image.empty() ? positions_by_image[0] : positions_by_image.begin()->second;
   NbdChannel channel(config, ExportKind::snapshot, MemberId::none, kSilenceTimeout, positions);
   std::uint64_t offset = 0;
-  const auto read_image = [&](std::size_t size) {
-    return read_snapshot(channel, std::exchange(offset, offset + size), size);
+  const auto read_image = [&](std::size_t size) -> Result<std::string> {
+    Result<std::string> bytes = read_snapshot(channel, offset, size);
+    if (std::exchange(offset, offset + size) == 0 && bytes.is_ok()) {
+      INTERLOCK_RETURN_IF_ERROR(verify_snapshot(*bytes, !node_positions.empty()));
+    }
+    return bytes;
   };
   if (backup_file == kStandardStreamName) {
     const auto write_output = [](std::string_view bytes) {
@@ -148,7 +159,8 @@ Result<RestoreResult> restore_backup(const ImageOptions& options,
   };
   const bool is_readable = has_image && existing_image.load_metadata(target).is_ok();
   INTERLOCK_RETURN_IF_ERROR(DiskImage::accept_replacement(
-      copy_options, is_readable ? inspect_previous_image(existing_image, options) : PreviousImage{},
+      copy_options, target,
+      is_readable ? inspect_previous_image(existing_image, options) : PreviousImage{},
       edit_metadata, publish_file));
   return result;
 }

@@ -11,8 +11,10 @@ namespace interlock::disk {
 inline constexpr std::string_view kStandardStreamName = "-";
 
 // Durably stores a snapshot of the served image as `backup_file`, which must not exist. After an
-// error it does not exist either. Returns the size of the user data.
+// error it does not exist either. Fails unless `node_positions` has an entry, and the image
+// contains all of them. None is the empty position. Returns the size of the user data.
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
+                                    std::span<const ImagePosition> node_positions,
                                     const std::filesystem::path& backup_file);
 
 struct RestoreResult {

@@ -127,6 +127,9 @@ int ImageFile::resize_file(std::uint64_t data_size) {
 }
 
 Status ImageFile::select_metadata(std::string_view copies, const std::filesystem::path& path) {
+  const auto get_order = [](const ImageMetadata& metadata) {
+    return std::tuple(metadata.sequence, metadata.history.run_id, metadata.is_flushed);
+  };
   std::string causes;
   for (std::uint64_t index = 0; index < kMetadataCopyCount; ++index) {
     Result<ImageMetadata> copy =
@@ -136,7 +139,7 @@ Status ImageFile::select_metadata(std::string_view copies, const std::filesystem
     }
     if (!copy.is_ok()) {
       causes += fmt::format("; copy {}: {}", index, copy.get_status().get_message());
-    } else if (copy->sequence > metadata_.sequence) {
+    } else if (get_order(*copy) > get_order(metadata_)) {
       metadata_ = *std::move(copy);
       intact_copy_index_ = index;
     }
@@ -145,8 +148,12 @@ Status ImageFile::select_metadata(std::string_view copies, const std::filesystem
 }
 
 int ImageFile::store_metadata(ImageMetadata metadata) {
-  // A failed update also consumes its sequence number, so two values never share one.
+  // A failed update also consumes its sequence number, so two updates never share one.
   metadata.sequence = metadata_.sequence = std::max(metadata.sequence, metadata_.sequence) + 1;
+  return store_run_state(std::move(metadata));
+}
+
+int ImageFile::store_run_state(ImageMetadata metadata) {
   std::string bytes = encode_metadata(metadata);
   INTERLOCK_CHECK(bytes.size() <= kMaxMetadataSize, "metadata too large: size={}", bytes.size());
   // The kernel reads a partly written page first, which fails for an unreadable sector.

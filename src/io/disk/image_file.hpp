@@ -37,6 +37,9 @@ class ImageFile {
   // Durably writes both copies, with a sequence above metadata.sequence and every earlier one. Does
   // not wait for the writeback of user data. After an error a restart finds either value.
   int store_metadata(ImageMetadata metadata);
+  // The same with metadata.sequence itself, for the start or the end of a run. Otherwise restarts
+  // would advance an older image to the sequence that a node has seen.
+  int store_run_state(ImageMetadata metadata);
 
   // Sets `stamp` to zeros if the file has no valid one.
   int read_stamp(FlushStamp& stamp) const;

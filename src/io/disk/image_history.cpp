@@ -11,8 +11,8 @@ bool is_copy(const ImageLocation& stored, const ImageLocation& actual) {
   const bool is_other_file = stored.birth_time_ns != 0 && actual.birth_time_ns != 0
                                  ? stored.birth_time_ns != actual.birth_time_ns
                                  : stored.inode != actual.inode;
-  // A clone of the volume has the same file. To be served beside the original it needs another
-  // path or host, and another address. Either change alone is a reconfiguration.
+  // A clone of the volume has the same file. A change of only the address, or of only the path or
+  // host, may be a reconfiguration, and makes the nodes wait for each other instead.
   return is_other_file ||
          (stored.path_hash != actual.path_hash && stored.address_hash != actual.address_hash);
 }

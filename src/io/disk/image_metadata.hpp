@@ -23,7 +23,7 @@ inline constexpr std::size_t kStampSize = 24;
 using FenceTable = std::vector<std::uint32_t>;
 
 struct ImageMetadata {
-  std::uint64_t sequence = 0;  // Increases with every update.
+  std::uint64_t sequence = 0;  // Increases with every update of the fences or the record.
   std::uint64_t image_id = 0;
   std::uint64_t data_size = 0;
   std::string cluster_id;
@@ -32,7 +32,7 @@ struct ImageMetadata {
   // Format version 1 ends here.
   ImageHistory history;
   std::uint64_t cache_id = 0;  // Changes when writes that were not flushed may have been lost.
-  // The run in which the service's address last changed. Ignored unless `history` has that run.
+  // The run in which the address, host or path last changed. Ignored unless `history` has that run.
   std::uint64_t relocation_run_id = 0;
   bool is_flushed = false;  // The latest run ended with a successful flush.
 };

@@ -14,7 +14,8 @@ struct ImagePosition {
   std::uint64_t image_id = 0;
   // One start of the service: its wall time in nanoseconds, plus a random part. Always increases.
   std::uint64_t run_id = 0;
-  // These count the completed updates of the metadata, and the completed flushes, of all runs.
+  // These count the completed updates of the metadata, and the completed flushes, of all runs. A
+  // run in which no client changes the image advances neither.
   std::uint64_t sequence = 0;
   std::uint64_t flush_count = 0;
 

@@ -13,10 +13,12 @@ constexpr Duration kStoreInterval = std::chrono::milliseconds(50);
 
 PositionTracker::PositionTracker(StateFile file, ErrorHandler handle_error)
     : handle_error_(std::move(handle_error)), file_(std::move(file)) {
-  if (const Result<ImagePosition> position = file_->load_position(); position.is_ok()) {
-    stored_position_ = position_ = *position;
+  if (const Result<StoredState> state = file_->load_state(); state.is_ok()) {
+    stored_state_ = *state;
+    position_ = state->position;
+    is_move_pending_ = state->is_move_pending;
   } else {
-    handle_error_(position.get_status());
+    handle_error_(state.get_status());
   }
   thread_ = posix::start_thread_without_signals([this] {
     pthread_setname_np(pthread_self(), "interlock-state");
@@ -40,9 +42,32 @@ ImagePosition PositionTracker::get_position() const {
   return position_;
 }
 
+bool PositionTracker::is_move_pending() const {
+  const std::lock_guard lock(mutex_);
+  return is_move_pending_;
+}
+
+void PositionTracker::record_pending_move() {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(is_move_pending_, true)) {
+    move_store_number_ = ++requested_store_number_;
+    state_changed_.notify_one();
+  }
+}
+
+std::uint64_t PositionTracker::get_agreed_run_id() const {
+  const std::lock_guard lock(mutex_);
+  const ServiceIdentity identity = run_gate_.get_requested_identity();
+  const bool is_recorded = !identity.is_relocated || position_.image_id == 0 ||
+                           position_.run_id == identity.position.run_id ||
+                           (is_move_pending_ && is_store_finished(move_store_number_));
+  return is_recorded ? identity.position.run_id : 0;
+}
+
 void PositionTracker::record_position(const ImagePosition& position) {
   const std::lock_guard lock(mutex_);
-  const ImagePosition previous_position = position_;
+  const StoredState previous_state{position_, is_move_pending_};
+  is_move_pending_ &= run_gate_.get_admitted_run_id() != position.run_id;
   if (position.run_id > position_.run_id) {
     position_ = position;
   } else if (position.run_id == position_.run_id) {
@@ -50,7 +75,7 @@ void PositionTracker::record_position(const ImagePosition& position) {
     position_.flush_count = std::max(position_.flush_count, position.flush_count);
   }
   connected_run_id_ = position_.run_id;
-  if (is_thread_idle_ && position_ != previous_position) {
+  if (is_thread_idle_ && StoredState{position_, is_move_pending_} != previous_state) {
     state_changed_.notify_one();
   }
 }
@@ -66,14 +91,14 @@ void PositionTracker::set_store_observer(std::function<void()> observer) {
   store_observer_ = std::move(observer);
 }
 
-void PositionTracker::store_position() {
-  const ImagePosition position = get_position();
-  if (!file_ || position == stored_position_) {
+void PositionTracker::store_state(const StoredState& state, bool is_durable) {
+  if (!file_ || state == (is_durable ? durable_state_ : stored_state_)) {
     return;
   }
   try {
-    const Status status = file_->store_position(position);
-    stored_position_ = status.is_ok() ? position : stored_position_;
+    const Status status = file_->store_state(state, is_durable);
+    stored_state_ = status.is_ok() ? state : stored_state_;
+    durable_state_ = status.is_ok() && is_durable ? state : StoredState{};
     if (!std::exchange(has_store_failed_, !status.is_ok()) && has_store_failed_) {
       handle_error_(status);
     }
@@ -83,9 +108,10 @@ void PositionTracker::store_position() {
 }
 
 void PositionTracker::store_positions() {
-  ImagePosition handled_position;
+  StoredState handled_state;
+  const auto get_state = [this] { return StoredState{position_, is_move_pending_}; };
   const auto is_store_requested = [this] { return !is_store_finished(requested_store_number_); };
-  const auto has_work = [&] { return position_ != handled_position || is_store_requested(); };
+  const auto has_work = [&] { return get_state() != handled_state || is_store_requested(); };
   std::unique_lock lock(mutex_);
   while (true) {
     is_thread_idle_ = true;
@@ -94,10 +120,10 @@ void PositionTracker::store_positions() {
     if (!has_work()) {
       return;
     }
-    handled_position = position_;
+    handled_state = get_state();
     const std::uint64_t store_number = requested_store_number_;
     lock.unlock();
-    store_position();
+    store_state(handled_state, !is_store_finished(store_number));
     lock.lock();
     if (finished_store_number_.exchange(store_number) != store_number && store_observer_) {
       store_observer_();

@@ -26,11 +26,18 @@ class PositionTracker {
   ~PositionTracker();
 
   ImagePosition get_position() const;
+  // See StoredState.
+  bool is_move_pending() const;
+  // Sets is_move_pending() until the position of an admitted run is recorded. Does not wait.
+  void record_pending_move();
+  // Returns the run that the gate was asked for, or 0. Other nodes take it for this node's
+  // agreement, so a relocated run counts only once the pending move is in the file.
+  std::uint64_t get_agreed_run_id() const;
   // Returns 0 until the first call of record_position().
   std::uint64_t get_connected_run_id() const { return connected_run_id_; }
   // Calls may come out of order, since they report the replies of several connections.
   void record_position(const ImagePosition& position);
-  // Makes the thread write the newest position at once. Returns an argument for
+  // Makes the thread store the newest position durably. Returns an argument for
   // is_store_finished().
   std::uint64_t request_store();
   // A failed write also finishes a store.
@@ -46,19 +53,22 @@ class PositionTracker {
   void record_data_size(std::uint64_t size) { data_size_ = size; }
 
  private:
-  void store_position();
+  void store_state(const StoredState& state, bool is_durable);
   void store_positions();
 
   RunGate run_gate_;
   const ErrorHandler handle_error_;
-  // Only the thread changes the next three.
+  // Only the thread changes the next four.
   std::optional<StateFile> file_;
-  ImagePosition stored_position_;
+  StoredState stored_state_;
+  StoredState durable_state_;
   bool has_store_failed_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
   ImagePosition position_;
+  bool is_move_pending_ = false;
+  std::uint64_t move_store_number_ = 0;  // The store that has is_move_pending_.
   std::atomic<std::uint64_t> connected_run_id_ = 0;
   std::atomic<std::uint64_t> data_size_ = 0;
   std::uint64_t requested_store_number_ = 0;

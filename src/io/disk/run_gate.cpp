@@ -16,9 +16,9 @@ Status RunGate::request_admission(const ServiceIdentity& identity) {
   return verdict_;
 }
 
-std::uint64_t RunGate::get_requested_run_id() const {
+ServiceIdentity RunGate::get_requested_identity() const {
   const std::lock_guard lock(mutex_);
-  return request_.identity.position.run_id;
+  return request_.identity;
 }
 
 Status RunGate::get_verdict() const {

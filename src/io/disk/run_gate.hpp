@@ -28,8 +28,8 @@ class RunGate {
   Status request_admission(const ServiceIdentity& identity);
   // Returns 0 while no run is admitted.
   std::uint64_t get_admitted_run_id() const { return admitted_run_id_; }
-  // Returns 0 before the first request.
-  std::uint64_t get_requested_run_id() const;
+  // Its run ID is 0 before the first request.
+  ServiceIdentity get_requested_identity() const;
   Status get_verdict() const;
 
   // Another node is about to use `other_run_id`. Any other run then needs a new verdict.

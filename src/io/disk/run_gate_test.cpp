@@ -20,7 +20,7 @@ TEST_F(RunGateTest, AdmitsOneRunAtATime) {
   EXPECT_TRUE(gate_.request_admission({{.run_id = 1}}).is_ok());
   request_run(2);
   EXPECT_EQ(gate_.get_admitted_run_id(), 0);
-  EXPECT_EQ(gate_.get_requested_run_id(), 2);
+  EXPECT_EQ(gate_.get_requested_identity().position.run_id, 2);
   EXPECT_FALSE(gate_.request_admission({{.run_id = 1}}).is_ok());
 }
 

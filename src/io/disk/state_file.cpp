@@ -20,31 +20,38 @@ std::filesystem::path get_state_file(const std::filesystem::path& pid_file) {
   return get_companion_file(pid_file, ".state");
 }
 
-Result<ImagePosition> StateFile::load_position() const {
+Result<StoredState> StateFile::load_state() const {
   if (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT) {
-    return ImagePosition{};
+    return StoredState{};
   }
   const Result<std::string> content = posix::read_file(path_, kMaxStateFileSize);
   if (!content.is_ok()) {
     return content.get_status();
   }
   if (content->find_first_not_of('\0') == std::string::npos) {
-    return ImagePosition{};
+    return StoredState{};
   }
   std::string signature;
   std::string position_text;
   std::string cluster_id;
-  make_classic_stream(*content) >> signature >> position_text >> cluster_id;
+  bool is_move_pending = false;
+  make_classic_stream(*content) >> signature >> position_text >> cluster_id >> is_move_pending;
   const std::optional<ImagePosition> position = parse_position(position_text);
   if (signature != kSignature || !position) {
     return Status(StatusCode::invalid_argument,
                   fmt::format("the state file {} is damaged; delete it if the image is current",
                               escape_bytes(path_.native())));
   }
-  return cluster_id == cluster_id_ ? *position : ImagePosition{};
+  return cluster_id == cluster_id_ ? StoredState{*position, is_move_pending} : StoredState{};
 }
 
-Status StateFile::store_position(const ImagePosition& position) {
+Result<ImagePosition> StateFile::load_position() const {
+  const Result<StoredState> state = load_state();
+  return state.is_ok() ? Result<ImagePosition>(state->position) : state.get_status();
+}
+
+Status StateFile::store_state(const StoredState& state, bool is_durable) {
+  const ImagePosition& position = state.position;
   if (!file_.is_open()) {
     file_ = posix::FileDescriptor(
         ::open(path_.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
@@ -52,16 +59,16 @@ Status StateFile::store_position(const ImagePosition& position) {
       return posix::make_file_error("open", path_);
     }
   }
-  const std::string line =
-      fmt::format("{} {} {}\n", kSignature, format_position(position), cluster_id_);
+  const std::string line = fmt::format("{} {} {} {:d}\n", kSignature, format_position(position),
+                                       cluster_id_, state.is_move_pending);
   if (const int error = posix::write_range(file_.get(), 0, line); error != 0) {
     return posix::make_file_error("write", path_, error);
   }
-  if (std::exchange(durable_run_id_, position.run_id) == position.run_id) {
-    return {};
+  const bool is_new_run = std::exchange(durable_run_id_, position.run_id) != position.run_id;
+  if ((is_durable || is_new_run) && ::fdatasync(file_.get()) != 0) {
+    return posix::make_file_error("synchronize", path_);
   }
-  return ::fdatasync(file_.get()) == 0 ? posix::sync_parent_directory(path_)
-                                       : posix::make_file_error("synchronize", path_);
+  return is_new_run ? posix::sync_parent_directory(path_) : Status();
 }
 
 }  // namespace interlock::disk

@@ -49,6 +49,14 @@ bool is_loopback_address(const SocketAddress& address) {
   return ntohl(host.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+std::optional<SocketAddress> find_loopback_address(const Address& address) {
+  const std::optional<Resolution> resolution = poll_resolution(address);
+  if (!resolution || !resolution->is_ok() || !is_loopback_address((*resolution)->front())) {
+    return std::nullopt;
+  }
+  return (*resolution)->front();
+}
+
 }  // namespace
 
 Result<posix::FileDescriptor> open_listener(const Address& address) {
@@ -77,15 +85,14 @@ Result<posix::FileDescriptor> open_listener(const Address& address) {
   }
 }
 
+bool has_loopback_host(const Address& address) {
+  return find_loopback_address(address).has_value();
+}
+
 bool is_free_loopback_address(const Address& address) {
-  const std::optional<Resolution> resolution = poll_resolution(address);
-  if (!resolution || !resolution->is_ok()) {
-    return false;
-  }
   // With SO_REUSEADDR, bind() fails only beside a listener, and does not obstruct a starting one.
-  const SocketAddress& local = (*resolution)->front();
-  return is_loopback_address(local) &&
-         bind(create_socket(local).get(), local.get_native_address(), local.size) == 0;
+  const std::optional<SocketAddress> local = find_loopback_address(address);
+  return local && bind(create_socket(*local).get(), local->get_native_address(), local->size) == 0;
 }
 
 posix::FileDescriptor begin_connect(const SocketAddress& address) {

@@ -16,6 +16,9 @@ posix::FileDescriptor begin_connect(const SocketAddress& address);
 // Returns the lowest round-trip time that TCP has recently measured, or zero without a sample.
 Duration read_min_round_trip(const posix::FileDescriptor& socket);
 
+// Returns false while the host name of `address` is not resolved.
+bool has_loopback_host(const Address& address);
+
 // Returns whether `address` is a loopback address on which no process listens. Throws
 // std::system_error.
 bool is_free_loopback_address(const Address& address);

@@ -12,6 +12,8 @@ namespace interlock::cli {
 namespace {
 
 constexpr Duration kNodeTimeout = std::chrono::seconds(3);
+// A silent node delays each backup by this much.
+constexpr Duration kPositionTimeout = std::chrono::seconds(1);
 
 // Returns the empty position if the process with `pid_file` has left no usable state file here.
 disk::ImagePosition load_stored_position(const ClusterConfig& config,
@@ -19,6 +21,12 @@ disk::ImagePosition load_stored_position(const ClusterConfig& config,
   const Result<disk::ImagePosition> position =
       disk::StateFile(disk::get_state_file(pid_file), config.cluster_id).load_position();
   return position.is_ok() ? *position : disk::ImagePosition{};
+}
+
+// The state file of a node that answers is ignored, since it may be that of a staging cluster.
+disk::ImagePosition select_node_position(const admin::NodeReport& report,
+                                         const disk::ImagePosition& stored) {
+  return report.disk_position.image_id != 0 ? report.disk_position : stored;
 }
 
 NodeMask find_nodes_on_host(const ClusterConfig& config, const std::string& host) {
@@ -38,8 +46,9 @@ Status make_unknown_token_error(std::string_view cause) {
 }
 
 // Returns one answer for each of `nodes`.
-Result<std::vector<Result<std::string>>> request_node_reports(
-    const ClusterConfig& config, const std::vector<NodeConfig>& nodes) {
+Result<std::vector<Result<std::string>>> request_node_reports(const ClusterConfig& config,
+                                                              const std::vector<NodeConfig>& nodes,
+                                                              Duration timeout = kNodeTimeout) {
   const Result<std::vector<PresharedKey>> keys = load_keys(config.key_file);
   INTERLOCK_RETURN_IF_ERROR(keys.get_status());
   std::vector<admin::NodeRequest> requests;
@@ -48,7 +57,7 @@ Result<std::vector<Result<std::string>>> request_node_reports(
     requests.push_back(
         {node.address, encode(header) + encode(admin::StatusQuery{.includes_keys = false})});
   }
-  return admin::exchange_messages(config.key_file, *keys, requests, kNodeTimeout);
+  return admin::exchange_messages(config.key_file, *keys, requests, timeout);
 }
 
 }  // namespace
@@ -61,7 +70,7 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
   INTERLOCK_RETURN_IF_ERROR(answers.get_status());
   const disk::ImagePosition service_position = load_stored_position(config, config.disk.pid_file);
   AcceptanceSurvey survey{service_position.sequence, service_position.run_id,
-                          service_position.sequence != 0};
+                          service_position.image_id};
   NodeMask stateless_nodes = 0;
   NodeMask unreported_nodes = 0;
   NodeMask local_nodes = 0;
@@ -77,6 +86,11 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
         std::max({survey.highest_run_id, report.disk_position.run_id, stored.run_id});
     if (report.record_revision > survey.newest_record.revision) {
       survey.newest_record = {report.record_revision, report.record};
+      survey.record_image_id = report.disk_position.image_id;
+    }
+    if (const disk::ImagePosition position = select_node_position(report, stored);
+        position.image_id != 0) {
+      survey.node_image_ids.push_back(position.image_id);
     }
     if (report.version.empty()) {
       unreported_nodes |= bit;
@@ -94,13 +108,29 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
         "{} did not answer. Start every node, which needs no disk for this, and repeat the command",
         admin::format_nodes(nodes)));
   }
-  if (!survey.has_service_state && 2 * std::popcount(stateless_nodes) >= std::ssize(config.nodes)) {
+  if (survey.service_image_id == 0 &&
+      2 * std::popcount(stateless_nodes) >= std::ssize(config.nodes)) {
     return make_unknown_token_error(
         fmt::format("{} is missing, and so is the state of {}",
                     escape_bytes(disk::get_state_file(config.disk.pid_file).native()),
                     admin::format_nodes(stateless_nodes)));
   }
   return survey;
+}
+
+Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config) {
+  const auto answers = request_node_reports(config, config.nodes, kPositionTimeout);
+  INTERLOCK_RETURN_IF_ERROR(answers.get_status());
+  std::vector<disk::ImagePosition> positions;
+  for (std::size_t index = 0; index < config.nodes.size(); ++index) {
+    const disk::ImagePosition position =
+        select_node_position(admin::decode_answer<admin::NodeReport>((*answers)[index]),
+                             load_stored_position(config, config.nodes[index].pid_file));
+    if (position.image_id != 0) {
+      positions.push_back(position);
+    }
+  }
+  return positions;
 }
 
 Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record) {

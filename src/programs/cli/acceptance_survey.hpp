@@ -1,4 +1,5 @@
-// What this host and the running nodes know about the cluster before an image is accepted.
+// What this host and the running nodes know about the cluster before an image is accepted or
+// backed up.
 #pragma once
 
 #include "admin/client/record_client.hpp"
@@ -9,14 +10,19 @@ struct AcceptanceSurvey {
   // The highest values in this host's state files and on the running nodes.
   std::uint64_t highest_sequence = 0;
   std::uint64_t highest_run_id = 0;
-  bool has_service_state = false;
-  NodeMask silent_nodes = 0;  // They neither answered nor refused the connection.
-  admin::StoredRecord newest_record;
+  std::uint64_t service_image_id = 0;         // Of disk.state, or 0.
+  std::vector<std::uint64_t> node_image_ids;  // Of the nodes that have a position.
+  NodeMask silent_nodes = 0;                  // They neither answered nor refused the connection.
+  admin::StoredRecord newest_record;          // Of the running nodes.
+  std::uint64_t record_image_id = 0;          // The image from which newest_record was read, or 0.
 };
 
 // Unless `has_highest_token`, fails if the result may not cover every issued fencing token.
 Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
                                                   bool has_highest_token);
+
+// Returns the position of each node that has one: its answer, or else its state file on this host.
+Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config);
 
 // Fails if a member of `record` that `config` omits may be running. No node of `config` would ask
 // it which image it uses.

@@ -20,17 +20,51 @@ MembershipRecord decode_image_record(const ClusterConfig& config, const disk::Re
              : MembershipRecord{.cluster_id = config.cluster_id, .timing = config.timing};
 }
 
+// Returns whether `image` is the image `image_id`, or has replaced it in place. Revisions and
+// sequences of other images, such as a staging cluster's, are not comparable with those of `image`.
+bool continues_image(const disk::ImageMetadata& image, std::uint64_t image_id) {
+  return image_id != 0 &&
+         (image.image_id == image_id || std::ranges::count(image.history.finished_runs, image_id,
+                                                           &disk::ImagePosition::image_id) != 0);
+}
+
+// Returns whether `previous` is the image that the cluster has last used, with its latest update.
+bool is_current_image(const AcceptanceSurvey& survey, const disk::ImageMetadata& previous,
+                      const disk::ImageMetadata& accepted) {
+  const auto is_continued = std::bind_front(continues_image, std::cref(previous));
+  return is_continued(survey.service_image_id) && previous.sequence >= survey.highest_sequence &&
+         (survey.node_image_ids.empty() ? is_continued(accepted.image_id)
+                                        : std::ranges::all_of(survey.node_image_ids, is_continued));
+}
+
 MembershipRecord select_newest_record(const ClusterConfig& config, const AcceptanceSurvey& survey,
-                                      const disk::Record& previous, const disk::Record& accepted) {
-  const disk::Record& stored = previous.revision >= accepted.revision ? previous : accepted;
-  return survey.newest_record.revision > stored.revision ? survey.newest_record.record
-                                                         : decode_image_record(config, stored);
+                                      const disk::ImageMetadata& previous,
+                                      const disk::ImageMetadata& accepted) {
+  const auto get_revision = [&](const disk::ImageMetadata& image) {
+    const bool is_comparable =
+        survey.record_image_id == 0 || continues_image(image, survey.record_image_id);
+    return is_comparable ? image.record.revision : 0;
+  };
+  const disk::ImageMetadata& stored = is_current_image(survey, previous, accepted) ||
+                                              get_revision(previous) >= get_revision(accepted)
+                                          ? previous
+                                          : accepted;
+  if (survey.newest_record.revision > get_revision(stored)) {
+    return survey.newest_record.record;
+  }
+  MembershipRecord record = decode_image_record(config, stored.record);
+  if (survey.record_image_id == 0 && !is_current_image(survey, previous, accepted) &&
+      !continues_image(previous, accepted.image_id)) {  // Either may be the cluster's own.
+    record.excluded_nodes = decode_image_record(config, previous.record).excluded_nodes |
+                            decode_image_record(config, accepted.record).excluded_nodes;
+  }
+  return record;
 }
 
 // Returns the nodes that may have joined after the newest known record.
 NodeMask find_unrecorded_nodes(const ClusterConfig& config, const AcceptanceSurvey& survey,
-                               const disk::PreviousImage& previous) {
-  if (survey.has_service_state && previous.metadata.sequence >= survey.highest_sequence) {
+                               bool has_current_image) {
+  if (has_current_image) {
     return survey.silent_nodes;
   }
   NodeMask nodes = 0;
@@ -110,8 +144,9 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
                         std::optional<FencingToken> highest_token,
                         const disk::PreviousImage& previous, disk::ImageMetadata& metadata) try {
   MembershipRecord record = decode_image_record(config, metadata.record);
-  MembershipRecord newest =
-      select_newest_record(config, survey, previous.metadata.record, metadata.record);
+  MembershipRecord newest = select_newest_record(config, survey, previous.metadata, metadata);
+  const NodeMask unrecorded_nodes =
+      find_unrecorded_nodes(config, survey, is_current_image(survey, previous.metadata, metadata));
   if (!highest_token && !previous.is_replaced_in_place) {
     INTERLOCK_RETURN_IF_ERROR(verify_unlisted_members(config, newest));
   }
@@ -134,7 +169,6 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
   const std::uint32_t skipped_epoch = record.epoch;
   evict_all_members(record);
   evict_all_members(newest);
-  const NodeMask unrecorded_nodes = find_unrecorded_nodes(config, survey, previous);
   visit_nodes(~NodeMask{0}, [&](NodeId node) {
     carry_over_node(config, newest, make_member_id(node, skipped_epoch - node),
                     (unrecorded_nodes & get_node_bit(node)) != 0, record);

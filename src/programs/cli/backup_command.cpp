@@ -1,7 +1,9 @@
 // `interlock backup`: copies the disk of a running cluster to a file.
 #include <fmt/core.h>
 
+#include "base/status_macros.hpp"
 #include "base/text.hpp"
+#include "cli/acceptance_survey.hpp"
 #include "cli/command.hpp"
 #include "disk/image_backup.hpp"
 
@@ -20,10 +22,11 @@ Status run_backup(const BackupOptions& options) {
             "the standard output is a terminal; redirect it, or name a file"};
   }
   const Result<ClusterConfig> config = load_config(options.config_file);
-  const Result<std::vector<PresharedKey>> keys =
-      config.is_ok() ? load_keys(config->key_file) : config.get_status();
+  INTERLOCK_RETURN_IF_ERROR(config.get_status());
+  const Result<std::vector<disk::ImagePosition>> positions = collect_node_positions(*config);
+  INTERLOCK_RETURN_IF_ERROR(positions.get_status());
   const Result<std::uint64_t> data_size =
-      keys.is_ok() ? disk::create_backup(*config, options.backup_file) : keys.get_status();
+      disk::create_backup(*config, *positions, options.backup_file);
   if (data_size.is_ok() && !is_streamed) {
     fmt::print("Wrote a snapshot of {} bytes of data to {}.\n", *data_size,
                escape_bytes(options.backup_file));
