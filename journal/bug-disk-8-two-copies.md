@@ -42,7 +42,8 @@ operator if a host is down.
   installation needs every configured node. A local cluster still starts node by node: `bind` proves that a node with a loopback address
   is stopped, and its state file that it has used no image (`test_node_without_state_waits_on_a_second_empty_service`).
 - A node without a state file is no survivor, so it may wait. That costs an `evict --keep-out` for each dead host if a replacement host starts
-  alone. For a node with a loopback address, it presents that node's state file to the service instead.
+  alone. For a node with a loopback address, it presents that node's state file to the service instead, as an observer of the data. On a
+  control connection, a stale file invalidated the image (`test_state_file_of_a_stopped_node_invalidates_no_image`).
 - A restore that replaces the served file in place leaves no second copy, so it waits for nobody.
 
 ## Mistakes that a review found

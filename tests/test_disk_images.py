@@ -420,6 +420,39 @@ def test_node_waits_for_a_silent_node_after_the_address_has_changed(start_cluste
     start_node_beside_kept_out_node(cluster)
 
 
+def test_survivor_on_a_renamed_image_keeps_its_locks_until_the_keep_out(start_cluster):
+    cluster = start_cluster(2)
+    cluster.stop_node(1)
+    holder = cluster.connect(0)
+    holder.acquire_lock("seat", "EX")
+    stop_processes(cluster.disk)
+    cluster.image_file.rename(cluster.directory / "moved.img")
+    cluster.write_settings(
+        f'[disk]\naddress = "{cluster.addresses[0]}"\nimage_file = "moved.img"\n')
+    cluster.start_disk()
+    wait_for_log(cluster, 0, "`interlock evict 1 --keep-out`")
+    run_successfully("evict", 1, "--keep-out", "--config", cluster.config_file)
+    wait_for_lease(cluster, 0)
+    assert holder.run_command("DISK.WRITE", 0, "sold", "seat") == "OK"
+
+
+def test_state_file_of_a_stopped_node_invalidates_no_image(start_cluster):
+    cluster = start_cluster(2)
+    stop_processes(cluster.disk)
+    revert_host = save_disk_files(cluster)
+    cluster.start_disk()
+    write_bytes(cluster, 1, "test")
+    stop_processes(*cluster.nodes.values(), cluster.disk)
+    revert_host()
+    (cluster.directory / "node-0.state").unlink()
+    cluster.start_disk()
+    cluster.spawn_node(0)
+    wait_for_log(cluster, 0, "this node has no state file, and node 1")
+    (cluster.directory / "node-1.state").unlink()
+    wait_for_lease(cluster, 0)
+    run_successfully("backup", cluster.directory / "backup", "--config", cluster.config_file)
+
+
 def test_node_on_a_copy_waits_until_a_stopped_node_has_moved_too(start_cluster, create_cluster):
     cluster = start_cluster(2)
     stop_processes(*cluster.nodes.values(), signal_number=signal.SIGTERM)

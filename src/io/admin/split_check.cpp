@@ -46,10 +46,10 @@ Result<bool> is_position_continued(const ClusterConfig& config, NodeId node,
                                    const disk::ImagePosition& position) {
   disk::PositionTracker positions;
   positions.record_position(position);
-  disk::NbdChannel channel(config, disk::ExportKind::control, make_member_id(node, 0),
+  disk::NbdChannel channel(config, disk::ExportKind::data, make_member_id(node, 0),
                            kRequiredAnswerTimeout, positions);
   std::array<char, 1> buffer{};
-  const int error = disk::run_blocking_read(channel, disk::kRecordOffset, buffer);
+  const int error = disk::run_blocking_read(channel, 0, buffer);
   if (error == disk::kDisconnectedError) {
     return Status(StatusCode::retryable, channel.get_failure_cause());
   }

@@ -50,6 +50,13 @@ Status DiskService::open_connection(const ExportName& connection) {
   if (connection.kind == ExportKind::snapshot && !image_->is_invalid()) {
     return verify_backup(connection.seen_position);
   }
+  // The position may be from another node's state file, so a mismatch changes nothing.
+  if (connection.kind == ExportKind::data && is_observer(connection.member) &&
+      !image_->is_invalid()) {
+    return image_->contains_position(connection.seen_position)
+               ? Status()
+               : Status(StatusCode::invalid_argument, "the image lacks an observer's position");
+  }
   if (std::string cause = image_->verify_client_position(connection.seen_position);
       !cause.empty()) {
     const std::lock_guard lock(memory_mutex_);

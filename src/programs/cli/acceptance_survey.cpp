@@ -88,6 +88,7 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
       survey.newest_record = {report.record_revision, report.record};
       survey.record_image_id = report.disk_position.image_id;
     }
+    survey.has_reported_position |= report.disk_position.image_id != 0;
     if (const disk::ImagePosition position = select_node_position(report, stored);
         position.image_id != 0) {
       survey.node_image_ids.push_back(position.image_id);

@@ -12,6 +12,7 @@ struct AcceptanceSurvey {
   std::uint64_t highest_run_id = 0;
   std::uint64_t service_image_id = 0;         // Of disk.state, or 0.
   std::vector<std::uint64_t> node_image_ids;  // Of the nodes that have a position.
+  bool has_reported_position = false;         // One of those is from a running node.
   NodeMask silent_nodes = 0;                  // They neither answered nor refused the connection.
   admin::StoredRecord newest_record;          // Of the running nodes.
   std::uint64_t record_image_id = 0;          // The image from which newest_record was read, or 0.

@@ -29,12 +29,13 @@ bool continues_image(const disk::ImageMetadata& image, std::uint64_t image_id) {
 }
 
 // Returns whether `previous` is the image that the cluster has last used, with its latest update.
+// State files alone do not prove that, since all of them may be a staging cluster's.
 bool is_current_image(const AcceptanceSurvey& survey, const disk::ImageMetadata& previous,
                       const disk::ImageMetadata& accepted) {
   const auto is_continued = std::bind_front(continues_image, std::cref(previous));
   return is_continued(survey.service_image_id) && previous.sequence >= survey.highest_sequence &&
-         (survey.node_image_ids.empty() ? is_continued(accepted.image_id)
-                                        : std::ranges::all_of(survey.node_image_ids, is_continued));
+         std::ranges::all_of(survey.node_image_ids, is_continued) &&
+         (survey.has_reported_position || is_continued(accepted.image_id));
 }
 
 MembershipRecord select_newest_record(const ClusterConfig& config, const AcceptanceSurvey& survey,

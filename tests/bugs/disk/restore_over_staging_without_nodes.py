@@ -1,21 +1,23 @@
 """O2: with no node running, `restore` over a staging image loses the backup's keep-out.
 
+--state-files: the staging nodes have run on that host, and left their state files.
 --control: the host has no staging image.
 """
 
-import signal
 import sys
 
 from harness import Cluster, run_reproduction, wait_until
 
 
+def stop_cluster(cluster):
+    for process in (*cluster.nodes.values(), cluster.disk):
+        process.terminate()
+        process.wait()
+
+
 def restore_on_staging_host():
     with Cluster(2) as production, Cluster(2) as standby:
-        for node_id in range(2):
-            standby.stop_node(node_id, signal.SIGTERM)
-            (standby.directory / f"node-{node_id}.state").unlink()
-        standby.disk.terminate()
-        standby.disk.wait()
+        stop_cluster(standby)
 
         def back_up_and_restore(name):
             backup_file = production.directory / name
@@ -23,10 +25,16 @@ def restore_on_staging_host():
             result = standby.run_operator_command("restore", backup_file, "--highest-token", 0)
             assert result.returncode == 0, result.stderr
 
-        for name in ("disk.img", "disk.state"):
+        for name in ("disk.img", "disk.state", "node-0.state", "node-1.state"):
             (standby.directory / name).unlink()
         if "--control" not in sys.argv:
             back_up_and_restore("drill")
+            if "--state-files" in sys.argv:
+                standby.start_disk()
+                for node_id in range(2):
+                    standby.start_node(node_id)
+                standby.wait_until_healthy()
+                stop_cluster(standby)
         assert production.run_operator_command("evict", 1, "--keep-out").returncode == 0
         back_up_and_restore("latest")
         standby.start_disk()
