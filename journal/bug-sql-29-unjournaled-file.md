@@ -15,9 +15,12 @@ no kill finds it stored before such a refusal.
 
 **Cost.** Such a transaction can fail in the statement that exceeds the local cache, and not only in `COMMIT`.
 
-**Open.** The commit succeeds if the local file has spilled its cache before the shared change showed. That change shows late if the
-shared database is empty or has `journal_mode=MEMORY`. A file with `locking_mode=EXCLUSIVE` counts as spilled if it was changed before
-the first shared read. `test_spilled_file_without_a_journal_is_refused` is expected to fail.
+**Second round.** An independent model's test split a commit with `BEGIN EXCLUSIVE` and a shared `journal_mode=MEMORY`, where no call announces
+the shared change. The guard now reads that journal before the local write. It also records each local write from the file's opening, so
+`locking_mode=EXCLUSIVE` no longer counts as a spill (`test_exclusive_file_that_changed_before_the_shared_read_is_refused`).
+
+**Open.** The commit succeeds if the local file has spilled its cache before the shared change showed. In an empty shared database it
+shows only in the commit. `test_spilled_file_without_a_journal_is_refused` is expected to fail.
 
 No fix is possible for the spill. It can precede the `ATTACH` of the shared database, and it overwrites pages of which no copy exists.
 So "changes neither" is already false when the extension gets its first call, and success is the only outcome that leaves the local

@@ -12,3 +12,6 @@ table had exceeded its cache. With 3.40, a refused commit instead kept that tabl
 by the skipped rollback. The crash was rerun with 3.53.4.
 
 **Cost.** None.
+
+**Second round.** An independent model's test got both again when `LocalFileGuard` refused the commit before the shared phase one. Each
+such refusal now does the same (`test_refused_local_write_rolls_back_a_spilled_temporary_table`).

@@ -21,8 +21,10 @@ locks, commits and WAL writes, and verifies the shared locks there. A commit hoo
 local database gets the forwarding table and learns its connection from `SQLITE_FCNTL_PDB`. Its first lock finds that connection's
 guards. The test is `test_commit_of_a_file_attached_after_the_read_fails`. It costs each local lock and write of the process one mutex.
 
-**Open.** With `cache=shared`, `ATTACH` reuses another connection's handle. If that was opened before the extension was loaded, neither
-the `ATTACH` nor the commit calls a method that the extension owns, and SQLite lists neither its connections nor its open files. The
-commit hook, the authorizer and the trace callback cannot be chained, so each would disable the program's own. A limit of 0 attached
-databases would refuse every `ATTACH` in a transaction. Stock SQLite has no such case, since its locks end only with the process.
-`test_shared_cache_that_predates_the_extension_is_guarded` is expected to fail.
+**Files without a lock call.** An independent model's test of that fix sold a seat twice with `nolock=1`, and with a shared cache in exclusive
+mode. Each write now finds the guards too, and every WAL gets the forwarding table. The test is `test_file_that_is_never_locked_is_guarded`.
+
+**Earlier shared caches.** With `cache=shared`, `ATTACH` reuses a handle that may predate the extension, and SQLite does not list its open
+files. So the extension, when it loads, opens each path of `/proc/self/fd` as a shared cache while its `xOpen` refuses. Only an existing cache
+opens that way, and it gets the forwarding table. The test is `test_shared_cache_that_predates_the_extension_is_guarded`. It costs four failed
+opens for each open file, once.

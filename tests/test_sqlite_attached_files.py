@@ -11,7 +11,7 @@ import pytest
 from support.sqlite import EXTENSION, get_mode_parameter, get_uri, query_value
 from support.sqlite_fixtures import (  # noqa: F401
     assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
-    insert_rows, make_connector, make_opener, start_small_cluster)
+    insert_rows, limit_file_size, make_connector, make_opener, start_small_cluster)
 
 # Python cannot load a library that needs a sanitizer's runtime.
 pytestmark = pytest.mark.release_only
@@ -34,10 +34,11 @@ connection.execute("COMMIT")
 # It opens the local file before it loads the extension.
 EARLY_CLIENT = """
 import sqlite3, sys
-extension, uri, local_uri = sys.argv[1:]
-owner, loader = sqlite3.connect(local_uri, uri=True), sqlite3.connect(":memory:")
+extension, uri, local_uri, loader_uri, script = sys.argv[1:]
+owner, loader = (sqlite3.connect(name, uri=True) for name in (local_uri, loader_uri))
+owner.executescript(script + "; CREATE TABLE t(n)")
 loader.enable_load_extension(True)
-loader.load_extension(extension)
+loader.execute("SELECT load_extension(?), count(*) FROM sqlite_schema", (extension,)).fetchall()
 connection = sqlite3.connect(":memory:", uri=True, isolation_level=None)
 connection.execute("ATTACH ? AS shared", (uri,))
 connection.executescript("CREATE TABLE shared.a(n); BEGIN; SELECT * FROM a")
@@ -123,10 +124,12 @@ def test_nothing_is_stored_before_a_later_file_has_written(connect, cluster, nam
 
 @pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"])
 @pytest.mark.parametrize("row_count", [1, 100])
-def test_file_without_a_journal_is_not_written_after_a_shared_change(cluster, name, open_uri,
-                                                                     tmp_path, begin, row_count):
+@pytest.mark.parametrize("shared_journal_mode", ["DELETE", "MEMORY"])
+def test_file_without_a_journal_is_not_written_after_a_shared_change(
+        cluster, name, open_uri, tmp_path, begin, row_count, shared_journal_mode):
     connection = open_uri(f"file:{tmp_path}/local.db", shared=get_uri(cluster, 0, name))
-    connection.executescript("PRAGMA main.journal_mode=OFF; PRAGMA main.cache_size=10")
+    connection.executescript("PRAGMA main.journal_mode=OFF; PRAGMA main.cache_size=10;"
+                             f"PRAGMA shared.journal_mode={shared_journal_mode}")
     create_counters(connection, "shared.a", "t")
     content = (tmp_path / "local.db").read_bytes()
     with expect_code(sqlite3.SQLITE_IOERR):
@@ -207,14 +210,89 @@ def test_refused_commit_rolls_back_a_spilled_temporary_table(cluster, name, open
     assert not list(tmp_path.glob("*-mj*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="SQL-6: ATTACH reuses a handle that predates the extension")
-def test_shared_cache_that_predates_the_extension_is_guarded(create_cluster, tmp_path):
+@pytest.mark.parametrize("script", ["", "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL"])
+@pytest.mark.parametrize("is_used_by_loader", [False, True])
+def test_shared_cache_that_predates_the_extension_is_guarded(create_cluster, tmp_path, script,
+                                                             is_used_by_loader):
     cluster = create_cluster(2).start()
+    local_uri = f"file:{tmp_path}/local.db?cache=shared"
     with subprocess.Popen([sys.executable, "-c", EARLY_CLIENT, EXTENSION, get_uri(cluster, 1, "db"),
-                           f"file:{tmp_path}/local.db?cache=shared"], text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+                           local_uri, local_uri if is_used_by_loader else ":memory:", script],
+                          text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         if process.stdout.readline() != "ready\n":
             pytest.fail("the client has failed its setup")
         kill_second_node(cluster)
         assert process.communicate("\n")[0].startswith("SQLITE_IOERR")
+
+
+def test_file_that_is_never_locked_is_guarded(create_cluster, open_uri, tmp_path):
+    cluster = create_cluster(2).start()
+    shared_uri = get_uri(cluster, 1, "db")
+    create_counters(open_uri(shared_uri), "a")
+    connections = []
+    for parameter, script in (
+            ("nolock=1", ""), ("cache=shared", "PRAGMA locking_mode=EXCLUSIVE"),
+            ("cache=shared", "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=OFF"),
+            ("cache=shared", "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL")):
+        uri = f"file:{tmp_path}/{len(connections)}.db?{parameter}"
+        owner = open_uri(uri)
+        owner.executescript(script)
+        create_counters(owner, "b")
+        connection = open_uri(":memory:", shared=shared_uri)
+        connection.executescript(
+            f"BEGIN; SELECT * FROM a; ATTACH '{uri}' AS late; UPDATE b SET n = 1")
+        connections.append((connection, owner))
+    kill_second_node(cluster)
+    for connection, owner in connections:
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute("COMMIT")
+        assert query_value(owner, "SELECT n FROM b") == 0
+
+
+def test_exclusive_file_that_changed_before_the_shared_read_is_refused(cluster, name, open_uri,
+                                                                       tmp_path):
+    connection = open_uri(f"file:{tmp_path}/local.db", shared=get_uri(cluster, 0, name))
+    connection.executescript("PRAGMA main.journal_mode=OFF; PRAGMA main.locking_mode=EXCLUSIVE")
+    create_counters(connection, "shared.a", "b")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.executescript("BEGIN; UPDATE b SET n = 1; UPDATE a SET n = 1; COMMIT")
+    assert connection.execute("SELECT * FROM a, b").fetchall() == [(0, 0)]
+
+
+@both_modes
+def test_nothing_is_stored_before_a_temporary_file_without_a_journal_has_written(connect):
+    connection = connect()
+    create_counters(connection, "a")
+    connection.executescript("PRAGMA temp.journal_mode=OFF; BEGIN; UPDATE a SET n = 1;"
+                             "CREATE TEMP TABLE t AS SELECT zeroblob(5000000)")
+    with expect_code(sqlite3.SQLITE_IOERR_WRITE), limit_file_size(1 << 20):
+        connection.execute("COMMIT")
+    assert query_value(connect(1), "SELECT n FROM a") == 0
+
+
+def test_refused_local_write_rolls_back_a_spilled_temporary_table(cluster, name, open_uri,
+                                                                  tmp_path):
+    connection = open_uri(f"file:{tmp_path}/main.db", local=f"file:{tmp_path}/local.db",
+                          shared=get_uri(cluster, 0, name))
+    connection.executescript("PRAGMA local.journal_mode=OFF; PRAGMA temp.cache_size=10")
+    create_counters(connection, "shared.a", "local.b", "temp.c", "d")
+    connection.executescript("BEGIN IMMEDIATE; UPDATE a SET n = 1; UPDATE b SET n = 1;"
+                             "UPDATE c SET n = 1; UPDATE d SET n = 1;"
+                             "CREATE TEMP TABLE t AS SELECT zeroblob(500000)")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("COMMIT")
+    assert connection.execute("SELECT * FROM a, b, c").fetchall() == [(0, 0, 0)]
+    assert_intact(connection)
+
+
+def test_unchanged_files_fail_no_commit_of_a_spilled_file(create_cluster, open_uri, tmp_path):
+    cluster = create_cluster(2).start()
+    connection = open_uri(f"file:{tmp_path}/main.db", shared=get_uri(cluster, 1, "db"),
+                          other=f"file:{tmp_path}/other.db")
+    create_counters(connection, "shared.a", "other.b")
+    connection.executescript(
+        "PRAGMA main.journal_mode=OFF; PRAGMA main.cache_size=10; BEGIN IMMEDIATE; SELECT * FROM a")
+    insert_rows(connection, "t", 100, 3000)
+    kill_second_node(cluster)
+    connection.execute("COMMIT")
+    assert query_value(open_uri(f"file:{tmp_path}/main.db"), "SELECT count(*) FROM t") == 100

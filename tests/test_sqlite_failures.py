@@ -1,7 +1,6 @@
 """A confirmed commit is stored whole, and a failed one changes nothing."""
 
 import contextlib
-import resource
 import signal
 import sqlite3
 
@@ -11,21 +10,11 @@ from support.cluster import TOLERANT_TIMING
 from support.sqlite import connect_uri, get_mode_parameter, get_uri, query_value
 from support.sqlite_fixtures import (  # noqa: F401
     assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
-    insert_rows, make_connector, start_small_cluster)
+    insert_rows, limit_file_size, make_connector, start_small_cluster)
 from support.waiting import wait_until
 
 # Python cannot load a library that needs a sanitizer's runtime.
 pytestmark = pytest.mark.release_only
-
-
-@contextlib.contextmanager
-def limit_file_size(size):
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (size, limits[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 @pytest.fixture(name="local")
@@ -322,10 +311,12 @@ def test_each_connection_has_a_private_cache(connect):
     assert query_value(reader, "SELECT n FROM a") == 0
 
 
-def test_schema_version_is_the_stored_one_after_a_node_restart(create_cluster):
+@pytest.mark.parametrize("page_size", [1024, 4096])
+def test_schema_version_is_the_stored_one_after_a_node_restart(create_cluster, page_size):
     cluster = create_cluster(2).start()
     with (contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as first,
           contextlib.closing(connect_uri(get_uri(cluster, 1, "db"))) as second):
+        first.execute(f"PRAGMA page_size={page_size}")
         create_counters(first, "a")
         second.executescript("PRAGMA user_version=3; UPDATE a SET n = 1; PRAGMA user_version=4")
         cluster.stop_node(0, signal.SIGKILL)

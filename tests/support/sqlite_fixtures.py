@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import resource
 import sqlite3
 
 import pytest
@@ -63,6 +64,16 @@ def expect_code(code):
     with pytest.raises(sqlite3.Error) as caught:
         yield
     assert caught.value.sqlite_errorcode & (0xFF if code == sqlite3.SQLITE_IOERR else ~0) == code
+
+
+@contextlib.contextmanager
+def limit_file_size(size):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 def set_disk_size(cluster, disk_size):

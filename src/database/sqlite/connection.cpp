@@ -202,7 +202,8 @@ Connection::CommitPlan Connection::plan_commit(const File& file) const {
     // A temporary database has no file until it exceeds its cache. With journal_mode=OFF or WAL,
     // nothing shows whether a local file has changed.
     return !other.commits_earlier && other.handle->pMethods != nullptr && other.is_writing() &&
-           !other.is_vacuum_target() && (other.is_local_file() || other.has_active_journal());
+           !other.is_vacuum_target() &&
+           (find_file(other.handle) == nullptr || other.has_active_journal());
   });
   const bool has_changes = own.has_changes();
   if (has_changes && std::ranges::any_of(others, [](const OpenDatabase& other) {
@@ -216,15 +217,11 @@ Connection::CommitPlan Connection::plan_commit(const File& file) const {
 }
 
 std::vector<OpenDatabase> Connection::list_databases(const File* file) const {
-  std::vector<OpenDatabase> databases;
+  std::vector<OpenDatabase> databases = list_open_databases(*handle_);
   bool is_before_file = true;
-  for (int index = 0; const char* const schema = sqlite3_db_name(*handle_, index); ++index) {
-    sqlite3_file* handle = nullptr;
-    sqlite3_file_control(*handle_, schema, SQLITE_FCNTL_FILE_POINTER, &handle);
-    if (handle != nullptr) {
-      is_before_file &= find_file(handle) != file;
-      databases.push_back({*handle_, schema, handle, is_before_file});
-    }
+  for (OpenDatabase& database : databases) {
+    is_before_file &= find_file(database.handle) != file;
+    database.commits_earlier = is_before_file;
   }
   return databases;
 }

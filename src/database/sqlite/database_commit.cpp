@@ -15,8 +15,8 @@ void DatabaseFile::record_header_write(std::span<const std::byte> header) {
 }
 
 // BEGIN IMMEDIATE changes page 1 of an empty file, so only its phase one shows a real change.
-void DatabaseFile::record_change() {
-  if (local_guard_ && commit_state_ == CommitState::none) {
+void DatabaseFile::update_change_state() {
+  if (commit_state_ == CommitState::none && connection_.get_database(*this).has_active_journal()) {
     local_guard_->set_change_state(get_file().get_committed_size() == 0 ? ChangeState::unknown
                                                                         : ChangeState::changed);
   }

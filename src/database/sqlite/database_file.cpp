@@ -158,6 +158,27 @@ void DatabaseFile::raise_lock(int level) {
   if (lock_level_ == SQLITE_LOCK_NONE) {
     begin_transaction();
   }
+  try {
+    take_locks(level);
+  } catch (const Error& error) {
+    if ((is_lock_refusal(error) && !abort_cause_) || !must_ignore_lock_failure()) {
+      throw;
+    }
+    is_cache_stale_ = true;
+    abort_transaction(std::current_exception());
+  }
+  lock_level_ = std::max(lock_level_, level);
+}
+
+// After BEGIN IMMEDIATE, a commit also locks the files that it has only read. Their failure would
+// leave a local file without a journal half written.
+bool DatabaseFile::must_ignore_lock_failure() const {
+  return lock_level_ == SQLITE_LOCK_RESERVED && connection_.find_commit_statement() != nullptr &&
+         local_guard_->has_irreversible_write() &&
+         !connection_.get_database(*this).has_active_journal();
+}
+
+void DatabaseFile::take_locks(int level) {
   throw_if_aborted();
   if (lock_level_ < SQLITE_LOCK_RESERVED && level >= SQLITE_LOCK_RESERVED) {
     lock_writer();
@@ -171,13 +192,6 @@ void DatabaseFile::raise_lock(int level) {
     }
     get_file().get_file_locks().lock_for_commit();
   }
-  // This precedes phase one of every file. With journal_mode=MEMORY, no earlier call shows a
-  // change.
-  if (level == SQLITE_LOCK_EXCLUSIVE && lock_level_ < level &&
-      connection_.get_database(*this).has_active_journal()) {
-    record_change();
-  }
-  lock_level_ = std::max(lock_level_, level);
 }
 
 void DatabaseFile::lower_lock(int level) {
@@ -377,9 +391,13 @@ void DatabaseFile::begin_transaction() {
   is_cache_stale_ = false;
   are_page_versions_known_ = true;
   has_released_locks_ = false;
-  local_guard_.emplace(connection_.get_handle(), options_.name,
-                       LocalFileGuard::Callbacks{.verify_locks = [this] { verify_locks(); },
-                                                 .add_databases = [this] { guard_local_files(); }});
+  local_guard_.emplace(
+      connection_.get_handle(), options_.name,
+      LocalFileGuard::Callbacks{
+          .verify_locks = [this] { verify_locks(); },
+          .add_databases = [this] { guard_local_files(); },
+          .update_change_state = [this] { update_change_state(); },
+          .prepare_rollback = [this] { connection_.protect_temporary_rollbacks(); }});
   guard_local_files();
 }
 

@@ -46,7 +46,6 @@ class DatabaseFile : public File {
   std::uint64_t get_size() override;
   void raise_lock(int level) override;
   void lower_lock(int level) override;
-  void record_change() override;
   int control_file(int operation, void* argument) override;
   int handle_exception(int io_code) noexcept override;
 
@@ -68,6 +67,8 @@ class DatabaseFile : public File {
   storage::SharedFile& get_file();
   void attach_to_node();
   void begin_transaction();
+  void take_locks(int level);
+  bool must_ignore_lock_failure() const;
   void lock_writer();
   void exclude_commits();
   void end_transaction();
@@ -82,6 +83,7 @@ class DatabaseFile : public File {
 
   // database_commit.cpp
   void record_header_write(std::span<const std::byte> header);
+  void update_change_state();
   void synchronize_file(const char* super_journal_path);
   void commit_transaction(const char* super_journal_path);
   void prepare_commit(bool may_renumber);

@@ -38,6 +38,10 @@ Header read_header(storage::SharedFile& file) {
   return header;
 }
 
+bool is_header_written(const storage::SharedFile& file) {
+  return std::ranges::binary_search(file.list_written_offsets(), 0U);
+}
+
 std::uint64_t get_schema_id(const storage::SharedFile& file, std::span<const std::byte> header) {
   const auto stored_id = storage::load_value<std::uint64_t>(header.subspan(kSchemaIdOffset));
   return stored_id != 0 ? stored_id : file.get_header_commit_id();
@@ -62,8 +66,7 @@ bool can_renumber_pages(storage::SharedFile& file) {
          get_first_trunk_page(file.get_committed_allocation_state()) == 0 &&
          get_first_trunk_page(file.get_allocation_state()) == 0 &&
          load_big_endian(header, kAutoVacuumOffset) == 0 &&
-         get_page_size(header) >= storage::kPageSize &&
-         !std::ranges::binary_search(file.list_written_offsets(), 0U);
+         get_page_size(header) >= storage::kPageSize && !is_header_written(file);
 }
 
 // A storage::MoveHandler.
@@ -122,6 +125,11 @@ void read_image(storage::SharedFile& file, std::uint32_t change_counter, SchemaC
 void write_image(storage::SharedFile& file, SchemaCookie& cookie, std::uint64_t offset,
                  std::span<const std::byte> bytes) {
   if (offset != 0) {
+    // With a small page size, this gives the stored page with the header another commit ID.
+    if (offset < storage::kPageSize && file.get_committed_size() != 0 && !is_header_written(file)) {
+      const std::uint64_t schema_id = get_schema_id(file, read_header(file));
+      file.write_bytes(kSchemaIdOffset, storage::get_bytes(schema_id));
+    }
     file.write_bytes(offset, bytes);
     return;
   }

@@ -4,6 +4,7 @@
 // reaches this VFS only because it inherits the connection's.
 #include <fmt/core.h>
 
+#include <atomic>
 #include <charconv>
 
 #include "sqlite/database_file.hpp"
@@ -88,9 +89,7 @@ int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flag
     if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
       install_file(handle, std::make_unique<DatabaseFile>(path, parse_options(path, flags)));
     } else if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
-      install_file(handle,
-                   std::make_unique<JournalFile>(get_database_name(path),
-                                                 find_file(sqlite3_database_file_object(path))));
+      install_file(handle, std::make_unique<JournalFile>(get_database_name(path)));
     } else {
       throw storage::Error(storage::ErrorKind::unsupported, "journal_mode=WAL is not supported");
     }
@@ -155,8 +154,8 @@ sqlite3_vfs make_vfs() {
 }  // namespace interlock::sqlite
 
 // SQLite derives this name from the library's.
-extern "C" INTERLOCK_API int sqlite3_interlocksqlite_init(sqlite3* /*connection*/, char** message,
-                                                          const sqlite3_api_routines* routines) {
+extern "C" INTERLOCK_API int sqlite3_interlocksqlite_init(
+    sqlite3* connection, char** message, const sqlite3_api_routines* routines) try {
   SQLITE_EXTENSION_INIT2(routines);
   if (sqlite3_libversion_number() < interlock::sqlite::kMinSqliteVersion) {
     *message =
@@ -165,6 +164,12 @@ extern "C" INTERLOCK_API int sqlite3_interlocksqlite_init(sqlite3* /*connection*
   }
   static sqlite3_vfs vfs = interlock::sqlite::make_vfs();
   const int code = sqlite3_vfs_register(&vfs, /*makeDflt=*/0);
+  // As an automatic extension, this function runs again for each connection that it opens.
+  if (static std::atomic_flag was_loaded; !was_loaded.test_and_set()) {
+    interlock::sqlite::record_earlier_files(connection);
+  }
   // The VFS outlives the connection that loaded it.
   return code == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : code;
+} catch (const std::exception&) {
+  return interlock::sqlite::report_current_exception(SQLITE_ERROR, "local");
 }

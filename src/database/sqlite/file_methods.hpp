@@ -24,8 +24,6 @@ class File {
   virtual int sync_file() { return SQLITE_OK; }
   virtual void raise_lock(int /*level*/) {}
   virtual void lower_lock(int /*level*/) {}
-  // A database's journal calls it when the transaction changes its first page.
-  virtual void record_change() {}
   virtual int control_file(int /*operation*/, void* /*argument*/) { return SQLITE_NOTFOUND; }
   // Returns the result code for the exception that is being handled.
   virtual int handle_exception(int io_code) noexcept = 0;

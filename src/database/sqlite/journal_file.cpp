@@ -4,7 +4,6 @@
 
 #include "sqlite/big_endian.hpp"
 #include "sqlite/super_journal.hpp"
-#include "storage/bytes.hpp"
 
 namespace interlock::sqlite {
 namespace {
@@ -24,9 +23,6 @@ bool is_super_journal_present(const std::string& path) {
 
 void JournalFile::write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) {
   content_.write_bytes(offset, bytes);
-  if (offset == 0 && database_ != nullptr && !storage::is_zero(bytes)) {
-    database_->record_change();
-  }
   if (bytes.size() == kJournalMagicSize && offset >= kPathFieldsSize) {
     std::array<std::byte, kPathFieldsSize> fields;
     const std::uint64_t path_end = offset - fields.size();

@@ -13,9 +13,7 @@ namespace interlock::sqlite {
 // journal need not outlive its process.
 class JournalFile : public File {
  public:
-  // `database` is null for a super-journal.
-  explicit JournalFile(std::string database_name, File* database = nullptr)
-      : database_name_(std::move(database_name)), database_(database) {}
+  explicit JournalFile(std::string database_name) : database_name_(std::move(database_name)) {}
 
   std::size_t read_bytes(std::uint64_t offset, std::span<std::byte> buffer) override {
     buffer = clip_to_file(buffer, offset, content_.get_size());
@@ -31,7 +29,6 @@ class JournalFile : public File {
 
  private:
   const std::string database_name_;
-  File* const database_;
   storage::SpillBuffer content_;
   std::string super_journal_path_;  // Empty unless the journal ends with one.
 };

@@ -23,8 +23,26 @@ struct LocalFileGuard::State {
   std::atomic<bool> has_failure = false;
   std::vector<sqlite3_file*> handles;  // Some may be closed. GuardTable::mutex protects it.
 
+  // Skips `call` if the guard is destroyed, or if another thread is using its connection. The
+  // current call is then from another user of a shared cache. `call` may destroy the guard.
+  void call_with_connection(const std::function<void()>& call) {
+    std::unique_lock lock(verification_mutex);
+    if (!callbacks.verify_locks) {
+      return;
+    }
+    if (const std::optional connection_lock = try_lock_connection(connection)) {
+      lock.unlock();
+      call();
+    }
+  }
+
   int report_failure(int code, std::string_view cause) {
     has_failure = true;
+    call_with_connection([this] {
+      if (sqlite3_get_autocommit(connection) != 0) {
+        callbacks.prepare_rollback();
+      }
+    });
     return report_error(code, database_name, cause);
   }
 };
@@ -51,6 +69,8 @@ struct LocalFile {
   const char* wal_path = nullptr;
   std::vector<GuardEntry> entries;
   bool is_temporary = false;
+  // It is recorded without a guard too. Empty until a file that predates the extension shows it.
+  std::optional<bool> has_uncommitted_write;
   // Both concern the current transaction.
   bool was_written = false;
   bool has_unjournaled_write = false;
@@ -64,6 +84,10 @@ struct LocalFile {
   void set_written(bool is_written) {
     was_written = is_written;
     has_unjournaled_write = is_written && is_unjournaled();
+  }
+  void clear_writes() {
+    has_uncommitted_write = false;
+    set_written(false);
   }
   // Returns those that concern the current call.
   std::vector<Guard> list_guards() const {
@@ -203,30 +227,23 @@ int close_local_file(sqlite3_file* handle) {
   return handle->pMethods->xClose(handle);
 }
 
-// The rollback destroys the guard, so it runs without the guard's mutex.
-void roll_back_if_loading_schema(const Guard& guard) {
-  std::unique_lock lock(guard->verification_mutex);
-  if (!guard->callbacks.verify_locks) {
-    return;
-  }
-  if (const std::optional connection_lock = try_lock_connection(guard->connection)) {
-    lock.unlock();
-    roll_back_in_schema_load(guard->connection);
-  }
-}
-
 // EXCLUSIVE precedes the first write, so this failure needs no journal.
 int lock_local_file(sqlite3_file* handle, int level) {
   return catch_exceptions(SQLITE_IOERR_LOCK, [&] {
     add_missing_guards(handle);
     visit_file(handle, [](LocalFile& file) {
-      file.set_written(false);
+      file.clear_writes();
       file.deferred_writes.clear();
     });
     const std::vector<Guard> guards = list_guards(handle);
-    const int code = verify_shared_locks(guards);
+    // The commit of a file without a journal also locks the unchanged files.
+    const bool must_succeed =
+        level == SQLITE_LOCK_EXCLUSIVE && std::ranges::any_of(guards, has_unjournaled_write);
+    const int code = must_succeed ? SQLITE_OK : verify_shared_locks(guards);
     if (code != SQLITE_OK && level == SQLITE_LOCK_SHARED) {
-      std::ranges::for_each(guards, roll_back_if_loading_schema);
+      for (const Guard& guard : guards) {
+        guard->call_with_connection([&] { roll_back_in_schema_load(guard->connection); });
+      }
     }
     return code != SQLITE_OK ? code : get_original_methods(handle).xLock(handle, level);
   });
@@ -263,6 +280,11 @@ std::optional<int> intercept_write(sqlite3_file* handle, std::span<const std::by
   }
   file.was_written = !is_unjournaled;  // The next write may belong to a rollback.
   lock.unlock();
+  if (is_unjournaled) {
+    for (const Guard& guard : guards) {
+      guard->call_with_connection([&] { guard->callbacks.update_change_state(); });
+    }
+  }
   Guard changed_guard = find_guard(guards, ChangeState::committing);
   if (!changed_guard && is_unjournaled) {
     changed_guard = find_guard(guards, ChangeState::changed);
@@ -289,9 +311,16 @@ std::optional<int> intercept_write(sqlite3_file* handle, std::span<const std::by
 
 int write_local_file(sqlite3_file* handle, const void* data, int size, sqlite3_int64 offset) {
   return catch_exceptions(SQLITE_IOERR_WRITE, [&] {
+    // SQLite locks no file with nolock=1, and no shared cache that is already exclusive.
+    add_missing_guards(visit_file(
+        handle, [&](const LocalFile& file) { return file.database ? file.database : handle; }));
     const std::optional<int> code =
         intercept_write(handle, std::span(static_cast<const std::byte*>(data), size), offset);
-    return code ? *code : get_original_methods(handle).xWrite(handle, data, size, offset);
+    if (code) {
+      return *code;
+    }
+    visit_file(handle, [](LocalFile& file) { file.has_uncommitted_write = true; });
+    return get_original_methods(handle).xWrite(handle, data, size, offset);
   });
 }
 
@@ -302,7 +331,7 @@ int intercept_control(sqlite3_file* handle, int operation, void* argument) {
                [&](LocalFile& file) { file.connection = static_cast<sqlite3**>(argument); });
   } else if (operation == SQLITE_FCNTL_COMMIT_PHASETWO) {
     const int code = perform_deferred_writes(handle);  // A backup commits no other file.
-    visit_file(handle, [](LocalFile& file) { file.set_written(false); });
+    visit_file(handle, std::mem_fn(&LocalFile::clear_writes));
     return code;
   } else if (operation == SQLITE_FCNTL_SYNC) {  // A rollback has written every page by now.
     const std::vector<Guard> guards = list_guards(handle);
@@ -386,28 +415,46 @@ void LocalFileGuard::record_open_file(const char* path, sqlite3_file* handle, in
   }
   const std::lock_guard lock(get_guard_table().mutex);
   if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
-    install_forwarding_methods(handle);
+    LocalFile& file = install_forwarding_methods(handle);
+    file.wal_path = sqlite3_filename_wal(path);
+    file.clear_writes();
     return;
   }
-  // Otherwise add_database() finds the open log.
   for (auto& [database, file] : get_guard_table().files) {
-    if (file.wal_path == path && !file.entries.empty()) {
+    if (file.wal_path == path) {
       file.journal = nullptr;
-      install_forwarding_methods(handle).database = database;
-      return;
+      // Under a VFS that wraps `unix`, a database has two handles, and the outer one has the
+      // guards.
+      if (LocalFile& wal = install_forwarding_methods(handle);
+          wal.database == nullptr || !file.entries.empty()) {
+        wal.database = database;
+      }
     }
   }
 }
 
+void LocalFileGuard::record_open_database(const OpenDatabase& database) {
+  sqlite3_file* const wal = database.is_in_wal_mode() ? database.get_journal() : nullptr;
+  const char* const wal_path =
+      database.is_persistent()
+          ? sqlite3_filename_wal(sqlite3_db_filename(database.connection, database.schema))
+          : nullptr;
+  const std::lock_guard lock(get_guard_table().mutex);
+  install_forwarding_methods(database.handle).wal_path = wal_path;
+  if (wal != nullptr && wal->pMethods != nullptr) {
+    install_forwarding_methods(wal).database = database.handle;
+  }
+}
+
 void LocalFileGuard::add_database(const OpenDatabase& database) {
+  record_open_database(database);
   const bool is_main = database.is_main();
   const bool is_temporary = !database.is_persistent();
-  const bool is_in_wal_mode = database.is_in_wal_mode();
+  const bool is_writing = database.is_writing();
   const bool may_have_spilled = database.may_have_spilled();
-  sqlite3_file* const journal = database.get_journal();
-  const char* const path = sqlite3_db_filename(database.connection, database.schema);
+  sqlite3_file* const journal = database.is_in_wal_mode() ? nullptr : database.get_journal();
   const std::lock_guard lock(get_guard_table().mutex);
-  LocalFile& file = install_forwarding_methods(database.handle);
+  LocalFile& file = get_guard_table().files[database.handle];
   if (file.has_guard(state_)) {
     return;
   }
@@ -417,13 +464,9 @@ void LocalFileGuard::add_database(const OpenDatabase& database) {
   if (is_temporary) {
     return;
   }
-  file.wal_path = sqlite3_filename_wal(path);
-  file.journal = is_in_wal_mode ? nullptr : journal;
+  file.journal = journal;
   if (file.entries.size() == 1) {
-    file.set_written(may_have_spilled);
-  }
-  if (is_in_wal_mode && journal->pMethods != nullptr) {
-    install_forwarding_methods(journal).database = database.handle;
+    file.set_written(is_writing && file.has_uncommitted_write.value_or(may_have_spilled));
   }
 }
 
@@ -460,6 +503,8 @@ void LocalFileGuard::end_write_transaction() {
     }
   });
 }
+
+bool LocalFileGuard::has_irreversible_write() const { return has_unjournaled_write(state_); }
 
 bool LocalFileGuard::take_failure() { return state_->has_failure.exchange(false); }
 

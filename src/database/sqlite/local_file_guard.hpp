@@ -35,6 +35,10 @@ class LocalFileGuard {
     std::function<void()> verify_locks;
     // Calls add_database() for each local file. It runs in a call from the guard's connection.
     std::function<void()> add_databases;
+    // Calls set_change_state() if the shared file has changed before its phase one.
+    std::function<void()> update_change_state;
+    // Called when the guard fails a commit.
+    std::function<void()> prepare_rollback;
   };
 
   LocalFileGuard(sqlite3* connection, std::string database_name, Callbacks callbacks);
@@ -44,6 +48,8 @@ class LocalFileGuard {
 
   // The arguments are those of a successful xOpen of any local file.
   static void record_open_file(const char* path, sqlite3_file* handle, int flags);
+  // The same for a local file that may predate the extension.
+  static void record_open_database(const OpenDatabase& database);
 
   void add_database(const OpenDatabase& database);
   void set_change_state(ChangeState change_state);
@@ -51,6 +57,8 @@ class LocalFileGuard {
   void resolve_deferred_writes();
   // Returns to ChangeState::none, and discards the deferred writes.
   void end_write_transaction();
+  // Whether the transaction has written to a local file that has no journal.
+  bool has_irreversible_write() const;
   // Returns whether the guard has failed a call since the previous take_failure().
   bool take_failure();
 

@@ -111,4 +111,16 @@ std::optional<std::uint32_t> OpenDatabase::read_original_page_count() const {
   return load_big_endian(header, kJournalPageCountOffset);
 }
 
+std::vector<OpenDatabase> list_open_databases(sqlite3* connection) {
+  std::vector<OpenDatabase> databases;
+  for (int index = 0; const char* const schema = sqlite3_db_name(connection, index); ++index) {
+    sqlite3_file* handle = nullptr;
+    sqlite3_file_control(connection, schema, SQLITE_FCNTL_FILE_POINTER, &handle);
+    if (handle != nullptr) {
+      databases.push_back({connection, schema, handle});
+    }
+  }
+  return databases;
+}
+
 }  // namespace interlock::sqlite

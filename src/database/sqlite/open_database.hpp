@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "sqlite/file_methods.hpp"
 
@@ -38,5 +39,8 @@ struct OpenDatabase {
  private:
   std::optional<std::uint32_t> read_original_page_count() const;
 };
+
+// In the order of their commits.
+std::vector<OpenDatabase> list_open_databases(sqlite3* connection);
 
 }  // namespace interlock::sqlite
