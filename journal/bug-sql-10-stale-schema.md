@@ -12,3 +12,6 @@ another one after a reattachment, and has no higher cookie, the connection sees 
 **Cost.** After a restore, `schema_version` on that connection differs from the stored one.
 
 **Failed attempt.** Comparing the commit ID of page 1 took `PRAGMA user_version` for a restore.
+
+An independent model's test broke the next fix with a migration that wrote page 1 twice, through `ROLLBACK TO`. The second write was compared
+with the first, and so kept the old schema ID. It is now compared with the committed page. That case has `--savepoint`.

@@ -296,3 +296,17 @@ def test_unchanged_files_fail_no_commit_of_a_spilled_file(create_cluster, open_u
     kill_second_node(cluster)
     connection.execute("COMMIT")
     assert query_value(open_uri(f"file:{tmp_path}/main.db"), "SELECT count(*) FROM t") == 100
+
+
+def test_savepoint_rollback_hides_no_change_of_a_new_local_file(cluster, name, open_uri, tmp_path,
+                                                                monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    connection = open_uri(get_uri(cluster, 0, name), local=f"file:{tmp_path}/local.db")
+    create_counters(connection, "a")
+    connection.executescript(
+        "BEGIN; UPDATE a SET n = 1; SAVEPOINT s; CREATE TABLE local.b AS SELECT zeroblob(3000000);"
+        "ROLLBACK TO s; CREATE TABLE local.b(n)")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("COMMIT")
+    assert query_value(connection, "SELECT n FROM a") == 0
+    assert query_value(connection, "PRAGMA local.page_count") == 0

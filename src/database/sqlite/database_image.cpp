@@ -47,11 +47,6 @@ std::uint64_t get_schema_id(const storage::SharedFile& file, std::span<const std
   return stored_id != 0 ? stored_id : file.get_header_commit_id();
 }
 
-std::uint64_t get_page_size(const Header& header) {
-  const std::uint32_t field = load_big_endian(header, kPageSizeOffset, 2);
-  return field == 1 ? 65536 : field;
-}
-
 std::uint64_t get_image_size(const storage::AllocationState& state, const Header& header) {
   return load_big_endian(state, 0) * get_page_size(header);
 }
@@ -146,12 +141,16 @@ void write_image(storage::SharedFile& file, SchemaCookie& cookie, std::uint64_t 
                kRollbackVersion);
   std::vector<std::byte> stored_page(std::min<std::uint64_t>(page.size(), file.get_size()));
   file.read_bytes(0, stored_page);
+  // The rollback of a savepoint may already have written page 1.
+  Header committed_header;
+  file.read_committed_bytes(0, committed_header);
   if (file.get_committed_size() != 0 && stored_page.size() >= kHeaderSize &&
       load_big_endian(page, kSchemaCookieOffset) ==
-          load_big_endian(stored_page, kSchemaCookieOffset)) {
-    const std::uint64_t schema_id = get_schema_id(file, stored_page);
-    for (std::vector<std::byte>* const copy : {&page, &stored_page}) {
-      std::ranges::copy(storage::get_bytes(schema_id), &(*copy)[kSchemaIdOffset]);
+          load_big_endian(committed_header, kSchemaCookieOffset)) {
+    const std::uint64_t schema_id = get_schema_id(file, committed_header);
+    std::ranges::copy(storage::get_bytes(schema_id), &page[kSchemaIdOffset]);
+    if (!is_header_written(file)) {
+      std::ranges::copy(storage::get_bytes(schema_id), &stored_page[kSchemaIdOffset]);
     }
   }
   if (page != stored_page) {
@@ -170,6 +169,11 @@ void prepare_image_commit(storage::SharedFile& file, const std::function<void()>
   file.set_size(
       std::min(file.get_size(), get_image_size(file.get_allocation_state(), read_header(file))));
   file.prepare_commit(move_handler);
+}
+
+std::uint64_t get_page_size(std::span<const std::byte> header) {
+  const std::uint32_t field = load_big_endian(header, kPageSizeOffset, 2);
+  return field == 1 ? 65536 : field;
 }
 
 bool is_initial_header(std::span<const std::byte> header) {

@@ -26,6 +26,7 @@ void prepare_image_commit(storage::SharedFile& file, const std::function<void()>
 // Whether `header` is as SQLite initializes it at the start of an empty file's write transaction.
 bool is_initial_header(std::span<const std::byte> header);
 bool is_in_wal_mode(std::span<const std::byte> header);
+std::uint64_t get_page_size(std::span<const std::byte> header);
 std::uint32_t get_change_counter(std::span<const std::byte> header);
 
 }  // namespace interlock::sqlite

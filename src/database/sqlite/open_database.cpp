@@ -1,5 +1,7 @@
 #include "sqlite/open_database.hpp"
 
+#include <utility>
+
 #include "sqlite/big_endian.hpp"
 #include "sqlite/database_image.hpp"
 
@@ -94,9 +96,14 @@ bool OpenDatabase::has_changes() const {
   if (handle->pMethods->xFileSize(handle, &size) != SQLITE_OK) {
     return true;
   }
-  // SQLite writes page 1 only in the file's own commit. Until then, zeros precede the other pages.
+  // SQLite writes page 1 in the file's own commit, and in a savepoint's rollback after a spill.
+  // Until then, zeros precede the other pages.
   const auto header = read_file_prefix<kHeaderSize>(handle);
-  return header.front() == std::byte{0} ? size != 0 : !is_initial_header(header);
+  if (header.front() == std::byte{0}) {
+    return size != 0;
+  }
+  return !is_initial_header(header) ||
+         (is_local_file() && std::cmp_greater(size, get_page_size(header)));
 }
 
 // With locking_mode=EXCLUSIVE, a journal stays open between transactions, without a header.

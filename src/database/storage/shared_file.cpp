@@ -86,6 +86,10 @@ void SharedFile::read_bytes(std::uint64_t offset, std::span<std::byte> buffer) {
   for_each_page(offset, buffer, std::bind_front(&SharedFile::read_page, this));
 }
 
+void SharedFile::read_committed_bytes(std::uint64_t offset, std::span<std::byte> buffer) {
+  for_each_page(offset, buffer, std::bind_front(&SharedFile::copy_committed_page, this));
+}
+
 void SharedFile::load_snapshot() {
   while (snapshot_.get_size() < committed_root_.size) {
     snapshot_.write_bytes(snapshot_.get_size(),
@@ -254,8 +258,13 @@ PageId SharedFile::get_page_id(std::uint64_t index) {
 void SharedFile::read_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer) {
   if (const auto written = written_pages_.find(index); written != written_pages_.end()) {
     write_buffer_.read_bytes(written->second + offset, buffer);
-    return;
+  } else {
+    copy_committed_page(index, offset, buffer);
   }
+}
+
+void SharedFile::copy_committed_page(std::uint64_t index, std::size_t offset,
+                                     std::span<std::byte> buffer) {
   if (index >= committed_root_.get_page_count()) {
     std::ranges::fill(buffer, std::byte{0});
     return;

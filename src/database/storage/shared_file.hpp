@@ -59,6 +59,8 @@ class SharedFile {
   }
   // The range must end at or before get_size().
   void read_bytes(std::uint64_t offset, std::span<std::byte> buffer);
+  // The same without the transaction's writes.
+  void read_committed_bytes(std::uint64_t offset, std::span<std::byte> buffer);
   // Copies the committed pages, so that no read needs the node until a commit or the transaction's
   // end.
   void load_snapshot();
@@ -110,6 +112,7 @@ class SharedFile {
   bool is_root_copy_usable();
   PageId get_page_id(std::uint64_t index);
   void read_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer);
+  void copy_committed_page(std::uint64_t index, std::size_t offset, std::span<std::byte> buffer);
   const Frame& read_committed_page(std::uint64_t index);
   std::vector<PageId> list_read_ahead(std::uint64_t index);
   std::vector<std::uint64_t> list_overwritten_indexes() const;

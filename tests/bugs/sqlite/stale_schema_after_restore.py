@@ -3,7 +3,8 @@
 The operator takes a backup, applies a migration, restores the backup as the runbook says, and
 applies a corrected migration. The schema cookie then has its earlier value again. A connection that
 was idle meanwhile inserts a row. It may fail, but a confirmed row must be in the unique index. With
---control, that connection is reopened after the restore.
+--control, that connection is reopened after the restore. With --savepoint, each migration writes
+page 1 twice.
 """
 
 import sqlite3
@@ -35,18 +36,27 @@ def restore_backup(cluster, backup_path):
     cluster.wait_until_healthy(60)
 
 
+def run_migration(connection, sql):
+    if "--savepoint" in sys.argv:
+        sql = (
+            f"BEGIN; {sql}; SAVEPOINT s; INSERT INTO tickets VALUES (0, zeroblob(3000000));"
+            "ROLLBACK TO s; PRAGMA user_version=2; COMMIT"
+        )
+    connection.executescript(sql)
+
+
 def reproduce_fault():
     with open_backends(node_count=2, disk_size="16MiB") as (_, backend):
         backup_path = backend.cluster.directory / "backup.img"
         seller = backend.open_connection(1)
         seller.execute("CREATE TABLE tickets(seat, passenger)")
         run_command(backend.cluster, "backup", backup_path)
-        backend.open_connection(0).execute("CREATE INDEX by_passenger ON tickets(passenger)")
+        run_migration(backend.open_connection(0), "CREATE INDEX by_passenger ON tickets(passenger)")
         seller.execute("INSERT INTO tickets VALUES (1, 'Ayu')")
 
         restore_backup(backend.cluster, backup_path)
         migrator = backend.open_connection(0)
-        migrator.execute("CREATE UNIQUE INDEX by_seat ON tickets(seat)")
+        run_migration(migrator, "CREATE UNIQUE INDEX by_seat ON tickets(seat)")
         migrator.execute("INSERT INTO tickets VALUES (7, 'Budi')")
 
         if "--control" in sys.argv:
