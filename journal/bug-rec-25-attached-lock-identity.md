@@ -11,7 +11,7 @@ The fix of REC-17 added the label's path. A grant or conversion during an attach
 **Fix.** An attachment changes neither the ID nor the label of a persistent lock. Publishing at each detachment instead would
 leave the wrong ID after a failure just then.
 
-**Test.** `tests/bugs/recovery/label_moves_attached_orphan.py`, `AttachmentChangesNoTransactionOfOrphan`. The simulator's model had
+**Test.** `tests/bugs/recovery/label_moves_attached_orphan.py`, `grouped_grant_moves_orphan.py`, `AttachmentChangesNoTransactionOfOrphan`. The simulator's model had
 accepted either ID, and now requires the lock's own.
 
 **Cost.** A lock that becomes persistent while it is attached is no longer found by that transaction's ID.

@@ -1,9 +1,16 @@
 #include "client/blocking_requests.hpp"
 
+#include <algorithm>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "base/retry_cause.hpp"
 #include "client/lock_calls.hpp"
 #include "client/request_submitter.hpp"
 #include "client/thread_role.hpp"
 #include "client/undelivered_grant.hpp"
+#include "posix/cancellation_guard.hpp"
 
 namespace interlock::detail {
 namespace {
@@ -46,34 +53,144 @@ Status wait_for_grant(ClientSession& session, const LockRequestRecord& request) 
 
 struct BatchedRequest {
   LockRequestRecord record;
+  bool is_granted = false;
   FencingToken fencing_token = 0;
 };
 using RequestBatch = boost::container::small_vector<BatchedRequest, 16>;
 
-// Submits the requests, and waits until the engine has granted all of them or one has failed.
+// Submits the requests, appends them to `batch`, and waits until the engine has granted all of them
+// or one has failed. Also returns `ok` if no outcome follows a grant within `progress_timeout`.
 Status request_all_locks(ClientSession& session, const BlockingRequest& request,
-                         std::span<const LockSpecification> specifications, RequestBatch& batch) {
-  const RequestLimit limit = get_request_limit(request.client, request.options);
+                         const RequestLimit& limit,
+                         std::span<const LockSpecification> specifications, RequestBatch& batch,
+                         std::optional<Duration> progress_timeout = std::nullopt) {
   Operation operation = begin_call(session, request, specifications.size());
   operation.set_flag(kBatchFlag);
+  const std::uint64_t base_context = operation.context - batch.size();
   std::size_t pending_count = 0;
   {
     RequestSubmitter submitter(session, request.transaction, operation, limit);
     INTERLOCK_RETURN_IF_ERROR(submitter.validate_requests(specifications, request.options));
     for (const LockSpecification& specification : specifications) {
       const SubmittedRequest submitted =
-          *submitter.submit_request(specification, operation.context + batch.size());
-      batch.push_back({submitted.record});
+          *submitter.submit_request(specification, base_context + batch.size());
+      batch.push_back({submitted.record, submitted.is_granted});
       pending_count += submitted.is_granted ? 0 : 1;
     }
   }
-  for (; pending_count != 0; --pending_count) {
-    INTERLOCK_RETURN_IF_ERROR(session.wait_for_outcome(&limit, batch.front().record.lock));
+  // A cancel between two attempts of one call has found no request in the engine.
+  if (progress_timeout && limit.is_cancelled(request.client, batch.front().record.lock)) {
+    return make_request_error(StatusCode::cancelled);
+  }
+  for (MonotonicTime deadline = kNever; pending_count != 0; --pending_count) {
+    const std::optional<Status> outcome =
+        session.wait_for_outcome_until(deadline, limit, batch.front().record.lock);
+    if (!outcome || !outcome->is_ok()) {
+      return outcome.value_or(Status());
+    }
     const Event& grant = session.get_event();
-    batch[encode_context(grant.context) - operation.context].fencing_token = grant.fencing_token;
+    BatchedRequest& granted_request = batch[encode_context(grant.context) - base_context];
+    granted_request.is_granted = true;
+    granted_request.fencing_token = grant.fencing_token;
+    deadline = progress_timeout ? posix::read_boot_clock() + *progress_timeout : kNever;
   }
   return {};
 }
+
+// Adopts several orphans. An adoption waits for another call's unconfirmed one, which no deadlock
+// detector sees. So a call waits for an orphan only while it has none that sorts later or equal:
+// after a progress timeout it returns those, and requests them again once it has the missing one.
+class BatchAdoption {
+ public:
+  BatchAdoption(ClientSession& session, const BlockingRequest& request, const RequestLimit& limit,
+                RequestBatch& batch)
+      : session_(session), request_(request), limit_(limit), batch_(batch) {}
+
+  // After success, the batch has the order of `specifications`.
+  Status adopt_orphans(std::span<const LockSpecification> specifications) {
+    std::vector<std::size_t> indexes(specifications.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::stable_sort(
+        indexes, {}, [&](std::size_t index) { return get_sort_key(specifications[index]); });
+    std::vector<LockSpecification> sorted_specifications(indexes.size());
+    std::ranges::transform(indexes, sorted_specifications.begin(),
+                           [&](std::size_t index) { return specifications[index]; });
+    INTERLOCK_RETURN_IF_ERROR(adopt_sorted_orphans(sorted_specifications));
+    const RequestBatch sorted_batch = batch_;
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      batch_[indexes[position]] = sorted_batch[position];
+    }
+    return {};
+  }
+
+ private:
+  using Specifications = std::span<const LockSpecification>;
+
+  static constexpr Duration kMinProgressTimeout = std::chrono::milliseconds(300);
+  // Lets a waiting call claim the returned orphans first.
+  static constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
+  // The engine's bound on the first attempt also applies to all attempts together.
+  static constexpr Duration kMaxDuration = std::chrono::milliseconds(8500);
+
+  static std::pair<std::string_view, Mode> get_sort_key(const LockSpecification& specification) {
+    return {specification.name, specification.mode};
+  }
+
+  Status adopt_sorted_orphans(Specifications specifications) {
+    INTERLOCK_RETURN_IF_ERROR(request_all_locks(session_, request_, limit_, specifications, batch_,
+                                                draw_progress_timeout()));
+    while (true) {
+      const auto granted_count = static_cast<std::size_t>(
+          std::ranges::find(batch_, false, &BatchedRequest::is_granted) - batch_.begin());
+      Specifications next = specifications.subspan(granted_count);
+      if (next.empty()) {
+        return {};
+      }
+      if (granted_count != batch_.size()) {
+        next =
+            std::ranges::equal_range(specifications, get_sort_key(next.front()), {}, get_sort_key);
+        for (; std::ssize(batch_) > next.data() - specifications.data(); batch_.pop_back()) {
+          static_cast<void>(release_lock(session_, batch_.back().record.lock, {}));
+        }
+        const posix::CancellationGuard cancellation_guard;
+        std::this_thread::sleep_for(kRetryDelay);
+      }
+      INTERLOCK_RETURN_IF_ERROR(repeat_requests(next));
+    }
+  }
+
+  Status repeat_requests(Specifications specifications) {
+    RequestOptions options = request_.options;
+    options.timeout = std::min(limit_.deadline, stall_deadline_) - posix::read_boot_clock();
+    Status status = *options.timeout > Duration::zero()
+                        ? request_all_locks(session_,
+                                            {request_.client, request_.transaction,
+                                             request_.notice_target, options},
+                                            limit_, specifications, batch_, draw_progress_timeout())
+                        : make_request_error(StatusCode::timeout);
+    if (status.get_code() == StatusCode::invalid_argument) {
+      return make_request_error(StatusCode::cancelled);  // The transaction has ended meanwhile.
+    }
+    if (status.get_code() == StatusCode::timeout && stall_deadline_ < limit_.deadline) {
+      const bool has_lease = request_.client.get_lease_state() == LeaseState::valid;
+      return make_retryable_error(has_lease ? RetryCause::recovery : RetryCause::disk_outage);
+    }
+    return status;
+  }
+
+  // It is random, so that calls which compete for equal orphans do not return them simultaneously.
+  Duration draw_progress_timeout() {
+    return Duration(std::uniform_int_distribution(kMinProgressTimeout.count(),
+                                                  2 * kMinProgressTimeout.count())(random_));
+  }
+
+  ClientSession& session_;
+  const BlockingRequest& request_;
+  const RequestLimit& limit_;
+  RequestBatch& batch_;
+  const MonotonicTime stall_deadline_ = posix::read_boot_clock() + kMaxDuration;
+  std::minstd_rand random_{static_cast<std::uint32_t>(stall_deadline_.time_since_epoch().count())};
+};
 
 }  // namespace
 
@@ -129,12 +246,15 @@ Status acquire_all_locks(const BlockingRequest& request,
   RequestBatch batch;
   batch.reserve(specifications.size());
   const Client::FailureGuard failure_guard(request.client);
-  Status status = request_all_locks(session, request, specifications, batch);
+  const RequestLimit limit = get_request_limit(request.client, request.options);
+  Status status = request.options.adopt_orphan && specifications.size() > 1
+                      ? BatchAdoption(session, request, limit, batch).adopt_orphans(specifications)
+                      : request_all_locks(session, request, limit, specifications, batch);
   for (std::size_t index = 0; status.is_ok() && index < batch.size(); ++index) {
     status = UndeliveredGrant(batch[index].record).wait_for_lease(session);
   }
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    const auto& [record, fencing_token] = batch[index];
+    const auto& [record, is_granted, fencing_token] = batch[index];
     if (status.is_ok()) {
       // This fails only if a concurrent call has ended the locks, as it may after the return.
       receive_grant(session.get_client(), record,

@@ -161,6 +161,13 @@ Status ClientSession::wait_for_outcome(const RequestLimit* limit, LockId lock) {
   return get_outcome();
 }
 
+std::optional<Status> ClientSession::wait_for_outcome_until(MonotonicTime deadline,
+                                                            const RequestLimit& limit,
+                                                            LockId lock) {
+  return wait_for_completion(false, &limit, lock, deadline) ? std::optional(get_outcome())
+                                                            : std::nullopt;
+}
+
 void ClientSession::wait_for_renewal(const RequestLimit& limit, LockId lock) {
   Operation operation{
       .type = OperationType::await_lease,
@@ -170,7 +177,8 @@ void ClientSession::wait_for_renewal(const RequestLimit& limit, LockId lock) {
   wait_for_completion(false, &limit, lock);
 }
 
-void ClientSession::wait_for_completion(bool is_reply, const RequestLimit* limit, LockId lock) {
+bool ClientSession::wait_for_completion(bool is_reply, const RequestLimit* limit, LockId lock,
+                                        MonotonicTime deadline) {
   is_call_abandoned_ = false;
   const bool has_overflowed = std::exchange(has_call_overflowed_, false);
   while (true) {
@@ -181,19 +189,23 @@ void ClientSession::wait_for_completion(bool is_reply, const RequestLimit* limit
               ? completion_.ticket == static_cast<std::uint32_t>(call_ticket_)
               : !is_reply && encode_context(completion_.event.context) >= first_context_) {
         writer_.rewind();
-        return;
+        return true;
       }
     }
     if (is_stopped) {
       completion_ = {{.type = EventType::fenced, .status = StatusCode::fenced}};
-      return;
+      return true;
     }
     if (limit != nullptr && (has_overflowed || limit->is_abandoned(client_, lock))) [[unlikely]] {
       completion_ = {set_local_outcome({}, limit->get_failure(client_, lock))};
       is_call_abandoned_ = true;
-      return;
+      return true;
     }
-    wait_for_ring(limit != nullptr ? limit->get_abandon_time(client_, lock) : kNever);
+    if (deadline != kNever && posix::read_boot_clock() >= deadline) [[unlikely]] {
+      return false;
+    }
+    wait_for_ring(
+        std::min(deadline, limit != nullptr ? limit->get_abandon_time(client_, lock) : kNever));
   }
 }
 

@@ -68,6 +68,9 @@ class ClientSession {
   void begin_call(Operation& operation, std::size_t context_count = 1);
   // Blocks until one operation of the call ends.
   Status wait_for_outcome(const RequestLimit* limit = nullptr, LockId lock = LockId::none);
+  // The same, but returns nothing if no operation has ended at `deadline`.
+  std::optional<Status> wait_for_outcome_until(MonotonicTime deadline, const RequestLimit& limit,
+                                               LockId lock);
   // Whether the latest wait has ended without the engine.
   bool is_call_abandoned() const { return is_call_abandoned_; }
   // Blocks until the engine has a valid lease, the client stops or limit.deadline has come.
@@ -99,8 +102,10 @@ class ClientSession {
   // Returns false if `operation` has been dropped, or submitted to overflow_session_ instead.
   bool wait_for_space(const Operation& operation, std::string_view payload,
                       const RequestLimit* limit);
-  // Stores the next completion of the call, or of a reply if `is_reply`, in completion_.
-  void wait_for_completion(bool is_reply, const RequestLimit* limit, LockId lock);
+  // Stores the next completion of the call, or of a reply if `is_reply`, in completion_. Returns
+  // false if there is none at `deadline`.
+  bool wait_for_completion(bool is_reply, const RequestLimit* limit, LockId lock,
+                           MonotonicTime deadline = kNever);
   void wait_for_ring(MonotonicTime deadline);
   void request_sequences(const RequestLimit* limit);
   // For rare waits that have no wake-up. Returns false if the client stops first, or the wait is

@@ -116,8 +116,17 @@ void OrphanLocks::claim_orphan(LockId id) {
   }
   bool has_contended_orphan = false;
   bool has_retained_orphan = false;
+  // The confirmation of such an adoption may wait for this one.
+  const auto is_granted_to_transaction = [&](const PersistentLock& orphan) {
+    const LockReference holder = orphan.key.holder;
+    const PoolIndex adopter = orphan.is_unconfirmed && holder.owner == context_.self
+                                  ? PoolIndex{table_.find_lock(holder.lock)}
+                                  : 0;
+    return adopter != 0 && table_[lock].transaction != 0 &&
+           table_[adopter].transaction == table_[lock].transaction;
+  };
   const auto is_claimable = [&](const PersistentLock& orphan) {
-    if (orphan.mode != table_.get_request(lock).request.mode) {
+    if (orphan.mode != table_.get_request(lock).request.mode || is_granted_to_transaction(orphan)) {
       return false;
     }
     const bool is_retained = registry_.has_departed_holder(orphan.key);
