@@ -125,6 +125,21 @@ def test_node_whose_links_drop_large_packets_displaces_no_peer():
         assert cluster.get_incarnations([1, 2]) == incarnations
 
 
+def test_host_that_drops_large_packets_does_not_displace_its_only_peer():
+    """Node 0 would win a tie, and its heartbeats and the membership record fit in small packets."""
+    with start_fault_cluster(2, FAULT_TIMING + "[policy]\nis_demotion_enabled = false\n",
+                             has_network=True) as cluster:
+        incarnations = cluster.get_incarnations([1])
+        cluster.network.block(list_links([0], [1, DISK]), "meta length gt 1400 drop")
+        cluster.connect(0, protocol=3).send_pipeline(
+            [("LOCK", f"@1/{index:060}", "EX", "ASYNC") for index in range(1000)])
+        wait_until(lambda: "evicted" in cluster.read_log("node-1"), "a node is evicted")
+        assert cluster.get_member_ids(1) == {1}
+        cluster.network.heal()
+        cluster.wait_for_members(cluster.node_ids)
+        assert cluster.get_incarnations([1]) == incarnations
+
+
 def test_partition_begins_during_a_rebuild():
     with (start_fault_cluster(5, has_network=True) as cluster,
           check_survival(cluster, [0, 2]) as check):

@@ -7,6 +7,8 @@ namespace {
 
 // A partition decision waits for members that pause repeatedly at most this many timeouts.
 constexpr int kMaxDeferralTimeoutCount = 2;
+// The winner of a partition of two members has this many timeouts to evict the other one.
+constexpr int kMaxDecisionTimeoutCount = kMaxDeferralTimeoutCount + 2;
 // The paths of a shared outage fail and return at different times. This is the largest difference
 // that evicts nobody. It leaves time for a rebuild within the 10 s bound on a request's delay.
 constexpr Duration kSharedOutageTimeout = std::chrono::seconds(7);
@@ -39,6 +41,9 @@ class EvictionDecider {
       return {};
     }
     const NodeMask winners = find_winning_group();
+    if (std::popcount(nodes_) == 2 && established_nodes_ == nodes_ && winners != nodes_) {
+      return plan_two_member_partition(winners);
+    }
     return (winners & own_bit_) != 0 ? plan_victims(nodes_ & ~winners, EvictionCause::partition)
                                      : EvictionPlan{};
   }
@@ -142,12 +147,16 @@ class EvictionDecider {
       return heartbeats.get_running_duration(node).value_or(Duration::zero()) < timeout / 2 ||
              (heartbeats.get_recovering_links(node) & nodes_) != 0;
     });
+    return unstable_nodes == 0 || get_link_failure_duration() >= kMaxDeferralTimeoutCount * timeout;
+  }
+
+  Duration get_link_failure_duration() const {
     Duration failure_duration{};
     visit_nodes(nodes_, [&](NodeId node) {
       failure_duration =
           std::max(failure_duration, input_.heartbeats.get_link_failure_duration(node));
     });
-    return unstable_nodes == 0 || failure_duration >= kMaxDeferralTimeoutCount * timeout;
+    return failure_duration;
   }
 
   // The established members decide among themselves, so no number of others displaces one. Without
@@ -158,6 +167,23 @@ class EvictionDecider {
     NodeMask unestablished_nodes = nodes_ & ~candidates;
     visit_nodes(core, [&](NodeId node) { unestablished_nodes &= ~broken_links_[node]; });
     return core | find_largest_connected_group(broken_links_, unestablished_nodes);
+  }
+
+  // One broken link does not show which host drops large packets, so the winner must first exchange
+  // some with the disk. If it keeps running without evicting the other member, that one wins.
+  EvictionPlan plan_two_member_partition(NodeMask winners) const {
+    const auto winner = static_cast<NodeId>(std::countr_zero(winners));
+    const HeartbeatMonitor& heartbeats = input_.heartbeats;
+    const Duration undecided_duration =
+        std::min(heartbeats.get_running_duration(winner).value_or(Duration::zero()),
+                 get_link_failure_duration());
+    if (winner != own_node_ &&
+        undecided_duration < kMaxDecisionTimeoutCount * input_.timing.suspicion_timeout) {
+      return {};
+    }
+    EvictionPlan plan = plan_victims(nodes_ & ~own_bit_, EvictionCause::partition);
+    plan.needs_path_check = winner == own_node_;
+    return plan;
   }
 
   EvictionPlan plan_victims(NodeMask victims, EvictionCause cause) const {

@@ -23,6 +23,7 @@ struct EvictionPlan {
   std::vector<Eviction> evictions;  // Never includes this node.
   // The number of members that should reach the same decision, and propose it first.
   int proposer_rank = 0;
+  bool needs_path_check = false;  // See ControlRequest::checks_path.
 };
 
 // Costs O(member count squared), and one group search while a link is timed out.

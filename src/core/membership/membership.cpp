@@ -511,7 +511,8 @@ void MembershipAgent::propose_change(MonotonicTime now) {
     proposal.host_fences = std::move(*fences);
     replica_.swap_record(now, proposal);
   } else if (const auto proposal = has_joined() ? propose_member_change(now) : propose_join(now)) {
-    replica_.swap_record(now, *proposal);
+    replica_.swap_record(now, *proposal,
+                         state_ == MemberState::member && eviction_plan_.needs_path_check);
   }
 }
 

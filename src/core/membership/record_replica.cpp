@@ -103,10 +103,12 @@ bool RecordReplica::synchronize_record(MonotonicTime now) {
   return is_current;
 }
 
-void RecordReplica::swap_record(MonotonicTime now, const MembershipRecord& proposal) {
+void RecordReplica::swap_record(MonotonicTime now, const MembershipRecord& proposal,
+                                bool checks_path) {
   send_request(now, {.operation = ControlOperation::swap_record,
                      .revision = revision_,
-                     .bytes = encode_record(proposal)});
+                     .bytes = encode_record(proposal),
+                     .checks_path = checks_path});
 }
 
 bool RecordReplica::install_record(std::uint64_t revision, MembershipRecord record) {

@@ -35,7 +35,7 @@ class RecordReplica {
   // Reads the record if this copy is behind the disk. Returns whether swap_record() may follow.
   bool synchronize_record(MonotonicTime now);
   // Asks the disk to replace the revision of get_record() by `proposal`.
-  void swap_record(MonotonicTime now, const MembershipRecord& proposal);
+  void swap_record(MonotonicTime now, const MembershipRecord& proposal, bool checks_path = false);
 
   // Its events may lag by one read of the disk.
   const MembershipRecord& get_record() const { return record_; }

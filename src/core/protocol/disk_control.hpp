@@ -37,6 +37,8 @@ struct ControlRequest {
   MemberId target = MemberId::none;
   std::uint64_t revision = 0;
   std::string bytes;
+  // A swap_record first exchanges full-sized packets with the disk. An observer's always does.
+  bool checks_path = false;
 };
 
 enum class ControlOutcome : std::uint8_t {

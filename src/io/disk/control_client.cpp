@@ -130,8 +130,9 @@ class DiskControlClient::Implementation {
       case ControlOperation::read_record:
         return read_value(connection, disk::kRecordOffset, reply);
       case ControlOperation::swap_record:
-        return disk::is_observer(request.issuer) ? check_path_and_swap_record(connection, request)
-                                                 : swap_record(connection, request);
+        return request.checks_path || disk::is_observer(request.issuer)
+                   ? check_path_and_swap_record(connection, request)
+                   : swap_record(connection, request);
       case ControlOperation::write_heartbeat:
         if (!disk::is_observer(request.issuer) && !connection.is_witness) {
           witness_flushes(connection);
@@ -166,8 +167,9 @@ class DiskControlClient::Implementation {
                 {request.id, ControlOutcome::ok, request.revision + 1, request.bytes});
   }
 
-  // Sends full-sized packets in both directions first. So a node does not join through a path that
-  // would carry its heartbeats but not its data. The read's reply implies that the write arrived.
+  // Sends full-sized packets in both directions first. So no node joins or wins a partition through
+  // a path that would carry its heartbeats but not its data. The read's reply implies that the
+  // write arrived.
   void check_path_and_swap_record(ControlConnection& connection, const ControlRequest& request) {
     const auto buffer = std::make_shared<std::vector<std::byte>>(kPathCheckSize);
     const auto complete = [this, &connection, buffer, request](int error) {
