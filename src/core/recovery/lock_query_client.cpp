@@ -9,6 +9,9 @@ namespace interlock {
 namespace {
 
 constexpr std::size_t kMaxQueryCount = 65536;
+// The other members answer a round in one step, so this limits their stalls and send queues. A name
+// has at most one round.
+constexpr std::size_t kMaxRoundCount = 16;
 
 // Holders, queued conversions, queued new requests, and then the requests without a position.
 auto get_queue_key(const ReportedLock& lock) {
@@ -16,6 +19,12 @@ auto get_queue_key(const ReportedLock& lock) {
   const bool is_pending = details.requested_mode.has_value();
   return std::tuple(std::string_view(details.name), is_pending, is_pending && lock.sequence == 0,
                     !details.held_mode, lock.sequence, details.owner, details.transaction);
+}
+
+void sort_reported_locks(std::vector<ReportedLock>& locks) {
+  if (!std::ranges::is_sorted(locks, {}, get_queue_key)) {
+    std::ranges::stable_sort(locks, {}, get_queue_key);
+  }
 }
 
 }  // namespace
@@ -37,15 +46,68 @@ Status LockQueryClient::start_query(const LockQuery& query, Output output,
                   context_.now};
   if (query.type != LockQueryType::resource) {
     orphans_.schedule_after_barrier([this, id] { read_orphans(id); });
-  } else if (!is_suspended_) {
-    send_resource_query(id, queries_[id]);
+  } else {
+    enqueue_query(id, queries_[id].name);
+    start_rounds();
   }
   return {};
 }
 
-void LockQueryClient::send_resource_query(std::uint64_t id, const Query& query) {
-  context_.outbox.send(shard_map_.get_directory_node(HashedName(query.name)),
-                       ResourceQuery{{context_.view.epoch, context_.self, query.name}, id});
+void LockQueryClient::enqueue_query(std::uint64_t id, const std::string& name) {
+  const auto [entry, is_new] = waiting_queries_.try_emplace(name);
+  entry->second.push_back(id);
+  if (is_new) {
+    waiting_names_.push_back(name);
+  }
+}
+
+void LockQueryClient::start_rounds() {
+  auto name = waiting_names_.begin();
+  while (!is_suspended_ && name != waiting_names_.end() && rounds_.size() < kMaxRoundCount) {
+    if (std::ranges::any_of(rounds_,
+                            [&](const auto& entry) { return entry.second.name == *name; })) {
+      ++name;
+      continue;
+    }
+    const std::uint64_t round_id = ++last_query_id_;
+    rounds_[round_id] = {*name, std::move(waiting_queries_.extract(*name).mapped())};
+    context_.outbox.send(shard_map_.get_directory_node(HashedName(*name)),
+                         ResourceQuery{{context_.view.epoch, context_.self, *name}, round_id});
+    name = waiting_names_.erase(name);
+  }
+}
+
+void LockQueryClient::record_part(Round& round, const LockQueryReport& report) {
+  round.locks.insert(round.locks.end(), report.locks.begin(), report.locks.end());
+  round.part_count += report.part_count;
+  if (report.ends_part && ++round.finished_part_count == round.part_count) {
+    sort_reported_locks(round.locks);
+    // The master may not know of its demotion. A serving member then announces the new epoch first.
+    barrier_.start_barrier([this, round_id = report.query] { deliver_round(round_id); });
+  }
+}
+
+void LockQueryClient::deliver_round(std::uint64_t round_id) {
+  const auto entry = rounds_.find(round_id);
+  if (entry == rounds_.end()) {
+    return;
+  }
+  Round& round = entry->second;
+  for (std::size_t count = 0; count < context_.slice_size && !round.query_ids.empty();
+       round.query_ids.pop_front()) {
+    if (const auto query = queries_.find(round.query_ids.front()); query != queries_.end()) {
+      for (const ReportedLock& lock : round.locks) {
+        query->second.output->append_element(lock.details);
+      }
+      count += 1 + round.locks.size();
+      finish_query(query->first, StatusCode::ok);
+    }
+  }
+  if (!round.query_ids.empty()) {
+    return orphans_.schedule_task([this, round_id] { deliver_round(round_id); });
+  }
+  rounds_.erase(entry);
+  start_rounds();
 }
 
 void LockQueryClient::read_orphans(std::uint64_t id) {
@@ -120,40 +182,30 @@ void LockQueryClient::send_next_purge(std::uint64_t id, Query& query) {
 }
 
 void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& report) {
-  const auto entry = queries_.find(report.query);
-  if (entry == queries_.end()) {
-    return;
-  }
-  Query& query = entry->second;
   for (const auto& [details, sequence] : report.locks) {
     if (details.name.size() > kMaxNameSize || details.label.size() > kMaxLabelSize) {
       throw ProtocolError("a reported lock has a name or a label of more than 255 bytes");
     }
   }
+  if (const auto round = rounds_.find(report.query); round != rounds_.end()) {
+    return record_part(round->second, report);
+  }
+  const auto entry = queries_.find(report.query);
+  if (entry == queries_.end() || entry->second.type != LockQueryType::purge_orphans) {
+    return;
+  }
+  Query& query = entry->second;
   query.locks.insert(query.locks.end(), report.locks.begin(), report.locks.end());
-  if (query.type != LockQueryType::resource) {
-    query.awaited_keeper = MemberId::none;
-    query.needs_another_pass |= report.locks.size() != query.awaited_orphan_count;
-    if (query.unpurged_locks.empty()) {
-      move_to_output(query);
-    }
-    return send_next_purge(report.query, query);
+  query.awaited_keeper = MemberId::none;
+  query.needs_another_pass |= report.locks.size() != query.awaited_orphan_count;
+  if (query.unpurged_locks.empty()) {
+    move_to_output(query);
   }
-  query.part_count += report.part_count;
-  if (report.ends_part && ++query.finished_part_count == query.part_count) {
-    // The master may not know of its demotion. A serving member then announces the new epoch first.
-    barrier_.start_barrier([this, id = report.query] {
-      if (queries_.contains(id)) {
-        finish_query(id, StatusCode::ok);
-      }
-    });
-  }
+  send_next_purge(report.query, query);
 }
 
 void LockQueryClient::move_to_output(Query& query) {
-  if (!std::ranges::is_sorted(query.locks, {}, get_queue_key)) {
-    std::ranges::stable_sort(query.locks, {}, get_queue_key);
-  }
+  sort_reported_locks(query.locks);
   for (const ReportedLock& lock : std::exchange(query.locks, {})) {
     query.output->append_element(lock.details);
   }
@@ -167,16 +219,17 @@ void LockQueryClient::finish_query(std::uint64_t id, StatusCode status) {
 
 void LockQueryClient::begin_epoch() {
   is_suspended_ = true;
-  for (auto& [id, query] : std::exchange(queries_, {})) {
+  rounds_.clear();
+  waiting_queries_.clear();
+  waiting_names_.clear();
+  for (auto next = queries_.begin(); next != queries_.end();) {
+    auto& [id, query] = *next++;
     if (query.type == LockQueryType::resource) {
-      query.part_count = query.finished_part_count = 0;
-      query.locks.clear();
-      queries_[++last_query_id_] = std::move(query);
+      enqueue_query(id, query.name);
       continue;
     }
     query.needs_another_pass = true;  // Its barrier follows the releases that the rebuild delays.
     const MemberId keeper = query.awaited_keeper;
-    queries_[id] = std::move(query);
     if (keeper != MemberId::none && !context_.view.contains(keeper)) {
       finish_query(id, StatusCode::retryable);
     }
@@ -187,13 +240,8 @@ void LockQueryClient::resume_queries() {
   for (const std::uint64_t id : std::exchange(suspended_reads_, {})) {
     orphans_.schedule_after_barrier([this, id] { read_orphans(id); });
   }
-  if (std::exchange(is_suspended_, false)) {
-    for (const auto& [id, query] : queries_) {
-      if (query.type == LockQueryType::resource) {
-        send_resource_query(id, query);
-      }
-    }
-  }
+  is_suspended_ = false;
+  start_rounds();
 }
 
 void LockQueryClient::fail_older(MonotonicTime time, StatusCode status) {
@@ -202,7 +250,20 @@ void LockQueryClient::fail_older(MonotonicTime time, StatusCode status) {
       finish_query(id, status);
     }
   }
-  std::erase_if(suspended_reads_, [this](std::uint64_t id) { return !queries_.contains(id); });
+  const auto is_finished = [this](std::uint64_t id) { return !queries_.contains(id); };
+  std::erase_if(suspended_reads_, is_finished);
+  // Queries fail in the order of their IDs.
+  std::erase_if(rounds_,
+                [&](const auto& entry) { return is_finished(entry.second.query_ids.back()); });
+  for (auto& [name, ids] : waiting_queries_) {
+    ids.erase(ids.begin(), std::ranges::find_if_not(ids, is_finished));
+  }
+  if (std::erase_if(waiting_queries_, [](const auto& entry) { return entry.second.empty(); }) !=
+      0) {
+    std::erase_if(waiting_names_,
+                  [this](const std::string& name) { return !waiting_queries_.contains(name); });
+  }
+  start_rounds();
 }
 
 }  // namespace interlock

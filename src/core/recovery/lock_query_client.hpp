@@ -1,6 +1,7 @@
 // Runs this node's queries of a resource's locks, and its listings and purges of orphans.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -10,9 +11,9 @@
 
 namespace interlock {
 
-// The query of a resource starts again in each new epoch, under
-// a new ID. A listing reads the registry in slices. So does a purge, which asks the keepers, and
-// makes another pass until none of them refuses an orphan.
+// The queries of one resource share a round of messages that starts after their calls, and again in
+// each new epoch. A listing reads the registry in slices. So does a purge, which asks the keepers,
+// and makes another pass until none of them refuses an orphan.
 class LockQueryClient {
  public:
   using Output = std::shared_ptr<EncodedList<LockDetails>>;
@@ -47,11 +48,21 @@ class LockQueryClient {
     MemberId awaited_keeper = MemberId::none;
     std::size_t awaited_orphan_count = 0;
     bool needs_another_pass = false;
+  };
+
+  struct Round {
+    std::string name;
+    std::deque<std::uint64_t> query_ids;
+    std::vector<ReportedLock> locks;
     std::uint32_t part_count = 0;  // 0 while it is unknown.
     std::uint32_t finished_part_count = 0;
   };
 
-  void send_resource_query(std::uint64_t id, const Query& query);
+  void enqueue_query(std::uint64_t id, const std::string& name);
+  void start_rounds();
+  void record_part(Round& round, const LockQueryReport& report);
+  // Finishes one slice of the queries of a complete round, and schedules the next.
+  void deliver_round(std::uint64_t round_id);
   void read_orphans(std::uint64_t id);
   void repeat_pass(std::uint64_t id, Query& query);
   void send_next_purge(std::uint64_t id, Query& query);
@@ -63,7 +74,11 @@ class LockQueryClient {
   MemberBarrier& barrier_;
   OrphanLocks& orphans_;
   std::map<std::uint64_t, Query> queries_;
-  std::uint64_t last_query_id_ = 0;
+  std::map<std::uint64_t, Round> rounds_;  // By the ID in their messages.
+  // The resource queries without a round, by name, and those names in arrival order.
+  std::map<std::string, std::deque<std::uint64_t>> waiting_queries_;
+  std::deque<std::string> waiting_names_;
+  std::uint64_t last_query_id_ = 0;  // Also of rounds.
   bool is_suspended_ = true;
   std::vector<std::uint64_t> suspended_reads_;
 };
