@@ -6,8 +6,12 @@
 
 **Cause.** libnbd takes a key only from a path, which is below `/proc`.
 
-**Fix.** Each disk thread calls `unshare(CLONE_FS)` at its start, and so keeps its root directory.
+**Failed attempt.** Each disk thread called `unshare(CLONE_FS)`, and so kept its root directory. That left those threads
+unconfined, failed under a seccomp filter that forbids the call, and caused [API-45](bug-api-45-seccomp-probes.md).
 
-**Test.** `tests/bugs/operator/chroot_prevents_disk_reconnection.py`.
+**Fix.** A connection needs no path. If the key's path does not resolve, `TlsTunnel` runs TLS with the key in memory, and
+libnbd speaks plain NBD to it over a socket pair.
 
-**Cost.** `chroot` does not confine those threads. Under a seccomp filter that forbids the call, the bug remains.
+**Tests.** `chroot_prevents_disk_reconnection.py` and `seccomp_filter_breaks_disk_reconnection.py` in `tests/bugs/operator`.
+
+**Cost.** One thread and two more copies for such a connection.

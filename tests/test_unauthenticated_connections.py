@@ -1,19 +1,22 @@
-"""Connections without a key are bounded, and displace no connection of another host."""
+"""Connections without a key are bounded, and keep out no process that has the key."""
 
 import contextlib
 import os
 import resource
+import select
 import socket
 import struct
+import subprocess
 
 import pytest
 
-from support.cluster import TOLERANT_TIMING
+from support.cluster import BINARY, TOLERANT_TIMING
 from support.disk_access import write_bytes
 from support.waiting import TIMEOUT, wait_until
 
 GREETING_SIZE = 18
 HANDSHAKE_TIMEOUT = 10
+TLS_HANDSHAKE_PREFIX = b"\x16\x03"
 
 
 @pytest.fixture(name="connect")
@@ -80,3 +83,86 @@ def test_flood_displaces_only_its_own_connections(create_cluster, connect, addre
         connections[-1].sendall(preamble)
     wait_until(lambda: any(map(is_closed, connections[1:])), "a connection is displaced")
     assert not is_closed(connections[0])
+
+
+@contextlib.contextmanager
+def intercept_command(cluster, address_index, command):
+    """Starts a command with a listener in place of one address. Yields the process and listener."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(TIMEOUT)
+        config_file = cluster.directory / "intercepted.toml"
+        config_file.write_text(cluster.config_file.read_text().replace(
+            cluster.addresses[address_index], "%s:%d" % listener.getsockname()))
+        with subprocess.Popen(
+                [BINARY, command, "--config", config_file, "--timeout", str(round(TIMEOUT * 1000))],
+                stdout=subprocess.PIPE) as process:
+            try:
+                yield process, listener
+            finally:
+                process.kill()
+
+
+def exceed_limit(connect, address, first_message, limit):
+    """Opens connections from the members' own address until the first of them is displaced."""
+    connections = []
+
+    def open_connection():
+        connections.append(connect(address))
+        connections[-1].sendall(first_message)
+        return is_closed(connections[0])
+
+    for _ in range(limit):
+        open_connection()
+    wait_until(open_connection, "the first connection is displaced")
+    for connection in connections:
+        connection.close()
+
+
+def relay_connection(client, server, interrupt_handshake):
+    """Calls interrupt_handshake() while the server's first TLS record is in transit."""
+    is_interrupted = False
+    with client, server, contextlib.suppress(ConnectionError):
+        while data := (source := select.select([client, server], [], [], TIMEOUT)[0][0]).recv(4096):
+            if source is server and TLS_HANDSHAKE_PREFIX in data and not is_interrupted:
+                is_interrupted = True
+                interrupt_handshake()
+            (client if source is server else server).sendall(data)
+    assert is_interrupted
+
+
+@pytest.mark.parametrize("address_index, command, preamble, limit, expected_output", [
+    pytest.param(0, "events", b"", 512, b"joined", id="disk"),
+    pytest.param(1, "status", b"O", 32, b"complete", id="operator")])
+def test_displaced_client_proves_its_key_first_and_outlasts_a_flood(
+        create_cluster, connect, address_index, command, preamble, limit, expected_output):
+    cluster = create_cluster(1, TOLERANT_TIMING).start()
+    address = cluster.addresses[address_index]
+
+    def run_flood():
+        exceed_limit(connect, address, preamble, limit)
+        poller = select.poll()
+        poller.register(server, select.POLLRDHUP)
+        assert not poller.poll(0)
+
+    with intercept_command(cluster, address_index, command) as (process, listener):
+        listener.accept()[0].close()
+        client = listener.accept()[0]
+        client.settimeout(TIMEOUT)
+        assert TLS_HANDSHAKE_PREFIX in client.recv(4096, socket.MSG_PEEK)
+        server = connect(address)
+        relay_connection(client, server, run_flood)
+        assert expected_output in process.communicate(timeout=TIMEOUT)[0]
+
+
+def test_peer_port_prefers_a_proof_of_the_key_and_bounds_replays(create_cluster, connect):
+    cluster = create_cluster(1, TOLERANT_TIMING).start()
+    address = cluster.addresses[1]
+    with intercept_command(cluster, 1, "status") as (_, listener), listener.accept()[0] as client:
+        assert client.recv(1) == b"O"
+        client_hello = client.recv(4096)
+    member = connect(address)
+    member.sendall(client_hello)
+    assert member.recv(4096).startswith(TLS_HANDSHAKE_PREFIX)
+    exceed_limit(connect, address, b"", 128)
+    assert not is_closed(member)
+    exceed_limit(connect, address, client_hello, 128)

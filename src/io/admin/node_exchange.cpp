@@ -28,10 +28,18 @@ class NodeExchange final : private transport::ConnectionOwner {
     if (addresses_.empty()) {
       resolve_address();
     }
-    if (has_untried_address() && (!connection_ || now >= next_attempt_time_)) {
+    const bool is_expired = now - last_progress_time_ >= timeout;
+    if (is_expired && !rejection_cause_.empty()) {
+      fail(rejection_cause_);
+    } else if (has_connected_ && !connection_) {
+      if (now >= next_attempt_time_) {
+        --attempt_count_;
+        connect_to_next_address(now);
+      }
+    } else if (has_untried_address() && (!connection_ || now >= next_attempt_time_)) {
       next_attempt_time_ = now + timeout / (2 * addresses_.size());
       connect_to_next_address(now);
-    } else if (!result_ && now - last_progress_time_ >= timeout) {
+    } else if (!result_ && is_expired) {
       result_ = Status(StatusCode::io_error, fmt::format("timed out after {} ms", timeout / 1ms));
       connection_.reset();
     }
@@ -62,14 +70,27 @@ class NodeExchange final : private transport::ConnectionOwner {
   }
 
   void handle_progress(MonotonicTime now, transport::Connection& connection) override try {
-    last_progress_time_ = now;
+    if (connection.has_received()) {
+      rejection_cause_.clear();
+    } else if (connection.has_failed() && !connection.is_refused() && has_connected_) {
+      // A node at its connection limit has closed this one, before the query was sent.
+      rejection_cause_ = connection.get_error();
+      next_attempt_time_ = now + kPollInterval;
+      connection_.reset();
+      return;
+    }
+    if (rejection_cause_.empty()) {
+      last_progress_time_ = now;
+    }
     if (connection.has_failed()) {
       refusal_count_ += connection.is_refused() ? 1 : 0;
       fail(connection.get_error());
       return;
     }
-    if (!std::exchange(has_connected_, true)) {
-      send(descriptor_, &transport::kOperatorPreamble, 1, MSG_NOSIGNAL);
+    if (!connection.has_tls()) {
+      has_connected_ = true;
+      // The preamble shares a packet with the proof of the key.
+      send(descriptor_, &transport::kOperatorPreamble, 1, MSG_NOSIGNAL | MSG_MORE);
       connection.start_tls(tls_);
     }
     if (connection.is_authenticated() && !std::exchange(has_sent_, true)) {
@@ -100,6 +121,7 @@ class NodeExchange final : private transport::ConnectionOwner {
   std::size_t refusal_count_ = 0;
   MonotonicTime next_attempt_time_;
   bool has_connected_ = false;
+  std::string rejection_cause_;  // Set while the node closes each connection without an answer.
   std::optional<transport::Connection> connection_;
   int descriptor_ = -1;  // Owned by connection_.
   bool has_sent_ = false;

@@ -74,16 +74,17 @@ MonotonicTime OperatorEndpoint::get_next_deadline() const {
   return deadline;
 }
 
+// One socket per loop iteration, so that a proof of the key is read before a flood displaces it.
 void OperatorEndpoint::handle_events(MonotonicTime now, std::uint32_t /*events*/) {
-  wake_descriptor_.clear_readable();
-  std::vector<posix::FileDescriptor> sockets;
-  {
-    const std::lock_guard lock(mutex_);
-    sockets.swap(adopted_sockets_);
+  std::unique_lock lock(mutex_);
+  if (adopted_sockets_.empty()) {
+    wake_descriptor_.clear_readable();
+    return;
   }
-  for (posix::FileDescriptor& socket : sockets) {
-    start_session(now, std::move(socket));
-  }
+  posix::FileDescriptor socket = std::move(adopted_sockets_.front());
+  adopted_sockets_.erase(adopted_sockets_.begin());
+  lock.unlock();
+  start_session(now, std::move(socket));
 }
 
 void OperatorEndpoint::start_session(MonotonicTime now, posix::FileDescriptor socket) try {
@@ -93,7 +94,8 @@ void OperatorEndpoint::start_session(MonotonicTime now, posix::FileDescriptor so
         transport::select_displaced_connection(sessions_, [](const QuerySession& other) {
           return other.connection->is_authenticated()
                      ? std::nullopt
-                     : std::optional(other.connection->get_peer_host());
+                     : std::optional(transport::DisplacementCandidate{
+                           other.connection->get_peer_host(), other.connection->has_key_proof()});
         });
     if (displaced == sessions_.end()) {
       log_rejection(now, fmt::format("{} queries are in progress", kMaxSessionCount));

@@ -4,7 +4,7 @@ set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_servic
 interlock_add_component(disk
   SOURCES backup_format.cpp client_thread.cpp control_client.cpp data_client.cpp image_backup.cpp
           nbd_channel.cpp partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp
-          ${service_sources}
+          tcp_connector.cpp tls_tunnel.cpp ${service_sources}
   LIBRARIES interlock_config interlock_transport PkgConfig::libnbd Threads::Threads)
 
 if(NOT INTERLOCK_BUILD_PROGRAM)

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "posix/seccomp_probe.hpp"
 #include "posix/signals.hpp"
 
 namespace interlock::disk {
@@ -18,20 +17,11 @@ int get_poll_timeout_ms(MonotonicTime deadline) {
       std::chrono::ceil<std::chrono::milliseconds>(std::max(remaining, Duration::zero())).count());
 }
 
-// libnbd reads the key of each new connection through /proc, so a later chroot() of the application
-// must not affect the calling thread.
-void retain_root_directory() {
-  if (::prctl(PR_GET_SECCOMP) == 0 || posix::probe_system_call(SYS_unshare, CLONE_FS)) {
-    ::unshare(CLONE_FS);
-  }
-}
-
 }  // namespace
 
 ClientThread::ClientThread(ChannelSource get_channels) : get_channels_(std::move(get_channels)) {
   thread_ = posix::start_thread_without_signals([this] {
     pthread_setname_np(pthread_self(), "interlock-disk");
-    retain_root_directory();
     while (run_tasks()) {
       poll_channels();
     }

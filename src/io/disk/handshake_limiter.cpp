@@ -31,8 +31,10 @@ void HandshakeLimiter::add_socket(int socket) {
   if (handshakes_.size() <= get_max_handshake_count()) {
     return;
   }
-  const auto displaced = transport::select_displaced_connection(
-      handshakes_, [](const Handshake& other) { return std::string_view(other.host); });
+  const auto displaced =
+      transport::select_displaced_connection(handshakes_, [](const Handshake& other) {
+        return transport::DisplacementCandidate{other.host, other.has_key_proof};
+      });
   displaced_socket_ = displaced->socket;
   ::shutdown(displaced_socket_, SHUT_RDWR);
   handshakes_.erase(displaced);
@@ -45,6 +47,13 @@ void HandshakeLimiter::remove_socket(int socket) {
   if (socket == displaced_socket_) {
     displaced_socket_ = -1;
     socket_removed_.notify_all();
+  }
+}
+
+void HandshakeLimiter::record_key_proof(int socket) {
+  const std::lock_guard lock(mutex_);
+  for (Handshake& handshake : handshakes_) {
+    handshake.has_key_proof |= handshake.socket == socket;
   }
 }
 

@@ -29,6 +29,8 @@ class HandshakeLimiter {
   void add_socket(int socket);
   // Ignores a descriptor that was not added.
   void remove_socket(int socket);
+  // See transport::DisplacementCandidate.
+  void record_key_proof(int socket);
   // Counts a read of `size` bytes. Returns false if that takes an added `socket` past
   // kMaxPlaintextSize.
   bool try_reserve_input(int socket, std::size_t size);
@@ -40,6 +42,7 @@ class HandshakeLimiter {
     std::string host;
     MonotonicTime deadline;
     std::size_t remaining_input_size = kMaxPlaintextSize;
+    bool has_key_proof = false;
   };
 
   std::mutex mutex_;

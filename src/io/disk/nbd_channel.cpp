@@ -10,6 +10,7 @@
 #include "base/check.hpp"
 #include "base/text.hpp"
 #include "config/key_file.hpp"
+#include "disk/tls_tunnel.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::disk {
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
 constexpr Duration kResolutionPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(2);
+constexpr int kConnectAttemptCount = 16;  // In one silence timeout.
 // A refused key looks like a service that died during the TLS handshake, or like a key file that is
 // being rewritten. Only this many consecutive failures, about a second of them, are a refusal.
 constexpr std::size_t kMaxKeyFailureCount = 50;
@@ -40,12 +42,15 @@ bool retain_tls_library() {
   return initialize != nullptr && initialize() == 0;
 }
 
-// While nothing listens on a local `target` in the ephemeral range, connect() can select it as the
-// source. The socket is then connected to itself, and keeps the service from binding its port.
-bool is_connected_to_itself(int socket, const SocketAddress& target) {
-  SocketAddress source{.size = sizeof(sockaddr_storage)};
-  return ::getsockname(socket, reinterpret_cast<sockaddr*>(&source.storage), &source.size) == 0 &&
-         source == target;
+// libnbd takes a key only from a file, which it reads in the middle of the handshake. Returns the
+// path of the new `file`, or "" if it has none, as after a chroot() to a directory without /proc.
+std::string store_key_line(const PresharedKey& key, posix::FileDescriptor& file) {
+  file = posix::FileDescriptor(::memfd_create("interlock-key", MFD_CLOEXEC));
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", file.get());
+  const bool is_readable = file.is_open() &&
+                           posix::write_range(file.get(), 0, format_key_line(key)) == 0 &&
+                           ::access(path.c_str(), F_OK) == 0;
+  return is_readable ? path : "";
 }
 
 }  // namespace
@@ -69,7 +74,7 @@ NbdChannel::~NbdChannel() {
 
 pollfd NbdChannel::get_poll_request() const {
   if (!handle_) {
-    return {.fd = -1};
+    return connector_ ? connector_->get_poll_request() : pollfd{.fd = -1};
   }
   const unsigned direction = nbd_aio_get_direction(handle_.get());
   const int events = ((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
@@ -82,7 +87,7 @@ MonotonicTime NbdChannel::get_next_deadline() const {
     return kNever;
   }
   if (!handle_) {
-    return next_connection_time_;
+    return connector_ ? connector_->get_next_deadline() : next_connection_time_;
   }
   if (admission_poll_time_ != kNever) {
     return admission_poll_time_;
@@ -97,8 +102,11 @@ void NbdChannel::run_iteration(MonotonicTime now, int poll_events) {
   if (handle_ && poll_events != 0) {
     process_events(now, poll_events);
   }
-  if (!handle_ && !queued_.empty() && now >= next_connection_time_) {
+  if (!handle_ && !connector_ && !queued_.empty() && now >= next_connection_time_) {
     start_connection(now);
+  }
+  if (connector_) {
+    poll_connector(now);
   }
   if (handle_ && !is_open_ && nbd_aio_is_ready(handle_.get()) == 1) {
     finish_handshake(now);
@@ -131,6 +139,23 @@ void NbdChannel::start_connection(MonotonicTime now) {
     }
     untried_addresses_ = **resolution;
   }
+  last_activity_time_ = now;
+  connector_.emplace(untried_addresses_.front(), silence_timeout_ / kConnectAttemptCount);
+}
+
+void NbdChannel::poll_connector(MonotonicTime now) {
+  Result<posix::FileDescriptor> socket = connector_->poll_connection(now);
+  if (!socket.is_ok()) {
+    handle_connection_failure(now, socket.get_status().get_message());
+  } else if (socket->is_open()) {
+    connector_.reset();
+    start_handshake(now, std::move(*socket));
+  } else if (now >= last_activity_time_ + silence_timeout_) {
+    detect_silence(now);
+  }
+}
+
+void NbdChannel::start_handshake(MonotonicTime now, posix::FileDescriptor socket) {
   const auto [keys, key_file_status] = load_current_keys(key_file_);
   if (keys.empty()) {
     fail_commands(now, kDisconnectedError, key_file_status.get_message());
@@ -138,45 +163,36 @@ void NbdChannel::start_connection(MonotonicTime now) {
   }
   // Trying every key in turn tolerates a rotation that reaches the hosts in any order.
   const PresharedKey& key = keys[key_failure_count_ % keys.size()];
-  // libnbd takes a key only from a file, which it reads in the middle of the handshake.
-  key_line_file_ = posix::FileDescriptor(::memfd_create("interlock-key", MFD_CLOEXEC));
-  if (const int error = key_line_file_.is_open()
-                            ? posix::write_range(key_line_file_.get(), 0, format_key_line(key))
-                            : errno) {
-    fail_commands(now, kDisconnectedError,
-                  posix::make_file_error("copy a key of", key_file_, error).get_message());
-    return;
+  const std::string key_path = handshake_error_.empty() ? store_key_line(key, key_line_file_) : "";
+  if (key_path.empty()) {
+    try {
+      tunnel_ = std::make_unique<TlsTunnel>(std::move(socket), key);
+    } catch (const std::system_error& error) {
+      fail_commands(now, kDisconnectedError, error.what());
+      return;
+    }
+    socket = tunnel_->take_client_socket();
   }
   // The clock orders the connections of successive channels of one incarnation too.
   export_name_.generation =
       std::max<std::uint64_t>(export_name_.generation + 1, now.time_since_epoch().count());
   export_name_.seen_position = positions_.get_position();
   last_activity_time_ = now;
-  const SocketAddress& target = untried_addresses_.front();
-  if (!create_handle(key) ||
-      nbd_aio_connect(handle_.get(), target.get_native_address(), target.size) != 0) {
-    // With a fast service, the whole handshake runs and fails inside nbd_aio_connect().
+  if (!create_handle(key, key_path) ||
+      nbd_aio_connect_socket(handle_.get(), socket.release()) != 0) {
+    // With a fast service, the whole handshake runs and fails inside nbd_aio_connect_socket().
     handle_connection_error(now, get_library_error());
-    return;
   }
-  const int socket = nbd_aio_get_fd(handle_.get());
-  if (is_connected_to_itself(socket, target)) {
-    const linger reset{.l_onoff = 1};  // TIME_WAIT would keep the port for another minute.
-    ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
-    handle_connection_failure(now, "connect: Connection refused");
-    return;
-  }
-  posix::ForkHandler::register_socket(socket);
 }
 
-bool NbdChannel::create_handle(const PresharedKey& key) {
+bool NbdChannel::create_handle(const PresharedKey& key, const std::string& key_path) {
   [[maybe_unused]] static const bool has_tls_reference = retain_tls_library();
   handle_.reset(nbd_create());
   nbd_handle* handle = handle_.get();
-  const std::string key_path = fmt::format("/proc/thread-self/fd/{}", key_line_file_.get());
-  return handle != nullptr && nbd_set_tls(handle, LIBNBD_TLS_REQUIRE) == 0 &&
-         nbd_set_tls_username(handle, key.identity.c_str()) == 0 &&
-         nbd_set_tls_psk_file(handle, key_path.c_str()) == 0 &&
+  return handle != nullptr &&
+         (key_path.empty() || (nbd_set_tls(handle, LIBNBD_TLS_REQUIRE) == 0 &&
+                               nbd_set_tls_username(handle, key.identity.c_str()) == 0 &&
+                               nbd_set_tls_psk_file(handle, key_path.c_str()) == 0)) &&
          nbd_set_export_name(handle, format_export_name(export_name_).c_str()) == 0 &&
          nbd_set_full_info(handle, true) == 0 &&
          nbd_set_request_structured_replies(handle, false) == 0;
@@ -209,6 +225,7 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   ++connection_count_;
   sent_write_count_ = 0;
   key_failure_count_ = 0;
+  handshake_error_.clear();
   is_open_ = true;
 }
 
@@ -241,12 +258,23 @@ void NbdChannel::process_events(MonotonicTime now, int poll_events) {
 }
 
 void NbdChannel::handle_connection_error(MonotonicTime now, const std::string& cause) {
-  // libnbd has no error code for a failed TLS handshake; its message names the GnuTLS function.
-  if (!is_open_ && cause.find("gnutls_handshake") != std::string::npos) {
-    handle_key_failure(
-        now, fmt::format("the service refuses every key in {} ({})", key_file_.native(), cause));
-  } else {
+  if (is_open_) {
     handle_connection_failure(now, cause);
+    return;
+  }
+  if (!tunnel_) {
+    handshake_error_ = cause;
+  }
+  // libnbd sees any failure of a tunnel as the end of its input.
+  const std::string explanation = handshake_error_.empty() ? cause : handshake_error_;
+  // libnbd has no error code for a failed TLS handshake; its message names the GnuTLS function.
+  if (tunnel_ ? tunnel_->has_key_failure() : cause.find("gnutls_handshake") != std::string::npos) {
+    handle_key_failure(now, fmt::format("the service refuses every key in {} ({})",
+                                        key_file_.native(), explanation));
+  } else if (tunnel_) {
+    handle_connection_failure(now, explanation);
+  } else {
+    close_connection(now);
   }
 }
 
@@ -352,7 +380,9 @@ void NbdChannel::handle_key_failure(MonotonicTime now, std::string_view cause) {
 
 void NbdChannel::close_connection(MonotonicTime now) {
   next_connection_time_ = is_open_ ? now : now + kReconnectInterval;
+  connector_.reset();
   handle_.reset();
+  tunnel_.reset();
   key_line_file_ = {};
   is_open_ = false;
   admission_poll_time_ = kNever;
@@ -362,6 +392,7 @@ void NbdChannel::close_connection(MonotonicTime now) {
 void NbdChannel::fail_commands(MonotonicTime now, int error, std::string_view cause) {
   failure_cause_ = fmt::format("disk {}: {}", format_address(address_), escape_bytes(cause));
   key_failure_count_ = 0;
+  handshake_error_.clear();
   untried_addresses_.clear();
   close_connection(now);
   const auto in_flight = std::exchange(in_flight_, {});

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/time.hpp"
@@ -14,10 +15,13 @@
 #include "config/resolver.hpp"
 #include "disk/disk_protocol.hpp"
 #include "disk/position_tracker.hpp"
+#include "disk/tcp_connector.hpp"
 
 struct nbd_handle;
 
 namespace interlock::disk {
+
+class TlsTunnel;
 
 // The connection failed. The command may have run, or may run until the next connection opens.
 inline constexpr int kDisconnectedError = ENOTCONN;
@@ -71,7 +75,10 @@ class NbdChannel {
 
  private:
   void start_connection(MonotonicTime now);
-  bool create_handle(const PresharedKey& key);
+  void poll_connector(MonotonicTime now);
+  void start_handshake(MonotonicTime now, posix::FileDescriptor socket);
+  // An empty `key_path` leaves TLS to tunnel_.
+  bool create_handle(const PresharedKey& key, const std::string& key_path);
   void handle_connection_failure(MonotonicTime now, std::string_view cause);
   void finish_handshake(MonotonicTime now);
   bool request_admission(MonotonicTime now, const ServiceIdentity& identity);
@@ -93,7 +100,12 @@ class NbdChannel {
   PositionTracker& positions_;
 
   std::vector<SocketAddress> untried_addresses_;  // The first is the current one.
+  std::optional<TcpConnector> connector_;         // Precedes handle_.
   posix::FileDescriptor key_line_file_;           // Open during a handshake.
+  // Used if libnbd cannot read key_line_file_, and after a failed handshake, which the service may
+  // have displaced because libnbd proves the key only in its third round trip.
+  std::unique_ptr<TlsTunnel> tunnel_;
+  std::string handshake_error_;  // Of the latest attempt without tunnel_, until commands end.
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
   bool is_open_ = false;  // The handshake is complete.
   bool is_probing_ = false;

@@ -62,6 +62,16 @@ int find_secret(gnutls_session_t /*session*/, const char* identity, gnutls_datum
   return -1;
 }
 
+// Runs after a Finished message. In TLS 1.3 the service sends its own in answer to the ClientHello,
+// if that has a valid binder. In TLS 1.2 the first one is the client's.
+int record_key_proof(gnutls_session_t session, unsigned /*type*/, unsigned /*stage*/,
+                     unsigned is_incoming, const gnutls_datum_t* /*message*/) {
+  if (is_incoming == 0) {
+    HandshakeLimiter::get_instance().record_key_proof(gnutls_transport_get_int(session));
+  }
+  return 0;
+}
+
 }  // namespace
 }  // namespace interlock::disk
 
@@ -100,6 +110,8 @@ int find_secret(gnutls_session_t /*session*/, const char* identity, gnutls_datum
 // The service has no certificate, so a handshake succeeds only with a cluster key.
 [[gnu::visibility("default")]] int gnutls_handshake(gnutls_session_t session) {
   static const auto original = interlock::disk::find_original<decltype(gnutls_handshake)>(__func__);
+  gnutls_handshake_set_hook_function(session, GNUTLS_HANDSHAKE_FINISHED, GNUTLS_HOOK_POST,
+                                     interlock::disk::record_key_proof);
   const ssize_t result =
       interlock::disk::get_session_state(session).tls.run_call([&] { return original(session); });
   if (result == 0) {

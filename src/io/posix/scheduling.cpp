@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -12,7 +13,6 @@
 #include <thread>
 
 #include "base/time.hpp"
-#include "posix/seccomp_probe.hpp"
 
 namespace interlock::posix {
 namespace {
@@ -29,11 +29,26 @@ struct SchedulingAttributes {
   Duration runtime{}, deadline{}, period{};
 };
 
+// A process cannot read its seccomp filter, so a child makes the call. It runs no fork handler,
+// holds no descriptor of its own, dumps no core and sends no SIGCHLD.
+bool probe_scheduling_call() {
+  const auto child = static_cast<pid_t>(::syscall(SYS_clone, CLONE_FILES, 0, 0, 0, 0));
+  if (child == 0) {
+    ::syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
+    const std::uint64_t all_signals = UINT64_MAX;
+    ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &all_signals, nullptr, sizeof(all_signals));
+    ::syscall(SYS_sched_setattr, 0, nullptr, 0);
+    ::syscall(SYS_exit, 0);
+  }
+  int status = -1;
+  return child > 0 && TEMP_FAILURE_RETRY(::waitpid(child, &status, __WALL)) == child && status == 0;
+}
+
 bool may_call_scheduler() {
   if (::prctl(PR_GET_SECCOMP) == 0) {
     return true;
   }
-  static const bool kHasSurvived = probe_system_call(SYS_sched_setattr, 0);
+  static const bool kHasSurvived = probe_scheduling_call();
   return kHasSurvived;
 }
 

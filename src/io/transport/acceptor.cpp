@@ -40,8 +40,9 @@ void Acceptor::handle_events(MonotonicTime now, std::uint32_t /*events*/) {
   try {
     posix::check_result(socket.get(), "accept4");
     if (handshakes_.size() == kMaxHandshakeCount) {
-      handshakes_.erase(select_displaced_connection(
-          handshakes_, [](const auto& other) { return other->get_peer_host(); }));
+      handshakes_.erase(select_displaced_connection(handshakes_, [](const auto& other) {
+        return DisplacementCandidate{other->get_peer_host(), other->has_key_proof()};
+      }));
     }
     handshakes_.push_back(std::make_unique<Connection>(std::move(socket), ConnectionRole::server,
                                                        environment_.poller, *this, now));

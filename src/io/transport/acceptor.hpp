@@ -10,8 +10,8 @@
 namespace interlock::transport {
 
 // Holds at most kMaxHandshakeCount connections, each for at most the handshake timeout; a new one
-// displaces the oldest of the host that has the most. Logs at most one rejection per second. Not
-// thread-safe.
+// displaces the one that select_displaced_connection() returns. Logs at most one rejection per
+// second. Not thread-safe.
 class Acceptor final : public PollHandler, public ConnectionOwner {
  public:
   static constexpr std::size_t kMaxHandshakeCount = 128;

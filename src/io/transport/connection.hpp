@@ -45,6 +45,7 @@ class Connection final : public PollHandler {
 
   bool has_tls() const { return tls_.has_value(); }
   bool is_authenticated() const { return tls_ && tls_->is_established(); }
+  bool has_key_proof() const { return tls_ && tls_->has_key_proof(); }
   bool has_failed() const { return !error_.empty(); }
   bool is_refused() const { return is_refused_; }
   // Whether any byte has arrived. A probe sends none.

@@ -31,6 +31,9 @@ class TlsStream {
 
   // Whether the peer has proved that it has the key.
   bool is_established() const { return ssl_ == nullptr; }
+  // Whether the peer's first message was made with the key. Unlike the rest of the handshake, that
+  // message could be a replay.
+  bool has_key_proof() const { return writer_.has_value(); }
   // Consumes all of `ciphertext`: advances the handshake, and appends to `plaintext`. A client
   // starts its handshake with empty `ciphertext`.
   Status decrypt(std::string_view ciphertext, ByteQueue& plaintext);
