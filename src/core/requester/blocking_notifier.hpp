@@ -26,6 +26,10 @@ class BlockingNotifier {
     visit_modes(
         blocked_modes & get_conflict_mask(record.held_mode.value_or(Mode::NL)), [&](Mode mode) {
           table_.mark_blocking(lock);
+          // The master repeats its notices after a grant that the application never received.
+          if (!table_.record_notice(lock, mode)) {
+            return;
+          }
           context_.emit_event(
               {record.notice_context, record.notice_queue},
               {.type = EventType::blocking, .mode = mode, .lock = table_.get_lock_id(lock)});

@@ -49,6 +49,9 @@ void LockTable::assign_lock(LockIndex lock, const LockRequest& request, PoolInde
 }
 
 void LockTable::record_held_mode(LockRecord& record, Mode mode) const {
+  if (record.held_mode != mode) {
+    record.binding.notified_modes = 0;
+  }
   record.held_mode = mode;
   record.grant_time_ms = get_wrapping_milliseconds(context_.now);
 }
@@ -74,6 +77,13 @@ void LockTable::set_deferred_down_conversion(PoolIndex lock, bool has_deferred_d
     transactions_[locks_[lock].transaction].blocking_time = context_.now;
   }
   wait_index_.add_lock(lock);
+}
+
+bool LockTable::record_notice(PoolIndex lock, Mode blocked_mode) {
+  MasterBinding& binding = locks_[lock].binding;
+  const bool is_new = (binding.notified_modes & get_mode_bit(blocked_mode)) == 0;
+  binding.notified_modes |= get_modes_up_to(blocked_mode);
+  return is_new;
 }
 
 void LockTable::mark_released(LockIndex lock, PoolIndex acknowledgement) {

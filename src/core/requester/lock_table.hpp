@@ -30,6 +30,8 @@ class LockTable {
   void set_fencing_token(LockIndex lock, FencingToken token) { locks_[lock].fencing_token = token; }
   void set_deferred_down_conversion(PoolIndex lock, bool has_deferred_down_conversion);
   void mark_blocking(PoolIndex lock);
+  // Returns false if the application has already had a notice that covers `blocked_mode`.
+  bool record_notice(PoolIndex lock, Mode blocked_mode);
   // Every lock ends here. Needs a lock without a request.
   void mark_released(LockIndex lock, PoolIndex acknowledgement);
   // The lock stays held, but loses its transaction, its staged value and its application's handle.
