@@ -11,5 +11,15 @@ retained that lock.
 
 **Cost.** An acknowledged release on the node's own master takes a round trip.
 
-**Still open,** by reading the code: a release under a delegation or a prefetch is acknowledged locally, and the master retains
-that grant if the node then fails. Answering such a try-lock with `retryable` has not been tried.
+## Releases that no master saw
+
+**Cause.** A release under a delegation or a prefetch is acknowledged locally, and the master retains that grant if the node then
+fails. A demoted master's witness records also outlive a release that its successor has acknowledged. The retention is needed, since
+the node may have written under the lock. But `conflict` claims that the lock was held.
+
+**Fix.** Such a retained lock is marked as an upper bound, also in the record for the next witness. A try-lock that only upper
+bounds block gets `retryable`. One with `fail_if_retained` still gets `conflict`, which reports the retention.
+
+**Tests.** Four more cases of `ReleaseVisibilityTest`. The simulator and the audit no longer permit these conflicts.
+
+**Cost.** One byte in a refusal. A try-lock also gets `retryable` if the failed node did hold such a lock.

@@ -266,20 +266,11 @@ def test_only_a_fault_excuses_an_unacknowledged_end(tmp_path, fault_start, is_vi
     assert ("outcome" in violations) == is_violation
 
 
-@pytest.mark.parametrize("reserver, lease_time, is_violation",
-                         [(1, 20, False), (1, 60, True), (0, 20, True)])
-def test_only_the_prefetch_of_a_departed_node_may_conflict(tmp_path, reserver, lease_time,
-                                                           is_violation):
-    try_lock = format_request(50, 1, "EX", 15, role="probe", timeout=-1, outcome="conflict",
-                              name=f"episode/{7 << 32 | reserver}")
-    violations = check_histories(tmp_path, [[f"lease {lease_time}"], [try_lock]])
-    assert ("outcome" in violations) == is_violation
-
-
-def test_prefetch_of_a_node_that_left_may_not_conflict(tmp_path):
+@pytest.mark.parametrize("ending", [[], ["left 20"]])
+def test_prefetch_of_a_departed_node_may_not_conflict(tmp_path, ending):
     try_lock = format_request(50, 1, "EX", 15, role="probe", timeout=-1, outcome="conflict",
                               name=f"episode/{7 << 32 | 1}")
-    assert "outcome" in check_histories(tmp_path, [["lease 20", "left 20"], [try_lock]])
+    assert "outcome" in check_histories(tmp_path, [["lease 20", *ending], [try_lock]])
 
 
 @pytest.mark.parametrize("logging_node, second, is_violation",

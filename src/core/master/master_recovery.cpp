@@ -55,6 +55,7 @@ void Master::relax_restriction(PoolIndex resource_index, bool is_frozen, ModeMas
       is_frozen != resource.is_frozen || excluded_modes != resource.excluded_modes;
   resource.is_frozen = is_frozen;
   resource.excluded_modes = excluded_modes;
+  resource.has_outdated_records &= excluded_modes != 0;
   if (!resource.may_lack_requests()) {
     submission_orders_.erase(resource_index);
   }
@@ -95,6 +96,8 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
   context_.statistics.rebuilt_resource_count += resource.has_restored_lock ? 0 : 1;
   resource.has_restored_lock = true;
   const MemberId owner = message.route.origin;
+  resource.has_outdated_records |=
+      resource.excluded_modes != 0 && context_.view.is_demoted(get_node(owner));
   const PoolIndex lock = create_lock(resource_index, owner, message.lock, message.is_persistent);
   context_.send(owner, BoundMessage{lock, message.lock});
   if (message.held_mode) {
@@ -138,6 +141,8 @@ void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord recor
     const PoolIndex lock = create_lock(resource, owner, LockId::none, record.is_persistent);
     queues_.force_held_mode(heads, lock, mode);
     queues_.get_lock(lock).has_invalidated_value = is_exact;
+    queues_.get_lock(lock).is_upper_bound =
+        record.is_revocable || resources_[resource].has_outdated_records;
     invalidate_departed_write(lock);
   }
   finish_operation(resource);
@@ -166,6 +171,7 @@ void Master::update_departed_lock(PoolIndex lock) {
     destroy_lock(lock);
   } else if (is_expired && record.is_revocable) {
     queues_.set_held_mode(heads, lock, *record.held_mode);
+    queues_.get_lock(lock).is_upper_bound = true;
   }
   serve_requests(record.resource);
   finish_operation(record.resource);

@@ -18,8 +18,8 @@ WitnessRecord WitnessLink::make_witness_record(PoolIndex lock) const {
   const MasterLock& record = queues_.get_lock(lock);
   const ModeRequest request =
       record.request != 0 ? queues_.get_requests()[record.request].request : ModeRequest();
-  return {record.held_mode.value_or(Mode::NL), record.is_revocable, record.is_persistent,
-          request.has_flag(kNoWait) ? Mode::NL : request.mode};
+  return {record.held_mode.value_or(Mode::NL), record.is_revocable || record.is_upper_bound,
+          record.is_persistent, request.has_flag(kNoWait) ? Mode::NL : request.mode};
 }
 
 [[gnu::flatten, gnu::noinline]] void WitnessLink::send_record(PoolIndex lock,

@@ -10,6 +10,12 @@ GrantKind get_grant_kind(GrantFlags flags) {
   return (flags & kUpgradable) != 0 ? GrantKind::upgrade_right : GrantKind::none;
 }
 
+StatusCode get_refusal_status(const RequestRecord& request, const RefusedMessage& message) {
+  return message.is_uncertain && request.conflict_status == StatusCode::conflict
+             ? StatusCode::retryable
+             : request.conflict_status;
+}
+
 }  // namespace
 
 LockIndex AnswerHandler::bind_lock(MemberId sender, MasterHandle handle, LockId id) {
@@ -123,12 +129,12 @@ void AnswerHandler::handle_refused(MemberId /*sender*/, const RefusedMessage& me
   } else if (record.held_mode) {
     const bool needs_update =
         table_.get_request(lock).request.has_flag(kPersistent) && !record.is_persistent;
-    const StatusCode status = table_.get_request(lock).conflict_status;
+    const StatusCode status = get_refusal_status(table_.get_request(lock), message);
     needs_update ? completer_.fail_request(lock, status) : completer_.report_failure(lock, status);
   } else {
     link_.clear_binding(lock);
     if (!link_.get_publisher().handle_refusal(lock)) {
-      completer_.fail_request(lock, table_.get_request(lock).conflict_status);
+      completer_.fail_request(lock, get_refusal_status(table_.get_request(lock), message));
     }
   }
 }

@@ -159,16 +159,6 @@ def is_rollback_refusal(report: Report, error: Record) -> bool:
         fault.kind == "volume_rollback" for fault in report.run.find_faults(time, time, margin=0))
 
 
-def is_reservation_retained(report: Report, request: Request) -> bool:
-    """Whether a handover conflicts with the prefetch of an incarnation that failed before it."""
-    kind, _, episode_id = request.name.partition("/")
-    if (kind, request.role, request.outcome, request.queued) != ("episode", "probe", "conflict", 0):
-        return False
-    ends = [owner.get_unix_time(owner.valid_until) for owner in report.run.incarnations
-            if owner.number == int(episode_id) & 0xFFFFFFFF and owner.ending != "left"]
-    return bool(ends) and max(ends) < request.owner.get_unix_time(request.end)
-
-
 def check_outcomes(report: Report) -> None:
     for record in report.run.records["error"]:
         report.verify("outcome", is_rollback_refusal(report, record), record)
@@ -177,9 +167,7 @@ def check_outcomes(report: Report) -> None:
         report.verify("outcome", any(report.run.find_faults(start, end, 3 * report.time_scale)),
                       record, "without a fault")
     for request in report.run.requests:
-        if is_reservation_retained(report, request):
-            report.case_counts["retained_prefetch"] += 1
-        elif request.role == "compatible":
+        if request.role == "compatible":
             report.verify("compatible_grant", request.outcome in ("ok", "retryable"), request)
         else:
             report.verify("outcome", is_outcome_allowed(request), request)

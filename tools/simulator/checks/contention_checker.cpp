@@ -41,7 +41,7 @@ class ContentionChecker : public Checker {
   void handle_failure(const Lock& lock, const Request& request, StatusCode status) override {
     if (status == StatusCode::conflict && request.kind != RequestKind::adoption &&
         lock.owner->is_live() && !could_be_blocked(lock, request) &&
-        !may_meet_retained_grant(*lock.resource, request)) {
+        !may_meet_retained_grant(request)) {
       throw Violation("contention", "{} conflicted although nothing could block it",
                       format_lock(lock));
     }
@@ -89,16 +89,10 @@ class ContentionChecker : public Checker {
     }
   }
 
-  // A fenced member's revocable grants are retained, since it may have used them. A request with
-  // fail_if_retained also fails on a name that is frozen until the recovery.
-  bool may_meet_retained_grant(const Resource& resource, const Request& request) const {
-    if (model_.last_retention_step <= request.submitted.step) {
-      return false;
-    }
-    return request.options.fail_if_retained ||
-           std::ranges::any_of(resource.requesters, [this](MemberId member) {
-             return model_.members.at(member).fence_time.has_value();
-           });
+  // A request with fail_if_retained also fails on a fenced member's revocable grant, and on a name
+  // that is frozen until the recovery.
+  bool may_meet_retained_grant(const Request& request) const {
+    return request.options.fail_if_retained && model_.last_retention_step > request.submitted.step;
   }
 
   bool has_ended(const Claim& claim, Instant instant) const {
