@@ -26,7 +26,7 @@ struct RoundContext {
   VictimRegistry victims;
   std::uint32_t latest_round_number = 0;
   NodeMask nodes_in_term = 0;  // The members that have sent a message in this term.
-  NodeMask slow_nodes = 0;     // The members whose latest answer to a WaitQuery was slow to begin.
+  NodeMask slow_nodes = 0;     // The members whose latest answer to a WaitQuery was or is late.
 
   bool needs_executor(const RoundAnalysis& analysis) const {
     return analysis.get_entry_count() > config.max_inline_lock_count;
@@ -63,6 +63,8 @@ class DetectionRound {
   NodeMask get_participants() const { return participants_; }
   // 0 unless the round can do nothing but wait.
   NodeMask get_awaited_nodes() const { return is_waiting_ ? awaited_nodes_ : 0; }
+  // Those of them that have not begun to answer the WaitQuery.
+  NodeMask get_silent_nodes() const { return get_awaited_nodes() & ~answering_nodes_; }
   // From this time on, the nodes that the round awaits count as late.
   MonotonicTime get_stall_time() const;
   // From this time on, another round may ask the same late members.

@@ -154,7 +154,7 @@ struct ConfirmationReport {
   std::string text;                       // The name and the label of each unchanged lock.
 };
 
-// Precedes the last answer to a final WaitQuery, if the answers omit no wait and no hold.
+// Precedes the last answer to a final WaitQuery, if the answers are small and omit no lock.
 struct EarlyConfirmation {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 16;
   RoundId round;

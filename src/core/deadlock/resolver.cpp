@@ -60,6 +60,14 @@ void Resolver::run_timers(MonotonicTime now) {
   if (now < deadline_) {
     return;
   }
+  // A round that knows its slow members from the start saves several of their round trips.
+  for (const ScheduledRound& scheduled : rounds_) {
+    if (const NodeMask silent_nodes = scheduled.round->get_silent_nodes();
+        (silent_nodes & ~context_.slow_nodes) != 0 && now >= scheduled.round->get_overlap_time()) {
+      context_.slow_nodes |= silent_nodes;
+      request_round();
+    }
+  }
   if (now >= earliest_start_time_) {
     if (const NodeMask participants = select_participants(now); participants != 0) {
       start_round(now, participants);

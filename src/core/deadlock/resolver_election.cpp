@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kVoteTimeout = 50ms;
+// Attempts are counted, and not time, so that a member's own pause does not make it the resolver.
+constexpr std::uint32_t kMaxOverdueAttemptCount = 1400ms / kVoteTimeout;
 
 // The reports of a very large round can themselves delay the probes, on any resolver. So the
 // timeout doubles for a time after each replacement, until one resolver finishes the round.
@@ -69,6 +71,8 @@ void ResolverElection::receive_message(MonotonicTime now, NodeId /*sender*/,
   state_.latest_reply = now < state_.probe_deadline ? Reply::prompt : Reply::late;
   state_.probe_deadline = state_.next_attempt_time = kNever;
   ++state_.attempt_number;
+  state_.has_timely_reply =
+      std::exchange(state_.overdue_attempt_count, 0) <= kMaxOverdueAttemptCount;
   if (!reply.is_idle) {
     monitor_resolver(now);
   }
@@ -133,7 +137,9 @@ void ResolverElection::request_votes(MonotonicTime now) {
   outbox_.broadcast(get_voters() & ~state_.votes, VoteRequest{term_, ++state_.attempt_number});
   // Two members cannot tell which of them is slow, and would replace each other for as long as
   // their link is. So the only voter replaces only a resolver that has been prompt until now.
-  if (get_voters() == state_.votes && state_.latest_reply == Reply::prompt) {
+  const bool is_silent = ++state_.overdue_attempt_count > kMaxOverdueAttemptCount;
+  if ((get_voters() == state_.votes && state_.latest_reply == Reply::prompt) ||
+      (is_silent && state_.has_timely_reply)) {
     begin_own_term(now);
   }
 }

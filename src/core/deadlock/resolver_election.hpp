@@ -4,7 +4,8 @@
 // The oldest member begins a term if there is no resolver. While the resolver has work, the others
 // probe it. One whose probe is overdue asks for votes, and begins a term if a majority of them also
 // find the resolver slow and say so promptly. So a slow member never wins, and nobody wins while
-// all links are slow.
+// all links are slow. A majority may be paused, so a resolver that has answered and then stays
+// silent for most of the deadlock bound is replaced without votes.
 #pragma once
 
 #include "deadlock/messages.hpp"
@@ -44,6 +45,8 @@ class ResolverElection {
     Reply latest_reply = Reply::none;
     MonotonicTime next_attempt_time = kNever;  // Also ends the current attempt.
     std::uint32_t attempt_number = 0;
+    std::uint32_t overdue_attempt_count = 0;  // Since the latest reply.
+    bool has_timely_reply = false;  // The latest one came before a replacement without votes.
     NodeMask votes = 0;
   };
 

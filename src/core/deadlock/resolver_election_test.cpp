@@ -52,6 +52,49 @@ TEST(ResolverElectionTest, MeetsTheBoundBesideOneSlowNode) {
   }
 }
 
+TEST(ResolverElectionTest, MeetsTheBoundWhileMajorityWithResolverIsSilent) {
+  FakeCluster cluster;
+  cluster.run_for(1s);
+  for (const NodeId node : {0, 2, 3}) {
+    cluster.set_node_delay(node, 1h);
+  }
+  constexpr std::uint64_t kOtherTransaction = 1 + kScenarioNodeCount;  // Also on node 1.
+  cluster.add_scenario({make_hold(1, "a", Mode::EX), make_hold(kOtherTransaction, "b", Mode::EX),
+                        make_wait(1, "b"), make_wait(kOtherTransaction, "a")});
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_victims().size(), 1);
+}
+
+TEST(SlowMemberTest, MeetsTheBoundInItsFirstSlowRound) {
+  FakeCluster cluster;
+  cluster.run_for(1s);
+  cluster.set_node_delay(2, 450ms);
+  cluster.add_scenario(make_ring(1, 2));
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_victims().size(), 1);
+}
+
+// Node 0 is the first resolver.
+TEST(SlowMemberTest, MeetsTheBoundWithAnySlowMembersAtRoundTripOf500Ms) {
+  constexpr Duration kRoundTrip = 500ms;
+  for (NodeMask slow_nodes = 1; slow_nodes <= FakeCluster::kAllNodes; ++slow_nodes) {
+    FakeCluster cluster;
+    for (std::uint64_t transaction = 10'000; transaction < 10'400; ++transaction) {
+      cluster.add_scenario(
+          {make_hold(transaction, "table", Mode::CW), make_wait(transaction + 400, "table")});
+    }
+    cluster.run_for(1s);
+    const auto delay_nodes = [&] {
+      const bool is_delay_doubled = (slow_nodes & 1) != 0 && slow_nodes != 1;
+      const Duration delay = kRoundTrip / (is_delay_doubled ? 4 : 2);
+      visit_nodes(slow_nodes, [&](NodeId node) { cluster.set_node_delay(node, delay); });
+    };
+    EXPECT_LT(measure_longest_cycle(cluster, 1h, delay_nodes, kScenarioNodeCount),
+              (2s - kRoundTrip / 2) / 1ms)  // The blocking notices take the rest.
+        << "slow_nodes=" << slow_nodes;
+  }
+}
+
 // The cycles are on nodes 1 and 2, and their victims on node 2.
 TEST(SlowMemberTest, ResolvesItsCyclesInTwoRoundTrips) {
   for (const NodeId node : {1, 2}) {

@@ -183,7 +183,9 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   const bool has_all_holds =
       context_.source.try_list_all_blocking_locks(max_unfiltered_count, locks);
   co_await append_holds(runner, locks, report, checks);
-  if (query.is_final && omitted_count == 0 && has_all_holds) {
+  // Each overlapping round would repeat the confirmation of a large report.
+  if (query.is_final && omitted_count == 0 && has_all_holds &&
+      checks.size() <= 2 * kMaxUnfilteredLockCount) {
     co_await send_early_confirmations(runner, round, checks);
   }
   report.has_all_holds = has_all_holds;
