@@ -77,6 +77,106 @@ VertexList CycleSearch::find_first_cycle(const VertexList& scope) {
   return cycle;
 }
 
+template <typename Visitor>
+void CycleSearch::visit_targets(Vertex vertex, Visitor&& visit) const {
+  for (const Vertex target : {graph_[vertex].first_target, graph_[vertex].second_target}) {
+    if (is_usable(target)) {
+      visit(target);
+    }
+  }
+}
+
+// Kahn's algorithm.
+VertexList CycleSearch::sort_topologically(const VertexList& scope) {
+  VertexList vertices;
+  std::ranges::copy_if(scope, std::back_inserter(vertices),
+                       [this](Vertex vertex) { return is_usable(vertex); });
+  for (const Vertex vertex : vertices) {
+    states_[vertex].link = 0;
+  }
+  for (const Vertex vertex : vertices) {
+    visit_targets(vertex, [this](Vertex target) { ++states_[target].link; });
+  }
+  std::erase_if(vertices, [this](Vertex vertex) { return states_[vertex].link != 0; });
+  for (std::size_t index = 0; index < vertices.size(); ++index) {
+    visit_targets(vertices[index], [&](Vertex target) {
+      if (--states_[target].link == 0) {
+        vertices.push_back(target);
+      }
+    });
+  }
+  step_count_ += scope.size();
+  return vertices;
+}
+
+// A *bypass* is a path between two vertices of `cycle` that contains no third one. With a part of
+// `cycle` it forms a cycle that avoids the vertices between its ends. So a vertex is common exactly
+// if no bypass skips it, and no cycle is disjoint from `cycle`.
+VertexList CycleSearch::find_common_vertices(const VertexList& scope, const VertexList& cycle) {
+  for (const Vertex vertex : cycle) {
+    set_removed(vertex, true);
+  }
+  const bool has_disjoint_cycle = !find_first_cycle(scope).empty();
+  VertexList vertices = has_disjoint_cycle ? VertexList() : sort_topologically(scope);
+  for (const Vertex vertex : cycle) {
+    set_removed(vertex, false);
+  }
+  if (has_disjoint_cycle) {
+    return {};
+  }
+  vertices.insert(vertices.begin(), cycle.begin(), cycle.end());
+  // The indexes in `cycle` at which the bypasses through a vertex begin and end. For a vertex of
+  // `cycle`, they are its own index.
+  struct BypassEnds {
+    std::uint32_t max_source = 0;
+    std::uint32_t min_target = kNoIndex;
+    std::uint32_t max_target = 0;
+  };
+  const std::uint32_t length = cycle.size();
+  HugePageVector<BypassEnds> ends(vertices.size());
+  for (std::uint32_t index = 0; index < vertices.size(); ++index) {
+    states_[vertices[index]].link = index;
+    ends[index] = index < length ? BypassEnds{index, index, index} : BypassEnds();
+  }
+  // A backward bypass skips the indexes below its target, and those above its source.
+  std::uint32_t min_common_index = 0;
+  for (std::uint32_t index = 0; index < vertices.size(); ++index) {
+    visit_targets(vertices[index], [&](Vertex target) {
+      const std::uint32_t source = ends[index].max_source;
+      if (const std::uint32_t target_index = states_[target].link; target_index >= length) {
+        ends[target_index].max_source = std::max(ends[target_index].max_source, source);
+      } else if (target_index <= source) {
+        min_common_index = std::max(min_common_index, target_index);
+      }
+    });
+  }
+  const auto merge_targets = [&](std::uint32_t index) {
+    BypassEnds merged;
+    visit_targets(vertices[index], [&](Vertex target) {
+      merged.min_target = std::min(merged.min_target, ends[states_[target].link].min_target);
+      merged.max_target = std::max(merged.max_target, ends[states_[target].link].max_target);
+    });
+    return merged;
+  };
+  for (std::uint32_t index = vertices.size() - 1; index >= length; --index) {
+    ends[index] = merge_targets(index);
+  }
+  VertexList common_vertices;
+  for (std::uint32_t index = 0; index < length; ++index) {
+    if (index >= min_common_index) {
+      common_vertices.push_back(cycle[index]);
+    }
+    const BypassEnds targets = merge_targets(index);
+    if (targets.min_target <= index) {
+      break;
+    }
+    min_common_index = std::max(min_common_index, targets.max_target);
+  }
+  step_count_ += 2 * scope.size();
+  std::ranges::sort(common_vertices);
+  return common_vertices;
+}
+
 void CycleSearch::enter_vertex(Vertex vertex) {
   const auto stack_index = static_cast<std::uint32_t>(stack_.size());
   ++step_count_;

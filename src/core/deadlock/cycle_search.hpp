@@ -42,6 +42,9 @@ class CycleSearch {
   // Returns every vertex of the first cycle that a search of `scope` meets, or an empty list.
   // Changes the current scope.
   VertexList find_first_cycle(const VertexList& scope);
+  // Returns, in ascending order, the vertices that lie on every cycle of the strongly connected
+  // `scope`. `cycle` is a result of find_first_cycle(scope).
+  VertexList find_common_vertices(const VertexList& scope, const VertexList& cycle);
 
   void set_removed(Vertex request, bool is_removed) { states_[request].is_removed = is_removed; }
   bool is_removed(Vertex vertex) const { return states_[vertex].is_removed; }
@@ -56,7 +59,8 @@ class CycleSearch {
     std::uint32_t scope_number = 0;
     std::uint32_t search_number = 0;  // The latest search that visited the vertex.
     // In Tarjan's search, the lowest reachable index in the component stack, or kNoIndex once
-    // the vertex has left that stack. In find_shortest_cycle(), the predecessor.
+    // the vertex has left that stack. In find_shortest_cycle(), the predecessor. The other
+    // searches store a count or an index here.
     std::uint32_t link = 0;
     std::uint32_t component_index = kNoIndex;
     bool is_removed = false;
@@ -81,6 +85,10 @@ class CycleSearch {
   std::uint32_t label_components(const VertexList& scope, EdgeHandler&& handle_edge);
   void enter_vertex(Vertex vertex);
   void leave_vertex(std::uint32_t& component_count);
+  template <typename Visitor>
+  void visit_targets(Vertex vertex, Visitor&& visit) const;
+  // Returns the usable vertices of `scope` in topological order, which needs them to be acyclic.
+  VertexList sort_topologically(const VertexList& scope);
   Cycle trace_cycle(Vertex start, Vertex last) const;
 
   const WaitForGraph& graph_;

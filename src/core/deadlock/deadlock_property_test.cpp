@@ -60,12 +60,6 @@ Scenario generate_dense_scenario() {
   return scenario;
 }
 
-// A low step count selects the method for large components.
-SelectionLimits generate_limits() {
-  constexpr std::array<std::uint64_t, 4> kStepCounts{0, 0, 300, 1'000'000};
-  return {kStepCounts[generate_integer(0, 3)]};
-}
-
 WaitTable make_table(const Scenario& scenario) {
   WaitTable table;
   for (const bool is_wait : {true, false}) {
@@ -101,10 +95,10 @@ class Analysis {
   }
 
   // Returns the requests of each victim's cycle, the victim first.
-  std::vector<std::vector<std::size_t>> select_cycles(SelectionLimits limits = {}) {
+  std::vector<std::vector<std::size_t>> select_cycles() {
     CycleSearch search(graph_);
     const auto [victims, cycles] =
-        VictimSelector(graph_, search, limits).select_victims(search.find_all_components());
+        VictimSelector(graph_, search).select_victims(search.find_all_components());
     VertexList first_requests;
     std::vector<std::vector<std::size_t>> result;
     for (const VertexList& cycle : cycles) {
@@ -200,7 +194,7 @@ TEST(DeadlockPropertyTest, GraphHasTheEdgesOfTheModelAndLinearSize) {
 // The victim is then on a chordless cycle too, since the other members have no cycle of their own.
 TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideIt) {
   check_property([](const Scenario& scenario) {
-    const auto cycles = Analysis(scenario).select_cycles(generate_limits());
+    const auto cycles = Analysis(scenario).select_cycles();
     const IndexSet requests_on_cycles = list_requests_on_cycles(scenario);
     // The cancels delete the edges of requested modes. A cancelled conversion that would have given
     // up its mode also adds edges, which are not part of this graph.
@@ -231,7 +225,7 @@ TEST(DeadlockPropertyTest, EachVictimHasACycleWithNoOtherVictimAndNoCycleInsideI
 
 TEST(DeadlockPropertyTest, EachVictimIsTheCheapestOnACycleThatTheOtherCancelsLeave) {
   check_property([](const Scenario& scenario) {
-    const auto cycles = Analysis(scenario).select_cycles(generate_limits());
+    const auto cycles = Analysis(scenario).select_cycles();
     for (const auto& cycle : cycles) {
       const std::size_t victim = cycle.front();
       Scenario remainder = cancel_victims(scenario, cycles);
@@ -245,7 +239,7 @@ TEST(DeadlockPropertyTest, VictimsBreakEveryCycleIfEachTransactionHasOneRequest)
   check_property([](Scenario scenario) {
     keep_one_request_per_transaction(scenario);
     IndexSet victims;
-    for (const auto& cycle : Analysis(scenario).select_cycles(generate_limits())) {
+    for (const auto& cycle : Analysis(scenario).select_cycles()) {
       victims.insert(cycle.front());
     }
     RC_ASSERT(list_requests_on_cycles(scenario, victims).empty());
@@ -304,9 +298,8 @@ TEST(BulkSelectionTest, TakesOneVictimFromEachTransactionThatItDefers) {
   const WaitTable table = make_table(scenario);
   const WaitForGraph graph(table);
   CycleSearch search(graph);
-  const VertexList victims = VictimSelector(graph, search, {.step_count = 0})
-                                 .select_victims(search.find_all_components())
-                                 .victims;
+  const VertexList victims =
+      VictimSelector(graph, search).select_victims(search.find_all_components()).victims;
   ASSERT_EQ(victims.size(), 2);
   EXPECT_EQ(graph.get_transaction(victims[0]).id.sequence, 4);
   EXPECT_EQ(graph.get_transaction(victims[1]).id.sequence, 8);
@@ -320,13 +313,13 @@ TEST(BulkSelectionTest, VisitsABoundedNumberOfVerticesPerLock) {
     const WaitTable table = make_table(scenario);
     const WaitForGraph graph(table);
     CycleSearch search(graph);
-    VictimSelector selector(graph, search, {.step_count = 0});
+    VictimSelector selector(graph, search);
     EXPECT_GT(selector.select_victims(search.find_all_components()).victims.size(), 200);
     EXPECT_LT(selector.get_step_count() / scenario.size(), 100);
   }
 }
 
-// No request lies on all cycles, and each search excludes only one request of the first cycle.
+// No request lies on all cycles.
 TEST(VictimSelectorTest, LimitsTheSearchForACommonRequest) {
   const Scenario scenario = make_ring_of_groups(20'001, 2);
   const WaitTable table = make_table(scenario);
@@ -334,7 +327,55 @@ TEST(VictimSelectorTest, LimitsTheSearchForACommonRequest) {
   CycleSearch search(graph);
   VictimSelector selector(graph, search);
   EXPECT_EQ(selector.select_victims(search.find_all_components()).victims.size(), 2);
-  EXPECT_LT(selector.get_step_count(), SelectionLimits().step_count + 100 * scenario.size());
+  EXPECT_LT(selector.get_step_count(), 100 * scenario.size());
+}
+
+// Transaction 1 is alone in its group, and is the least preferred victim.
+TEST(VictimSelectorTest, FindsTheOnlyCommonRequestOfALargeComponent) {
+  constexpr std::uint64_t kGroupCount = 2001;
+  Scenario scenario = make_ring_of_groups(kGroupCount, 2);
+  std::erase_if(scenario, [](const LockSpec& lock) { return lock.transaction == kGroupCount + 1; });
+  const WaitTable table = make_table(scenario);
+  const WaitForGraph graph(table);
+  CycleSearch search(graph);
+  const VertexList victims =
+      VictimSelector(graph, search).select_victims(search.find_all_components()).victims;
+  ASSERT_EQ(victims.size(), 1);
+  EXPECT_EQ(graph.get_transaction(victims[0]).id.sequence, 1);
+}
+
+// Each of three requests waits for the other two, so any two of them form a cycle.
+TEST(VictimSelectorTest, TakesTwoVictimsWhereNoSingleRequestBreaksEveryCycle) {
+  const Scenario scenario = make_converter_group(1, 3);
+  const IndexSet requests = list_requests_on_cycles(scenario);
+  ASSERT_EQ(requests.size(), 3);
+  for (const std::size_t request : requests) {
+    EXPECT_EQ(list_requests_on_cycles(scenario, {request}).size(), 2);
+  }
+  const WaitTable table = make_table(scenario);
+  const WaitForGraph graph(table);
+  CycleSearch search(graph);
+  EXPECT_EQ(
+      VictimSelector(graph, search).select_victims(search.find_all_components()).victims.size(), 2);
+}
+
+TEST(DeadlockPropertyTest, CommonVerticesAreThoseWhoseRemovalLeavesNoCycle) {
+  check_property([](const Scenario& scenario) {
+    const WaitTable table = make_table(scenario);
+    const WaitForGraph graph(table);
+    CycleSearch search(graph);
+    for (const VertexList& component : search.find_all_components()) {
+      VertexList expected = component;
+      std::erase_if(expected, [&](Vertex vertex) {
+        search.set_removed(vertex, true);
+        const bool has_cycle = !search.find_first_cycle(component).empty();
+        search.set_removed(vertex, false);
+        return has_cycle;
+      });
+      RC_ASSERT(search.find_common_vertices(component, search.find_first_cycle(component)) ==
+                expected);
+    }
+  });
 }
 
 TEST(DeadlockPropertyTest, RequestOnAllCyclesIsTheOnlyVictimAtEqualCosts) {

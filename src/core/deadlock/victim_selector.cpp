@@ -11,8 +11,6 @@
 namespace interlock::deadlock {
 namespace {
 
-// The requests of a component that select_common_request() may test beyond the step limit.
-constexpr std::size_t kMinCommonRequestTestCount = 4;
 // The vertices that trace_some_cycles() may visit, after the first cycle.
 constexpr std::uint64_t kMaxTraceStepCount = 1'000'000;
 
@@ -33,7 +31,6 @@ VertexList list_first_requests(const std::vector<Cycle>& cycles) {
 }  // namespace
 
 Selection VictimSelector::select_victims(std::vector<VertexList> components) {
-  last_step_ = search_.get_step_count() + limits_.step_count;
   std::vector<VertexList> bulk_components;
   for (VertexList& component : components) {
     if (!select_common_request(component)) {
@@ -45,7 +42,6 @@ Selection VictimSelector::select_victims(std::vector<VertexList> components) {
   const VertexList other_victims = list_first_requests(cycles_);
   victims.insert(victims.end(), other_victims.begin(), other_victims.end());
 
-  last_step_ = UINT64_MAX;
   for (const VertexList& component : bulk_components) {
     trace_some_cycles(component);
   }
@@ -83,27 +79,20 @@ VertexList VictimSelector::rank_requests(const VertexList& cycle) const {
 }
 
 // Makes the preferred request that lies on every cycle of `component` its only victim. Returns
-// false if none is found within the step limit, or if each of its cycles has a cheaper request.
+// false if there is none, or if each of its cycles has a cheaper request.
 bool VictimSelector::select_common_request(const VertexList& component) {
-  VertexList requests = rank_requests(search_.find_first_cycle(component));
-  for (std::size_t test_count = 0;
-       !requests.empty() && (test_count < kMinCommonRequestTestCount || has_steps_left());
-       ++test_count) {
-    const Vertex request = requests.front();
-    search_.set_removed(request, true);
-    VertexList other_cycle = search_.find_first_cycle(component);
-    if (other_cycle.empty()) {
-      if (Cycle cycle = find_victim_cycle(request); !cycle.empty()) {
-        cycles_.push_back(std::move(cycle));
-        return true;
+  const VertexList first_cycle = search_.find_first_cycle(component);
+  const VertexList common_vertices = search_.find_common_vertices(component, first_cycle);
+  for (const Vertex request : rank_requests(first_cycle)) {
+    if (std::ranges::binary_search(common_vertices, request)) {
+      Cycle cycle = find_victim_cycle(request);
+      if (cycle.empty()) {
+        return false;
       }
+      search_.set_removed(request, true);
+      cycles_.push_back(std::move(cycle));
+      return true;
     }
-    search_.set_removed(request, false);
-    // A common request also lies on the cycles that avoid `request`.
-    std::sort(other_cycle.begin(), other_cycle.end());
-    std::erase_if(requests, [&other_cycle](Vertex other) {
-      return !std::binary_search(other_cycle.begin(), other_cycle.end(), other);
-    });
   }
   return false;
 }

@@ -3,8 +3,8 @@
 // Each victim has a cycle that contains no other victim and no lower victim cost. The victims break
 // every cycle, except some that depend on the requested mode of another request.
 //
-// A strongly connected component loses one request if a bounded search finds one that lies on all
-// its cycles. Other components are left to BulkSelector. Both prefer the lowest victim cost, then
+// A strongly connected component loses one request if one lies on all its cycles.
+// Other components are left to BulkSelector. Both prefer the lowest victim cost, then
 // the later of two converters on one resource, the fewest locks, and the latest first request.
 #pragma once
 
@@ -13,11 +13,6 @@
 #include "deadlock/cycle_search.hpp"
 
 namespace interlock::deadlock {
-
-struct SelectionLimits {
-  // The vertices that the searches for common requests may visit, in all components together.
-  std::uint64_t step_count = 2'000'000;
-};
 
 struct Selection {
   VertexList victims;
@@ -28,8 +23,7 @@ struct Selection {
 class VictimSelector {
  public:
   // `search` has no removed request.
-  VictimSelector(const WaitForGraph& graph, CycleSearch& search, SelectionLimits limits = {})
-      : graph_(graph), search_(search), limits_(limits) {}
+  VictimSelector(const WaitForGraph& graph, CycleSearch& search) : graph_(graph), search_(search) {}
 
   // `components` is the result of CycleSearch::find_all_components(). Call it once.
   Selection select_victims(std::vector<VertexList> components);
@@ -50,8 +44,7 @@ class VictimSelector {
 
   const WaitForGraph& graph_;
   CycleSearch& search_;
-  const SelectionLimits limits_;
-  std::uint64_t last_step_ = 0;
+  std::uint64_t last_step_ = UINT64_MAX;  // Of trace_some_cycles().
   std::uint64_t bulk_step_count_ = 0;
   std::vector<Cycle> cycles_;
 };
