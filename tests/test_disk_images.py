@@ -16,7 +16,7 @@ import timeit
 import pytest
 
 from support.cluster import TOLERANT_TIMING, run_interlock
-from support.disk_access import create_volume, read_bytes, write_bytes
+from support.disk_access import create_volume, read_bytes, verify_refused_rejoins, write_bytes
 from support.fault_cluster import FAULT_TIMING, create_fault_cluster
 from support.known_issues import BugReproducedError
 from support.namespaces import Namespace
@@ -125,10 +125,12 @@ def test_running_nodes_notice_a_reverted_host_that_lacks_one_write(start_cluster
     revert_host()
     cluster.start_disk()
     for node_id in cluster.nodes:
-        verify_node_stops(cluster, node_id, "older")
+        verify_refused_rejoins(cluster, node_id, "older")
     stop_processes(cluster.disk)
     run_successfully(*verify_refusal(cluster, "older"))
-    assert read_bytes(cluster.start(), 1) == b"free"
+    cluster.start_disk()
+    cluster.wait_for_members([0, 1])
+    assert read_bytes(cluster, 1) == b"free"
 
 
 @pytest.mark.parametrize("cause", ["older", "empty"])
@@ -179,7 +181,7 @@ def test_image_that_is_replaced_while_served_answers_nobody(start_cluster, repla
     write_bytes(cluster, 0, "sold")
     replace_file(older_file, cluster.image_file)
     assert get_error_code(read_bytes(cluster, 0)) == "FENCED"
-    verify_node_stops(cluster, 0, cause)
+    verify_refused_rejoins(cluster, 0, cause)
 
 
 def test_restarts_renaming_and_a_new_address_are_not_refused(start_cluster):

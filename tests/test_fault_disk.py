@@ -8,6 +8,7 @@ import time
 import pytest
 
 from support.cluster import pause_process
+from support.disk_access import verify_refused_rejoins
 from support.fault_cluster import DEFAULT_TIMING, DISK, create_fault_cluster, start_fault_cluster
 from support.namespaces import Namespace, list_two_way_links
 from support.resp import get_error_code
@@ -83,12 +84,6 @@ def replace_image(cluster, image):
     cluster.start_disk()
 
 
-def verify_stop(cluster, node_id, cause):
-    assert cluster.nodes[node_id].wait(TIMEOUT) != 0
-    last_line = cluster.read_log(f"node-{node_id}").splitlines()[-1]
-    assert "the shared disk" in last_line and cause in last_line, last_line
-
-
 WRONG_IMAGES = pytest.mark.parametrize(
     "create_image, cause", [(create_empty_image, "empty"), (save_older_image, "older")])
 
@@ -101,7 +96,7 @@ def test_wrong_image_stops_every_node(create_image, cause):
         cluster.kill_disk()
         replace_image(cluster, image)
         for node_id in cluster.node_ids:
-            verify_stop(cluster, node_id, cause)
+            verify_refused_rejoins(cluster, node_id, cause)
         assert holder.read_outcome() == ("fenced",)
 
 
@@ -118,7 +113,7 @@ def test_write_that_waited_for_the_disk_is_not_acknowledged_by_a_wrong_image(cre
         replace_image(cluster, image)
         for node_id, writer in enumerate(writers):
             assert get_error_code(writer.read_reply()) in ("FENCED", "ERR")
-            verify_stop(cluster, node_id, cause)
+            verify_refused_rejoins(cluster, node_id, cause)
         with open(cluster.directory / "disk.img", "rb") as image_file:
             assert b"misdirected" not in image_file.read(1 << 20)
 
@@ -132,7 +127,7 @@ def test_wrong_image_stops_a_node_that_rejoins(create_image, cause):
         cluster.kill_nodes(0)
         cluster.kill_disk()
         replace_image(cluster, image)
-        verify_stop(cluster, 1, cause)
+        verify_refused_rejoins(cluster, 1, cause)
 
 
 def test_full_disk_fails_the_write_and_corrupts_nothing():

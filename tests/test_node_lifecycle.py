@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from support.cluster import TOLERANT_TIMING, pause_process, run_interlock
+from support.disk_access import verify_refused_rejoins
 from support.resp import get_error_code
 from support.waiting import TIMEOUT, wait_until
 
@@ -80,9 +81,9 @@ def test_empty_disk_stops_the_node(create_cluster):
     for name in ("disk.img", "disk.state"):
         (cluster.directory / name).unlink()
     cluster.start_disk()
-    assert cluster.nodes[0].wait(TIMEOUT) == 1
-    assert "node 0 stopped" in cluster.read_log("node-0")
+    verify_refused_rejoins(cluster, 0, "empty")
     assert client.read_push() == ("fenced",)
+    assert cluster.stop_node(0) == 0
 
 
 def test_fenced_connections_stay_fenced_and_the_node_rejoins(create_cluster):

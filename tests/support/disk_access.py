@@ -2,10 +2,13 @@
 
 import contextlib
 import os
+import re
 
 import pytest
 
 from support.namespaces import Namespace
+from support.resp import get_error_code
+from support.waiting import wait_until
 
 
 def get_disk_uri(cluster):
@@ -22,6 +25,19 @@ def write_bytes(cluster, node_id, value, offset=0):
 
 def read_bytes(cluster, node_id, offset=0, size=4):
     return cluster.connect(node_id).run_command("DISK.READ", offset, size)
+
+
+def verify_refused_rejoins(cluster, node_id, cause):
+    """The node's incarnation has ended, and it does not serve the image that lacks its position."""
+    def list_failed_joins():
+        return re.findall("the join failed, and is retried: the shared disk cannot be used.*\n",
+                          cluster.read_log(f"node-{node_id}"))
+
+    wait_until(lambda: len(list_failed_joins()) >= 2, f"node {node_id} is refused twice")
+    last_line = list_failed_joins()[-1]
+    assert cause in last_line and "`interlock accept-image " in last_line, last_line
+    assert not cluster.get_info(node_id).get("lease_valid")
+    assert get_error_code(read_bytes(cluster, node_id)) == "TRYAGAIN"
 
 
 class Volume:

@@ -9,6 +9,8 @@ namespace interlock::server {
 namespace {
 
 constexpr auto kRetryDelay = std::chrono::milliseconds(100);
+// Only an operator ends such a refusal, and both sides log each attempt.
+constexpr auto kImageRefusalRetryDelay = std::chrono::milliseconds(1000);
 
 JoinResult open_service(const JoinOptions& options, const std::stop_token& stop_token) {
   Result<Node> node = open_server_node(options.config_file, options.node_id,
@@ -22,9 +24,12 @@ JoinResult open_service(const JoinOptions& options, const std::stop_token& stop_
   return std::make_unique<LockService>(std::move(*node), std::move(*queue));
 }
 
-bool should_retry(StatusCode code, const std::filesystem::path& config_file, bool is_rejoin) {
+bool should_retry(const Status& status, const std::filesystem::path& config_file, bool is_rejoin) {
+  const StatusCode code = status.get_code();
   if (code == StatusCode::invalid_argument) {
-    return is_rejoin && !load_config(config_file).is_ok();  // The file is being edited.
+    // An invalid `config_file` is being edited.
+    return is_rejoin &&
+           (is_image_refusal(status.get_message()) || !load_config(config_file).is_ok());
   }
   return code == StatusCode::fenced ||
          (is_rejoin && (code == StatusCode::timeout || code == StatusCode::io_error));
@@ -35,7 +40,8 @@ JoinResult join_cluster(const JoinOptions& options, bool is_rejoin,
   while (true) {
     JoinResult result = open_service(options, stop_token);
     const StatusCode code = result.get_status().get_code();
-    if (!should_retry(code, options.config_file, is_rejoin) || stop_token.stop_requested()) {
+    if (!should_retry(result.get_status(), options.config_file, is_rejoin) ||
+        stop_token.stop_requested()) {
       // A restart may succeed, since the disk or another process can change.
       return code == StatusCode::invalid_argument
                  ? Status(StatusCode::io_error, result.get_status().get_message())
@@ -43,11 +49,18 @@ JoinResult join_cluster(const JoinOptions& options, bool is_rejoin,
     }
     options.rejoin_count += code == StatusCode::fenced ? 1 : 0;
     options.logger.warn("the join failed, and is retried: {}", result.get_status().get_message());
-    std::this_thread::sleep_for(kRetryDelay);
+    std::this_thread::sleep_for(is_image_refusal(result.get_status().get_message())
+                                    ? kImageRefusalRetryDelay
+                                    : kRetryDelay);
   }
 }
 
 }  // namespace
+
+// The disk service explains a refusal only in text.
+bool is_image_refusal(std::string_view reason) {
+  return reason.find("Provide the current image") != std::string_view::npos;
+}
 
 NodeJoiner::NodeJoiner(JoinOptions options, std::unique_ptr<LockService> fenced_service) {
   std::packaged_task<JoinResult(const std::stop_token&)> task(

@@ -20,6 +20,10 @@ struct JoinOptions {
   std::atomic<std::uint64_t>& rejoin_count;
 };
 
+// Returns whether a node has failed with `reason` because the image is older, replaced or another
+// one. It can join again once the current image is served.
+bool is_image_refusal(std::string_view reason);
+
 // Opens a new incarnation on a thread of its own, so that the socket stays served meanwhile.
 // The destructor aborts the join.
 class NodeJoiner {

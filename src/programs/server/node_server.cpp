@@ -169,7 +169,7 @@ class NodeServer {
     }
     connections_.fence_all();
     const NodeStatus status = state_.service->node.get_status();
-    if (status.state != NodeState::fenced) {
+    if (status.state != NodeState::fenced && !is_image_refusal(status.reason)) {
       result_ = {StatusCode::io_error,
                  fmt::format("node {} stopped: {}", options_.node_id, status.reason)};
       return;

@@ -52,7 +52,8 @@ def restart_disk(cluster, snapshot):
 def read_through_node(cluster):
     """Returns None if node 3 refuses the image."""
     deadline = time.monotonic() + 20
-    while cluster.nodes[3].poll() is None:
+    while (cluster.nodes[3].poll() is None
+           and cluster.read_log("node-3").count("the join failed, and is retried") < 2):
         assert time.monotonic() < deadline, cluster.read_log("node-3")
         with contextlib.suppress(OSError), contextlib.closing(cluster.connect(3)) as client:
             if (reply := client.execute("DISK.READ", 0, 4)) in ("free", "sold"):

@@ -1,7 +1,7 @@
 """O23: `restore` takes an empty replacement as proof that no node has joined since the backup.
 
 Node 2 is down during the backup, and joins later. The disk's storage is lost, the service formats
-an empty image, and the nodes refuse it and exit. After `restore --highest-token 0`, node 2's agent
+an empty image, and the nodes refuse it and stop. After `restore --highest-token 0`, node 2's agent
 does not run, although its database process still runs with EX.
 --control: the service does not start before the restore.
 """
@@ -28,7 +28,8 @@ def restore_after_empty_start():
             (directory / name).unlink()
         if not IS_CONTROL:
             cluster.start_disk()
-            [process.wait(15) for process in cluster.nodes.values()]
+            assert wait_until(lambda: all("empty replacement" in cluster.read_log(f"node-{node_id}")
+                                          for node_id in range(3)), 15)
             cluster.disk.terminate()
             cluster.disk.wait()
         for node_id in range(3):

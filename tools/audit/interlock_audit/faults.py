@@ -430,7 +430,7 @@ class FaultInjector:
         return Effect()
 
     def inject_volume_rollback(self) -> Effect:
-        """The state file is as old as the image, so the nodes must refuse it, and they stop."""
+        """The state file is as old as the image, so the nodes must refuse it."""
         self.serve_older_files([IMAGE_NAME, "disk.state"])
         self.cluster.end_hosts(self.cluster.nodes)
         self.cluster.start_hosts(self.cluster.hosts)
