@@ -12,3 +12,6 @@ A transaction that reaches the limit all the same, as with `concurrent=1`, takes
 
 **Cost.** Reading such a page again takes a lock request. A concurrent transaction at the limit excludes other commits. A commit still
 needs a lock for each page that it writes.
+
+**Second round.** An independent model's test filled the limit with the cache's NL locks, and the next `INSERT` failed after 30 s. Each
+refusal for the limit now halves the cache, down to 128 pages, until the connection attaches again. `serialize()` releases its read locks too.

@@ -11,3 +11,6 @@ check, except that of a damaged page, interrupts the statement.
 **Tests.** `test_integrity_check_reports_no_conflict_as_damage`, `test_integrity_check_reports_no_node_failure_as_damage`.
 
 **Cost.** Such a check can end with `SQLITE_INTERRUPT`. A check of `main` also locks the transaction's other shared databases.
+
+**Second round.** An independent model's test got the report from a failed lock for a cache spill. Every failed call now interrupts the check
+(`test_integrity_check_reports_no_failed_cache_spill_as_damage`).

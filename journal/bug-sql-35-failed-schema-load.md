@@ -5,11 +5,11 @@ The manual says that the transaction has then ended. Later inserts succeeded, an
 
 **Cause.** SQLite ends a transaction only after the failure of a running statement. It loads a schema while it prepares one, and in `ATTACH`.
 
-**Fix.** A shared file, or `LocalFileGuard` for a local one, runs `ROLLBACK` when it fails the start of a schema load. SQLite itself rolls
+**Fix.** A shared file runs `ROLLBACK` when it fails the start of a schema load. SQLite itself rolls
 back at the same depth when a later read of that load fails. After any other failure without a statement, the next statement fails, as in
-[SQL-8](bug-sql-8-failed-release.md).
+[SQL-8](bug-sql-8-failed-release.md). `LocalFileGuard` no longer fails the schema load of a local file, but the statement after it.
 
-**Tests.** `test_failed_schema_load_ends_the_transaction`, `test_failed_schema_load_of_a_local_file_ends_the_transaction`,
+**Tests.** `test_failed_schema_load_ends_the_transaction`, `test_lost_locks_fail_a_statement_and_not_a_local_schema_load`,
 `test_statement_after_a_failure_without_a_statement_ends_the_transaction`.
 
 **Cost.** After a failed backup inside a transaction, one more transaction can fail.

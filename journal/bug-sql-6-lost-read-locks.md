@@ -28,3 +28,6 @@ mode. Each write now finds the guards too, and every WAL gets the forwarding tab
 files. So the extension, when it loads, opens each path of `/proc/self/fd` as a shared cache while its `xOpen` refuses. Only an existing cache
 opens that way, and it gets the forwarding table. The test is `test_shared_cache_that_predates_the_extension_is_guarded`. It costs four failed
 opens for each open file, once.
+
+**Excluding commits.** An independent model's test read two databases inconsistently after `PRAGMA page_count`. A concurrent transaction that
+excludes commits stops verifying its reads, so it now verifies once when it gets that lock.

@@ -5,6 +5,8 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import threading
+import time
 
 import pytest
 
@@ -310,3 +312,41 @@ def test_savepoint_rollback_hides_no_change_of_a_new_local_file(cluster, name, o
         connection.execute("COMMIT")
     assert query_value(connection, "SELECT n FROM a") == 0
     assert query_value(connection, "PRAGMA local.page_count") == 0
+
+
+def test_guard_keeps_the_mutex_of_a_shared_cache(cluster, name, open_uri, tmp_path):
+    """SQLite orders the mutexes by address, so each cache takes both roles."""
+    uris = [f"file:{tmp_path}/{index}.db?cache=shared" for index in range(2)]
+    owners = [open_uri(uri) for uri in uris]
+    for owner in owners:
+        owner.executescript("PRAGMA journal_mode=WAL; CREATE TABLE t AS SELECT 0 AS n")
+        owner.create_function("sleep", 1, time.sleep)
+    writers = []
+
+    def try_write(connection, script):
+        with contextlib.suppress(sqlite3.OperationalError):
+            for sql in script.split(";"):
+                connection.execute(sql)
+            writers.append(connection)
+
+    def start_threads(_):
+        for thread in threads:
+            if thread.ident is None:
+                thread.start()
+                time.sleep(0.1)
+
+    for index in range(2):
+        connection = open_uri(":memory:", shared=get_uri(cluster, 0, name))
+        connection.executescript("BEGIN; SELECT * FROM shared.sqlite_schema;"
+                                 f"ATTACH '{uris[0]}' AS local0; ATTACH '{uris[1]}' AS local1")
+        threads = [
+            threading.Thread(target=owners[1 - index].executescript,
+                             args=("SELECT sleep(1) FROM t",)),
+            threading.Timer(0.5, try_write, (owners[index], "BEGIN; INSERT INTO t VALUES (1)"))]
+        connection.set_trace_callback(start_threads)
+        try_write(connection, f"INSERT INTO local{index}.t VALUES (2)")
+        for thread in threads:
+            thread.join()
+        assert len(writers) == index + 1
+        writers[-1].rollback()
+        connection.close()

@@ -121,7 +121,8 @@ def test_conflict_in_one_database_prevents_the_commit_of_another(connect, cluste
 
 
 @pytest.mark.parametrize("mode, statement", [("default", "COMMIT"), ("concurrent", "COMMIT"),
-                                             ("concurrent", "SELECT * FROM c")])
+                                             ("concurrent", "SELECT * FROM c"),
+                                             ("concurrent", "PRAGMA page_count")])
 def test_transaction_fails_after_the_node_of_another_database_stops(create_cluster, mode,
                                                                     statement):
     cluster = create_cluster(2).start()
@@ -444,10 +445,24 @@ def test_integrity_check_reports_no_node_failure_as_damage(create_cluster):
             checker.execute("PRAGMA integrity_check(1)").fetchall()
 
 
+def test_integrity_check_reports_no_failed_cache_spill_as_damage(create_cluster):
+    cluster = create_cluster(2).start()
+    with (contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as reader,
+          contextlib.closing(connect_uri(get_uri(cluster, 1, "db"))) as checker):
+        insert_rows(reader, "t", 100, 3000)
+        reader.executescript("BEGIN; SELECT * FROM sqlite_schema")
+        checker.executescript("PRAGMA cache_size=10; BEGIN IMMEDIATE; PRAGMA busy_timeout=0")
+        insert_rows(checker, "t", 100, 3000)
+        cluster.stop_node(1, signal.SIGKILL)
+        with expect_code(sqlite3.SQLITE_INTERRUPT):
+            checker.execute("PRAGMA integrity_check(1)").fetchall()
+
+
 @both_modes
-def test_query_reads_more_pages_than_the_lock_limit(create_cluster, mode):
+@pytest.mark.parametrize("cache_pages", [128, 8192])
+def test_query_reads_more_pages_than_the_lock_limit(create_cluster, mode, cache_pages):
     cluster = create_cluster(2, TOLERANT_TIMING + "[limits]\nmax_lock_count = 1000\n").start()
-    uri = get_uri(cluster, 0, "db") + "&cache_pages=128" + get_mode_parameter(mode, 0)
+    uri = get_uri(cluster, 0, "db") + f"&cache_pages={cache_pages}" + get_mode_parameter(mode, 0)
     with contextlib.closing(connect_uri(uri)) as connection:
         create_counters(connection, "a")
         for _ in range(15):
@@ -456,6 +471,7 @@ def test_query_reads_more_pages_than_the_lock_limit(create_cluster, mode):
             "BEGIN; UPDATE a SET n = (SELECT count(*) FROM t WHERE value > x'00'); COMMIT")
         assert query_value(connection, "SELECT count(*) FROM t WHERE value > x'00'") == 1500
         assert query_value(connection, "SELECT n FROM a") == 1500
+        assert len(connection.serialize()) > 1500 * 4000
 
 
 @pytest.mark.parametrize("has_commit", [False, True])

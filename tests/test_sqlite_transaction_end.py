@@ -49,14 +49,16 @@ def test_failed_schema_load_ends_the_transaction(create_cluster, open_uri, tmp_p
         assert query_value(connection, "PRAGMA main.user_version") == 0
 
 
-def test_failed_schema_load_of_a_local_file_ends_the_transaction(create_cluster, open_uri,
+def test_lost_locks_fail_a_statement_and_not_a_local_schema_load(create_cluster, open_uri,
                                                                  tmp_path):
     cluster = create_cluster(2).start()
     connection = open_uri(get_uri(cluster, 1, "db"))
     create_counters(connection, "a")
     connection.executescript("BEGIN; CREATE TABLE b(n); UPDATE a SET n = 100")
-    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+    with keep_second_node_stopped(cluster):
         connection.execute("ATTACH ? AS local", (str(tmp_path / "local.db"),))
+        with expect_code(sqlite3.SQLITE_IOERR):
+            connection.execute("SELECT * FROM local.sqlite_schema")
     assert not connection.in_transaction
     connection.executescript("UPDATE a SET n = n + 1; CREATE TABLE b(n)")
     assert query_value(open_uri(get_uri(cluster, 0, "db")), "SELECT n FROM a") == 1

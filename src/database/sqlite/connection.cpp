@@ -42,16 +42,6 @@ std::optional<ConnectionLock> try_lock_connection(sqlite3* connection) {
   return ConnectionLock(mutex, sqlite3_mutex_leave);
 }
 
-bool roll_back_in_schema_load(sqlite3* connection) {
-  if (sqlite3_get_autocommit(connection) != 0) {
-    return false;
-  }
-  // SQLite keeps the text of every statement, except while it loads a schema.
-  const auto statement = prepare_internal_statement(connection, "ROLLBACK");
-  return statement != nullptr && sqlite3_sql(statement.get()) == nullptr &&
-         sqlite3_step(statement.get()) == SQLITE_DONE;
-}
-
 void Connection::set_busy_handler(void* argument) {
   void** const elements = static_cast<void**>(argument);
   busy_handler_ = reinterpret_cast<int (*)(void*)>(elements[0]);
@@ -101,8 +91,11 @@ std::vector<sqlite3_stmt*> Connection::list_running_statements() const {
   return statements;
 }
 
-bool Connection::has_executing_statement() const {
-  return std::ranges::count(list_running_statements(), 0, sqlite3_data_count) != 0;
+bool Connection::is_accessing_rows() const {
+  return std::ranges::any_of(list_running_statements(), [](sqlite3_stmt* statement) {
+    return sqlite3_data_count(statement) == 0 &&
+           (sqlite3_stmt_readonly(statement) == 0 || sqlite3_column_count(statement) != 0);
+  });
 }
 
 bool Connection::has_transaction_on(const File& file) const {
@@ -140,9 +133,19 @@ void Connection::roll_back_transaction() const {
   }
 }
 
+bool Connection::roll_back_in_schema_load() const {
+  if (is_in_autocommit_mode()) {
+    return false;
+  }
+  // SQLite keeps the text of every statement, except while it loads a schema.
+  const auto statement = prepare_internal_statement(*handle_, "ROLLBACK");
+  return statement != nullptr && sqlite3_sql(statement.get()) == nullptr &&
+         sqlite3_step(statement.get()) == SQLITE_DONE;
+}
+
 void Connection::protect_temporary_rollbacks() const {
-  for (const OpenDatabase& database : list_databases()) {
-    if (!database.is_persistent() && database.has_local_handle() && database.is_writing()) {
+  for (const OpenDatabase& database : list_open_databases(*handle_, is_temporary_path)) {
+    if (database.has_local_handle() && database.is_writing()) {
       database.hide_super_journal();
     }
   }

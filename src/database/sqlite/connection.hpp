@@ -17,11 +17,6 @@ using ConnectionLock = std::unique_ptr<sqlite3_mutex, void (*)(sqlite3_mutex*)>;
 // Returns nothing if another thread is in a call on `connection`.
 std::optional<ConnectionLock> try_lock_connection(sqlite3* connection);
 
-// SQLite ends a transaction after an I/O error in a statement, but not after one with which it
-// starts to load a schema. Call this when a file fails on which it has no transaction yet. Returns
-// false, and changes nothing, unless it is loading a schema outside autocommit mode.
-bool roll_back_in_schema_load(sqlite3* connection);
-
 // Use it only inside a call from that connection.
 class Connection {
  public:
@@ -53,7 +48,8 @@ class Connection {
   bool invoke_busy_handler() const;
   Activity get_activity(const File& file) const;
   std::vector<sqlite3_stmt*> list_running_statements() const;
-  bool has_executing_statement() const;
+  // Whether an executing statement returns or changes rows, which ATTACH does not.
+  bool is_accessing_rows() const;
   // False until SQLite has locked `file` and read its page 1.
   bool has_transaction_on(const File& file) const;
   // Whether SQLite would keep the part of a failed statement that has changed another database.
@@ -64,6 +60,10 @@ class Connection {
   sqlite3_stmt* find_commit_statement(bool needs_write = true) const;
   // Call it only when no pager operation is in progress.
   void roll_back_transaction() const;
+  // SQLite ends a transaction after an I/O error in a statement, but not after one with which it
+  // starts to load a schema. Call this when a file fails on which it has no transaction yet.
+  // Returns false, and changes nothing, unless it is loading a schema outside autocommit mode.
+  bool roll_back_in_schema_load() const;
   // Makes SQLite write the changed pages that no cursor uses. Call it only before a rollback.
   void flush_caches() const { sqlite3_db_cacheflush(*handle_); }
   // If a temporary database's journal names the super-journal, SQLite skips its rollback once that

@@ -16,7 +16,10 @@ void DatabaseFile::record_header_write(std::span<const std::byte> header) {
 
 // BEGIN IMMEDIATE changes page 1 of an empty file, so only its phase one shows a real change.
 void DatabaseFile::update_change_state() {
-  if (commit_state_ == CommitState::none && connection_.get_database(*this).has_active_journal()) {
+  const std::vector<OpenDatabase> own = list_open_databases(
+      connection_.get_handle(), [this](const char* path) { return path == path_; });
+  if (commit_state_ == CommitState::none &&
+      std::ranges::any_of(own, &OpenDatabase::has_active_journal)) {
     local_guard_->set_change_state(get_file().get_committed_size() == 0 ? ChangeState::unknown
                                                                         : ChangeState::changed);
   }

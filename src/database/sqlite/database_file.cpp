@@ -82,7 +82,7 @@ struct DatabaseFile::Attachment {
 };
 
 DatabaseFile::DatabaseFile(const char* path, DatabaseOptions options)
-    : journal_registration_(path, connection_), options_(std::move(options)) {
+    : path_(path), journal_registration_(path, connection_), options_(std::move(options)) {
   attach_to_node();
 }
 
@@ -103,22 +103,14 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> 
     }
     return size;
   }
-  try {
-    throw_if_aborted();
-    if (!are_commits_excluded_ && connection_.is_checking_integrity()) {
-      min_wait_time_ = kMinLockTimeout;
-      exclude_commits();  // The pragma has reached only a `main` that is not shared.
-    }
-    run_page_access(read);
-    if (!are_commits_excluded_) {
-      verify_other_files();
-    }
-  } catch (const Error& error) {
-    // An integrity check would return the failure as a row that reports damage.
-    if (error.get_kind() != ErrorKind::corrupt && connection_.is_checking_integrity()) {
-      sqlite3_interrupt(connection_.get_handle());
-    }
-    throw;
+  throw_if_aborted();
+  if (!are_commits_excluded_ && connection_.is_checking_integrity()) {
+    min_wait_time_ = kMinLockTimeout;
+    exclude_commits();  // The pragma has reached only a `main` that is not shared.
+  }
+  run_page_access(read);
+  if (!are_commits_excluded_) {
+    verify_other_files();
   }
   return size;
 }
@@ -253,7 +245,7 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
   try {
     throw;
   } catch (const PendingFailureError& error) {
-    roll_back_in_schema_load(connection_.get_handle());  // The statement can be ATTACH.
+    connection_.roll_back_in_schema_load();  // The statement can be ATTACH.
     return report_error(
         error.code, options_.name,
         "the transaction of an earlier failure may still have been open, and is now "
@@ -261,6 +253,12 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
   } catch (const std::exception&) {
     const int code = report_failure(io_code);
     was_lock_busy_ = (code & 0xFF) == SQLITE_BUSY;
+    // An integrity check would return the failure as a row that reports damage.
+    if (code != SQLITE_BUSY && lock_level_ != SQLITE_LOCK_NONE &&
+        get_current_error().get_kind() != ErrorKind::corrupt &&
+        connection_.is_checking_integrity()) {
+      sqlite3_interrupt(connection_.get_handle());
+    }
     if ((code & 0xFF) == SQLITE_IOERR && connection_.has_handle()) {
       record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
     }
@@ -395,13 +393,9 @@ void DatabaseFile::begin_transaction() {
       connection_.get_handle(), options_.name,
       LocalFileGuard::Callbacks{
           .verify_locks = [this] { verify_locks(); },
-          .add_databases = [this] { guard_local_files(); },
+
           .update_change_state = [this] { update_change_state(); },
           .prepare_rollback = [this] { connection_.protect_temporary_rollbacks(); }});
-  guard_local_files();
-}
-
-void DatabaseFile::guard_local_files() {
   for (const OpenDatabase& other : connection_.list_other_databases(*this)) {
     if (other.has_local_handle()) {
       local_guard_->add_database(other);
@@ -427,9 +421,9 @@ void DatabaseFile::record_io_error(int code) {
       is_release_statement(commit)) {
     record_failed_release(commit, code);
   } else if (!connection_.is_in_autocommit_mode() && !connection_.has_transaction_on(*this)) {
-    if (roll_back_in_schema_load(connection_.get_handle())) {
+    if (connection_.roll_back_in_schema_load()) {
       take_pending_failure();
-    } else if (!connection_.has_executing_statement()) {
+    } else if (!connection_.is_accessing_rows()) {
       pending_failure_code_ = code;  // SQLite may discard this error, which would hide a rollback.
     }
   }
@@ -511,6 +505,7 @@ void DatabaseFile::exclude_commits() {
   if (!are_commits_excluded_) {
     get_file().get_file_locks().lock_for_read(Mode::PR, /*may_wait=*/true);
     get_file().lock_root();
+    verify_other_files();
     are_commits_excluded_ = true;
   }
 }
@@ -624,7 +619,7 @@ void DatabaseFile::prepare_full_scan(bool needs_snapshot) {
 // sqlite3_serialize() reports the failure of its pragma, so that reads every page in advance.
 void DatabaseFile::load_snapshot() {
   if (get_file().get_committed_size() < kMaxSerializedSize) {
-    run_serial_operation([this] { get_file().load_snapshot(); });
+    run_page_access([this] { get_file().load_snapshot(); });
   }
 }
 

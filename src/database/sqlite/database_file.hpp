@@ -74,7 +74,6 @@ class DatabaseFile : public File {
   void end_transaction();
   void verify_locks() const;
   void verify_other_files();
-  void guard_local_files();
   void record_io_error(int code);
   void record_failed_release(sqlite3_stmt* release, int code);
   int take_pending_failure();
@@ -102,6 +101,7 @@ class DatabaseFile : public File {
   void throw_if_aborted() const;
   bool should_keep_waiting(std::chrono::nanoseconds wait_time);
 
+  const char* const path_;
   Connection connection_;
   const JournalRegistration journal_registration_;
   const DatabaseOptions options_;

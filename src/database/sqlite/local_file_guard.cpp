@@ -175,10 +175,34 @@ bool has_unjournaled_write(const Guard& guard) {
   return has_write;
 }
 
+void add_guard(const Guard& guard, const OpenDatabase& database) {
+  LocalFileGuard::record_open_database(database);
+  const bool is_main = database.is_main();
+  const bool is_temporary = !database.is_persistent();
+  const bool is_writing = database.is_writing();
+  const bool may_have_spilled = database.may_have_spilled();
+  sqlite3_file* const journal = database.is_in_wal_mode() ? nullptr : database.get_journal();
+  const std::lock_guard lock(get_guard_table().mutex);
+  LocalFile& file = get_guard_table().files[database.handle];
+  if (file.has_guard(guard)) {
+    return;
+  }
+  guard->handles.push_back(database.handle);
+  file.entries.push_back({guard, is_main});
+  file.is_temporary = is_temporary;
+  if (is_temporary) {
+    return;
+  }
+  file.journal = journal;
+  if (file.entries.size() == 1) {
+    file.set_written(is_writing && file.has_uncommitted_write.value_or(may_have_spilled));
+  }
+}
+
 // For a file that was attached after a shared file's transaction began.
 void add_missing_guards(sqlite3_file* handle) {
   std::vector<Guard> missing_guards;
-  visit_file(handle, [&](const LocalFile& file) {
+  const char* const wal_path = visit_file(handle, [&](const LocalFile& file) {
     const auto [first, end] =
         get_guard_table().guards.equal_range(file.connection ? *file.connection : nullptr);
     for (auto entry = first; entry != end; ++entry) {
@@ -186,9 +210,15 @@ void add_missing_guards(sqlite3_file* handle) {
         missing_guards.push_back(entry->second);
       }
     }
+    return file.wal_path;
   });
+  const auto is_own_path = [=](const char* path) {
+    return *path != '\0' && sqlite3_filename_wal(path) == wal_path;
+  };
   for (const Guard& guard : missing_guards) {
-    guard->callbacks.add_databases();
+    for (const OpenDatabase& database : list_open_databases(guard->connection, is_own_path)) {
+      add_guard(guard, database);
+    }
   }
 }
 
@@ -227,6 +257,17 @@ int close_local_file(sqlite3_file* handle) {
   return handle->pMethods->xClose(handle);
 }
 
+// False while SQLite prepares a statement or runs ATTACH. Their failure would end no transaction.
+bool is_accessing_rows(const Guard& guard) {
+  bool is_accessing = true;
+  guard->call_with_connection([&] {
+    Connection connection;
+    connection.set_handle(static_cast<void*>(&guard->connection));
+    is_accessing = connection.is_accessing_rows();
+  });
+  return is_accessing;
+}
+
 // EXCLUSIVE precedes the first write, so this failure needs no journal.
 int lock_local_file(sqlite3_file* handle, int level) {
   return catch_exceptions(SQLITE_IOERR_LOCK, [&] {
@@ -235,16 +276,14 @@ int lock_local_file(sqlite3_file* handle, int level) {
       file.clear_writes();
       file.deferred_writes.clear();
     });
-    const std::vector<Guard> guards = list_guards(handle);
-    // The commit of a file without a journal also locks the unchanged files.
-    const bool must_succeed =
-        level == SQLITE_LOCK_EXCLUSIVE && std::ranges::any_of(guards, has_unjournaled_write);
-    const int code = must_succeed ? SQLITE_OK : verify_shared_locks(guards);
-    if (code != SQLITE_OK && level == SQLITE_LOCK_SHARED) {
-      for (const Guard& guard : guards) {
-        guard->call_with_connection([&] { roll_back_in_schema_load(guard->connection); });
-      }
+    std::vector<Guard> guards = list_guards(handle);
+    if (level == SQLITE_LOCK_SHARED) {
+      std::erase_if(guards, std::not_fn(is_accessing_rows));
+    } else if (level == SQLITE_LOCK_EXCLUSIVE &&
+               std::ranges::any_of(guards, has_unjournaled_write)) {
+      guards.clear();  // The commit of a file without a journal also locks the unchanged files.
     }
+    const int code = verify_shared_locks(guards);
     return code != SQLITE_OK ? code : get_original_methods(handle).xLock(handle, level);
   });
 }
@@ -446,29 +485,7 @@ void LocalFileGuard::record_open_database(const OpenDatabase& database) {
   }
 }
 
-void LocalFileGuard::add_database(const OpenDatabase& database) {
-  record_open_database(database);
-  const bool is_main = database.is_main();
-  const bool is_temporary = !database.is_persistent();
-  const bool is_writing = database.is_writing();
-  const bool may_have_spilled = database.may_have_spilled();
-  sqlite3_file* const journal = database.is_in_wal_mode() ? nullptr : database.get_journal();
-  const std::lock_guard lock(get_guard_table().mutex);
-  LocalFile& file = get_guard_table().files[database.handle];
-  if (file.has_guard(state_)) {
-    return;
-  }
-  state_->handles.push_back(database.handle);
-  file.entries.push_back({state_, is_main});
-  file.is_temporary = is_temporary;
-  if (is_temporary) {
-    return;
-  }
-  file.journal = journal;
-  if (file.entries.size() == 1) {
-    file.set_written(is_writing && file.has_uncommitted_write.value_or(may_have_spilled));
-  }
-}
+void LocalFileGuard::add_database(const OpenDatabase& database) { add_guard(state_, database); }
 
 void LocalFileGuard::set_change_state(ChangeState change_state) {
   state_->change_state = change_state;

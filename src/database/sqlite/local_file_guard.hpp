@@ -29,12 +29,11 @@ class LocalFileGuard {
  public:
   struct State;
 
+  // They run inside a method of a local file. See list_open_databases().
   struct Callbacks {
     // Throws if the locks have ended. With cache=shared, another connection's thread may call it,
     // but not after the destructor has returned.
     std::function<void()> verify_locks;
-    // Calls add_database() for each local file. It runs in a call from the guard's connection.
-    std::function<void()> add_databases;
     // Calls set_change_state() if the shared file has changed before its phase one.
     std::function<void()> update_change_state;
     // Called when the guard fails a commit.

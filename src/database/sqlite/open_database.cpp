@@ -118,9 +118,14 @@ std::optional<std::uint32_t> OpenDatabase::read_original_page_count() const {
   return load_big_endian(header, kJournalPageCountOffset);
 }
 
-std::vector<OpenDatabase> list_open_databases(sqlite3* connection) {
+std::vector<OpenDatabase> list_open_databases(sqlite3* connection,
+                                              const std::function<bool(const char*)>& filter) {
   std::vector<OpenDatabase> databases;
   for (int index = 0; const char* const schema = sqlite3_db_name(connection, index); ++index) {
+    if (const char* const path = sqlite3_db_filename(connection, schema);
+        path == nullptr || (filter && !filter(path))) {
+      continue;
+    }
     sqlite3_file* handle = nullptr;
     sqlite3_file_control(connection, schema, SQLITE_FCNTL_FILE_POINTER, &handle);
     if (handle != nullptr) {
@@ -128,6 +133,19 @@ std::vector<OpenDatabase> list_open_databases(sqlite3* connection) {
     }
   }
   return databases;
+}
+
+bool is_temporary_path(const char* path) {
+  // All databases in memory have the same static string.
+  static const char* const memory_path = [] {
+    sqlite3* connection = nullptr;
+    const int code = sqlite3_open_v2(":memory:", &connection, SQLITE_OPEN_READONLY, nullptr);
+    const char* const result =
+        code == SQLITE_OK ? sqlite3_db_filename(connection, "main") : nullptr;
+    sqlite3_close(connection);
+    return result;
+  }();
+  return *path == '\0' && path != memory_path;
 }
 
 }  // namespace interlock::sqlite

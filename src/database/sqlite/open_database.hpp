@@ -1,6 +1,7 @@
 // What the files of one of a connection's databases reveal about its transaction.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -40,7 +41,14 @@ struct OpenDatabase {
   std::optional<std::uint32_t> read_original_page_count() const;
 };
 
-// In the order of their commits.
-std::vector<OpenDatabase> list_open_databases(sqlite3* connection);
+// In the order of their commits. `filter` gets each result of sqlite3_db_filename().
+//
+// To wait for the mutex of a listed shared cache, SQLite releases those of the others. So inside a
+// method of a local file, `filter` must reject every shared cache but that file's.
+std::vector<OpenDatabase> list_open_databases(sqlite3* connection,
+                                              const std::function<bool(const char*)>& filter = {});
+
+// Whether a result of sqlite3_db_filename() is that of a database in a temporary file.
+bool is_temporary_path(const char* path);
 
 }  // namespace interlock::sqlite

@@ -44,6 +44,10 @@ void LockClient::request_all(Transaction* transaction, std::span<LockRequest> re
       submit_request(transaction, request, options);
     }
     wait_for_requests(batch, busy_handler);
+    if (limit_handler_ &&
+        std::ranges::count(batch, RetryCause::limit, &LockRequest::retry_cause) != 0) {
+      limit_handler_();
+    }
     for (const LockRequest& request : batch) {
       if (request.status == StatusCode::fenced || request.status == StatusCode::invalid_argument) {
         throw_if_error(request.status, "a lock request");

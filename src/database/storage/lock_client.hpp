@@ -58,6 +58,9 @@ class LockClient {
     throw_if_error(node_.set_value(lock, {reinterpret_cast<const char*>(&value), sizeof(value)}));
   }
 
+  // `handler` runs after a refusal for max_lock_count, and may release locks.
+  void set_limit_handler(std::function<void()> handler) { limit_handler_ = std::move(handler); }
+
  private:
   void submit_request(Transaction* transaction, LockRequest& request,
                       const RequestOptions& options);
@@ -65,6 +68,7 @@ class LockClient {
   void receive_events(std::chrono::nanoseconds timeout);
 
   Node& node_;
+  std::function<void()> limit_handler_;
   const std::string name_prefix_;
   CompletionQueue queue_;
   std::optional<TransactionId> transaction_id_;  // Of the latest begin_transaction().

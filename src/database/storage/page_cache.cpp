@@ -91,6 +91,15 @@ void PageCache::store_pages(std::span<LockedPage* const> pages,
   for (std::size_t index = 0; index < requests.size(); ++index) {
     new_entries[index]->null_lock = requests[index].lock;
   }
+  evict_excess_pages();
+}
+
+void PageCache::halve_capacity() {
+  capacity_ = std::max(kMinCacheSize, entries_.size() / 2);
+  evict_excess_pages();
+}
+
+void PageCache::evict_excess_pages() {
   while (entries_.size() > capacity_) {
     locks_.release_lock(entries_.back().null_lock);
     positions_.erase(entries_.back().page);

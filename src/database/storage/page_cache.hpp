@@ -7,6 +7,8 @@
 
 namespace interlock::storage {
 
+inline constexpr std::size_t kMinCacheSize = 2 * kSegmentSize;
+
 // The value block of a page's lock.
 struct PageVersion {
   std::uint64_t commit_id = 0;
@@ -46,6 +48,8 @@ class PageCache {
   void load_pages(std::span<LockedPage* const> pages);
   // Stores frames[index] as the current version of pages[index], and sets that page's version.
   void store_pages(std::span<LockedPage* const> pages, std::span<const LocatedFrame> frames);
+  // Releases NL locks. The kMinCacheSize most recently used pages stay, so any call can run it.
+  void halve_capacity();
 
  private:
   struct Entry {
@@ -54,12 +58,13 @@ class PageCache {
     LocatedFrame image;
   };
 
+  void evict_excess_pages();
   std::vector<LocatedFrame> read_named_frames(std::span<LockedPage* const> pages);
 
   Disk& disk_;
   LockClient& locks_;
   PageReader& reader_;
-  const std::size_t capacity_;
+  std::size_t capacity_;
   std::list<Entry> entries_;  // The most recently used is first.
   std::unordered_map<PageId, std::list<Entry>::iterator> positions_;
 };

@@ -14,7 +14,9 @@ PageStore::PageStore(Node& node, Disk& disk, const StoreOptions& options)
       log_(disk, client_, catalog_, reader_, layout_),
       cache_(disk, client_, reader_, options.cache_size),
       locks_(client_, options.label, options.busy_handler),
-      validate_commit_(options.validate_commit) {}
+      validate_commit_(options.validate_commit) {
+  client_.set_limit_handler([this] { cache_.halve_capacity(); });
+}
 
 const Frame& PageStore::read_page(PageId page,
                                   const std::function<std::vector<PageId>()>& list_read_ahead) {

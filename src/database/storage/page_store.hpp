@@ -6,8 +6,6 @@
 
 namespace interlock::storage {
 
-inline constexpr std::size_t kMinCacheSize = 2 * kSegmentSize;
-
 struct StoreOptions {
   std::string lock_prefix;  // The same for every user of the volume.
   std::string label;        // Of the transactions, for operators.
