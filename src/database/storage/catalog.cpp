@@ -2,37 +2,85 @@
 
 #include <fmt/core.h>
 
+#include "storage/page_cache.hpp"
+
 namespace interlock::storage {
+namespace {
+
+// Returns the operations on the consecutive parts of `bytes`, which fit into the frames of `map`.
+template <typename Operation, typename Byte>
+std::vector<Operation> list_operations(const ExtentMap& map, std::span<Byte> bytes) {
+  std::vector<Operation> operations;
+  for (std::uint64_t index = 0; !bytes.empty(); ++index) {
+    const std::size_t size = std::min(bytes.size(), sizeof(Frame));
+    operations.push_back({get_frame_offset(map.get_frame(index)), bytes.first(size)});
+    bytes = bytes.subspan(size);
+  }
+  return operations;
+}
+
+}  // namespace
 
 PageId Catalog::open_file(const std::string& name, bool may_create) {
   if (name.empty() || name.size() > kMaxFileNameSize) {
     throw Error(ErrorKind::unsupported, fmt::format("a database name has 1 to {} bytes, not {}",
                                                     kMaxFileNameSize, name.size()));
   }
-  const auto find_name = [&name](const CatalogRecord& record) -> std::size_t {
-    return std::ranges::find(record.names, name) - record.names.begin();
-  };
-  const auto add_name = [&](CatalogRecord& record) {
-    if (find_name(record) < record.names.size()) {
-      return false;
-    }
-    if (record.names.size() == layout_.max_file_count) {
-      throw Error(ErrorKind::full, fmt::format("the shared disk has its maximum of {} databases",
-                                               layout_.max_file_count));
-    }
-    record.names.push_back(name);
-    return true;
-  };
-  CatalogRecord record = read_record();
-  const std::size_t index = find_name(record);
-  if (index == record.names.size() && !may_create) {
+  const CatalogRecord present_record = read_record();
+  const std::optional<PageId> root = find_root(present_record, name);
+  if (!root && !may_create) {
     throw Error(ErrorKind::unsupported, "the shared disk has no database of this name");
   }
   // Only its extents prove that a name is durable: its creator may have died before the flush.
-  if (!record.extents.contains(layout_.get_first_root() + index)) {
-    record = update_record(add_name);
+  if (root && present_record.extents.contains(*root)) {
+    return *root;
   }
-  return layout_.get_first_root() + find_name(record);
+  const auto add_name = [&](CatalogRecord& record) {
+    const bool is_missing = !find_root(record, name);
+    if (is_missing) {
+      add_file(record, name);
+    }
+    return is_missing;
+  };
+  return find_root(update_record(add_name), name).value();
+}
+
+std::optional<PageId> Catalog::find_root(const CatalogRecord& record,
+                                         const std::string& name) const {
+  const std::size_t index = std::ranges::find(record.names, name) - record.names.begin();
+  if (index == record.names.size()) {
+    return std::nullopt;
+  }
+  return index < layout_.fixed_root_count
+             ? layout_.get_first_root() + index
+             : record.extents.at(kRootPageOwner).get_frame(index - layout_.fixed_root_count);
+}
+
+void Catalog::add_file(CatalogRecord& record, const std::string& name) {
+  const std::uint32_t max_count = std::max(layout_.fixed_root_count, get_max_file_count(disk_));
+  if (record.names.size() >= max_count) {
+    throw Error(ErrorKind::full,
+                fmt::format("the shared disk has its maximum of {} databases", max_count));
+  }
+  record.names.push_back(name);
+  if (record.names.size() > layout_.fixed_root_count) {
+    const std::size_t index = record.names.size() - 1 - layout_.fixed_root_count;
+    if (index == record.extents[kRootPageOwner].get_frame_count()) {
+      allocate_frames(record, kRootPageOwner, kExtentUnit);
+    }
+    clear_root(record.extents[kRootPageOwner].get_frame(index));
+  }
+}
+
+// A file may have had the page, whose value block can still name a frame of the log.
+void Catalog::clear_root(PageId page) {
+  Transaction transaction = locks_.begin_auxiliary_transaction();
+  const LockRequest request =
+      locks_.request_one(&transaction, {.name = get_page_lock_name(page), .mode = Mode::EX},
+                         {.timeout = std::chrono::seconds(5)});
+  throw_if_error(request.status, "the request for a new root page");
+  disk_.write_bytes(get_frame_offset(page), get_bytes(Frame{}));
+  throw_if_error(transaction.end({.invalidate_value = true}));
 }
 
 ExtentMap Catalog::read_extents(OwnerId owner) { return read_record().extents[owner]; }
@@ -58,15 +106,32 @@ void Catalog::shrink_extents(OwnerId owner, std::uint64_t frame_count) {
   }
 }
 
+std::optional<CatalogRecord> Catalog::read_copy(std::span<const std::byte> prefix,
+                                                std::size_t index) {
+  const ExtentMap map = decode_continuation(prefix, kContinuationOwners.at(index));
+  const auto is_on_disk = [this](const Extent& extent) {
+    return std::uint64_t{extent.first} + extent.size <= count_frames(disk_);
+  };
+  if (map.get_frame_count() == 0 || !std::ranges::all_of(map.get_extents(), is_on_disk)) {
+    return decode_catalog(prefix);
+  }
+  std::vector<std::byte> copy(prefix.size() + map.get_frame_count() * sizeof(Frame));
+  std::ranges::copy(prefix, copy.begin());
+  disk_.read_all(list_operations<DiskRead>(map, std::span(copy).subspan(prefix.size())));
+  return decode_catalog(copy);
+}
+
 std::optional<Catalog::StoredRecord> Catalog::read_newest_copy() {
-  std::vector<std::byte> copies(2 * kCatalogCopySize);
-  disk_.read_bytes(kCatalogOffset, copies);
+  std::vector<std::byte> prefixes(2 * kCatalogCopySize);
+  disk_.read_bytes(kCatalogOffset, prefixes);
   std::optional<StoredRecord> newest;
   for (const std::size_t index : {0, 1}) {
     std::optional<CatalogRecord> record =
-        decode_catalog(std::span(copies).subspan(index * kCatalogCopySize, kCatalogCopySize));
+        read_copy(std::span(prefixes).subspan(index * kCatalogCopySize, kCatalogCopySize), index);
     if (record && (!newest || record->sequence > newest->record.sequence)) {
       newest = {*std::move(record), index};
+    } else if (record && record->sequence == newest->record.sequence) {
+      newest->is_in_both_copies = true;
     }
   }
   return newest;
@@ -85,15 +150,46 @@ CatalogRecord Catalog::update_record(const std::function<bool(CatalogRecord&)>& 
   if (!stored) {
     throw Error(ErrorKind::corrupt, "both copies of the catalog have a wrong checksum");
   }
-  if (change(stored->record)) {
-    ++stored->record.sequence;
-    const std::vector<std::byte> copy = encode_catalog(stored->record);
-    for (const std::size_t index : {1 - stored->copy_index, stored->copy_index}) {
-      disk_.write_bytes(kCatalogOffset + index * kCatalogCopySize, copy);
+  CatalogRecord record = stored->record;
+  if (change(record) || !stored->is_in_both_copies) {
+    if (allocate_continuations(record)) {
+      // Otherwise an interrupted write would look like another application's data.
+      stored->record.used_frame_end = record.used_frame_end;
+      write_copies(stored->record, stored->copy_index);
+      record.sequence = stored->record.sequence;
     }
+    write_copies(record, stored->copy_index);
   }
   throw_if_error(transaction.end());
-  return std::move(stored->record);
+  return record;
+}
+
+bool Catalog::allocate_continuations(CatalogRecord& record) {
+  for (bool has_grown = false;; has_grown = true) {
+    const std::uint64_t frame_count = count_continuation_frames(encode_catalog(record).size());
+    const auto* const owner = std::ranges::find_if(kContinuationOwners, [&](OwnerId candidate) {
+      return record.extents[candidate].get_frame_count() < frame_count;
+    });
+    if (owner == kContinuationOwners.end()) {
+      return has_grown;
+    }
+    allocate_frames(record, *owner, kExtentUnit);
+  }
+}
+
+void Catalog::write_copies(CatalogRecord& record, std::size_t last_index) {
+  if (record.needs_extended_format()) {
+    extend_format(disk_);
+  }
+  ++record.sequence;
+  const std::vector<std::byte> copy = encode_catalog(record);
+  const std::span prefix = std::span(copy).first(std::min(copy.size(), kCatalogCopySize));
+  for (const std::size_t index : {1 - last_index, last_index}) {
+    std::vector<DiskWrite> writes = list_operations<DiskWrite>(
+        record.extents[kContinuationOwners.at(index)], std::span(copy).subspan(prefix.size()));
+    writes.push_back({kCatalogOffset + index * kCatalogCopySize, prefix});
+    disk_.write_all(writes);
+  }
 }
 
 std::vector<Extent> Catalog::list_free_extents(const CatalogRecord& record) const {
@@ -123,7 +219,7 @@ void Catalog::allocate_frames(CatalogRecord& record, OwnerId owner, std::uint64_
     free_count += extent.size;
   }
   // Files leave a reserve to the log, so that a large deletion can commit on a full disk.
-  const bool is_file = owner >= layout_.get_first_root();
+  const bool is_file = owner >= layout_.get_first_root() || owner == kRootPageOwner;
   const std::uint64_t reserve = is_file ? round_up_to_extent(count_frames(disk_) / 32) : 0;
   if (frame_count + reserve > free_count) {
     throw Error(ErrorKind::full,

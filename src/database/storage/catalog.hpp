@@ -30,12 +30,22 @@ class Catalog {
   struct StoredRecord {
     CatalogRecord record;
     std::size_t copy_index = 0;
+    bool is_in_both_copies = false;
   };
 
+  // Returns nothing unless `record` has a file of that name.
+  std::optional<PageId> find_root(const CatalogRecord& record, const std::string& name) const;
+  void add_file(CatalogRecord& record, const std::string& name);
+  void clear_root(PageId page);
+  std::optional<CatalogRecord> read_copy(std::span<const std::byte> prefix, std::size_t index);
   std::optional<StoredRecord> read_newest_copy();
   CatalogRecord read_record();
   // Stores the record if `change` returns true. The result is durable in either case.
   CatalogRecord update_record(const std::function<bool(CatalogRecord&)>& change);
+  // Returns whether `record` has needed more frames for itself.
+  bool allocate_continuations(CatalogRecord& record);
+  // Raises the sequence of `record`. The copy `last_index` is intact.
+  void write_copies(CatalogRecord& record, std::size_t last_index);
   std::vector<Extent> list_free_extents(const CatalogRecord& record) const;
   void allocate_frames(CatalogRecord& record, OwnerId owner, std::uint64_t frame_count);
 

@@ -108,6 +108,73 @@ TEST_P(CrashTest, PowerLossAtEveryWriteOfTheNextCheckpointKeepsConfirmedCommits)
   }
 }
 
+// The catalog's fixed area has room for 325 such names.
+std::string make_long_name(std::size_t index) {
+  std::string name = std::to_string(index);
+  name.resize(kMaxFileNameSize, 'x');
+  return name;
+}
+
+class ExtensionCrashTest : public CrashTest {
+ protected:
+  // Formats the disk at 3 MiB, which gives it 16 root pages, and creates `file_count` files.
+  void create_files(std::size_t file_count) {
+    open_session()->commit_content("", "abc");
+    FakeDisk grown_disk(file_count < 32 ? 16 << 20 : 96 << 20);
+    std::ranges::copy(fake_disk_.get_content(), grown_disk.get_content().begin());
+    fake_disk_ = std::move(grown_disk);
+    const std::unique_ptr<Session> session = open_session();
+    for (std::size_t index = 1; index < file_count; ++index) {
+      session->store.get_catalog().open_file(make_long_name(index), /*may_create=*/true);
+    }
+  }
+
+  void expect_atomic_creation(const std::function<bool()>& is_extended) {
+    ASSERT_FALSE(is_extended());
+    const FakeDisk original_disk = fake_disk_;
+    const std::string name = make_long_name(0);
+    bool has_crashed = true;
+    for (std::size_t count = 0; has_crashed; ++count) {
+      SCOPED_TRACE(count);
+      fake_disk_ = original_disk;
+      forget_lock_state();
+      has_crashed = run_until_crash(count, [&](Session& session) {
+        session.store.get_catalog().open_file(name, /*may_create=*/true);
+      });
+      lose_power();
+      open_session(name)->commit_content("", Content(70, 'd'));
+      lose_power();
+      EXPECT_EQ(open_session()->read_content(), "abc");
+      EXPECT_EQ(open_session(name)->read_content(), Content(70, 'd'));
+      EXPECT_TRUE(is_extended());
+    }
+  }
+};
+
+TEST_P(ExtensionCrashTest, PowerLossAtEveryWriteOfTheMigrationKeepsAllFiles) {
+  create_files(16);
+  expect_atomic_creation([this] { return fake_disk_.get_content()[12] == std::byte{2}; });
+}
+
+TEST_P(ExtensionCrashTest, PowerLossAtEveryWriteOfTheFirstContinuationKeepsAllFiles) {
+  create_files(326);
+  expect_atomic_creation([this] {
+    return open_session()->store.get_catalog().read_all_extents().contains(kContinuationOwners[0]);
+  });
+}
+
+TEST_P(ExtensionCrashTest, NewRootInAFreedExtentIsEmpty) {
+  create_files(16);
+  const std::unique_ptr<Session> session = open_session();
+  session->commit_content("abc", Content(64, 'e'));
+  session->commit_content(Content(64, 'e'), Content(66, 'e'));
+  session->commit_content(Content(66, 'e'), "e");
+  EXPECT_EQ(open_session("new")->read_content(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Progress, ExtensionCrashTest,
+                         testing::Values(FakeDisk::Progress::random_sectors,
+                                         FakeDisk::Progress::all_writes));
 INSTANTIATE_TEST_SUITE_P(Progress, CrashTest,
                          testing::Values(FakeDisk::Progress::random_sectors,
                                          FakeDisk::Progress::random_writes,

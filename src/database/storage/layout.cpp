@@ -18,7 +18,7 @@ struct Superblock {
   std::array<char, 12> signature{};
   std::uint32_t format_version = 0;
   std::uint32_t segment_count = 0;
-  std::uint32_t max_file_count = 0;
+  std::uint32_t fixed_root_count = 0;
   std::uint64_t checksum = 0;
 
   std::uint64_t get_expected_checksum() const {
@@ -47,7 +47,7 @@ void format_disk(Disk& disk) {
       .signature = kSignature,
       .format_version = kFormatVersion,
       .segment_count = std::clamp(frame_count / 16 / kSegmentSize, 2U, kMaxSegmentCount),
-      .max_file_count = std::clamp(frame_count / 64, 16U, 1000U)};
+      .fixed_root_count = get_max_file_count(disk)};
   superblock.checksum = superblock.get_expected_checksum();
   disk.write_bytes(0, get_bytes(superblock));
 }
@@ -58,10 +58,12 @@ void validate_superblock(const Superblock& superblock) {
                                             ? "the shared disk has no database"
                                             : "the shared disk has another application's data");
   }
-  if (superblock.format_version != kFormatVersion) {
-    throw Error(ErrorKind::unsupported,
-                fmt::format("the shared disk has database format {}, and this library reads {}",
-                            superblock.format_version, kFormatVersion));
+  if (superblock.format_version != kFormatVersion &&
+      superblock.format_version != kExtendedFormatVersion) {
+    throw Error(
+        ErrorKind::unsupported,
+        fmt::format("the shared disk has database format {}, and this library reads {} and {}",
+                    superblock.format_version, kFormatVersion, kExtendedFormatVersion));
   }
   if (superblock.checksum != superblock.get_expected_checksum()) {
     throw Error(ErrorKind::corrupt, "the superblock on the shared disk has a wrong checksum");
@@ -73,6 +75,18 @@ void validate_superblock(const Superblock& superblock) {
 FrameNumber count_frames(const Disk& disk) {
   return std::min<std::uint64_t>((disk.get_size() - kFrameAreaOffset) / sizeof(Frame),
                                  std::numeric_limits<FrameNumber>::max() - 1);
+}
+
+std::uint32_t get_max_file_count(const Disk& disk) {
+  return std::clamp(count_frames(disk) / 64, 16U, 1000U);
+}
+
+void extend_format(Disk& disk) {
+  if (Superblock superblock = read_superblock(disk); superblock.format_version == kFormatVersion) {
+    superblock.format_version = kExtendedFormatVersion;
+    superblock.checksum = superblock.get_expected_checksum();
+    disk.write_bytes(0, get_bytes(superblock));
+  }
 }
 
 Layout open_layout(Disk& disk, LockClient& locks, bool may_format) {
@@ -94,7 +108,7 @@ Layout open_layout(Disk& disk, LockClient& locks, bool may_format) {
     throw_if_error(transaction.end());
   }
   validate_superblock(superblock);
-  return {superblock.segment_count, superblock.max_file_count};
+  return {superblock.segment_count, superblock.fixed_root_count};
 }
 
 void require_blank_range(Disk& disk, std::uint64_t offset, std::uint64_t size) {

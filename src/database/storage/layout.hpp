@@ -7,6 +7,8 @@
 namespace interlock::storage {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
+// A volume gets it when its catalog or its root pages outgrow their fixed areas.
+inline constexpr std::uint32_t kExtendedFormatVersion = 2;
 
 inline constexpr std::uint32_t kMaxSegmentCount = 32;
 inline constexpr std::uint32_t kSegmentSize = 64;  // Frames in a segment of the redo log.
@@ -21,21 +23,25 @@ constexpr std::uint64_t round_up_to_extent(std::uint64_t frame_count) {
   return divide_rounding_up(frame_count, kExtentUnit) * kExtentUnit;
 }
 
-// The frame area has the log's segments, then one root page for each file, then the extents.
+// The frame area has the log's segments, then the root pages of the first files, then the extents.
 struct Layout {
   std::uint32_t segment_count = 0;
-  std::uint32_t max_file_count = 0;
+  std::uint32_t fixed_root_count = 0;
 
   FrameNumber get_first_root() const { return segment_count * kSegmentSize; }
-  FrameNumber get_first_extent_frame() const { return get_first_root() + max_file_count; }
+  FrameNumber get_first_extent_frame() const { return get_first_root() + fixed_root_count; }
 };
 
-// The result rises when the disk grows.
+// Both results rise when the disk grows.
 FrameNumber count_frames(const Disk& disk);
+std::uint32_t get_max_file_count(const Disk& disk);
 
 // Reads the superblock, which is then durable. Formats a blank disk if `may_format`, and refuses
 // any other content.
 Layout open_layout(Disk& disk, LockClient& locks, bool may_format);
+
+// Durably sets kExtendedFormatVersion. The caller holds the volume lock.
+void extend_format(Disk& disk);
 
 // Throws unless the `size` bytes at `offset` are zero, as they are if no application wrote them.
 void require_blank_range(Disk& disk, std::uint64_t offset, std::uint64_t size);

@@ -311,8 +311,8 @@ TEST_F(SharedFileTest, SurvivesDamageToEitherCopyOfTheCatalog) {
 
 TEST_F(SharedFileTest, RefusesALaterFormat) {
   open_session();
-  fake_disk_.get_content()[12] = std::byte{2};
-  EXPECT_THAT([&] { open_session(); }, ThrowsMessage<Error>(HasSubstr("has database format 2")));
+  fake_disk_.get_content()[12] = std::byte{3};
+  EXPECT_THAT([&] { open_session(); }, ThrowsMessage<Error>(HasSubstr("has database format 3")));
 }
 
 TEST_F(SharedFileTest, DoesNotGrowIntoAnotherApplicationsData) {
