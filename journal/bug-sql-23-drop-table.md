@@ -1,12 +1,19 @@
-# SQL-23: DROP TABLE fails on a full disk (open)
+# SQL-23: DROP TABLE fails on a full disk
 
 Found by an independent model's test of SQLite, with `auto_vacuum=FULL` and with `page_size=512`.
 
 **Cause.** A commit logs every changed page that is not all zeros, and may overwrite nothing before it is durable. With
-`auto_vacuum` it moves up to half of the file. With small pages it changes many stored pages in part. Both exceed the log's
+`auto_vacuum` it moves up to half of the file. With 512-byte pages, the free list changes one stored page in 15. Both exceed the log's
 reserve, 1/32 of the disk.
 
-**Status.** No fix was built. A reserve that always suffices is half of the disk, and would not help a disk that is already
-full. Deleting rows in small batches works.
+**Fix.** A `sqlite3_autovacuum_pages` callback limits the moves to the free space, and later commits continue. A database with 512-byte pages
+leaves a reserve that covers its free list.
 
-**Test.** SQL-23 in `tests/bugs/cases.txt`.
+**Tests.** SQL-23 in `tests/bugs/cases.txt`, `tests/test_sqlite_full_disk.py`.
+
+**Cost.** Such a database holds 5% less. A commit that moves over 16 pages reads the catalog. On a full disk, the callback replaces the program's own
+if the database is attached.
+
+**Open.** With `secure_delete`, small pages and interleaved tables, the commit changes a part of every stored page. Only half of the disk would
+be a sufficient reserve. A log of partial pages needs another recovery, since a torn home frame has no other copy, and was not attempted. Another
+database can also take the larger reserve. Stock SQLite fails on a full disk too, for its journal. Deleting rows in small batches works.

@@ -11,6 +11,7 @@ void DatabaseFile::record_header_write(std::span<const std::byte> header) {
   connection_.protect_temporary_rollbacks();
   written_counter_ = get_change_counter(header);
   has_commit_header_ = written_counter_ != change_counter_ || get_file().get_committed_size() == 0;
+  has_auto_vacuum_ = has_auto_vacuum(header);
   is_cache_stale_ |= is_in_wal_mode(header);  // write_image() changes that mode.
 }
 
@@ -62,6 +63,10 @@ void DatabaseFile::commit_transaction(const char* super_journal_path) {
     prepare_commit(/*may_renumber=*/!plan.has_later_write &&
                    connection_.list_running_statements().size() <= 1);
   } catch (const storage::Error& error) {
+    if (error.get_kind() == storage::ErrorKind::full &&
+        !connection_.get_database(*this).is_main() && has_auto_vacuum_) {
+      install_vacuum_limit();
+    }
     // Free space would not help if a later file has changed too, which only its writes reveal.
     if (error.get_kind() == storage::ErrorKind::full && plan.has_later_write) {
       connection_.flush_caches();
@@ -151,6 +156,42 @@ void DatabaseFile::store_initial_page() {
       abort_transaction(std::current_exception());
     }
   }
+}
+
+// It replaces the program's callback.
+void DatabaseFile::install_vacuum_limit() {
+  const auto get_vacuum_count = [](void* connection, const char* schema, unsigned page_count,
+                                   unsigned free_page_count, unsigned page_size) {
+    sqlite3_file* handle = nullptr;
+    sqlite3_file_control(static_cast<sqlite3*>(connection), schema, SQLITE_FCNTL_FILE_POINTER,
+                         &handle);
+    File* const file = find_file(handle);
+    return file == nullptr ? free_page_count
+                           : static_cast<DatabaseFile*>(file)->limit_vacuum(
+                                 page_count, free_page_count, page_size);
+  };
+  sqlite3_autovacuum_pages(connection_.get_handle(), get_vacuum_count, connection_.get_handle(),
+                           nullptr);
+}
+
+// Returns how many free pages a commit with auto_vacuum=FULL removes. It logs each page that it
+// moves, and that page's parent. What may not fit into the log is left to later commits.
+unsigned DatabaseFile::limit_vacuum(unsigned page_count, unsigned free_page_count,
+                                    unsigned page_size) noexcept try {
+  if (free_page_count == 0 || !connection_.get_database(*this).has_active_journal()) {
+    return 0;  // An unchanged file must not prevent the commit of another.
+  }
+  const std::uint64_t frames_per_move =
+      2 * storage::divide_rounding_up(page_size, storage::kPageSize);
+  const std::uint64_t frame_count =
+      frames_per_move * std::min(free_page_count, page_count - free_page_count);
+  if (frame_count <= storage::kSegmentSize / 2) {
+    return free_page_count;
+  }
+  const std::uint64_t free_frame_count = count_free_frames();
+  return frame_count <= free_frame_count ? free_page_count : free_frame_count / 2 / frames_per_move;
+} catch (const std::exception&) {
+  return free_page_count;  // The commit reports a failure that persists.
 }
 
 }  // namespace interlock::sqlite

@@ -112,6 +112,10 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> 
   if (!are_commits_excluded_) {
     verify_other_files();
   }
+  if (offset == 0 && size >= kHeaderSize && has_unfinished_vacuum(buffer) &&
+      !connection_.get_database(*this).is_main()) {
+    install_vacuum_limit();
+  }
   return size;
 }
 
@@ -229,6 +233,9 @@ int DatabaseFile::control_file(int operation, void* argument) {
       return handle_pragma(argument);
     case SQLITE_FCNTL_PDB:
       connection_.set_handle(argument);
+      if (sqlite3_db_name(connection_.get_handle(), 0) == nullptr) {
+        install_vacuum_limit();  // The connection is being opened, and has no callback yet.
+      }
       return SQLITE_OK;
     case SQLITE_FCNTL_BUSYHANDLER:
       connection_.set_busy_handler(argument);
@@ -326,6 +333,10 @@ bool DatabaseFile::should_keep_waiting(std::chrono::nanoseconds wait_time) {
 }
 
 storage::SharedFile& DatabaseFile::get_file() { return attachment_->file; }
+
+std::uint64_t DatabaseFile::count_free_frames() {
+  return attachment_->store.get_catalog().count_free_frames();
+}
 
 void DatabaseFile::attach_to_node() {
   schema_cookie_.record_reattachment();

@@ -65,6 +65,7 @@ class DatabaseFile : public File {
   };
 
   storage::SharedFile& get_file();
+  std::uint64_t count_free_frames();
   void attach_to_node();
   void begin_transaction();
   void take_locks(int level);
@@ -90,6 +91,8 @@ class DatabaseFile : public File {
   void cancel_commit();
   void finish_commit();
   void store_initial_page();
+  void install_vacuum_limit();
+  unsigned limit_vacuum(unsigned page_count, unsigned free_page_count, unsigned page_size) noexcept;
 
   void run_without_lock(const std::function<void()>& operation);
   void run_page_access(const std::function<void()>& operation);
@@ -127,6 +130,7 @@ class DatabaseFile : public File {
   bool is_in_serial_operation_ = false;
   bool was_exclusive_refused_ = false;  // In this write transaction.
   bool has_uncommitted_writes_ = false;
+  bool has_auto_vacuum_ = false;  // In the page 1 that SQLite last wrote.
   bool expects_full_scan_ = false;
   std::atomic<bool> has_released_locks_ = false;  // Before SQLite's transaction has ended.
   std::optional<LocalFileGuard> local_guard_;     // In a transaction.

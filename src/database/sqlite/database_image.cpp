@@ -16,15 +16,20 @@ constexpr std::size_t kAllocationOffset = 28;  // Page count, first trunk page, 
 constexpr std::size_t kAllocationSize = 12;
 // The stored page has the schema ID there. 0 stands for the ID of the page's own commit.
 constexpr std::size_t kSchemaIdOffset = kAllocationOffset;
+constexpr std::size_t kFreePageCountOffset = 36;
 constexpr std::size_t kSchemaCookieOffset = 40;
 constexpr std::size_t kAutoVacuumOffset = 52;
 constexpr std::size_t kUserVersionOffset = 60;
+constexpr std::size_t kIncrementalVacuumOffset = 64;
 constexpr std::size_t kApplicationIdOffset = 68;
 constexpr std::size_t kValidForOffset = 92;  // A copy of the change counter.
 constexpr std::byte kRollbackVersion{1};
 constexpr std::byte kWalVersion{2};
 
 constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite leaves the page at this offset unused.
+
+// With pages of 512 bytes, the free list has a trunk page for each 15 stored pages.
+constexpr std::uint32_t kSmallPageReserveDivisor = 12;
 
 using Header = std::array<std::byte, kHeaderSize>;
 
@@ -59,8 +64,7 @@ bool can_renumber_pages(storage::SharedFile& file) {
   return get_image_size(file.get_committed_allocation_state(), header) ==
              file.get_committed_size() &&
          get_first_trunk_page(file.get_committed_allocation_state()) == 0 &&
-         get_first_trunk_page(file.get_allocation_state()) == 0 &&
-         load_big_endian(header, kAutoVacuumOffset) == 0 &&
+         get_first_trunk_page(file.get_allocation_state()) == 0 && !has_auto_vacuum(header) &&
          get_page_size(header) >= storage::kPageSize && !is_header_written(file);
 }
 
@@ -168,6 +172,9 @@ void prepare_image_commit(storage::SharedFile& file, const std::function<void()>
   }
   file.set_size(
       std::min(file.get_size(), get_image_size(file.get_allocation_state(), read_header(file))));
+  file.set_reserve_divisor(get_page_size(read_header(file)) == 512
+                               ? kSmallPageReserveDivisor
+                               : storage::kDefaultReserveDivisor);
   file.prepare_commit(move_handler);
 }
 
@@ -185,6 +192,15 @@ bool is_initial_header(std::span<const std::byte> header) {
 
 bool is_in_wal_mode(std::span<const std::byte> header) {
   return header[kReadVersionOffset] == kWalVersion;
+}
+
+bool has_auto_vacuum(std::span<const std::byte> header) {
+  return load_big_endian(header, kAutoVacuumOffset) != 0;
+}
+
+bool has_unfinished_vacuum(std::span<const std::byte> header) {
+  return has_auto_vacuum(header) && load_big_endian(header, kIncrementalVacuumOffset) == 0 &&
+         load_big_endian(header, kFreePageCountOffset) != 0;
 }
 
 std::uint32_t get_change_counter(std::span<const std::byte> header) {

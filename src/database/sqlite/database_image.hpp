@@ -27,6 +27,9 @@ void prepare_image_commit(storage::SharedFile& file, const std::function<void()>
 bool is_initial_header(std::span<const std::byte> header);
 bool is_in_wal_mode(std::span<const std::byte> header);
 std::uint64_t get_page_size(std::span<const std::byte> header);
+bool has_auto_vacuum(std::span<const std::byte> header);
+// Whether the database has free pages in spite of auto_vacuum=FULL.
+bool has_unfinished_vacuum(std::span<const std::byte> header);
 std::uint32_t get_change_counter(std::span<const std::byte> header);
 
 }  // namespace interlock::sqlite

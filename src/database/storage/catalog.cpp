@@ -19,6 +19,14 @@ std::vector<Operation> list_operations(const ExtentMap& map, std::span<Byte> byt
   return operations;
 }
 
+std::uint64_t sum_extent_sizes(const std::vector<Extent>& extents) {
+  std::uint64_t frame_count = 0;
+  for (const Extent& extent : extents) {
+    frame_count += extent.size;
+  }
+  return frame_count;
+}
+
 }  // namespace
 
 PageId Catalog::open_file(const std::string& name, bool may_create) {
@@ -85,15 +93,25 @@ void Catalog::clear_root(PageId page) {
 
 ExtentMap Catalog::read_extents(OwnerId owner) { return read_record().extents[owner]; }
 
-ExtentMap Catalog::grow_extents(OwnerId owner, std::uint64_t frame_count) {
+ExtentMap Catalog::grow_extents(OwnerId owner, std::uint64_t frame_count,
+                                std::uint32_t reserve_divisor) {
   const auto grow = [&](CatalogRecord& record) {
     const std::uint64_t present_count = record.extents[owner].get_frame_count();
     if (present_count < frame_count) {
-      allocate_frames(record, owner, round_up_to_extent(frame_count - present_count));
+      allocate_frames(record, owner, round_up_to_extent(frame_count - present_count),
+                      reserve_divisor);
     }
     return present_count < frame_count;
   };
   return update_record(grow).extents[owner];
+}
+
+std::uint64_t Catalog::count_free_frames() {
+  CatalogRecord record = read_record();
+  for (std::uint32_t index = 0; index < layout_.segment_count; ++index) {
+    record.extents.erase(index * kSegmentSize);
+  }
+  return sum_extent_sizes(list_free_extents(record));
 }
 
 void Catalog::shrink_extents(OwnerId owner, std::uint64_t frame_count) {
@@ -212,15 +230,14 @@ std::vector<Extent> Catalog::list_free_extents(const CatalogRecord& record) cons
   return free_extents;
 }
 
-void Catalog::allocate_frames(CatalogRecord& record, OwnerId owner, std::uint64_t frame_count) {
+void Catalog::allocate_frames(CatalogRecord& record, OwnerId owner, std::uint64_t frame_count,
+                              std::uint32_t reserve_divisor) {
   const std::vector<Extent> free_extents = list_free_extents(record);
-  std::uint64_t free_count = 0;
-  for (const Extent& extent : free_extents) {
-    free_count += extent.size;
-  }
+  const std::uint64_t free_count = sum_extent_sizes(free_extents);
   // Files leave a reserve to the log, so that a large deletion can commit on a full disk.
   const bool is_file = owner >= layout_.get_first_root() || owner == kRootPageOwner;
-  const std::uint64_t reserve = is_file ? round_up_to_extent(count_frames(disk_) / 32) : 0;
+  const std::uint64_t reserve =
+      is_file ? round_up_to_extent(count_frames(disk_) / reserve_divisor) : 0;
   if (frame_count + reserve > free_count) {
     throw Error(ErrorKind::full,
                 fmt::format("the commit needs {} more pages on the shared disk, and {} are free",

@@ -6,6 +6,8 @@
 
 namespace interlock::storage {
 
+inline constexpr std::uint32_t kDefaultReserveDivisor = 32;
+
 inline constexpr std::size_t kMaxFileNameSize = 200;
 
 // An update holds the volume lock, and writes two copies in turn. So a reader needs no lock: any
@@ -18,11 +20,15 @@ class Catalog {
   // Returns the root page of the file `name`.
   PageId open_file(const std::string& name, bool may_create);
 
+  // Includes the frames that a checkpoint would free.
+  std::uint64_t count_free_frames();
   std::map<OwnerId, ExtentMap> read_all_extents() { return read_record().extents; }
   // The caller of the last two excludes other changes to the extents of `owner`.
   ExtentMap read_extents(OwnerId owner);
   // Durably gives `owner` at least `frame_count` frames, or throws.
-  ExtentMap grow_extents(OwnerId owner, std::uint64_t frame_count);
+  // A file leaves 1/`reserve_divisor` of the disk to the log.
+  ExtentMap grow_extents(OwnerId owner, std::uint64_t frame_count,
+                         std::uint32_t reserve_divisor = kDefaultReserveDivisor);
   // Frees the extents beyond `frame_count` frames. The redo log must have no page of theirs.
   void shrink_extents(OwnerId owner, std::uint64_t frame_count);
 
@@ -47,7 +53,8 @@ class Catalog {
   // Raises the sequence of `record`. The copy `last_index` is intact.
   void write_copies(CatalogRecord& record, std::size_t last_index);
   std::vector<Extent> list_free_extents(const CatalogRecord& record) const;
-  void allocate_frames(CatalogRecord& record, OwnerId owner, std::uint64_t frame_count);
+  void allocate_frames(CatalogRecord& record, OwnerId owner, std::uint64_t frame_count,
+                       std::uint32_t reserve_divisor = kDefaultReserveDivisor);
 
   Disk& disk_;
   LockClient& locks_;

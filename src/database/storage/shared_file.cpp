@@ -370,7 +370,8 @@ void SharedFile::prepare_pages() {
     std::optional<ExtentMap> extents;
     if (root.get_frame_count() > committed_root_.get_frame_count()) {
       store_.get_locks().lock_for_write({&root_page_, 1});
-      extents = store_.get_catalog().grow_extents(root_page_, root.get_frame_count());
+      extents =
+          store_.get_catalog().grow_extents(root_page_, root.get_frame_count(), reserve_divisor_);
     }
     // Every new page is written, so that a page without a frame is always damage.
     for (auto index = committed_root_.get_page_count(); index < root.get_page_count(); ++index) {

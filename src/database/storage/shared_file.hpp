@@ -69,6 +69,8 @@ class SharedFile {
   // If the file grows again, the bytes that are not written have an unspecified value.
   void set_size(std::uint64_t size) { root_.size = size; }
   void set_allocation_state(const AllocationState& state) { root_.allocation_state = state; }
+  // See Catalog::grow_extents().
+  void set_reserve_divisor(std::uint32_t divisor) { reserve_divisor_ = divisor; }
   bool has_writes() const { return !written_pages_.empty() || root_ != committed_root_; }
 
   // Returns the offset of each written page, in ascending order.
@@ -135,6 +137,7 @@ class SharedFile {
   std::uint64_t root_version_ = 0;
   std::uint64_t max_read_stamp_ = 0;
   std::uint64_t header_commit_id_ = 0;
+  std::uint32_t reserve_divisor_ = kDefaultReserveDivisor;
   ExtentMap extents_;  // A prefix of the frames of committed_root_. Later ones can be freed.
 
   std::map<std::uint64_t, std::uint64_t> written_pages_;  // Page index to offset in write_buffer_.
