@@ -1,5 +1,7 @@
 """Blocking calls on a connection."""
 
+from __future__ import annotations
+
 import contextlib
 import math
 import os
@@ -134,6 +136,7 @@ class Connection:
             self._channel.shut_down()
         elif self._thread.can_be_awaited() and not self._channel.is_inherited():
             completions: queue.SimpleQueue[object] = queue.SimpleQueue()
+            self._thread.wait_for_finalizer_calls()
             self._thread.post_task(lambda protocol: protocol.close(CLOSE_REASON))
             while not self._thread.has_ended:
                 self._run_task(completions.put)

@@ -1,10 +1,12 @@
 """The thread that runs the protocol of a blocking client."""
 
+import atexit
 import os
 import select
 import signal
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Callable
 from typing import Any
@@ -15,11 +17,13 @@ from interlock.core.grant_waits import update_groups
 from interlock.core.protocol import Protocol
 from interlock.direct_exchange import MAX_CHAIN_LENGTH, DirectExchange, ExchangeSlot
 from interlock.event_descriptor import EVENT_INCREMENT, EventDescriptor
+from interlock.exit_commands import EXIT_COMMAND_TIMEOUT
 from interlock.interrupts import protect_entry
 
 Task = Callable[[Protocol], object]
 
 CLOSE_REASON = "the client was closed"
+FINALIZER_POLL_INTERVAL = 0.001  # Seconds.
 
 
 class IoThread:
@@ -61,6 +65,13 @@ class IoThread:
         """For a finalizer on this thread, which cannot wait for `call` itself."""
         self._finalizer_calls.append(call)
 
+    def wait_for_finalizer_calls(self) -> None:
+        """Precedes a close or the exit, which would orphan the locks that those calls release."""
+        deadline = time.monotonic() + EXIT_COMMAND_TIMEOUT
+        while (self._finalizer_calls and not self.has_ended and not self._channel.is_inherited()
+               and time.monotonic() < deadline):
+            time.sleep(FINALIZER_POLL_INTERVAL)
+
     @protect_entry
     def request_close(self) -> None:
         """The connection closes once the calls of finish_before_close() are done."""
@@ -98,9 +109,11 @@ class IoThread:
 
     def _run(self, wakeup: EventDescriptor) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        _running_threads.add(self)
         try:
             self._serve_channel(wakeup)
         finally:
+            _running_threads.remove(self)
             self._channel.shut_down()
             self._channel.socket.close()
             self._poller.close()
@@ -151,3 +164,12 @@ class IoThread:
     def _run_tasks(self, task_count: int) -> None:
         for _ in range(task_count):
             self._tasks.popleft()(self._channel.protocol)
+
+
+_running_threads: set[IoThread] = set()
+
+
+@atexit.register
+def _finish_finalizer_calls() -> None:
+    for thread in _running_threads.copy():
+        thread.wait_for_finalizer_calls()

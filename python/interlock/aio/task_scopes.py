@@ -59,6 +59,9 @@ def _list_bound_values(callback: object) -> Iterator[object]:
         yield getattr(owner, "_on_completed_fut", None)  # Set while the group's exit waits.
     elif isinstance(owner, asyncio.Task):
         yield owner
+    elif hasattr(owner, "_todo") and _is_asyncio_function(callback):  # as_completed() since 3.13
+        if len(getattr(owner, "_todo")) == 1:
+            yield from getattr(getattr(owner, "_done", None), "_getters", ())
     elif isinstance(callback, functools.partial) and _is_asyncio_function(callback.func):
         yield from callback.args  # wait_for()
     elif isinstance(callback, types.FunctionType) and _is_asyncio_function(callback):

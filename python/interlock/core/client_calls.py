@@ -1,5 +1,7 @@
 """The calls that concern no single lock."""
 
+from __future__ import annotations
+
 import contextlib
 import copy
 import re

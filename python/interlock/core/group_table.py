@@ -4,7 +4,6 @@ The node counts a lock toward one request at a time. A lock that depends on seve
 counts toward each in turn, so every edge that the node sees is a real one.
 """
 
-import functools
 import math
 import random
 import time
@@ -28,14 +27,20 @@ class QueuedWait:
 
     lock: LockState
     scope: Scope
-    outer_scopes: list[Scope] = field(default_factory=list)  # Those that are assigned to it.
-
-    def counts_scope(self, scope: Scope) -> bool:
-        return scope is self.scope or scope in self.outer_scopes
+    # What it counts of the scopes that are assigned to it.
+    outer_members: set[ScopeMember] = field(default_factory=set)
 
     def list_members(self) -> set[ScopeMember]:
-        outer_members = (scope.members for scope in self.outer_scopes)
-        return self.scope.members.union([self.lock], *outer_members)
+        return self.scope.members.union([self.lock], self.outer_members)
+
+
+@dataclass
+class GroupChanges:
+    """Each group is named by the lock of its request."""
+
+    ended_groups: list[LockState] = field(default_factory=list)
+    removed_locks: dict[LockState, list[LockState]] = field(default_factory=dict)
+    extended_groups: list[LockState] = field(default_factory=list)
 
 
 class GroupTable:
@@ -53,7 +58,9 @@ class GroupTable:
         self.transaction_command_count = 0
         self._transaction_requests: deque[RequestState] = deque()
         self._joined_wait: QueuedWait | None = None  # See invariant 2.
-        self._waits: dict[QueuedWait, None] = {}  # The one whose turn is next comes first.
+        self._waits: dict[QueuedWait, None] = {}
+        # For each outer scope, its wait and the end of that wait's turn.
+        self._turns: dict[Scope, tuple[QueuedWait, float]] = {}
         self._task_wait_count = 0  # Those that can have outer scopes.
         self._update_time = self._rotation_time = math.inf
         self._random = random.Random()
@@ -69,6 +76,8 @@ class GroupTable:
         if wait is self._joined_wait:
             self._joined_wait = None
         self._task_wait_count -= wait.scope.list_outer_scopes is not None
+        if not self._task_wait_count:
+            self._turns.clear()
 
     def add_transaction_request(self, request: RequestState) -> None:
         self._discard_ended_requests()
@@ -79,7 +88,7 @@ class GroupTable:
         wait, self._joined_wait = self._joined_wait, None
         if wait is None:
             return None
-        wait.outer_scopes.clear()
+        wait.outer_members.clear()
         return wait.lock
 
     def get_update_delay(self) -> float | None:
@@ -92,48 +101,65 @@ class GroupTable:
             self._schedule_update(now, has_rotated=True)
         return max(self._update_time - now, 0)
 
-    def assign_scopes(self) -> tuple[list[LockState], list[LockState]]:
-        """Returns the locks whose groups must end, and those whose groups have grown."""
+    def assign_scopes(self) -> GroupChanges:
+        """Returns the difference between the node's groups and the current dependencies."""
         is_rotation_due = time.monotonic() >= self._rotation_time
+        ended_waits = self._list_obstructing_waits() if is_rotation_due else []
+        self._update_turns()
+        outer_members, joined_wait = self._select_outer_members()
+        if self._joined_wait is not None and self._joined_wait is not joined_wait:
+            ended_waits.append(self._joined_wait)
+        self._joined_wait = joined_wait
+        changes = GroupChanges(list(dict.fromkeys(wait.lock for wait in ended_waits)))
+        for wait in self._waits:
+            members = outer_members.get(wait, set())
+            for member in wait.outer_members - members - wait.scope.members - {wait.lock}:
+                if isinstance(member, LockState):
+                    changes.removed_locks.setdefault(wait.lock, []).append(member)
+            if not members <= wait.outer_members:
+                changes.extended_groups.append(wait.lock)
+            wait.outer_members = members
+        self._schedule_update(time.monotonic(), is_rotation_due)
+        return changes
+
+    def _update_turns(self) -> None:
         candidates: dict[Scope, list[QueuedWait]] = {}
-        is_transactional = functools.cache(_is_transactional)
-        is_transaction_waiting = self._has_transaction_request() or any(
-            is_transactional(wait.scope) for wait in self._waits)
         for wait in self._waits:
             for scope in wait.scope.list_outer_scopes() if wait.scope.list_outer_scopes else ():
-                if scope.members and not (is_transaction_waiting and wait.lock.transaction is None
-                                          and is_transactional(scope)):
+                if scope.members:
                     candidates.setdefault(scope, []).append(wait)
-        ended_waits = self._list_obstructing_waits() if is_rotation_due else []
-        for wait in self._waits:
-            if any(wait not in candidates.get(scope, ())
-                   or (is_rotation_due and len(candidates[scope]) > 1)
-                   for scope in wait.outer_scopes):
-                ended_waits.append(wait)
-        for wait in ended_waits:
-            wait.outer_scopes.clear()
-            self._waits[wait] = self._waits.pop(wait)
-            if wait is self._joined_wait:
-                self._joined_wait = None
-        assigned_scopes = {scope for wait in self._waits for scope in wait.outer_scopes}
-        extended_locks = []
+        now, prior_turns, self._turns = time.monotonic(), self._turns, {}
         for scope, waits in candidates.items():
-            if scope not in assigned_scopes:
-                wait = min(waits, key=set(ended_waits).__contains__)
-                if wait.lock.transaction is None and is_transactional(scope):
-                    if self._joined_wait not in (None, wait):
+            turn = prior_turns.get(scope)
+            index = waits.index(turn[0]) if turn and turn[0] in waits else -1
+            if turn is None or index < 0 or now >= turn[1]:
+                turn = waits[(index + 1) % len(waits)], now + self._draw_rotation_interval()
+            self._turns[scope] = turn
+
+    def _select_outer_members(self) -> tuple[dict[QueuedWait, set[ScopeMember]], QueuedWait | None]:
+        """Also returns the wait that these members make a part of the transaction."""
+        can_join = not (self._has_transaction_request() or any(
+            _is_transactional(member) for wait in self._waits
+            for member in list(wait.scope.members)))
+        outer_members: dict[QueuedWait, set[ScopeMember]] = {}
+        joined_wait = None
+        for scope, (wait, _) in self._turns.items():
+            for member in scope.members:
+                if _is_transactional(member):
+                    if not can_join or joined_wait not in (None, wait):
                         continue
-                    self._joined_wait = wait
-                wait.outer_scopes.append(scope)
-                extended_locks.append(wait.lock)
-        self._schedule_update(time.monotonic(), is_rotation_due)
-        return list(dict.fromkeys(wait.lock for wait in ended_waits)), extended_locks
+                    joined_wait = wait
+                outer_members.setdefault(wait, set()).add(member)
+        return outer_members, joined_wait
+
+    def _draw_rotation_interval(self) -> float:
+        jitter = min(self._random.expovariate(1 / MEAN_ROTATION_JITTER), MAX_ROTATION_JITTER)
+        return MIN_ROTATION_INTERVAL + jitter
 
     def _schedule_update(self, now: float, has_rotated: bool) -> None:
         self._update_time = now + UPDATE_INTERVAL + UPDATE_INTERVAL_PER_WAIT * len(self._waits)
         if has_rotated:
-            jitter = min(self._random.expovariate(1 / MEAN_ROTATION_JITTER), MAX_ROTATION_JITTER)
-            self._rotation_time = now + MIN_ROTATION_INTERVAL + jitter
+            self._rotation_time = now + self._draw_rotation_interval()
 
     def _discard_ended_requests(self) -> None:
         requests = self._transaction_requests
@@ -155,7 +181,7 @@ class GroupTable:
                 and not needed_members.isdisjoint(wait.list_members())]
 
 
-def _is_transactional(scope: Scope) -> bool:
-    return any(member.transaction is not None or member.was_attached
-               if isinstance(member, LockState) else isinstance(member, TransactionState)
-               for member in list(scope.members))
+def _is_transactional(member: ScopeMember) -> bool:
+    if isinstance(member, LockState):
+        return member.transaction is not None or member.was_attached
+    return isinstance(member, TransactionState)

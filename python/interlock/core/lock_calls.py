@@ -1,5 +1,7 @@
 """The calls on locks. Every request is sent with ASYNC, so a wait never blocks the connection."""
 
+from __future__ import annotations
+
 import contextlib
 import math
 import re
@@ -13,7 +15,7 @@ from interlock.core.client_calls import (
     send_bulk_release,
     send_release,
 )
-from interlock.core.grant_waits import await_grant, end_group, send_lock_command
+from interlock.core.grant_waits import await_grant, end_group, send_lock_command, ungroup_lock
 from interlock.core.protocol import Protocol
 from interlock.core.request_order import (
     begin_request,
@@ -131,8 +133,15 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
             # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
             sent_options: list[Argument] = ["ASYNC"] if conversion.cannot_fail else options
-            yield from send_lock_command(protocol, lock.transaction,
-                                         ("CONVERT", lock.id, mode, *sent_options))
+            if scope is not None and not conversion.lowers_mode and not lock.request.is_pending:
+                ungroup_lock(protocol, lock)
+            try:
+                yield from send_lock_command(protocol, lock.transaction,
+                                             ("CONVERT", lock.id, mode, *sent_options))
+            except InterlockError:
+                if not lock.request.is_pending:
+                    protocol.restore_groups(lock)
+                raise
             begin_request(protocol, lock, call, mode)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
         finally:

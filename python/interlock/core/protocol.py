@@ -145,6 +145,13 @@ class Protocol:
         lock.request.group_end_count += 1
         self.wake_waiters(lock.waiters)
 
+    def restore_groups(self, lock: LockState) -> None:
+        """Follows the end of a conversion of `lock`."""
+        if lock.is_ungrouped:
+            lock.is_ungrouped = False
+            for group_lock in list(lock.group_locks):
+                self.repeat_group(group_lock)
+
     def apply_rollback(self, lock_id: int, mode_name: bytes | None) -> None:
         if lock := self.locks.get(lock_id):
             lock.mode = parse_optional_mode(mode_name)
@@ -220,7 +227,8 @@ class Protocol:
             case (b"rolled_back", [lock_id, mode_name]):
                 self.apply_rollback(lock_id, mode_name)
             case (b"abort", [transaction_id]):
-                self._add_notice("abort", AbortNotice(transaction_id.decode()))
+                notice = AbortNotice(transaction_id.decode())
+                self._add_notice(notice, notice)
             case (b"terminated", [reason]):
                 self.close(reason.decode())
             case (b"fenced", _):
@@ -243,6 +251,7 @@ class Protocol:
             if self.notices:
                 for blocked_mode in Mode:
                     self.notices.pop((lock.id, blocked_mode), None)
+        self.restore_groups(lock)
         self.wake_waiters(lock.waiters)
         self.retry_groups()
 

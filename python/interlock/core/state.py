@@ -131,6 +131,9 @@ class LockState(ScopeMember):
     rollback_modes: dict[int, Mode | None] = field(default_factory=dict)
     is_release_sent: bool = False
     was_attached: bool = False  # It may count as the transaction's in deadlock detection.
+    # The locks of the other requests whose groups have it, except while is_ungrouped.
+    group_locks: set[LockState] = field(default_factory=set)
+    is_ungrouped: bool = False  # A call awaits its conversion, and those groups do not.
     waiters: Waiters = field(default_factory=dict)
     # Returns the application's object for this lock, if it still exists.
     find_handle: Callable[[], Any] = lambda: None

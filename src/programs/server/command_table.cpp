@@ -52,7 +52,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"TXN.END", " [INVALIDATE] [ORPHAN]", 0, 2, run_transaction_end},
     {"PING", " [message]", 0, 1, run_ping, Requirement::none},
     {"LOCK.GROUP", " pending_lock_id [TXN] [lock_id]...", 1, kAny, run_lock_group},
-    {"LOCK.UNGROUP", " pending_lock_id", 1, 1, run_lock_ungroup},
+    {"LOCK.UNGROUP", " pending_lock_id [lock_id]...", 1, kAny, run_lock_ungroup},
     {"LOCK.TOKEN", " lock_id", 1, 1, run_lock_token},
     {"CANCEL", " lock_id", 1, 1, run_cancel},
     {"LOCK.REVERT", " lock_id", 1, 1, run_lock_revert},

@@ -30,6 +30,7 @@ Progress run_locate(ClientSession& session, Arguments arguments);
 void prefetch_lock(ClientSession& session, Arguments arguments);
 void prefetch_unlock(ClientSession& session, Arguments arguments);
 
+Result<LockId> parse_lock_id(std::string_view text);
 // Parses the ID of one of the session's own locks.
 Result<LockId> parse_own_lock(ClientSession& session, std::string_view text);
 

@@ -21,11 +21,6 @@ Status make_foreign_lock_error(LockId lock) {
   return make_lock_id_error(lock, "is not a lock of this connection");
 }
 
-Result<LockId> parse_lock_id(std::string_view text) {
-  const Result<std::int64_t> value = parse_integer("lock_id", text);
-  return value.is_ok() ? Result(static_cast<LockId>(*value)) : value.get_status();
-}
-
 Result<LockId> parse_held_lock(ClientSession& session, std::string_view text) {
   Result<LockId> lock = parse_own_lock(session, text);
   if (lock.is_ok() && !session.get_locks().find_lock(*lock)->held_mode) {
@@ -161,6 +156,11 @@ Progress run_request(ClientSession& session, Arguments arguments, RequestSyntax 
 }
 
 }  // namespace
+
+Result<LockId> parse_lock_id(std::string_view text) {
+  const Result<std::int64_t> value = parse_integer("lock_id", text);
+  return value.is_ok() ? Result(static_cast<LockId>(*value)) : value.get_status();
+}
 
 Result<LockId> parse_own_lock(ClientSession& session, std::string_view text) {
   Result<LockId> lock = parse_lock_id(text);

@@ -34,11 +34,24 @@ Status LockGroups::extend_group(LockId request_lock, std::span<const LockId> loc
   }
   for (const LockId lock : locks) {
     if (request_locks_.emplace(lock, request_lock).second) {
-      groups_.at(request_lock).locks.push_back(lock);
+      groups_.at(request_lock).locks.insert(lock);
       attach_to_group(lock);
     }
   }
   return {};
+}
+
+void LockGroups::reduce_group(LockId request_lock, std::span<const LockId> locks) {
+  const auto entry = groups_.find(request_lock);
+  for (const LockId lock : locks) {
+    if (entry != groups_.end() && entry->second.locks.erase(lock) != 0) {
+      request_locks_.erase(lock);
+      if (!attached_locks_.contains(lock)) {
+        // It fails only if the lock has ended.
+        static_cast<void>(entry->second.transaction.detach(lock));
+      }
+    }
+  }
 }
 
 void LockGroups::end_group(LockId request_lock) {

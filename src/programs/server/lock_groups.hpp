@@ -24,6 +24,8 @@ class LockGroups {
   // Adds the NOTXN locks `locks` to the group of the pending request of `request_lock`.
   Status extend_group(LockId request_lock, std::span<const LockId> locks, bool is_part,
                       const TransactionFactory& begin_transaction);
+  // Removes those of `locks` that are in that group, which keeps its transaction ID.
+  void reduce_group(LockId request_lock, std::span<const LockId> locks);
   void end_group(LockId request_lock);
   // Returns the transaction ID of a group whose number satisfies `is_selected`.
   std::optional<TransactionId> find_transaction_id(
@@ -41,7 +43,7 @@ class LockGroups {
     Transaction transaction;
     std::uint64_t number = 0;
     bool is_part = false;
-    std::vector<LockId> locks;
+    std::set<LockId> locks;
   };
 
   void attach_to_group(LockId lock);

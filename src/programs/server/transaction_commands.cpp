@@ -162,11 +162,26 @@ Progress run_lock_group(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_lock_ungroup(ClientSession& session, Arguments arguments) {
-  const Result<LockId> lock = parse_own_lock(session, arguments[0]);
-  if (lock.is_ok()) {
-    session.get_locks().get_groups().end_group(*lock);
+  const Result<LockId> request_lock = parse_own_lock(session, arguments[0]);
+  if (!request_lock.is_ok()) {
+    return session.reply_with_status(request_lock.get_status());
   }
-  return session.reply_with_status(lock.get_status());
+  std::vector<LockId> locks;
+  for (const std::string_view argument : arguments.subspan(1)) {
+    // The lock may have ended since the client listed it.
+    const Result<LockId> lock = parse_lock_id(argument);
+    if (!lock.is_ok()) {
+      return session.reply_with_status(lock.get_status());
+    }
+    locks.push_back(*lock);
+  }
+  LockGroups& groups = session.get_locks().get_groups();
+  if (locks.empty()) {
+    groups.end_group(*request_lock);
+  } else {
+    groups.reduce_group(*request_lock, locks);
+  }
+  return session.reply_with_status({});
 }
 
 }  // namespace interlock::server
