@@ -166,8 +166,8 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
 def finish_exchange(lock: LockState) -> Call[None] | None:
     """Follows each report of a grant. Returns the down-conversion from PW, if one is due."""
     request = lock.request
-    mode = request.get_unreported_mode()
-    if mode is None:
+    mode = lock.get_unreported_mode()
+    if mode is None or request is not lock.request:
         return None
     call = request_conversion(lock, Request(mode, no_wait=False, timeout=None, persistent=False,
                                             fail_if_retained=False), Scope())
@@ -207,7 +207,7 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
         yield from check_active(transaction)
         for lock in locks:
             # The node would report the PW that the lock is about to give up.
-            if mode := lock.request.get_unreported_mode():
+            if mode := lock.get_unreported_mode():
                 if request.persistent or not is_at_least(mode, request.parse_mode()):
                     raise CommandError(f"lock {lock.id} already has a pending request")
                 return lock, mode

@@ -103,10 +103,6 @@ class RequestState:
     has_group: bool = False  # LOCK.GROUP has been sent.
     group_end_count: int = 0  # Each increment makes its waiters send LOCK.GROUP again.
 
-    def get_unreported_mode(self) -> Mode | None:
-        """Returns exchange_mode from the grant of PW until the down-conversion is sent."""
-        return None if self.is_pending or self.error or self.is_reused else self.exchange_mode
-
 
 @dataclass(eq=False)
 class Conversion:
@@ -158,6 +154,13 @@ class LockState(ScopeMember):
         if request is not self.request:
             return self.get_held_mode()
         return None if self.is_release_sent else mode
+
+    def get_unreported_mode(self) -> Mode | None:
+        """Returns exchange_mode while the lock has that PW, and no down-conversion is sent."""
+        request = self.request
+        if request.is_pending or request.error or request.is_reused or self.mode != Mode.PW:
+            return None
+        return request.exchange_mode
 
     def end_request(self, mode: Mode | None, error: InterlockError | None) -> None:
         self.mode, self.request.is_pending, self.request.error = mode, False, error

@@ -82,6 +82,23 @@ async def run_false_joined(client, rival, holder, prefix):
     return await check_no_victim(run_parent(), run_part(), release_after(busy, 2))
 
 
+async def run_false_stale_group(client, rival, holder, prefix):
+    """A rival requests the parent's lock 5 ms after its wait has ended. Control: after 300 ms."""
+    rival_lock = await rival.acquire(prefix + "b", "EX")
+
+    async def run_rival():
+        async with rival_lock, rival.acquire(prefix + "a", "EX"):
+            pass
+
+    async with client.acquire(prefix + "a", "EX"):
+        child = asyncio.create_task(acquire_nested(client, prefix + "c", "EX", prefix + "b", 0))
+        await asyncio.wait([child], timeout=0.33)
+        await asyncio.sleep(0.3 if IS_CONTROL else 0.005)
+        rival_task = asyncio.create_task(run_rival())
+        await asyncio.sleep(0.3)
+    return await check_no_victim(child, rival_task)
+
+
 async def run_missed_transaction_block(client, rival, holder, prefix):
     """The only child waits inside a block of a transaction's lock. Control: no such block."""
     async def run_child(transaction):
@@ -144,7 +161,7 @@ async def run_missed_as_completed(client, rival, holder, prefix):
 
 SCENARIOS = {function.__name__[4:]: function for function in (
     run_false_conversion, run_false_joined, run_missed_transaction_block, run_missed_later_block,
-    run_missed_lockstep, run_missed_as_completed)}
+    run_missed_lockstep, run_missed_as_completed, run_false_stale_group)}
 TRIAL_COUNT = 10
 
 
