@@ -96,6 +96,8 @@ TEST_P(FastPathTest, LockExcludesGetsNoticeAndIsNotOvertaken) {
   auto [transaction, lock] =
       begin_with_fast_lock(Mode::CW, {.notice_queue = &notices, .notice_context = &notices});
   EXPECT_EQ(get_value(transaction.hold_at_least(kTable, Mode::CW)).lock, lock);
+  // An earlier lock would get a notice too, unless the engine has run its release.
+  EXPECT_OK(get_node().locate(kTable));
   CompletionQueue queue = create_queue(2);
   EXPECT_OK(queue.request_lock(nullptr, kTable, Mode::EX, {}, nullptr));
   EXPECT_EQ(take_event(queue).type, EventType::queued);
