@@ -299,8 +299,13 @@ bool Dispatcher::run_operations() {
         context_.active_sessions.activate_session(*submission.session);
         prefetch_next_request(context_.engine, client);
         update_wake_rank(context_.now, submission.session->port, submission.operation);
+        const bool is_adoption = submission.operation.has_flag(kAdoptionFlag);
+        const std::uint64_t prior_cost = is_adoption ? context_.engine.get_adoption_cost() : 0;
         OperationExecutor(context_, client, submission.operation)
             .run_submitted(*submission.session, submission.payload);
+        if (is_adoption) [[unlikely]] {
+          count += context_.engine.get_adoption_cost() - prior_cost;
+        }
         if (may_cancel_request(submission.operation.type)) {
           context_.ports.record_cancel();
         }

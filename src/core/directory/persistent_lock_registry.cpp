@@ -124,6 +124,14 @@ bool PersistentLockRegistry::has_tombstone(MemberId owner, const PersistentLockK
   return entry != entries.end() && entry->key.id == key.id;
 }
 
+bool PersistentLockRegistry::is_retained(const PersistentLockKey& key) const {
+  return has_departed_holder(key) ||
+         std::ranges::any_of(context_.view.departures, [&](const Departure& departure) {
+           return departure.needs_recovery && !departure.is_repaired &&
+                  has_tombstone(departure.member, key);
+         });
+}
+
 void PersistentLockRegistry::trim_memory(TrimBudget& budget) {
   for (auto& [owner, copy] : copies_) {
     copy.locks->trim_memory(budget);
@@ -165,11 +173,14 @@ bool PersistentLockRegistry::has_departed_lock(std::string_view name) const {
 
 PersistentLockRegistry::Entries PersistentLockRegistry::list_orphans(
     const OrphanFilter& filter, const PersistentLockKey& cursor, std::size_t max_count,
-    const std::function<bool(const PersistentLock&)>& is_selected) const {
+    const std::function<bool(const PersistentLock&)>& is_selected, bool includes_departed) const {
   const PersistentLockKey first = std::max(PersistentLockKey{filter.name},
                                            PersistentLockKey{cursor.name, cursor.id, kLastHolder});
   Entries orphans;
   for (const auto& [owner, copy] : copies_) {
+    if (!includes_departed && !context_.view.contains(owner)) {
+      continue;
+    }
     std::size_t max_size = orphans.size() + max_count;
     const auto select_orphan = [&](const PersistentLock& orphan) {
       const bool is_match = matches_name(filter, orphan.key.name);

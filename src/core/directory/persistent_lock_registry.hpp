@@ -63,14 +63,19 @@ class PersistentLockRegistry {
   // Whether another holder has replaced `owner` as the holder of the lock of `key`, or a recovery
   // handler has released it, and `owner` has not removed its entry.
   bool has_tombstone(MemberId owner, const PersistentLockKey& key) const;
+  // Whether the lock of `key` has a departed holder, or had one whose recovery handler has not
+  // completed. That handler's successor may adopt it again.
+  bool is_retained(const PersistentLockKey& key) const;
   // Whether a departed owner has an entry on `name`.
   bool has_departed_lock(std::string_view name) const;
   // Returns the first `max_count` orphans that `filter` and `is_selected` accept, in the order of
   // name and ID, after those of `cursor`. Each ID appears once. Every entry of a departed owner
   // counts as an orphan, since its recovery may make it one, and so does an unconfirmed adoption.
+  // Without `includes_departed`, it visits only the entries of members.
   Entries list_orphans(const OrphanFilter& filter, const PersistentLockKey& cursor,
                        std::size_t max_count,
-                       const std::function<bool(const PersistentLock&)>& is_selected) const;
+                       const std::function<bool(const PersistentLock&)>& is_selected,
+                       bool includes_departed = true) const;
 
  private:
   struct Copy {

@@ -14,6 +14,9 @@ void PersistentLockTable::apply_change(const PersistentLock& lock, MemberId send
   if (lock.mode == Mode::NL) {
     return;
   }
+  if (const auto modes = cached_modes_.find(lock.key.name); modes != cached_modes_.end()) {
+    modes->second |= get_mode_bit(lock.mode);
+  }
   const PoolIndex index = records_.allocate();
   Entry& entry = records_[index];
   static_cast<PersistentLock&>(entry) = lock;
@@ -101,6 +104,40 @@ void PersistentLockTable::visit_held_locks(std::optional<TransactionId> transact
   while (entry != entries_.end() && visit(*entry)) {
     ++entry;
   }
+}
+
+bool PersistentLockTable::visit_entries(std::string_view name,
+                                        std::optional<TransactionId> transaction,
+                                        const Visitor& visit) const {
+  bool is_stopped = false;
+  const auto visit_entry = [&](const PersistentLock& entry) {
+    const bool is_match = !is_stopped && entry.key.name == name;
+    is_stopped |= is_match && !visit(entry);
+    return is_match && !is_stopped;
+  };
+  visit_held_locks(transaction, {name}, visit_entry);
+  if (transaction) {
+    visit_orphans(transaction, {name}, visit_entry);
+  }
+  return !is_stopped;
+}
+
+ModeMask PersistentLockTable::get_modes(std::string_view name) const {
+  constexpr std::size_t kMinCachedEntryCount = 64;
+  if (const auto cached = cached_modes_.find(name); cached != cached_modes_.end()) {
+    return cached->second;
+  }
+  ModeMask modes = 0;
+  std::size_t entry_count = 0;
+  visit_entries(name, std::nullopt, [&](const PersistentLock& entry) {
+    modes |= get_mode_bit(entry.mode);
+    ++entry_count;
+    return true;
+  });
+  if (entry_count >= kMinCachedEntryCount) {
+    cached_modes_.emplace(name, modes);
+  }
+  return modes;
 }
 
 }  // namespace interlock

@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/set.hpp>
 #include <functional>
+#include <map>
 
 #include "base/name_store.hpp"
 #include "protocol/persistent_lock_messages.hpp"
@@ -47,6 +48,9 @@ class PersistentLockTable {
   // Whether the holder of any entry differs from its ID.
   bool has_successor() const { return successor_count_ != 0; }
   const Entries& get_entries() const { return entries_; }
+  // Returns the modes of the entries on `name`, and perhaps of former ones. Only the first call for
+  // a name can visit many entries.
+  ModeMask get_modes(std::string_view name) const;
   // Visits the orphans of `transaction`, or all orphans, in the order of their keys from
   // `first_key`, while `visit` returns true. Unconfirmed adoptions count as orphans.
   void visit_orphans(std::optional<TransactionId> transaction, const PersistentLockKey& first_key,
@@ -54,6 +58,10 @@ class PersistentLockTable {
   // The same for the other entries. Without `transaction`, it visits the orphans too.
   void visit_held_locks(std::optional<TransactionId> transaction,
                         const PersistentLockKey& first_key, const Visitor& visit) const;
+  // Visits the entries on `name`, of `transaction` or of all, while `visit` returns true. Returns
+  // whether it always has.
+  bool visit_entries(std::string_view name, std::optional<TransactionId> transaction,
+                     const Visitor& visit) const;
 
  private:
   struct OrphanNode : Hook {
@@ -79,6 +87,7 @@ class PersistentLockTable {
   Tree<OrphanNode> orphans_;
   Tree<OrphanNode> held_locks_;
   std::size_t successor_count_ = 0;
+  mutable std::map<std::string, ModeMask, std::less<>> cached_modes_;  // See get_modes().
 };
 
 }  // namespace interlock

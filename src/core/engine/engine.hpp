@@ -135,6 +135,8 @@ class Engine {
   Status set_deferred_down_conversion(LockId lock, bool has_deferred_down_conversion);
   // RequesterObserver::is_adoption_unconfirmed() has become false for `lock`.
   Status confirm_adoption(LockId lock);
+  // Returns the total work of all adoptions' searches, as a number of ordinary requests.
+  std::uint64_t get_adoption_cost() const;
   // Cancels the lock's request, and returns whether it holds more than `mode`. With
   // `invalidate_value`, the down-conversion that must then follow invalidates a writer's value.
   Result<bool> prepare_rollback(LockId lock, Mode mode, bool invalidate_value);

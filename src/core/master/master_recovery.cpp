@@ -227,7 +227,9 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
       !message.has_original_transaction && message.orphan != LockReference() &&
       ((resource.is_frozen && request.mode == Mode::CW) ||
        queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
-  if (is_ambiguous ||
+  // A frozen resource may lack a retained lock, which only a recovery handler may ignore.
+  const bool may_be_retained = resource.is_frozen && request.has_flag(kFailIfRetained);
+  if (is_ambiguous || may_be_retained ||
       queues_.find_holder(resource.queues, conflicting_modes, blocks_adoption) != 0) {
     refuse_request(lock, request);
   } else {

@@ -144,7 +144,7 @@ void LockQueryClient::read_orphans(std::uint64_t id) {
   }
   query.cursor.set_key(orphans.back()->key);
   for (const PersistentLock* orphan : orphans) {
-    const bool is_retained = registry.has_departed_holder(orphan->key);
+    const bool is_retained = registry.is_retained(orphan->key);
     if (!is_purge) {
       query.output->append_element(describe_orphan(*orphan, is_retained));
     } else if (is_retained) {

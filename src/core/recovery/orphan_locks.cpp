@@ -114,6 +114,7 @@ void OrphanLocks::claim_orphan(LockId id) {
   if (lock == 0) {
     return;
   }
+  const Mode mode = table_.get_request(lock).request.mode;
   bool has_contended_orphan = false;
   bool has_retained_orphan = false;
   // The confirmation of such an adoption may wait for this one.
@@ -126,21 +127,29 @@ void OrphanLocks::claim_orphan(LockId id) {
            table_[adopter].transaction == table_[lock].transaction;
   };
   const auto is_claimable = [&](const PersistentLock& orphan) {
-    if (orphan.mode != table_.get_request(lock).request.mode || is_granted_to_transaction(orphan)) {
+    ++visited_entry_count_;
+    if (orphan.mode != mode || is_granted_to_transaction(orphan)) {
       return false;
     }
-    const bool is_retained = registry_.has_departed_holder(orphan.key);
+    const bool is_retained = registry_.is_retained(orphan.key);
     (is_retained ? has_retained_orphan : has_contended_orphan) = true;
     return !is_retained && !orphan.is_unconfirmed && !has_adopter(orphan);
   };
   OrphanFilter filter{table_[lock].name.get_view(),
                       table_.get_transactions().get_transaction_id(lock)};
-  PersistentLockRegistry::Entries orphans = registry_.list_orphans(filter, {}, 1, is_claimable);
+  const auto find_orphan = [&](const PersistentLockKey& cursor) {
+    PersistentLockRegistry::Entries entries =
+        registry_.list_orphans(filter, cursor, 1, is_claimable, /*includes_departed=*/false);
+    has_retained_orphan =
+        has_retained_orphan || (entries.empty() && has_departed_entry(filter, mode));
+    return entries;
+  };
+  PersistentLockRegistry::Entries orphans = find_orphan({});
   if (!has_contended_orphan && !has_retained_orphan) {
     // The first search skips the orphans of this node's other pending adoptions.
     filter.transaction.reset();
-    orphans = registry_.list_orphans(filter, last_claimed_orphan_.get_key(), 1, is_claimable);
-    orphans = orphans.empty() ? registry_.list_orphans(filter, {}, 1, is_claimable) : orphans;
+    orphans = find_orphan(last_claimed_orphan_.get_key());
+    orphans = orphans.empty() ? find_orphan({}) : orphans;
   }
   if (!orphans.empty()) {
     const PersistentLockKey& key = orphans.front()->key;
@@ -153,6 +162,18 @@ void OrphanLocks::claim_orphan(LockId id) {
     requester_.get_completer().fail_request(
         lock, has_retained_orphan ? StatusCode::retryable : StatusCode::conflict);
   }
+}
+
+bool OrphanLocks::has_departed_entry(const OrphanFilter& filter, Mode mode) {
+  const auto has_other_mode = [&](const PersistentLock& entry) {
+    ++visited_entry_count_;
+    return entry.mode != mode;
+  };
+  return std::ranges::any_of(context_.view.departures, [&](const Departure& departure) {
+    const PersistentLockTable& locks = registry_.get_locks(departure.member);
+    return (locks.get_modes(filter.name) & get_mode_bit(mode)) != 0 &&
+           !locks.visit_entries(filter.name, filter.transaction, has_other_mode);
+  });
 }
 
 // The accepted adopter may still be cancelled, so a refusal does not prove that the orphan is gone.
@@ -267,11 +288,12 @@ PersistentLockRegistry::Entries OrphanLocks::list_locks(MemberId owner,
 
 // The survivors have the same entries whether the adopter has received its grant or not. Ending one
 // could lose a lock that the adopter never had, or leave the other to return as an orphan.
-bool OrphanLocks::has_interrupted_adoption(MemberId departed, std::string_view name) const {
-  return std::ranges::any_of(list_locks(departed, name), [this](const PersistentLock* entry) {
-    return !entry->is_orphan &&
-           (entry->is_unconfirmed || registry_.list_holders(entry->key).size() > 1);
-  });
+bool OrphanLocks::has_interrupted_adoption(MemberId departed, std::string_view name) {
+  return !list_handler_orphans(departed, {name}).empty() ||
+         std::ranges::any_of(list_locks(departed, name), [this](const PersistentLock* entry) {
+           return !entry->is_orphan &&
+                  (entry->is_unconfirmed || registry_.list_holders(entry->key).size() > 1);
+         });
 }
 
 bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view name) {
@@ -283,11 +305,11 @@ bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view nam
   return list_locks(departed, name).empty();
 }
 
-bool OrphanLocks::inherit_locks(MemberId departed) {
+bool OrphanLocks::inherit_locks(MemberId departed, bool must_wait) {
   const PersistentLockTable::Entries& locks = registry_.get_locks(departed).get_entries();
   auto& [cursor, pending_slices, is_completed] = recoveries_.at(departed);
   is_completed = true;
-  if (locks.empty() || !try_synchronize_locks(departed) || !can_inherit_slice_) {
+  if (locks.empty() || must_wait || !try_synchronize_locks(departed) || !can_inherit_slice_) {
     return locks.empty();
   }
   while (!pending_slices.empty() && !publisher_.has_adopter(pending_slices.front())) {
@@ -357,12 +379,12 @@ void OrphanLocks::run_timers() {
       ready_tasks_.insert(ready_tasks_.end(), tasks.begin(), tasks.end());
     });
   }
-  // A task must see the orphans that earlier calls on this node have left.
-  if (!has_runnable_task() || requester_.get_transactions().has_orphaning_transaction()) {
+  if (!has_runnable_task()) {
     return;
   }
+  const std::uint64_t cost_limit = get_adoption_cost() + context_.slice_size;
   for (auto count = std::min<std::size_t>(ready_tasks_.size(), context_.get_event_slice_size());
-       count != 0; --count) {
+       count != 0 && get_adoption_cost() < cost_limit; --count) {
     const Task task = std::move(ready_tasks_.front());
     ready_tasks_.pop_front();
     task();

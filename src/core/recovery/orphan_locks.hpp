@@ -35,6 +35,8 @@ class OrphanLocks {
 
   // Takes a request with is_adoption or RequestOptions::adopt_orphan.
   Result<LockId> request_adoption(const LockRequest& request);
+  // See Engine::get_adoption_cost().
+  std::uint64_t get_adoption_cost() const { return visited_entry_count_ / kEntriesPerRequest; }
   // See Engine::confirm_adoption().
   void confirm_adoption(LockId id) { publisher_.confirm_adoption(table_.find_lock(id)); }
   // Sends the label of a transaction to every member, for each of its persistent locks. One slice
@@ -63,14 +65,14 @@ class OrphanLocks {
   // The recovery handler lists the retained locks of `departed`.
   void record_listing(MemberId departed) { last_listed_member_ = departed; }
   // Whether `departed` has a persistent lock on `name` in an adoption whose outcome is unknown.
-  bool has_interrupted_adoption(MemberId departed, std::string_view name) const;
+  bool has_interrupted_adoption(MemberId departed, std::string_view name);
   // The recovery handler releases `name`, so no orphan succeeds the locks of `departed` on it.
   // Returns false if `departed` also kept an orphan there, which must stay retained.
   bool discard_retained_locks(MemberId departed, std::string_view name);
   // Makes orphans of the next slice of the persistent locks of `departed`. Returns whether none is
   // left. One that conflicts with a lock of the recovery handler stays retained until that ends.
-  // Call it again after each batch of input.
-  bool inherit_locks(MemberId departed);
+  // Call it again after each batch of input. With `must_wait`, it makes no orphan.
+  bool inherit_locks(MemberId departed, bool must_wait);
   // No departure remains.
   void finish_recoveries() { handler_locks_.clear(); }
 
@@ -87,6 +89,9 @@ class OrphanLocks {
   void run_timers();
 
  private:
+  // A visit of this many entries of the registry takes about as long as a request.
+  static constexpr std::uint64_t kEntriesPerRequest = 16;
+
   // Of one departed member, by this node.
   struct Recovery {
     PersistentLockCursor cursor;               // The last entry that inherit_locks() has requested.
@@ -100,7 +105,11 @@ class OrphanLocks {
     bool needs_another_pass = false;
   };
 
-  bool has_runnable_task() const { return !ready_tasks_.empty() && context_.is_lease_valid(); }
+  // A task must see the orphans that earlier calls on this node have left.
+  bool has_runnable_task() const {
+    return !ready_tasks_.empty() && context_.is_lease_valid() &&
+           !requester_.get_transactions().has_orphaning_transaction();
+  }
   void publish_label_slice();
   // Returns whether it has sent a message.
   bool advance_label_scan(LabelScan& scan, PoolIndex transaction);
@@ -113,10 +122,18 @@ class OrphanLocks {
   PoolIndex create_unsent_lock(LockRequest request);
   void send_acquire(PoolIndex lock);
   void claim_orphan(LockId id);
+  bool has_departed_entry(const OrphanFilter& filter, Mode mode);
   Result<LockId> adopt_retained_lock(const LockRequest& request);
   // Returns the outcome of `request` if an entry of a departed owner rules it out.
   StatusCode check_retained_entries(const LockRequest& request);
-  PersistentLockRegistry::Entries list_adoptable_locks(MemberId departed, std::string_view name);
+  // Returns the orphans that an earlier handler of the recovery of `departed` has adopted and left.
+  PersistentLockRegistry::Entries list_handler_orphans(MemberId departed,
+                                                       const OrphanFilter& filter);
+  // Whether `mode` conflicts with another retained persistent lock on the name of `key`.
+  bool has_conflicting_entry(const PersistentLockKey& key, Mode mode) const;
+  // Stops once `visit` returns false.
+  void visit_adoptable_locks(MemberId departed, const OrphanFilter& filter,
+                             const PersistentLockTable::Visitor& visit);
   // Returns null unless `request` identifies a persistent lock.
   const PersistentLock* select_predecessor(const LockRequest& request);
   std::optional<TransactionId> find_joined_transaction(const LockRequest& request) const;
@@ -132,6 +149,7 @@ class OrphanLocks {
   MemberBarrier& barrier_ = publisher_.get_barrier();
   std::map<LockId, LockReference> claims_;  // The accepted adopter of each claimed orphan.
   PersistentLockCursor last_claimed_orphan_;
+  std::uint64_t visited_entry_count_ = 0;
   std::map<MemberId, std::uint64_t> barrier_numbers_;  // Of a barrier that follows each departure.
   std::map<MemberId, Recovery> recoveries_;
   // The results of adopt_retained_lock(), each with the hash of its name.

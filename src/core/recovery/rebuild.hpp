@@ -107,6 +107,9 @@ class Rebuild {
   std::vector<MemberId> running_recoveries_;
   // And the ones that only wait until this node has inherited their persistent locks.
   std::vector<MemberId> completed_recoveries_;
+  // Of each departure. One that has failed may have adopted locks beside its persistent ones, which
+  // become orphans only after that recoverer's own recovery.
+  std::map<MemberId, std::set<MemberId>> former_recoverers_;
 };
 
 }  // namespace interlock

@@ -39,7 +39,13 @@ Result<LockId> OrphanLocks::adopt_retained_lock(const LockRequest& request) {
 // Only its recoverer can keep a conflicting entry from becoming an orphan beside the adopted lock.
 StatusCode OrphanLocks::check_retained_entries(const LockRequest& request) {
   for (const Departure& departure : context_.view.departures) {
-    for (const PersistentLock* entry : list_locks(departure.member, request.name)) {
+    if ((registry_.get_locks(departure.member).get_modes(request.name) &
+         get_conflict_mask(request.mode)) == 0) {
+      continue;
+    }
+    const PersistentLockRegistry::Entries entries = list_locks(departure.member, request.name);
+    visited_entry_count_ += entries.size();
+    for (const PersistentLock* entry : entries) {
       if ((get_conflict_mask(request.mode) & get_mode_bit(entry->mode)) == 0) {
         continue;
       }
@@ -56,22 +62,44 @@ StatusCode OrphanLocks::check_retained_entries(const LockRequest& request) {
   return StatusCode::ok;
 }
 
-PersistentLockRegistry::Entries OrphanLocks::list_adoptable_locks(MemberId departed,
-                                                                  std::string_view name) {
-  PersistentLockRegistry::Entries entries = list_locks(departed, name);
-  std::erase_if(entries, [&](const PersistentLock* entry) {
-    return entry->is_orphan &&
-           (!try_synchronize_locks(departed) || registry_.list_holders(entry->key).size() != 1);
-  });
-  // An earlier handler of this recovery has adopted these, and has ended.
+void OrphanLocks::visit_adoptable_locks(MemberId departed, const OrphanFilter& filter,
+                                        const PersistentLockTable::Visitor& visit) {
+  const auto visit_retained_lock = [&](const PersistentLock& entry) {
+    ++visited_entry_count_;
+    // Only its transaction identifies an orphan that `departed` kept, which is in none of its logs.
+    const bool is_skipped =
+        entry.is_orphan && (!filter.transaction || !try_synchronize_locks(departed) ||
+                            registry_.list_holders(entry.key).size() != 1);
+    return is_skipped || visit(entry);
+  };
+  if (!registry_.get_locks(departed).visit_entries(filter.name, filter.transaction,
+                                                   visit_retained_lock)) {
+    return;
+  }
+  for (const PersistentLock* orphan : list_handler_orphans(departed, filter)) {
+    if (!visit(*orphan)) {
+      return;
+    }
+  }
+}
+
+PersistentLockRegistry::Entries OrphanLocks::list_handler_orphans(MemberId departed,
+                                                                  const OrphanFilter& filter) {
   const auto was_adopted = [&](const PersistentLock& orphan) {
+    ++visited_entry_count_;
     return orphan.is_orphan && registry_.has_tombstone(departed, orphan.key) &&
            !registry_.has_departed_holder(orphan.key);
   };
-  const PersistentLockRegistry::Entries orphans =
-      registry_.list_orphans({name}, {}, UINT32_MAX, was_adopted);
-  entries.insert(entries.end(), orphans.begin(), orphans.end());
-  return entries;
+  return registry_.list_orphans(filter, {}, UINT32_MAX, was_adopted, /*includes_departed=*/false);
+}
+
+bool OrphanLocks::has_conflicting_entry(const PersistentLockKey& key, Mode mode) const {
+  const auto is_conflicting = [&](const PersistentLock* entry) {
+    return entry->key.id != key.id && (get_conflict_mask(mode) & get_mode_bit(entry->mode)) != 0;
+  };
+  return std::ranges::any_of(context_.view.departures, [&](const Departure& departure) {
+    return std::ranges::any_of(list_locks(departure.member, key.name), is_conflicting);
+  });
 }
 
 std::optional<TransactionId> OrphanLocks::find_joined_transaction(
@@ -82,13 +110,10 @@ std::optional<TransactionId> OrphanLocks::find_joined_transaction(
                                                      : std::nullopt;
 }
 
-// An orphan that `departed` only kept is in none of its logs. A plain CR or PR is not retained, so
-// only a listing shows that the handler means the persistent one. The same holds for CW while the
-// handler has several recoveries, since each of their members may have logged that mode.
+// A plain CR or PR is not retained, so only a listing shows that the handler means the persistent
+// one. The same holds for CW while the handler has several recoveries, since each of their members
+// may have logged that mode.
 bool OrphanLocks::matches_by_name(MemberId departed, const PersistentLock& entry, Mode mode) const {
-  if (entry.is_orphan && entry.key.holder.owner == departed) {
-    return false;
-  }
   const auto is_running = [](const auto& recovery) { return !recovery.second.is_completed; };
   return can_write_value(entry.mode) ||
          (entry.mode == mode &&
@@ -107,19 +132,28 @@ const PersistentLock* OrphanLocks::select_predecessor(const LockRequest& request
     if (recovery.is_completed) {
       continue;
     }
-    for (const PersistentLock* entry : list_adoptable_locks(departed, request.name)) {
-      if (!is_at_least(request.mode, entry->mode) || has_adopter(*entry)) {
-        continue;
+    const auto compare_entry = [&, departed = departed](const PersistentLock& entry) {
+      if (!is_at_least(request.mode, entry.mode) || has_adopter(entry)) {
+        return true;
       }
-      if (transaction == entry->transaction) {
-        own_lock = own_lock == nullptr || entry->mode > own_lock->mode ? entry : own_lock;
-      } else if (!transaction && matches_by_name(departed, *entry, request.mode)) {
-        is_ambiguous |= other_lock != nullptr && other_lock->transaction != entry->transaction;
-        other_lock = entry;
+      if (transaction == entry.transaction) {
+        own_lock = own_lock == nullptr || entry.mode > own_lock->mode ? &entry : own_lock;
+        return own_lock->mode != request.mode;
       }
-    }
+      if (matches_by_name(departed, entry, request.mode)) {
+        is_ambiguous |= other_lock != nullptr && other_lock->transaction != entry.transaction;
+        other_lock = &entry;
+      }
+      return !is_ambiguous;
+    };
+    visit_adoptable_locks(departed, {request.name, transaction}, compare_entry);
   }
-  return own_lock != nullptr || is_ambiguous ? own_lock : other_lock;
+  const PersistentLock* const lock = own_lock != nullptr || is_ambiguous ? own_lock : other_lock;
+  // Otherwise the handler's failure would leave two incompatible orphans.
+  return lock != nullptr && lock->mode != request.mode &&
+                 has_conflicting_entry(lock->key, request.mode)
+             ? nullptr
+             : lock;
 }
 
 bool OrphanLocks::has_conflicting_adoption(std::string_view name, Mode mode) const {

@@ -63,6 +63,8 @@ class RequestCompleter {
 
   const RequestMonitor& get_monitor() const { return monitor_; }
 
+  MemberBarrier& get_barrier() { return link_.get_publisher().get_barrier(); }
+
  private:
   void schedule_delivery(PoolIndex lock);
   void deliver_grant(LockIndex lock, StatusCode status = StatusCode::ok);

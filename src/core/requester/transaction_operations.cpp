@@ -112,13 +112,17 @@ void TransactionOperations::run_slice() {
     static_cast<void>(prepare_end(preparing_transactions_.front()));  // It may have ended since.
     preparing_transactions_.pop_front();
   }
-  if (!ending_transactions_.empty()) {
-    release_slice(ending_transactions_.front());
+  if (can_release_slice()) {
+    if (const std::size_t count = release_slice(ending_transactions_.front())) {
+      pending_end_count_ += count;
+      completer_.get_barrier().start_barrier([this, count] { pending_end_count_ -= count; });
+    }
     ending_transactions_.pop_front();
   }
 }
 
-void TransactionOperations::release_slice(EndingTransaction ending) {
+std::size_t TransactionOperations::release_slice(EndingTransaction ending) {
+  std::size_t persistent_count = 0;
   const TransactionRecord& transaction = transactions_[ending.transaction];
   const auto get_slice_size = [&] {
     return transaction.active_locks.is_empty() ? context_.slice_size : kActiveLockSliceSize;
@@ -130,6 +134,7 @@ void TransactionOperations::release_slice(EndingTransaction ending) {
     if (table_[lock].is_attached) {
       table_.set_attachment(lock, 0);
     } else {
+      persistent_count += table_[lock].is_persistent ? 1 : 0;
       completer_.release_lock(lock, ending.options, ending.acknowledgement);
     }
   }
@@ -139,6 +144,7 @@ void TransactionOperations::release_slice(EndingTransaction ending) {
   } else {
     ending_transactions_.push_back(ending);
   }
+  return persistent_count;
 }
 
 Status TransactionOperations::attach_lock(TransactionHandle handle, LockId id) {

@@ -36,8 +36,8 @@ class TransactionOperations {
 
   // A large transaction cancels, detaches and releases in slices.
   bool has_background_work() const {
-    return !ending_transactions_.empty() || !preparing_transactions_.empty() ||
-           cancellation_cursor_ || needs_cancellation_scan_;
+    return can_release_slice() || !preparing_transactions_.empty() || cancellation_cursor_ ||
+           needs_cancellation_scan_;
   }
   void run_slice();
   bool has_orphaning_transaction() const {
@@ -52,7 +52,15 @@ class TransactionOperations {
     ReleaseOptions options;
   };
 
-  void release_slice(EndingTransaction ending);
+  // Every member is told of the end of each persistent lock, so this bounds the send queues.
+  static constexpr std::size_t kMaxPendingSliceCount = 32;
+
+  bool can_release_slice() const {
+    return !ending_transactions_.empty() &&
+           pending_end_count_ < kMaxPendingSliceCount * context_.slice_size;
+  }
+  // Returns the number of persistent locks in the slice.
+  std::size_t release_slice(EndingTransaction ending);
 
   NodeContext& context_;
   const RequesterLimits& limits_;
@@ -60,6 +68,7 @@ class TransactionOperations {
   TransactionTable& transactions_ = table_.get_transactions();
   Acknowledgements& acknowledgements_;
   RequestCompleter& completer_;
+  std::size_t pending_end_count_ = 0;  // Of persistent locks, by run_slice(), until a barrier.
   std::deque<EndingTransaction> ending_transactions_;
   std::deque<TransactionHandle> preparing_transactions_;
   ScanCursor cancellation_cursor_;  // In the pool of requests.

@@ -1,5 +1,6 @@
 // An attached recovery handler that runs the commands of each input line, and prints one line of
 // results. Usage: recovery_handler SOCKET_PATH. Commands and results are separated by ';'.
+#include <deque>
 #include <interlock/interlock.hpp>
 #include <iostream>
 #include <optional>
@@ -42,6 +43,30 @@ std::string wait_for_recovery(CompletionQueue& queue, std::chrono::milliseconds 
   return "none";
 }
 
+// Adopts each persistent lock on `name` in its own transaction. Returns the number of grants.
+std::size_t adopt_all_locks(Node& node, CompletionQueue& queue, const std::string& name,
+                            std::size_t max_pending_count, std::deque<Transaction>& transactions) {
+  std::size_t pending_count = 0, granted_count = 0;
+  const auto wait_until_below = [&](std::size_t limit) {
+    for (Event event; pending_count >= limit && queue.poll({&event, 1}, 15s) == 1 &&
+                      event.type != EventType::fenced;) {
+      pending_count -= event.type == EventType::granted || event.type == EventType::failed;
+      granted_count += event.type == EventType::granted;
+    }
+  };
+  const auto locks = node.list_orphans({.name = name});
+  for (const LockDetails& lock : *locks) {
+    if (auto joined = node.join_transaction(lock.transaction); joined.is_ok()) {
+      transactions.push_back(std::move(*joined));
+      pending_count +=
+          queue.adopt_lock(&transactions.back(), name, *lock.held_mode, nullptr).is_ok();
+      wait_until_below(max_pending_count);
+    }
+  }
+  wait_until_below(1);
+  return granted_count;
+}
+
 int main(int, char** arguments) {
   Node node = *Node::attach(arguments[1]);
   CompletionQueue membership_queue = *node.create_queue();
@@ -50,6 +75,7 @@ int main(int, char** arguments) {
     return 2;
   }
   std::optional<Transaction> transaction;
+  std::deque<Transaction> joined_transactions;
   const auto run_command = [&](const std::string& text) -> std::string {
     std::string command, first, second, third;
     std::istringstream(text) >> command >> first >> second >> third;
@@ -85,6 +111,14 @@ int main(int, char** arguments) {
     }
     if (command == "release") {
       return format_code(node.release(LockId{stoull(first)}, {.acknowledge = true}).get_code());
+    }
+    if (command == "adopt_all_locks") {
+      return std::to_string(
+          adopt_all_locks(node, queue, first, stoul(second), joined_transactions));
+    }
+    if (command == "write_disk") {
+      return format_code(
+          node.write_disk(stoull(first), std::as_bytes(std::span(second))).get_code());
     }
     if (command == "list_orphans") {
       return format_count(node.list_orphans({.transaction = parse_transaction_id(first)}));

@@ -359,8 +359,10 @@ TEST_F(RepairedDepartureTest, NextRecovererInheritsWithoutItsHandler) {
   ASSERT_TRUE(has_departure());
   const MemberId first_recoverer = cluster_.get_member(0);
   cluster_.get_injector().crash_node(0, true);
-  cluster_.wait_until([this] { return !has_departure(); });
+  cluster_.run_for(5s);
+  EXPECT_TRUE(has_departure());  // first_recoverer may have adopted a conflicting lock.
   cluster_.get_client().complete_recovery(1, first_recoverer);
+  cluster_.wait_until([this] { return !has_departure(); });
   cluster_.wait_until([this] { return cluster_.is_converged(); });
   EXPECT_EQ(cluster_.get_engine(1).get_statistics().orphan_count, 2 * kPageCount);
 }

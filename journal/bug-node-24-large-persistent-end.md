@@ -1,0 +1,13 @@
+# NODE-24: the end of a large prepared transaction gets its node evicted
+
+**Found by** an independent model's test of the core.
+
+**Symptom.** At 1 Gbit/s, the end of 2 million persistent locks with a long label exceeded a link's 256 MiB of unacknowledged bytes.
+
+**Cause.** The end ran in slices, but without flow control, and each lock causes a message to every member.
+
+**Fix.** At most 32 slices of persistent locks are in flight, and a barrier follows each. The first slice of each transaction does not wait.
+
+**Test.** `tests/bugs/recovery/large_persistent_end_evicts_node.py`, which CI does not run.
+
+**Cost.** After 32,768 persistent locks, a node's large ends wait for a silent member's answer or eviction.
