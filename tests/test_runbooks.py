@@ -82,6 +82,9 @@ def test_node_is_added_drained_evicted_and_removed(hosts):
         wait_for_health(hosts)
         del hosts.node_hosts[3]
         hosts.run_section("Remove a node")
+    with check_lock_survival(hosts, 1):
+        hosts.run_section("Add a node")
+        hosts.node_hosts[3] = "db3"
 
 
 def test_rolling_restart_ends_after_a_host_was_replaced(hosts):

@@ -113,6 +113,7 @@ struct NodeReport {
   std::uint64_t requested_disk_run_id = 0;       // The run that it uses or is about to use, or 0.
   std::string missing_socket_file;  // Empty unless it should have a socket file, and has none.
   Duration disk_operation_age{};    // Of its oldest outstanding read, write or flush.
+  std::string next_address;         // Its own address in its current file. Empty if unreadable.
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }

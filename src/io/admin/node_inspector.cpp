@@ -40,16 +40,18 @@ void read_keys(const std::filesystem::path& key_file, NodeReport& report) {
 
 // A node takes its peers' addresses from the record. So those with which it started have no
 // effect, and the ones in its current file replace them.
-std::vector<Setting> list_effective_settings(ClusterConfig config, NodeId own_node) {
+void read_settings(ClusterConfig config, NodeId own_node, NodeReport& report) {
   const Result<ClusterConfig> current_config = load_config(config.source_file);
   for (NodeConfig& node : config.nodes) {
     const NodeConfig* current_node =
         current_config.is_ok() ? current_config->find_node(node.id) : nullptr;
     if (current_node != nullptr && node.id != own_node) {
       node.address = current_node->address;
+    } else if (current_node != nullptr) {
+      report.next_address = format_address(current_node->address);
     }
   }
-  return list_shared_settings(std::move(config));
+  report.settings = list_shared_settings(std::move(config));
 }
 
 }  // namespace
@@ -60,7 +62,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
                     .max_transaction_count = config.limits.max_transaction_count};
   if (query.includes_keys) {
     read_keys(config.key_file, report);
-    report.settings = list_effective_settings(config, node);
+    read_settings(config, node, report);
     const std::filesystem::path& socket_file = config.find_node(node)->socket_file;
     if (std::error_code error; needs_socket_file() && !is_socket(socket_file, error)) {
       report.missing_socket_file = socket_file;

@@ -1,11 +1,12 @@
 """O17, O20: "Change a setting" waits forever after the first restart, if two nodes' ports change.
 
-The runbook changes one address in every file, restarts that node, and waits for `status` to exit
-with 0, before it changes the next address.
+The script changes one address in every file, restarts that node, and waits for `status` to exit
+with 0, before it changes the next address. --one-edit changes both before the first restart.
 --control: only the first node's port changes.
 """
 
 import signal
+import sys
 
 from harness import Cluster, find_free_ports, run_reproduction, wait_until
 from operator_fixture import IS_CONTROL, edit_configs, is_healthy
@@ -14,8 +15,10 @@ from operator_fixture import IS_CONTROL, edit_configs, is_healthy
 def change_ports():
     with Cluster(2) as cluster:
         is_step_finished = True
-        for node_id, new_port in enumerate(find_free_ports(1 if IS_CONTROL else 2)):
-            edit_configs(cluster, f':{cluster.node_ports[node_id]}"', f':{new_port}"')
+        changes = list(zip(cluster.node_ports, find_free_ports(1 if IS_CONTROL else 2)))
+        for node_id, change in enumerate(changes):
+            for old_port, new_port in changes if "--one-edit" in sys.argv else [change]:
+                edit_configs(cluster, f':{old_port}"', f':{new_port}"')
             cluster.stop_node(node_id, signal.SIGTERM)
             cluster.start_node(node_id)
             is_step_finished &= bool(wait_until(lambda: is_healthy(cluster), 5))

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "admin/client/formatting.hpp"
@@ -39,6 +40,19 @@ NodeMask find_addressed_member(const Survey& survey, const std::string& key) {
                       [&key](NodeId node) { return key == fmt::format("node.{}.address", node); });
 }
 
+// Returns whether every file has the same address for `member`, which has yet to restart with it.
+bool is_restart_pending(const Survey& survey, NodeMask member, const HostsByValue& values) {
+  const auto node = survey.nodes.find(std::countr_zero(member));
+  if (node == survey.nodes.end() || !node->second.report) {
+    return false;
+  }
+  const std::string next_value = fmt::format("\"{}\"", node->second.report->next_address);
+  return std::ranges::all_of(values, [&](const auto& entry) {
+    return entry.first == next_value ||
+           (entry.second.nodes == member && !entry.second.includes_local_file);
+  });
+}
+
 }  // namespace
 
 void compare_settings(const Survey& survey, Diagnosis& diagnosis) {
@@ -57,6 +71,7 @@ void compare_settings(const Survey& survey, Diagnosis& diagnosis) {
   }
   for (auto& [key, values] : values_by_key) {
     const NodeMask member = values.size() > 1 ? find_addressed_member(survey, key) : 0;
+    const bool is_mismatch = member != 0 && !is_restart_pending(survey, member, values);
     Hosts other_hosts = all_hosts;
     for (const auto& [value, hosts] : values) {
       other_hosts.nodes &= ~hosts.nodes;
@@ -65,7 +80,7 @@ void compare_settings(const Survey& survey, Diagnosis& diagnosis) {
     if (other_hosts.nodes != 0 || other_hosts.includes_local_file) {
       values["absent"] = other_hosts;
     }
-    if (member != 0) {
+    if (is_mismatch) {
       diagnosis.problems.push_back({"address_mismatch", member, describe_values(key, values)});
     } else if (values.size() > 1) {
       diagnosis.warnings.push_back({"config_drift", 0, describe_values(key, values)});
