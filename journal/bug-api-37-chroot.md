@@ -9,9 +9,9 @@
 **Failed attempt.** Each disk thread called `unshare(CLONE_FS)`, and so kept its root directory. That left those threads
 unconfined, failed under a seccomp filter that forbids the call, and caused [API-45](bug-api-45-seccomp-probes.md).
 
-**Fix.** A connection needs no path. If the key's path does not resolve, `TlsTunnel` runs TLS with the key in memory, and
+**Fix.** A connection needs no path. `TlsTunnel` runs TLS with the key in memory, and
 libnbd speaks plain NBD to it over a socket pair.
 
 **Tests.** `chroot_prevents_disk_reconnection.py` and `seccomp_filter_breaks_disk_reconnection.py` in `tests/bugs/operator`.
 
-**Cost.** One thread and two more copies for such a connection.
+**Cost.** See [NODE-30](bug-node-30-blocking-handshake.md).

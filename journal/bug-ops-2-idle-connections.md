@@ -15,11 +15,9 @@ rule. The metrics endpoint has no key, and keeps its bounds. File permissions pr
 **The rest.** A flood from a member's own address, or from hundreds of addresses, still displaced a handshake if it opened
 the whole limit during one round trip. An address identifies no member, but the binder of a TLS 1.3 ClientHello does. The
 invariant is now that a connection without the key never displaces a minority that has shown a valid binder. A majority of
-them is displaced, because a ClientHello can be replayed. libnbd cannot send the binder first, so after one failed handshake
+them is displaced, because a ClientHello can be replayed. libnbd cannot send the binder first, so
 `TlsTunnel` runs TLS for it. The operator client sends its preamble and the binder in one packet, and repeats a connection
 that was closed before any answer.
-
-**Rejected.** `TlsTunnel` for every connection would add two thread switches to each disk request.
 
 **Limit.** A flood that fills the link or the kernel's listen queue is beyond any process. An eavesdropper who replays a
 ClientHello gets the earlier rule, by address.

@@ -28,8 +28,8 @@ A test checks the negotiated cipher. Reads of 1 MiB on four socket connections r
 
 ## The client's keys
 
-libnbd takes only a path, and reads it in mid-handshake. The client writes the one selected key to a `memfd`, so the
-file's syntax is ours alone. The last good keys belong to the process and not to a node, because a rejoin creates a new
+libnbd takes only a path, and reads it in mid-handshake. The client first wrote the one selected key to a `memfd`, and
+now [runs TLS itself](bug-node-30-blocking-handshake.md). The last good keys belong to the process and not to a node, because a rejoin creates a new
 node. A refused key is final only for a node that has never connected.
 
 ## Addresses

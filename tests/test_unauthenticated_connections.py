@@ -133,7 +133,7 @@ def relay_connection(client, server, interrupt_handshake):
 @pytest.mark.parametrize("address_index, command, preamble, limit, expected_output", [
     pytest.param(0, "events", b"", 512, b"joined", id="disk"),
     pytest.param(1, "status", b"O", 32, b"complete", id="operator")])
-def test_displaced_client_proves_its_key_first_and_outlasts_a_flood(
+def test_client_proves_its_key_first_and_outlasts_a_flood(
         create_cluster, connect, address_index, command, preamble, limit, expected_output):
     cluster = create_cluster(1, TOLERANT_TIMING).start()
     address = cluster.addresses[address_index]
@@ -145,7 +145,8 @@ def test_displaced_client_proves_its_key_first_and_outlasts_a_flood(
         assert not poller.poll(0)
 
     with intercept_command(cluster, address_index, command) as (process, listener):
-        listener.accept()[0].close()
+        if command == "status":
+            listener.accept()[0].close()  # A displacement before the proof was read.
         client = listener.accept()[0]
         client.settimeout(TIMEOUT)
         assert TLS_HANDSHAKE_PREFIX in client.recv(4096, socket.MSG_PEEK)

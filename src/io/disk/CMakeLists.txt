@@ -5,7 +5,8 @@ interlock_add_component(disk
   SOURCES backup_format.cpp client_thread.cpp control_client.cpp data_client.cpp image_backup.cpp
           nbd_channel.cpp partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp
           tcp_connector.cpp tls_tunnel.cpp ${service_sources}
-  LIBRARIES interlock_config interlock_transport PkgConfig::libnbd Threads::Threads)
+  LIBRARIES interlock_config interlock_transport PkgConfig::gnutls PkgConfig::libnbd
+            Threads::Threads)
 
 if(NOT INTERLOCK_BUILD_PROGRAM)
   return()

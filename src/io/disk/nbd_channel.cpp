@@ -1,9 +1,7 @@
 #include "disk/nbd_channel.hpp"
 
-#include <dlfcn.h>
 #include <fmt/core.h>
 #include <libnbd.h>
-#include <sys/mman.h>
 
 #include <utility>
 
@@ -11,7 +9,6 @@
 #include "base/text.hpp"
 #include "config/key_file.hpp"
 #include "disk/tls_tunnel.hpp"
-#include "posix/files.hpp"
 
 namespace interlock::disk {
 namespace {
@@ -35,22 +32,14 @@ std::string get_export_description(nbd_handle* handle) {
   return text ? text.get() : "it is not an Interlock disk service";
 }
 
-// Takes a reference to the global state of libnbd's GnuTLS. It is never released, so exit() does
-// not free that state under a running thread.
-bool retain_tls_library() {
-  const auto initialize = reinterpret_cast<int (*)()>(::dlsym(RTLD_DEFAULT, "gnutls_global_init"));
-  return initialize != nullptr && initialize() == 0;
-}
-
-// libnbd takes a key only from a file, which it reads in the middle of the handshake. Returns the
-// path of the new `file`, or "" if it has none, as after a chroot() to a directory without /proc.
-std::string store_key_line(const PresharedKey& key, posix::FileDescriptor& file) {
-  file = posix::FileDescriptor(::memfd_create("interlock-key", MFD_CLOEXEC));
-  const std::string path = fmt::format("/proc/thread-self/fd/{}", file.get());
-  const bool is_readable = file.is_open() &&
-                           posix::write_range(file.get(), 0, format_key_line(key)) == 0 &&
-                           ::access(path.c_str(), F_OK) == 0;
-  return is_readable ? path : "";
+// Returns the events for which `handle` waits and its socket is ready.
+int poll_handle(nbd_handle* handle) {
+  const unsigned direction = nbd_aio_get_direction(handle);
+  const int events = ((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
+                     ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? POLLOUT : 0);
+  pollfd request{nbd_aio_get_fd(handle), static_cast<short>(events)};
+  TEMP_FAILURE_RETRY(::poll(&request, 1, 0));
+  return request.revents & events;
 }
 
 }  // namespace
@@ -69,6 +58,7 @@ NbdChannel::~NbdChannel() {
   // buffers, which may no longer exist. A control command owns its buffer.
   if (is_open_ && (in_flight_.empty() || export_name_.kind == ExportKind::control)) {
     nbd_aio_disconnect(handle_.get(), 0);
+    tunnel_->finish_output();
   }
 }
 
@@ -76,10 +66,7 @@ pollfd NbdChannel::get_poll_request() const {
   if (!handle_) {
     return connector_ ? connector_->get_poll_request() : pollfd{.fd = -1};
   }
-  const unsigned direction = nbd_aio_get_direction(handle_.get());
-  const int events = ((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
-                     ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? POLLOUT : 0);
-  return {nbd_aio_get_fd(handle_.get()), static_cast<short>(events)};
+  return tunnel_->get_poll_request();
 }
 
 MonotonicTime NbdChannel::get_next_deadline() const {
@@ -118,7 +105,7 @@ void NbdChannel::run_iteration(MonotonicTime now, int poll_events) {
   if (is_open_) {
     collect_completions(now);
   }
-  if (is_open_) {
+  if (is_open_ && !queued_.empty()) {
     send_commands(now);
   }
   if (handle_ && now >= get_next_deadline()) {
@@ -163,36 +150,29 @@ void NbdChannel::start_handshake(MonotonicTime now, posix::FileDescriptor socket
   }
   // Trying every key in turn tolerates a rotation that reaches the hosts in any order.
   const PresharedKey& key = keys[key_failure_count_ % keys.size()];
-  const std::string key_path = handshake_error_.empty() ? store_key_line(key, key_line_file_) : "";
-  if (key_path.empty()) {
-    try {
-      tunnel_ = std::make_unique<TlsTunnel>(std::move(socket), key);
-    } catch (const std::system_error& error) {
-      fail_commands(now, kDisconnectedError, error.what());
-      return;
-    }
-    socket = tunnel_->take_client_socket();
+  try {
+    tunnel_ = std::make_unique<TlsTunnel>(std::move(socket), key);
+  } catch (const std::runtime_error& error) {
+    fail_commands(now, kDisconnectedError, error.what());
+    return;
   }
   // The clock orders the connections of successive channels of one incarnation too.
   export_name_.generation =
       std::max<std::uint64_t>(export_name_.generation + 1, now.time_since_epoch().count());
   export_name_.seen_position = positions_.get_position();
   last_activity_time_ = now;
-  if (!create_handle(key, key_path) ||
-      nbd_aio_connect_socket(handle_.get(), socket.release()) != 0) {
-    // With a fast service, the whole handshake runs and fails inside nbd_aio_connect_socket().
-    handle_connection_error(now, get_library_error());
+  if (create_handle() &&
+      nbd_aio_connect_socket(handle_.get(), tunnel_->take_client_socket().release()) == 0) {
+    relay_bytes(now);
+  } else {
+    handle_connection_failure(now, get_library_error());
   }
 }
 
-bool NbdChannel::create_handle(const PresharedKey& key, const std::string& key_path) {
-  [[maybe_unused]] static const bool has_tls_reference = retain_tls_library();
+bool NbdChannel::create_handle() {
   handle_.reset(nbd_create());
   nbd_handle* handle = handle_.get();
   return handle != nullptr &&
-         (key_path.empty() || (nbd_set_tls(handle, LIBNBD_TLS_REQUIRE) == 0 &&
-                               nbd_set_tls_username(handle, key.identity.c_str()) == 0 &&
-                               nbd_set_tls_psk_file(handle, key_path.c_str()) == 0)) &&
          nbd_set_export_name(handle, format_export_name(export_name_).c_str()) == 0 &&
          nbd_set_full_info(handle, true) == 0 &&
          nbd_set_request_structured_replies(handle, false) == 0;
@@ -221,11 +201,9 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   positions_.record_data_size(identity_.data_size);
   prefer_socket_address(address_, untried_addresses_.front());
   untried_addresses_.clear();
-  key_line_file_ = {};
   ++connection_count_;
   sent_write_count_ = 0;
   key_failure_count_ = 0;
-  handshake_error_.clear();
   is_open_ = true;
 }
 
@@ -245,36 +223,41 @@ bool NbdChannel::request_admission(MonotonicTime now, const ServiceIdentity& ide
 void NbdChannel::process_events(MonotonicTime now, int poll_events) {
   last_activity_time_ = now;
   is_probing_ = false;
-  // An error or hangup is passed on in the awaited direction, so that libnbd finds its cause.
-  const bool is_read = (nbd_aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_READ) != 0 &&
-                       poll_events != POLLOUT;
-  const int result =
-      is_read ? nbd_aio_notify_read(handle_.get()) : nbd_aio_notify_write(handle_.get());
-  if (result == 0 && !is_connection_lost()) {
-    return;
+  if (const Status status = poll_events != POLLOUT ? tunnel_->receive_input() : Status();
+      !status.is_ok()) {
+    handle_connection_error(now, status.get_message());
+  } else {
+    relay_bytes(now);
   }
-  handle_connection_error(now,
-                          result == 0 ? "the service closed the connection" : get_library_error());
+}
+
+// Runs after each call that lets libnbd send. Afterwards, only the service's socket can cause
+// progress, so the owner polls no other.
+void NbdChannel::relay_bytes(MonotonicTime now) {
+  while (true) {
+    if (const Status status = tunnel_->forward_bytes(); !status.is_ok()) {
+      handle_connection_error(now, status.get_message());
+      return;
+    }
+    const int events = poll_handle(handle_.get());
+    if (events == 0) {
+      return;
+    }
+    const int result = (events & POLLIN) != 0 ? nbd_aio_notify_read(handle_.get())
+                                              : nbd_aio_notify_write(handle_.get());
+    if (result != 0 || is_connection_lost()) {
+      handle_connection_error(now, get_library_error());
+      return;
+    }
+  }
 }
 
 void NbdChannel::handle_connection_error(MonotonicTime now, const std::string& cause) {
-  if (is_open_) {
-    handle_connection_failure(now, cause);
-    return;
-  }
-  if (!tunnel_) {
-    handshake_error_ = cause;
-  }
-  // libnbd sees any failure of a tunnel as the end of its input.
-  const std::string explanation = handshake_error_.empty() ? cause : handshake_error_;
-  // libnbd has no error code for a failed TLS handshake; its message names the GnuTLS function.
-  if (tunnel_ ? tunnel_->has_key_failure() : cause.find("gnutls_handshake") != std::string::npos) {
-    handle_key_failure(now, fmt::format("the service refuses every key in {} ({})",
-                                        key_file_.native(), explanation));
-  } else if (tunnel_) {
-    handle_connection_failure(now, explanation);
+  if (tunnel_->is_in_tls_handshake()) {
+    handle_key_failure(
+        now, fmt::format("the service refuses every key in {} ({})", key_file_.native(), cause));
   } else {
-    close_connection(now);
+    handle_connection_failure(now, cause);
   }
 }
 
@@ -326,6 +309,7 @@ void NbdChannel::send_commands(MonotonicTime now) {
       in_flight_.emplace(cookie, std::move(command));
     }
   }
+  relay_bytes(now);
 }
 
 // Returns the command's cookie, or -1.
@@ -361,6 +345,7 @@ void NbdChannel::detect_silence(MonotonicTime now) {
   is_probing_ = true;
   // The probe gets half the timeout, even if this process was paused before it sent the probe.
   last_activity_time_ = now - silence_timeout_ / 2;
+  relay_bytes(now);
 }
 
 bool NbdChannel::is_connection_lost() const {
@@ -383,7 +368,6 @@ void NbdChannel::close_connection(MonotonicTime now) {
   connector_.reset();
   handle_.reset();
   tunnel_.reset();
-  key_line_file_ = {};
   is_open_ = false;
   admission_poll_time_ = kNever;
   is_probing_ = false;
@@ -392,7 +376,6 @@ void NbdChannel::close_connection(MonotonicTime now) {
 void NbdChannel::fail_commands(MonotonicTime now, int error, std::string_view cause) {
   failure_cause_ = fmt::format("disk {}: {}", format_address(address_), escape_bytes(cause));
   key_failure_count_ = 0;
-  handshake_error_.clear();
   untried_addresses_.clear();
   close_connection(now);
   const auto in_flight = std::exchange(in_flight_, {});

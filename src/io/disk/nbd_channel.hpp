@@ -77,12 +77,12 @@ class NbdChannel {
   void start_connection(MonotonicTime now);
   void poll_connector(MonotonicTime now);
   void start_handshake(MonotonicTime now, posix::FileDescriptor socket);
-  // An empty `key_path` leaves TLS to tunnel_.
-  bool create_handle(const PresharedKey& key, const std::string& key_path);
+  bool create_handle();
   void handle_connection_failure(MonotonicTime now, std::string_view cause);
   void finish_handshake(MonotonicTime now);
   bool request_admission(MonotonicTime now, const ServiceIdentity& identity);
   void process_events(MonotonicTime now, int poll_events);
+  void relay_bytes(MonotonicTime now);
   void collect_completions(MonotonicTime now);
   void send_commands(MonotonicTime now);
   std::int64_t send_command(const NbdCommand& command);
@@ -101,11 +101,7 @@ class NbdChannel {
 
   std::vector<SocketAddress> untried_addresses_;  // The first is the current one.
   std::optional<TcpConnector> connector_;         // Precedes handle_.
-  posix::FileDescriptor key_line_file_;           // Open during a handshake.
-  // Used if libnbd cannot read key_line_file_, and after a failed handshake, which the service may
-  // have displaced because libnbd proves the key only in its third round trip.
-  std::unique_ptr<TlsTunnel> tunnel_;
-  std::string handshake_error_;  // Of the latest attempt without tunnel_, until commands end.
+  std::unique_ptr<TlsTunnel> tunnel_;             // Exists while handle_ does.
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
   bool is_open_ = false;  // The handshake is complete.
   bool is_probing_ = false;

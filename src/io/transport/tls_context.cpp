@@ -79,9 +79,6 @@ int TlsContext::find_server_key(SSL* ssl, const unsigned char* identity, std::si
 
 const std::vector<PresharedKey>& TlsContext::reload_keys(SSL* ssl) {
   auto& self = *static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
-  if (self.key_file_.empty()) {
-    return self.keys_;
-  }
   try {
     CurrentKeys current = load_current_keys(self.key_file_);
     if (!current.keys.empty()) {

@@ -17,8 +17,7 @@ namespace interlock::transport {
 // process last read stay in use. Not thread-safe. Outlives its streams.
 class TlsContext {
  public:
-  // `keys` is the current content of `key_file`, and not empty. With an empty `key_file`, `keys`
-  // never change.
+  // `keys` is the current content of `key_file`, and not empty.
   TlsContext(std::filesystem::path key_file, std::vector<PresharedKey> keys,
              spdlog::logger& logger);
   TlsContext(const TlsContext&) = delete;
