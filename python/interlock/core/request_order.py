@@ -4,6 +4,7 @@ Invariant: a request is unsettled until its caller has received the outcome, or 
 reverted. No other request for that lock is sent meanwhile, so none depends on a revertible grant.
 """
 
+import contextlib
 from collections.abc import Callable
 from typing import Any
 
@@ -20,7 +21,7 @@ from interlock.core.state import (
     TransactionState,
     Waiters,
 )
-from interlock.errors import CommandError, ConflictError
+from interlock.errors import CommandError, ConflictError, FencedError
 from interlock.modes import Mode, intersect_modes, is_at_least
 
 
@@ -142,7 +143,8 @@ def _restore_mode(lock: LockState) -> Call[None]:
         lock.mode = intersect_modes(lock.mode, request.prior_mode)  # A rollback may lower it too.
 
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
-        yield ("CANCEL", lock.id)
+        with contextlib.suppress(FencedError):  # A push then ends the request.
+            yield ("CANCEL", lock.id)
         yield from await_grant(protocol, lock, Scope())
         lower_mode()
         try:
