@@ -317,7 +317,7 @@ bool Dispatcher::run_operations() {
     if (connection.has_hung_up && count < max_count) {
       // The process has reported `fenced`, so its write locks must be retained.
       if (client.channel->header.has_timed_out != 0 && context_.has_exceeded_max_silence()) {
-        throw std::runtime_error("this node hung, and an attached process has reported it fenced");
+        throw SelfFenceError("this node hung, and an attached process has reported it fenced");
       }
       close_client(connection, "the connection to the node is closed");
     }
@@ -364,7 +364,7 @@ bool Dispatcher::clean_closed_clients() {
     }
     if (connection->cleanup_cursor && !std::exchange(has_worked, true)) {
       if (context_.adopted_locks.remove_client(client, context_.engine)) {
-        throw std::runtime_error(
+        throw SelfFenceError(
             "an attached recovery handler ended with adopted write locks after "
             "complete_recovery(), so a recovery of this node must finish its repair");
       }

@@ -8,6 +8,12 @@
 
 namespace interlock::detail {
 
+// Stops a node whose engine is consistent, so that its locks are recovered.
+class SelfFenceError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 struct LockClient {
   const ClientState* client = nullptr;
   std::uint64_t notice_context = 0;  // The application's.

@@ -83,6 +83,23 @@ void PersistentLockRegistry::apply_end(MemberId sender, const PersistentLockKey&
   }
 }
 
+std::shared_ptr<SavedRegistry> PersistentLockRegistry::take_contents() {
+  outgoing_transfers_.clear();
+  SavedRegistry saved{context_.self, context_.view.epoch, std::exchange(copies_, {}),
+                      std::exchange(tombstones_, {})};
+  return is_complete_ ? std::make_shared<SavedRegistry>(std::move(saved)) : nullptr;
+}
+
+// No barrier has passed without saved.member if this node's join is the only epoch since.
+void PersistentLockRegistry::restore_contents(SavedRegistry& saved) {
+  if (get_peers() == 0 && context_.view.epoch == saved.epoch + 1 &&
+      context_.view.has_departure(saved.member)) {
+    copies_ = std::move(saved.copies);
+    tombstones_ = std::move(saved.tombstones);
+  }
+  saved = {};
+}
+
 void PersistentLockRegistry::install_view(const View& previous_view) {
   const View& view = context_.view;
   const auto is_recovered = [this](const auto& entry) { return !is_unrecovered(entry.first); };
@@ -124,12 +141,11 @@ bool PersistentLockRegistry::has_tombstone(MemberId owner, const PersistentLockK
   return entry != entries.end() && entry->key.id == key.id;
 }
 
-bool PersistentLockRegistry::is_retained(const PersistentLockKey& key) const {
-  return has_departed_holder(key) ||
-         std::ranges::any_of(context_.view.departures, [&](const Departure& departure) {
-           return departure.needs_recovery && !departure.is_repaired &&
-                  has_tombstone(departure.member, key);
-         });
+bool PersistentLockRegistry::has_unrepaired_predecessor(const PersistentLockKey& key) const {
+  return std::ranges::any_of(context_.view.departures, [&](const Departure& departure) {
+    return departure.needs_recovery && !departure.is_repaired &&
+           departure.member != key.holder.owner && has_tombstone(departure.member, key);
+  });
 }
 
 void PersistentLockRegistry::trim_memory(TrimBudget& budget) {

@@ -12,6 +12,19 @@
 
 namespace interlock {
 
+struct PersistentLockCopy {
+  std::uint64_t version = 0;
+  std::unique_ptr<PersistentLockTable> locks = std::make_unique<PersistentLockTable>();
+};
+
+// The registry of `member`, which has stopped itself in `epoch`.
+struct SavedRegistry {
+  MemberId member = MemberId::none;
+  std::uint32_t epoch = 0;
+  std::map<MemberId, PersistentLockCopy> copies;
+  std::map<MemberId, PersistentLockTable> tombstones;
+};
+
 // It decides nothing. A copy is a prefix of its owner's changes, without the entries that a
 // PersistentLockEnd has named. Once a MemberBarrier has passed in an epoch, this member has every
 // such end, and the longest prefix of each departed owner, that any member had when the epoch
@@ -37,6 +50,11 @@ class PersistentLockRegistry {
   void handle_message(MemberId sender, const PersistentLockOffer& offer);
   void handle_message(MemberId sender, const PersistentLockDemand& demand);
 
+  // Empties the registry of a node that stops. Returns null if it is incomplete.
+  std::shared_ptr<SavedRegistry> take_contents();
+  // Empties `saved`, and keeps its contents if no other member can have had later ones. Must
+  // precede the first install_view().
+  void restore_contents(SavedRegistry& saved);
   // Must precede the epoch's MemberBarrier::restart_rounds().
   void install_view(const View& previous_view);
   void trim_memory(TrimBudget& budget);
@@ -63,9 +81,12 @@ class PersistentLockRegistry {
   // Whether another holder has replaced `owner` as the holder of the lock of `key`, or a recovery
   // handler has released it, and `owner` has not removed its entry.
   bool has_tombstone(MemberId owner, const PersistentLockKey& key) const;
-  // Whether the lock of `key` has a departed holder, or had one whose recovery handler has not
-  // completed. That handler's successor may adopt it again.
-  bool is_retained(const PersistentLockKey& key) const;
+  // Whether an earlier holder than that of `key` has failed, and its recovery handler has not
+  // completed. That handler's successor may adopt the lock again.
+  bool has_unrepaired_predecessor(const PersistentLockKey& key) const;
+  bool is_retained(const PersistentLockKey& key) const {
+    return has_departed_holder(key) || has_unrepaired_predecessor(key);
+  }
   // Whether a departed owner has an entry on `name`.
   bool has_departed_lock(std::string_view name) const;
   // Returns the first `max_count` orphans that `filter` and `is_selected` accept, in the order of
@@ -78,10 +99,7 @@ class PersistentLockRegistry {
                        bool includes_departed = true) const;
 
  private:
-  struct Copy {
-    std::uint64_t version = 0;
-    std::unique_ptr<PersistentLockTable> locks = std::make_unique<PersistentLockTable>();
-  };
+  using Copy = PersistentLockCopy;
   struct AcceptedOffer {
     MemberId sender = MemberId::none;
     std::uint64_t version = 0;

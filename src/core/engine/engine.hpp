@@ -137,6 +137,8 @@ class Engine {
   Status confirm_adoption(LockId lock);
   // Returns the total work of all adoptions' searches, as a number of ordinary requests.
   std::uint64_t get_adoption_cost() const;
+  // For EngineConfig::saved_registry. The driver must not run this engine afterwards.
+  std::shared_ptr<SavedRegistry> take_registry();
   // Cancels the lock's request, and returns whether it holds more than `mode`. With
   // `invalidate_value`, the down-conversion that must then follow invalidates a writer's value.
   Result<bool> prepare_rollback(LockId lock, Mode mode, bool invalidate_value);

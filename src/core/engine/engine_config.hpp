@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/job_executor.hpp"
 #include "membership/membership_config.hpp"
@@ -10,6 +11,8 @@
 #include "protocol/session_description.hpp"
 
 namespace interlock {
+
+struct SavedRegistry;
 
 struct EngineConfig {
   MembershipConfig membership;
@@ -25,6 +28,8 @@ struct EngineConfig {
   OwnerDescriber describe_owner = describe_unknown_owner;
   // See DetectorConfig.
   std::function<bool(LockId)> is_owner_closed = [](LockId) { return false; };
+  // From Engine::take_registry() of the previous incarnation, or null.
+  std::shared_ptr<SavedRegistry> saved_registry;
 };
 
 }  // namespace interlock

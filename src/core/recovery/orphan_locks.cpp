@@ -289,16 +289,28 @@ PersistentLockRegistry::Entries OrphanLocks::list_locks(MemberId owner,
 // The survivors have the same entries whether the adopter has received its grant or not. Ending one
 // could lose a lock that the adopter never had, or leave the other to return as an orphan.
 bool OrphanLocks::has_interrupted_adoption(MemberId departed, std::string_view name) {
+  const auto is_interrupted = [&](const PersistentLock* entry) {
+    // A failed recoverer's orphan succeeds the entry of a first holder, and ends with it.
+    const auto ends_with_entry = [&](const PersistentLock* holder) {
+      return holder == entry || (entry->key.id == entry->key.holder && holder->is_orphan &&
+                                 !context_.view.contains(holder->key.holder.owner));
+    };
+    return !entry->is_orphan &&
+           (entry->is_unconfirmed || registry_.has_unrepaired_predecessor(entry->key) ||
+            !std::ranges::all_of(registry_.list_holders(entry->key), ends_with_entry));
+  };
   return !list_handler_orphans(departed, {name}).empty() ||
-         std::ranges::any_of(list_locks(departed, name), [this](const PersistentLock* entry) {
-           return !entry->is_orphan &&
-                  (entry->is_unconfirmed || registry_.list_holders(entry->key).size() > 1);
-         });
+         std::ranges::any_of(list_locks(departed, name), is_interrupted);
 }
 
 bool OrphanLocks::discard_retained_locks(MemberId departed, std::string_view name) {
   for (const PersistentLock* entry : list_locks(departed, name)) {
     if (!entry->is_orphan) {
+      for (const PersistentLock* holder : registry_.list_holders(entry->key)) {
+        if (holder->key.holder.owner != departed) {
+          registry_.publish_end({holder->key});
+        }
+      }
       registry_.publish_end({entry->key});
     }
   }

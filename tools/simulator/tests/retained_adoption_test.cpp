@@ -1,4 +1,5 @@
 // A persistent lock ends only through a call that identifies it, and is never reported as absent.
+#include "protocol/persistent_lock_messages.hpp"
 #include "simulator/tests/takeover_fixture.hpp"
 
 namespace interlock::simulator {
@@ -202,6 +203,45 @@ TEST_F(RetainedAdoptionTest, RefusesReleaseOfUnannouncedAdoption) {
   EXPECT_EQ(list_orphans().size(), 1);
   client_.query_locks(1, LockQueryType::purge_orphans, std::string(kName));
   cluster_.run_for(10ms);
+  EXPECT_TRUE(list_orphans().empty());
+}
+
+TEST_F(RetainedAdoptionTest, RefusesReleaseOfLockThatFailedRecovererAdopted) {
+  prepare_transaction(3, Mode::EX);
+  const MemberId owner = crash_node();
+  adopt_lock(Mode::EX);
+  cluster_.run_for(100ms);
+  const MemberId recoverer = cluster_.get_member(0);
+  injector_.crash_node(0, true);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(client_.release_retained_lock(1, recoverer, kName));
+  client_.complete_recovery(1, recoverer);
+  client_.complete_recovery(1, owner);
+  cluster_.wait_until_stable();
+  EXPECT_EQ(list_orphans().size(), 1);
+}
+
+TEST_F(RetainedAdoptionTest, ReleaseEndsInterruptedInheritance) {
+  prepare_transaction(3, Mode::EX);
+  const MemberId owner = crash_node();
+  const MemberId recoverer = cluster_.get_member(0);
+  const auto get_change_count = [this] {
+    return cluster_.get_network().get_delivered_count(PersistentLockChange::kType);
+  };
+  const std::uint64_t initial_count = get_change_count();
+  injector_.disconnect_from_disk(0, 100ms);
+  client_.complete_recovery(0, owner);
+  for (int count = 0; count < 10'000 && get_change_count() == initial_count; ++count) {
+    cluster_.run_for(5us);
+  }
+  ASSERT_GT(get_change_count(), initial_count);
+  injector_.crash_node(0, true);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(client_.release_retained_lock(1, owner, kName));
+  cluster_.run_for(100ms);
+  client_.complete_recovery(1, recoverer);
+  client_.complete_recovery(1, owner);
+  cluster_.wait_until_stable();
   EXPECT_TRUE(list_orphans().empty());
 }
 
