@@ -68,6 +68,7 @@ void LockQueues::force_held_mode(QueueHeads& heads, MasterLockIndex lock, Mode m
   }
   record.held_mode = mode;
   record.is_revocable = is_revocable;
+  record.prefix_notified_mode_index = 0;
   auto& holders = heads.holders[get_mode_index(mode)];
   if (is_revocable) {
     holders.push_front(locks_, lock);
@@ -241,8 +242,7 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
   }
 }
 
-void LockQueues::notify_blockers_of_new_request(const QueueHeads& heads, PoolIndex lock,
-                                                Mode mode) {
+void LockQueues::notify_blockers_of_new_request(QueueHeads& heads, PoolIndex lock, Mode mode) {
   const Contention& contention = contentions_[heads.contention];
   const std::size_t mode_index = get_mode_index(mode);
   const std::uint32_t same_mode_count =
@@ -309,13 +309,32 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
               [&](Mode mode) { listener_.handle_blocking(lock, mode); });
 }
 
-[[gnu::noinline]] void LockQueues::notify_blockers(const QueueHeads& heads, PoolIndex requester,
+[[gnu::noinline]] void LockQueues::notify_blockers(QueueHeads& heads, PoolIndex requester,
                                                    Mode mode) {
-  visit_holders(heads, get_conflict_mask(mode), [&](PoolIndex lock) {
+  const auto notify_blocker = [&](PoolIndex lock) {
     MasterLock& record = locks_[lock];
     if (lock != requester && (record.notified_modes & get_mode_bit(mode)) == 0) {
       record.notified_modes |= get_modes_up_to(mode);
       listener_.handle_blocking(lock, mode);
+    }
+  };
+  visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
+    visit_revocable(heads, get_mode_bit(held_mode), notify_blocker);
+    IndexList<MasterLock>& holders = heads.holders[get_mode_index(held_mode)];
+    if (locks_[requester].held_mode == held_mode && !locks_[requester].is_revocable) {
+      force_held_mode(heads, requester, held_mode);  // Moves it behind the notified prefix.
+    }
+    PoolIndex first_unvisited = 0;
+    for (PoolIndex lock = holders.get_back(locks_);
+         first_unvisited != holders.get_front() && !locks_[lock].is_revocable &&
+         !is_at_least(kAllModes[locks_[lock].prefix_notified_mode_index], mode);
+         lock = locks_[lock].links.previous) {
+      first_unvisited = lock;
+    }
+    for (PoolIndex lock = first_unvisited; lock != 0 && lock != requester;
+         lock = holders.get_next(locks_, lock)) {
+      notify_blocker(lock);
+      locks_[lock].prefix_notified_mode_index = get_mode_index(mode);
     }
   });
 }

@@ -170,6 +170,27 @@ TEST(LockQueuesTest, NotifiesConverterOnlyOfOtherRequests) {
   EXPECT_EQ(driver.get_conversion_deadlock_count(), 1);
 }
 
+TEST(LockQueuesTest, NotifiesHoldersThatEarlierRequestsHaveOmitted) {
+  verify_queue_script(R"(
+    request 1 PR
+    request 2 PR
+    request 3 PR
+    request 2 PW
+    notices=[1:PW 3:PW]
+    cancel 2
+    request 4 PR
+    request 5 CW
+    notices=[2:CW 4:CW]
+    cancel 5
+    request 1 CR
+    request 1 PR
+    request 5 PW
+    notices=[2:PW 4:PW 1:PW]
+    request 6 EX
+    notices=[3:EX 2:EX 4:EX 1:EX]
+  )");
+}
+
 TEST(LockQueuesTest, ReportsDeadlockThatOnlyQueueOrderShows) {
   QueueTestDriver driver;
   verify_queue_script(driver, R"(

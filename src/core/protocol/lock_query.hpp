@@ -11,6 +11,8 @@ enum class LockQueryType : std::uint8_t { resource, list_orphans, purge_orphans 
 struct LockQuery {
   LockQueryType type = LockQueryType::resource;
   OrphanFilter filter;  // For LockQueryType::resource, only its name counts.
+  // Each released orphan restarts the timeout of this purge, so that its size does not end it.
+  bool restarts_timeout = false;
 };
 
 inline bool matches_name(const OrphanFilter& filter, std::string_view name) {

@@ -41,6 +41,7 @@ Status LockQueryClient::start_query(const LockQuery& query, Output output,
                   std::string(query.filter.name),
                   query.filter.transaction,
                   query.filter.is_prefix,
+                  query.restarts_timeout,
                   std::move(output),
                   std::move(handle_end),
                   context_.now};
@@ -196,6 +197,9 @@ void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& 
   }
   Query& query = entry->second;
   query.locks.insert(query.locks.end(), report.locks.begin(), report.locks.end());
+  if (query.restarts_timeout && !report.locks.empty()) {
+    query.start_time = context_.now;
+  }
   query.awaited_keeper = MemberId::none;
   query.needs_another_pass |= report.locks.size() != query.awaited_orphan_count;
   if (query.unpurged_locks.empty()) {

@@ -30,7 +30,7 @@ class LockQueryClient {
   // master.
   void begin_epoch();
   void resume_queries();
-  // Ends with `status` each query that began at or before `time`.
+  // Ends with `status` each query whose timeout began at or before `time`.
   void fail_older(MonotonicTime time, StatusCode status);
 
  private:
@@ -39,9 +39,10 @@ class LockQueryClient {
     std::string name;
     std::optional<TransactionId> transaction;
     bool is_prefix = false;
+    bool restarts_timeout = false;
     Output output;
     std::function<void(StatusCode)> handle_end;
-    MonotonicTime start_time;
+    MonotonicTime start_time;  // Of its timeout.
     std::vector<ReportedLock> locks;
     PersistentLockCursor cursor;                // The last orphan that this pass has read.
     std::vector<LockReference> unpurged_locks;  // Grouped by owner.

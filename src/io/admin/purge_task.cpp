@@ -26,9 +26,11 @@ class PurgeTask final : public QueryTask {
  private:
   void start_purge(Engine& engine) {
     orphans_ = std::make_shared<EncodedList<LockDetails>>();
-    const Status status = engine.start_query(
-        {LockQueryType::purge_orphans, {query_.prefix, query_.transaction, !query_.is_whole_name}},
-        orphans_, [result = status_](StatusCode code) { *result = code; });
+    const Status status =
+        engine.start_query({.type = LockQueryType::purge_orphans,
+                            .filter = {query_.prefix, query_.transaction, !query_.is_whole_name},
+                            .restarts_timeout = true},
+                           orphans_, [result = status_](StatusCode code) { *result = code; });
     if (!status.is_ok()) {
       *status_ = status.get_code();
     }

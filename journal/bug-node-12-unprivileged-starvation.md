@@ -1,0 +1,13 @@
+# NODE-12: an embedded node without real-time privilege is evicted by its own process
+
+**Found by** the measurements in [starvation.md](starvation.md).
+
+**Symptom.** With 1,250 busy threads on one CPU, the node was evicted and lost its EX lock. With 4 threads it stayed.
+
+**Cause.** The node's threads get the same share as any other, and wait in the run queue for longer than the suspicion timeout.
+To its peers, that is a pause of the node.
+
+**The bug is open.** That entry lists the failed attempts: nice values, short time slices, and withheld wake-ups. An unprivileged
+thread cannot raise its weight. Lowering that of the application's threads works, but cannot be undone without the privilege.
+
+**Test.** `tests/bugs/known/session_threads_evict_node.py`, which is expected to fail.
