@@ -189,11 +189,13 @@ Status TlsTunnel::forward_bytes() {
   }
 }
 
-void TlsTunnel::finish_output() {
+void TlsTunnel::finish_output() try {
   // This fails if libnbd has shut the local socket down, after its bytes have been forwarded.
   static_cast<void>(forward_bytes());
   gnutls_bye(session_.get(), GNUTLS_SHUT_WR);
   static_cast<void>(send_queued_bytes(service_socket_, service_output_));
+} catch (const std::bad_alloc&) {
+  // The caller is a destructor. The service sees an abrupt end of the connection.
 }
 
 }  // namespace interlock::disk
