@@ -169,6 +169,10 @@ class MembershipAgent {
   }
   // The members from which nothing has arrived for at least `duration`.
   NodeMask get_silent_nodes(MonotonicTime now, Duration duration) const;
+  // Whether a demoted member still answers much later than the others.
+  bool has_slow_demoted_member() const {
+    return (responses_.get_slow_nodes() & view_.demoted_nodes) != 0;
+  }
   // The automatic demotions of any member that this incarnation has seen.
   std::uint64_t get_demotion_count() const { return demotion_count_; }
   // The newest record. Its events may lag by one renewal_interval.

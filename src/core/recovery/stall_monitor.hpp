@@ -117,7 +117,8 @@ class StallMonitor {
     const std::uint64_t failed_count = statistics.retryable_count + statistics.timeout_count +
                                        statistics.cancelled_count + statistics.conflict_count;
     const bool has_new_failed_request = std::exchange(failed_count_, failed_count) != failed_count;
-    const bool has_fault = check_for_missed_renewal() || silent_nodes != 0;
+    const bool has_fault =
+        check_for_missed_renewal() || silent_nodes != 0 || membership_.has_slow_demoted_member();
     const bool is_inheritance_blocked = check_for_blocked_inheritance();
     if (!has_fault && rebuild_.is_complete()) {
       if (context_.now >= failure_end_time_) {

@@ -10,6 +10,10 @@ constexpr NodeId kNodeCount = 3;
 
 class StallMonitorTest : public testing::TestWithParam<MembershipTiming> {
  protected:
+  explicit StallMonitorTest(bool demotes_automatically = false)
+      : cluster_({.node_count = kNodeCount,
+                  .engine = {.membership = {.timing = GetParam(),
+                                            .demotes_automatically = demotes_automatically}}}) {}
   void SetUp() override { cluster_.start_cluster(); }
 
   LockId request_lock(NodeId node, std::string_view name, const RequestOptions& options = {},
@@ -42,8 +46,7 @@ class StallMonitorTest : public testing::TestWithParam<MembershipTiming> {
 
   void run_for(Duration duration) { cluster_.get_scheduler().run_for(duration); }
 
-  SimulatedCluster cluster_{
-      {.node_count = kNodeCount, .engine = {.membership = {.timing = GetParam()}}}};
+  SimulatedCluster cluster_;
 };
 
 TEST_P(StallMonitorTest, RefusesEveryRequestInLongDiskOutage) {
@@ -136,6 +139,34 @@ INSTANTIATE_TEST_SUITE_P(Timings, StallMonitorTest,
                          testing::Values(MembershipTiming{}, MembershipTiming{20ms, 5ms, 50ms},
                                          MembershipTiming{300ms, 50ms, 30s},
                                          MembershipTiming{60s, 10s, 600s}));
+
+class SlowMemberStallTest : public StallMonitorTest {
+ protected:
+  SlowMemberStallTest() : StallMonitorTest(true) {}
+
+  void starve_node(NodeId node, Duration duration) {
+    for (Duration time{}; time < duration; time += 200ms) {
+      cluster_.pause_node(node);
+      run_for(195ms);
+      cluster_.resume_node(node);
+      request_lock(0, "@2/probe", {}, Mode::NL);
+    }
+  }
+  int count_refusals(NodeId node) {
+    return static_cast<int>(std::ranges::count(take_outcomes(node), StatusCode::retryable));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Timings, SlowMemberStallTest, testing::Values(MembershipTiming{}));
+
+TEST_P(SlowMemberStallTest, EndsWaitOnlyWhileTheMemberStaysSlow) {
+  request_lock(2, "@0/held");
+  request_lock(1, "@0/held");
+  starve_node(2, 5s);
+  run_for(20s);
+  EXPECT_EQ(count_refusals(1), 0);
+  starve_node(2, 9600ms);
+  EXPECT_EQ(count_refusals(1), 1);
+}
 
 }  // namespace
 }  // namespace interlock::simulator
