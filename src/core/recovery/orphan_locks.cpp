@@ -30,11 +30,13 @@ void OrphanLocks::handle_message(MemberId sender, const OrphanClaim& claim) {
     const bool is_accepted = is_available(table_.find_lock(claim.orphan));
     if (is_accepted) {
       claims_[claim.orphan] = adopter;
+      publisher_.record_claim(table_.find_lock(claim.orphan));
     }
     context_.send(sender, OrphanClaimReply{claim.adopter, is_accepted});
   } else if (const auto entry = claims_.find(claim.orphan);
              entry != claims_.end() && entry->second == adopter) {
     claims_.erase(entry);
+    publisher_.record_withdrawal(table_.find_lock(claim.orphan));
   }
 }
 

@@ -61,6 +61,13 @@ class PersistentLockPublisher {
     const PersistentLock* const entry = table_[lock].is_persistent ? find_entry(lock) : nullptr;
     return entry != nullptr && entry->is_orphan;
   }
+  // Every adoption of a member's orphan follows a claim that this member has accepted.
+  void record_claim(PoolIndex orphan) { ++get_publication(orphan).claim_count; }
+  void record_withdrawal(PoolIndex orphan) { --get_publication(orphan).claim_count; }
+  // Whether `lock` is an orphan that an adopter may have ended at its master.
+  bool may_be_adopted(LockIndex lock) const {
+    return is_orphan(lock) && find_publication(lock)->claim_count != 0;
+  }
   // Returns null if there is none.
   const PersistentLock* find_entry(PoolIndex lock) const;
 
@@ -97,6 +104,7 @@ class PersistentLockPublisher {
     std::uint64_t barrier_number = 0;
     std::optional<PersistentLock> predecessor;
     StoredName label;
+    std::uint32_t claim_count = 0;  // Accepted and not withdrawn, also of departed adopters.
   };
 
   bool has_publication(PoolIndex lock) const {

@@ -12,6 +12,21 @@ class ValueBlockTest : public TakeoverTest {
     write_value(1, name, "old");
     return lock;
   }
+  ClientLock& acquire_persistent_lock(NodeId node, std::string_view name, Mode mode,
+                                      bool adopts_orphan = false) {
+    ClientLock& lock =
+        request_lock(node, name, mode, {.persistent = true, .adopt_orphan = adopts_orphan});
+    EXPECT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+    return lock;
+  }
+  void create_orphan(NodeId node, std::string_view name, Mode mode) {
+    client_.release_lock(acquire_persistent_lock(node, name, mode), {.orphan = true});
+    cluster_.run_for(5ms);
+  }
+  // Unlike read_value(), it waits for no holder.
+  std::string read_bytes(std::string_view name) {
+    return std::string(cluster_.read_value(0, acquire_lock(0, name, Mode::NL).id)->get_bytes());
+  }
 };
 
 TEST_F(ValueBlockTest, IsValidOnlyFromWriteUntilLastLockEnds) {
@@ -47,6 +62,76 @@ TEST_F(ValueBlockTest, OutlastsEachChangeOfMasterOnlyUnderLockAboveConcurrentRea
       EXPECT_EQ(value.get_bytes(), mode > Mode::CR ? "old" : "") << name;
     }
   }
+}
+
+TEST_F(ValueBlockTest, IsRestoredByOrphanAboveConcurrentRead) {
+  std::map<Mode, std::string> names;
+  for (const Mode mode : {Mode::CR, Mode::CW, Mode::PR, Mode::PW, Mode::EX}) {
+    keep_value(2, names[mode] = make_name());
+    create_orphan(1, names[mode], mode);
+  }
+  recover_member(crash_node());
+  for (const auto& [mode, name] : names) {
+    EXPECT_EQ(read_bytes(name), mode > Mode::CR ? "old" : "") << get_mode_name(mode);
+  }
+}
+
+TEST_F(ValueBlockTest, IsRestoredByInheritedOrphan) {
+  keep_value(2, name_);
+  acquire_persistent_lock(1, name_, Mode::PR);
+  recover_member(crash_node(1));
+  recover_member(crash_node());
+  EXPECT_EQ(read_bytes(name_), "old");
+}
+
+TEST_F(ValueBlockTest, IsNotRestoredByOrphanWhoseAdopterMayHaveEndedIt) {
+  const std::string name = "@3/row";
+  keep_value(0, name);
+  create_orphan(1, name, Mode::PR);
+  injector_.demote_node(2);  // The keeper's restore then awaits no message of the adopter.
+  cluster_.run_for(300ms);
+  ClientLock& adopter = acquire_persistent_lock(2, name, Mode::PR, /*adopts_orphan=*/true);
+  cluster_.get_network().hold_link(2, 1);
+  client_.release_lock(adopter);
+  write_value(0, name, "new");
+  const MemberId master = cluster_.get_member(kFailingNode);
+  injector_.crash_node(kFailingNode, true);
+  cluster_.run_for(400ms);
+  cluster_.get_network().release_link(2, 1);
+  cluster_.run_for(1s);
+  recover_member(master);
+  EXPECT_EQ(read_value(0, name), std::nullopt);
+}
+
+TEST_F(ValueBlockTest, IsNotRestoredByOrphanThatWasInheritedBesideWriter) {
+  keep_value(2, name_);
+  ClientLock& reader = acquire_persistent_lock(1, name_, Mode::PR);
+  // Only the master gets this release, and both nodes fail.
+  for (const NodeId node : {0, 2}) {
+    cluster_.get_network().hold_link(1, node);
+  }
+  client_.release_lock(reader);
+  ClientLock& writer = acquire_lock(2, name_, Mode::PW);
+  const std::array failed_members{cluster_.get_member(1), cluster_.get_member(kFailingNode)};
+  for (const NodeId node : {0, 2}) {
+    cluster_.get_network().truncate_link(1, node, 0);
+    cluster_.get_network().release_link(1, node);
+  }
+  for (const MemberId member : failed_members) {
+    injector_.crash_node(get_node(member), true);
+  }
+  cluster_.run_for(1s);
+  for (const MemberId member : failed_members) {
+    client_.complete_recovery(0, member);
+  }
+  cluster_.wait_until_stable();
+  ASSERT_EQ(cluster_.get_engine(0).get_statistics().orphan_count, 1);
+  client_.set_value(writer, "new");
+  client_.release_lock(writer, {.acknowledge = true});
+  cluster_.run_for(5ms);
+  injector_.start_node(kFailingNode);
+  cluster_.run_for(3s);
+  EXPECT_EQ(read_value(0, name_), std::nullopt);
 }
 
 // The demoted master sees its last lock end while the successor has granted another.
