@@ -1,7 +1,9 @@
 """Runs the same random SQL on the shared disk and in stock SQLite on a local file."""
 
+import collections
 import contextlib
 import random
+import re
 import reprlib
 import sqlite3
 import struct
@@ -19,6 +21,9 @@ CONFLICT_CODES = ("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_BLOCKED", "SQLITE_IOERR_
 # SQLite reports these if it gets no lock to check for a new schema, or to load it.
 SCHEMA_CODES = ("SQLITE_ERROR", "SQLITE_SCHEMA")
 READ_LOCKS = ("access/CR", "access/PR", "page/CR")
+# It reads the schema that the connection has cached.
+INDEX_QUERY = ("SELECT t.name, i.name, c.* FROM pragma_table_list t, pragma_index_list(t.name) i,"
+               " pragma_index_xinfo(i.name) c ORDER BY 1, 2, 3")
 DDL_KEYWORDS = ("CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX", "VACUUM")
 
 
@@ -85,6 +90,7 @@ class ConnectionPair:
     def __init__(self, local_connection, shared_connection, is_concurrent):
         self.cursors = {}
         self._is_concurrent = is_concurrent
+        self._may_lack_statistics = False
         self._connections = (local_connection, shared_connection)
         for connection in self._connections:
             connection.text_factory = bytes
@@ -101,6 +107,7 @@ class ConnectionPair:
         actual, target = faults.run_with_fault(lambda: get_outcome(shared, run_statement, [sql]))
         code_name = actual[0]
         report.counts.update([f"refusals of {target}"] if target else [])
+        self._may_lack_statistics |= target in READ_LOCKS
         if target and self._is_concurrent and code_name in ("SQLITE_BUSY", *SCHEMA_CODES):
             # FTS5 drops the extended code. This pragma fails in a transaction that had a conflict.
             if (get_outcome(shared, run_statement, ["PRAGMA page_count"])[0] in CONFLICT_CODES
@@ -115,18 +122,16 @@ class ConnectionPair:
             if sql.startswith("RELEASE"):
                 shared.rollback()  # SQLite has rolled back, but leaves autocommit mode off.
             self._commit_after_conflict(generator)
+        elif target and code_name in SCHEMA_CODES:
+            return self.compare_outcomes(run_statement, sql)
         else:
-            code_name = (self.compare_outcomes(run_statement, sql)
-                         if target and code_name in SCHEMA_CODES
-                         else self._compare_with_local(actual, run_statement, [sql]))
-            if target in READ_LOCKS:
-                # SQLite ignores a refusal in its load of sqlite_stat1, and then plans without it.
-                self.compare_outcomes(run_statement, "PRAGMA writable_schema = RESET")
-            return code_name
+            return self._compare_with_local(actual, run_statement, [sql])
         if sql.startswith(DDL_KEYWORDS) or code_name in CONFLICT_CODES:
             # Only the shared connection may have reloaded the query planner's statistics.
             self.close_cursors()
             self.compare_outcomes(run_statement, "PRAGMA writable_schema = RESET")
+        if sql.startswith("CREATE TEMP"):  # It may have opened the temporary database.
+            self.compare_outcomes(run_statement, "PRAGMA temp.user_version")
         if sql.startswith("PRAGMA"):  # It may have changed a setting when it was prepared.
             self.compare_outcomes(run_statement, sql)
         self.compare_outcomes(run_statement, "SELECT count(*) FROM sqlite_schema")
@@ -135,6 +140,11 @@ class ConnectionPair:
     def _has_fts5_table(self):
         return bool(run_statement(self._connections[0],
                                   "SELECT 1 FROM sqlite_schema WHERE sql LIKE '%USING fts5%'"))
+
+    def _is_local_file_locked(self):
+        path = run_statement(self._connections[0], "PRAGMA database_list")[0][2]
+        with contextlib.closing(sqlite3.connect(path, timeout=0)) as probe:
+            return get_outcome(probe, run_statement, ["BEGIN EXCLUSIVE"])[0] != "SQLITE_OK"
 
     def _continue_after_timeout(self):
         """The statement has had no effect, and the transaction remains usable."""
@@ -148,8 +158,12 @@ class ConnectionPair:
         """A program that ignores the conflict must store none of its further writes."""
         local, shared = self._connections
         code_name = None
+        # A conflict in the schema load before the first access leaves the transaction usable.
+        may_continue = not self._is_local_file_locked()
         for sql in (generator.generate_write(), "ROLLBACK TO s0", "COMMIT"):
             code_name = shared.in_transaction and get_outcome(shared, run_statement, [sql])[0]
+            if may_continue and code_name and code_name not in CONFLICT_CODES and sql != "COMMIT":
+                get_outcome(local, run_statement, [sql])
         self.close_cursors()
         get_outcome(local, run_statement, ["COMMIT" if code_name == "SQLITE_OK" else "ROLLBACK"])
         if code_name == "SQLITE_BUSY":
@@ -164,10 +178,28 @@ class ConnectionPair:
 
     def _compare_with_local(self, actual, operation, arguments):
         expected = get_outcome(self._connections[0], operation, arguments)
+        if (self._may_lack_statistics and operation is run_statement
+                and arguments[0].startswith("SELECT") and "ORDER BY" not in arguments[0]
+                and self._is_reordered(arguments[0], actual, expected)):
+            self._reload_statistics()
+            return self.compare_outcomes(operation, *arguments)
         if actual != expected:
             raise Mismatch(f"{operation.__name__}{arguments}: expected {reprlib.repr(expected)}, "
                            f"got {reprlib.repr(actual)}")
         return expected[0]
+
+    def _is_reordered(self, sql, actual, expected):
+        if actual == expected or actual[0] != "SQLITE_OK" or actual[::2] != expected[::2]:
+            return False
+        all_rows = run_statement(self._connections[0], re.sub(r" LIMIT \d+$", "", sql))
+        return (len(actual[1]) == len(expected[1])
+                and collections.Counter(actual[1]) <= collections.Counter(all_rows))
+
+    def _reload_statistics(self):
+        """SQLite ignores a refusal in its load of sqlite_stat1, and then plans without it."""
+        self._may_lack_statistics = False
+        self.compare_outcomes(run_statement, INDEX_QUERY)
+        self.compare_outcomes(run_statement, "PRAGMA writable_schema = RESET")
 
     def is_in_transaction(self):
         return self._connections[0].in_transaction

@@ -178,7 +178,12 @@ void DatabaseFile::install_vacuum_limit() {
 // moves, and that page's parent. What may not fit into the log is left to later commits.
 unsigned DatabaseFile::limit_vacuum(unsigned page_count, unsigned free_page_count,
                                     unsigned page_size) noexcept try {
-  if (free_page_count == 0 || !connection_.get_database(*this).has_active_journal()) {
+  const auto is_writing_file = [](const OpenDatabase& other) {
+    return other.is_persistent() && other.is_writing();
+  };
+  if (free_page_count == 0 ||
+      (!connection_.get_database(*this).has_active_journal() &&
+       std::ranges::any_of(connection_.list_other_databases(*this), is_writing_file))) {
     return 0;  // An unchanged file must not prevent the commit of another.
   }
   const std::uint64_t frames_per_move =
