@@ -67,6 +67,9 @@ class PersistentLockRegistry {
   // Whether this member has had every persistent lock that any member knew. It stays true.
   bool is_complete() const { return is_complete_; }
   bool has_entries() const;
+  // Returns the members that have confirmed every snapshot of this member since the first call.
+  // Call it again until it has the necessary ones.
+  NodeMask confirm_snapshots();
   // Rises whenever a PersistentLockEnd names an entry of a departed owner.
   std::uint64_t get_departed_end_count() const { return departed_end_count_; }
   // Returns the entries with the name and the ID of `key`.
@@ -147,6 +150,7 @@ class PersistentLockRegistry {
   // others while it is a member.
   std::map<MemberId, PersistentLockTable> tombstones_;
   std::uint64_t departed_end_count_ = 0;
+  std::uint64_t confirmation_barrier_ = 0;  // Follows the last part of every snapshot, or is 0.
   bool is_complete_ = false;
 };
 

@@ -69,7 +69,19 @@ void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLoc
   }
 }
 
+NodeMask PersistentLockRegistry::confirm_snapshots() {
+  const auto is_snapshot = [](const auto& entry) { return entry.first.second != MemberId::none; };
+  if (std::ranges::any_of(outgoing_transfers_, is_snapshot)) {
+    return 0;
+  }
+  if (confirmation_barrier_ == 0) {
+    confirmation_barrier_ = barrier_.start_barrier([] {});
+  }
+  return barrier_.get_replied_nodes(confirmation_barrier_);
+}
+
 void PersistentLockRegistry::begin_snapshot(MemberId receiver, MemberId owner) {
+  confirmation_barrier_ = 0;
   outgoing_transfers_[{receiver, owner}] = {};
   for (int count = 0; count < kMaxUnacknowledgedPartCount; ++count) {
     send_next_part({receiver, owner});

@@ -108,7 +108,7 @@ class Engine {
   void announce_leave();
   // Whether a joiner still lacks persistent locks that this node knows, and no other member is
   // known to remain with them. The driver calls announce_leave(), and delays leave() meanwhile.
-  bool must_transfer_persistent_locks() const;
+  bool must_transfer_persistent_locks();
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();
 

@@ -226,21 +226,22 @@ bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
   return now >= fencer_.get_expiry_time();
 }
 
-bool MembershipAgent::has_peer_without_state(MonotonicTime now) const {
+NodeMask MembershipAgent::get_peers_without_state(MonotonicTime now) const {
   const auto lacks_state = [this](NodeId node) {
     return node != config_.node && !heartbeats_.get_slot(node).has_replicated_state;
   };
-  return now < lease_.get_expiry() + kLeaveTimeoutCount * config_.timing.suspicion_timeout &&
-         select_nodes(view_.nodes, lacks_state) != 0;
+  return now < lease_.get_expiry() + kLeaveTimeoutCount * config_.timing.suspicion_timeout
+             ? select_nodes(view_.nodes, lacks_state)
+             : 0;
 }
 
-bool MembershipAgent::has_remaining_peer_with_state() const {
+NodeMask MembershipAgent::get_remaining_peers_with_state() const {
   const auto keeps_state = [this](NodeId node) {
     const HeartbeatSlot& slot = heartbeats_.get_slot(node);
     return node != config_.node && slot.has_replicated_state && !slot.has_announced_leave &&
            heartbeats_.get_running_duration(node).has_value();
   };
-  return has_read_after_announcement_ && select_nodes(view_.nodes, keeps_state) != 0;
+  return has_read_after_announcement_ ? select_nodes(view_.nodes, keeps_state) : 0;
 }
 
 NodeMask MembershipAgent::get_silent_nodes(MonotonicTime now, Duration duration) const {

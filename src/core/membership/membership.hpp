@@ -154,12 +154,12 @@ class MembershipAgent {
                ? lease_.get_expiry()
                : MonotonicTime{};
   }
-  // Whether another member lacks MembershipListener::has_replicated_state(). False once the disk,
+  // The other members that lack MembershipListener::has_replicated_state(). None once the disk,
   // which would show a change, has been unreachable for as long as leave() waits for it.
-  bool has_peer_without_state(MonotonicTime now) const;
-  // Whether a running member has that state, and had announced no leave at a read that followed the
-  // write of this member's announcement. So no two members rely on each other.
-  bool has_remaining_peer_with_state() const;
+  NodeMask get_peers_without_state(MonotonicTime now) const;
+  // The running members that have that state, and had announced no leave at a read that followed
+  // the write of this member's announcement. So no two members rely on each other.
+  NodeMask get_remaining_peers_with_state() const;
   // Whether this node has fenced every departure of the view, and has since waited out the lease
   // of each one that is not graceful. get_next_deadline() covers the moment when that becomes true.
   bool are_departures_expired(MonotonicTime now) const;

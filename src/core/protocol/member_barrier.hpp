@@ -27,6 +27,11 @@ class MemberBarrier {
   bool has_passed(std::uint64_t number) const {
     return continuations_.empty() || number < continuations_.front().first;
   }
+  // Returns the members that have answered the barrier `number` in this epoch.
+  NodeMask get_replied_nodes(std::uint64_t number) const {
+    return select_nodes(context_.view.nodes,
+                        [&](NodeId node) { return replied_numbers_[node] >= number; });
+  }
   void discard_continuations() { continuations_.clear(); }
 
   // Each barrier that has not passed starts again. Call it as each epoch begins.

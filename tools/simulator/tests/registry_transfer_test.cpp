@@ -32,6 +32,13 @@ class RegistryTransferTest : public testing::Test {
     injector_.start_node(0);
     cluster_.wait_until([&] { return count_parts() >= initial_count + 40; });
   }
+  bool must_transfer_locks(NodeId node) {
+    bool must_transfer = false;
+    std::ignore = cluster_.call_engine(node, [&](Engine& engine) {
+      return must_transfer = engine.must_transfer_persistent_locks();
+    });
+    return must_transfer;
+  }
   bool has_lease(NodeId node) const {
     return cluster_.read_clock(node) <
            cluster_.get_engine(node).get_membership().get_lease_expiry();
@@ -48,8 +55,8 @@ class RegistryTransferTest : public testing::Test {
 TEST_F(RegistryTransferTest, LeaseAndLeaveWaitForLastPart) {
   begin_transfer();
   EXPECT_FALSE(has_lease(0));
-  EXPECT_TRUE(cluster_.get_engine(2).must_transfer_persistent_locks());
-  cluster_.wait_until([this] { return !cluster_.get_engine(2).must_transfer_persistent_locks(); });
+  EXPECT_TRUE(must_transfer_locks(2));
+  cluster_.wait_until([this] { return !must_transfer_locks(2); });
   EXPECT_TRUE(has_lease(0));
 }
 
@@ -63,11 +70,13 @@ TEST_F(RegistryTransferTest, LeaveReliesOnlyOnMemberThatRemains) {
   };
   begin_transfer();
   injector_.cut_links(get_node_bit(2), get_node_bit(0), false, 600ms);
-  announce_leave(2);
-  EXPECT_FALSE(cluster_.get_engine(2).must_transfer_persistent_locks());
   announce_leave(1);
+  EXPECT_TRUE(must_transfer_locks(1));  // No member has answered yet.
+  cluster_.run_for(10ms);
+  EXPECT_FALSE(must_transfer_locks(1));
+  announce_leave(2);
   EXPECT_FALSE(has_lease(0));
-  EXPECT_TRUE(cluster_.get_engine(2).must_transfer_persistent_locks());
+  EXPECT_TRUE(must_transfer_locks(1));
 }
 
 TEST_F(RegistryTransferTest, JoinerAppliesChangesBetweenParts) {
