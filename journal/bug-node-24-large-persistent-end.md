@@ -11,3 +11,6 @@
 **Test.** `tests/bugs/recovery/large_persistent_end_evicts_node.py`, which CI does not run.
 
 **Cost.** After 32,768 persistent locks, a node's large ends wait for a silent member's answer or eviction.
+
+**Review.** A model's test showed that plain transactions waited too. Now an end waits only if its next lock is persistent
+(`plain_end_waits_for_paused_member.py`).

@@ -16,3 +16,6 @@ orphan at a time takes several round trips for each, and still deadlocks on equa
 **Test.** `tests/bugs/recovery/concurrent_adoptions_deadlock.py`, also with `--equal-names`.
 
 **Cost.** A call whose grants arrive more than 0.3 s apart can repeat its requests.
+
+**Review.** A model's test showed that a call failed beside one slow keeper. The timeout now grows by the time of the first grant,
+up to 1.4 s (`batch_adoption_beside_slow_keeper.py`).

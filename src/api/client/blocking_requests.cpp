@@ -60,6 +60,7 @@ using RequestBatch = boost::container::small_vector<BatchedRequest, 16>;
 
 // Submits the requests, appends them to `batch`, and waits until the engine has granted all of them
 // or one has failed. Also returns `ok` if no outcome follows a grant within `progress_timeout`.
+// That grows by the time of the first grant, which shows the slowest member's round trip.
 Status request_all_locks(ClientSession& session, const BlockingRequest& request,
                          const RequestLimit& limit,
                          std::span<const LockSpecification> specifications, RequestBatch& batch,
@@ -82,6 +83,7 @@ Status request_all_locks(ClientSession& session, const BlockingRequest& request,
   if (progress_timeout && limit.is_cancelled(request.client, batch.front().record.lock)) {
     return make_request_error(StatusCode::cancelled);
   }
+  const MonotonicTime start_time = progress_timeout ? posix::read_boot_clock() : kNever;
   for (MonotonicTime deadline = kNever; pending_count != 0; --pending_count) {
     const std::optional<Status> outcome =
         session.wait_for_outcome_until(deadline, limit, batch.front().record.lock);
@@ -92,7 +94,13 @@ Status request_all_locks(ClientSession& session, const BlockingRequest& request,
     BatchedRequest& granted_request = batch[encode_context(grant.context) - base_context];
     granted_request.is_granted = true;
     granted_request.fencing_token = grant.fencing_token;
-    deadline = progress_timeout ? posix::read_boot_clock() + *progress_timeout : kNever;
+    if (progress_timeout) [[unlikely]] {
+      constexpr Duration kMaxExtension = std::chrono::milliseconds(1400);
+      const MonotonicTime now = posix::read_boot_clock();
+      *progress_timeout +=
+          deadline == kNever ? std::min(now - start_time, kMaxExtension) : Duration();
+      deadline = now + *progress_timeout;
+    }
   }
   return {};
 }

@@ -229,7 +229,14 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
        queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
   // A frozen resource may lack a retained lock, which only a recovery handler may ignore.
   const bool may_be_retained = resource.is_frozen && request.has_flag(kFailIfRetained);
-  if (is_ambiguous || may_be_retained ||
+  // In a higher mode, the adopter could overwrite a value that a delegation still hands out.
+  const bool needs_recall = can_write_value(request.mode) && message.orphan != LockReference() &&
+                            (LockQueues::get_held_modes(resource.queues) & kWriterModes) == 0 &&
+                            queues_.has_revocable_lock(resource.queues, kAllModesMask);
+  if (needs_recall) {
+    recall_locks(resource, kAllModesMask);
+  }
+  if (is_ambiguous || may_be_retained || needs_recall ||
       queues_.find_holder(resource.queues, conflicting_modes, blocks_adoption) != 0) {
     refuse_request(lock, request);
   } else {

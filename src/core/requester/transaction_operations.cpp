@@ -112,12 +112,24 @@ void TransactionOperations::run_slice() {
     static_cast<void>(prepare_end(preparing_transactions_.front()));  // It may have ended since.
     preparing_transactions_.pop_front();
   }
-  if (can_release_slice()) {
-    if (const std::size_t count = release_slice(ending_transactions_.front())) {
-      pending_end_count_ += count;
-      completer_.get_barrier().start_barrier([this, count] { pending_end_count_ -= count; });
-    }
+  if (!ending_transactions_.empty()) {
+    continue_end(ending_transactions_.front());
     ending_transactions_.pop_front();
+  }
+}
+
+void TransactionOperations::continue_end(EndingTransaction ending) {
+  if (const PoolIndex lock = get_next_lock(transactions_[ending.transaction]);
+      pending_end_count_ >= kMaxPendingSliceCount * context_.slice_size && lock != 0 &&
+      table_[lock].is_persistent) {
+    suspended_transactions_.push_back(ending);
+  } else if (const std::size_t count = release_slice(ending)) {
+    pending_end_count_ += count;
+    completer_.get_barrier().start_barrier([this, count] {
+      pending_end_count_ -= count;
+      std::ranges::copy(std::exchange(suspended_transactions_, {}),
+                        std::back_inserter(ending_transactions_));
+    });
   }
 }
 
@@ -128,9 +140,7 @@ std::size_t TransactionOperations::release_slice(EndingTransaction ending) {
     return transaction.active_locks.is_empty() ? context_.slice_size : kActiveLockSliceSize;
   };
   for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {
-    const PoolIndex lock = transaction.active_locks.is_empty()
-                               ? transaction.granted_locks.get_front()
-                               : transaction.active_locks.get_front();
+    const PoolIndex lock = get_next_lock(transaction);
     if (table_[lock].is_attached) {
       table_.set_attachment(lock, 0);
     } else {

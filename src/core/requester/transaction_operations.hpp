@@ -36,13 +36,14 @@ class TransactionOperations {
 
   // A large transaction cancels, detaches and releases in slices.
   bool has_background_work() const {
-    return can_release_slice() || !preparing_transactions_.empty() || cancellation_cursor_ ||
-           needs_cancellation_scan_;
+    return !ending_transactions_.empty() || !preparing_transactions_.empty() ||
+           cancellation_cursor_ || needs_cancellation_scan_;
   }
   void run_slice();
   bool has_orphaning_transaction() const {
-    return std::ranges::any_of(ending_transactions_,
-                               [](const auto& ending) { return ending.options.orphan; });
+    const auto is_orphaning = [](const auto& ending) { return ending.options.orphan; };
+    return std::ranges::any_of(ending_transactions_, is_orphaning) ||
+           std::ranges::any_of(suspended_transactions_, is_orphaning);
   }
 
  private:
@@ -55,9 +56,10 @@ class TransactionOperations {
   // Every member is told of the end of each persistent lock, so this bounds the send queues.
   static constexpr std::size_t kMaxPendingSliceCount = 32;
 
-  bool can_release_slice() const {
-    return !ending_transactions_.empty() &&
-           pending_end_count_ < kMaxPendingSliceCount * context_.slice_size;
+  void continue_end(EndingTransaction ending);
+  static PoolIndex get_next_lock(const TransactionRecord& transaction) {
+    return transaction.active_locks.is_empty() ? transaction.granted_locks.get_front()
+                                               : transaction.active_locks.get_front();
   }
   // Returns the number of persistent locks in the slice.
   std::size_t release_slice(EndingTransaction ending);
@@ -70,6 +72,7 @@ class TransactionOperations {
   RequestCompleter& completer_;
   std::size_t pending_end_count_ = 0;  // Of persistent locks, by run_slice(), until a barrier.
   std::deque<EndingTransaction> ending_transactions_;
+  std::vector<EndingTransaction> suspended_transactions_;  // Until pending_end_count_ falls.
   std::deque<TransactionHandle> preparing_transactions_;
   ScanCursor cancellation_cursor_;  // In the pool of requests.
   bool needs_cancellation_scan_ = false;

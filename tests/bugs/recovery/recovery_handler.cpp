@@ -120,6 +120,12 @@ int main(int, char** arguments) {
       return format_code(
           node.write_disk(stoull(first), std::as_bytes(std::span(second))).get_code());
     }
+    if (command == "set_value") {
+      return format_code(node.set_value(LockId{stoull(first)}, second).get_code());
+    }
+    if (command == "convert") {
+      return format_code(node.convert(LockId{stoull(first)}, *parse_mode(second)).get_code());
+    }
     if (command == "list_orphans") {
       return format_count(node.list_orphans({.transaction = parse_transaction_id(first)}));
     }
