@@ -155,8 +155,10 @@ class BatchAdoption {
         return {};
       }
       if (granted_count != batch_.size()) {
-        next =
-            std::ranges::equal_range(specifications, get_sort_key(next.front()), {}, get_sort_key);
+        // Clang 14 cannot compile the std::ranges::subrange of equal_range().
+        const auto key = get_sort_key(next.front());
+        next = {std::ranges::lower_bound(specifications, key, {}, get_sort_key),
+                std::ranges::upper_bound(specifications, key, {}, get_sort_key)};
         for (; std::ssize(batch_) > next.data() - specifications.data(); batch_.pop_back()) {
           static_cast<void>(release_lock(session_, batch_.back().record.lock, {}));
         }
