@@ -20,6 +20,7 @@ the node may have written under the lock. But `conflict` claims that the lock wa
 **Fix.** Such a retained lock is marked as an upper bound, also in the record for the next witness. A try-lock that only upper
 bounds block gets `retryable`. One with `fail_if_retained` still gets `conflict`, which reports the retention.
 
-**Tests.** Four more cases of `ReleaseVisibilityTest`. The simulator and the audit no longer permit these conflicts.
+**Tests.** Four more cases of `ReleaseVisibilityTest`. The simulator and the audit no longer permit these conflicts. Seeds 6886
+and 16014 then showed that the first fix had left out the try-lock that a timeout of 0 makes.
 
 **Cost.** One byte in a refusal. A try-lock also gets `retryable` if the failed node did hold such a lock.

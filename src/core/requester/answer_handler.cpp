@@ -11,9 +11,7 @@ GrantKind get_grant_kind(GrantFlags flags) {
 }
 
 StatusCode get_refusal_status(const RequestRecord& request, const RefusedMessage& message) {
-  return message.is_uncertain && request.conflict_status == StatusCode::conflict
-             ? StatusCode::retryable
-             : request.conflict_status;
+  return message.is_uncertain ? StatusCode::retryable : request.conflict_status;
 }
 
 }  // namespace

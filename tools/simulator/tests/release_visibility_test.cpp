@@ -41,6 +41,8 @@ TEST_F(ReleaseVisibilityTest, FailedNodesUnusedPrefetchCausesNoConflict) {
   crash_node();
   for (const std::string& name : names) {
     EXPECT_EQ(cluster_.try_lock(0, name, Mode::EX), StatusCode::retryable) << name;
+    EXPECT_EQ(cluster_.wait_for_outcome(request_lock(0, name, Mode::EX, {.timeout = 0ms})),
+              StatusCode::retryable);
     EXPECT_EQ(
         cluster_.wait_for_outcome(request_lock(0, name, Mode::EX, {.fail_if_retained = true})),
         StatusCode::conflict);
