@@ -9,6 +9,6 @@ Class 1. `tests/test_python_model.py` found it, in about one run of 30.
 
 **Fix.** `exchange_mode` counts only while the lock's mode is PW.
 
-**Test.** `tests/bugs/clients/undone_exchange_satisfies_hold.py`. Its rollback scenario also passed before the fix. The model passed 200 seeds with each client.
+**Test.** `tests/bugs/clients/undone_exchange_satisfies_hold.py`. Its cancellation scenario shows it. The model passed 200 seeds with each client.
 
 **Cost.** None.

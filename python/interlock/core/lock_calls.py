@@ -10,6 +10,7 @@ from typing import NamedTuple, NoReturn
 from interlock.core.call import Call, FastPath, Steps
 from interlock.core.client_calls import (
     check_active,
+    check_lease,
     run_command,
     run_query,
     send_bulk_release,
@@ -204,10 +205,15 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
 
         yield from check_active(transaction)
         locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
+        if any(lock.get_unreported_mode() for lock in locks):
+            lease_call = check_lease()
+            yield from lease_call.make_steps(protocol, lease_call)
+            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
         yield from check_active(transaction)
         for lock in locks:
             # The node would report the PW that the lock is about to give up.
-            if mode := lock.get_unreported_mode():
+            mode = lock.get_unreported_mode()
+            if mode and lock.get_held_mode() == Mode.PW and protocol.has_valid_lease():
                 if request.persistent or not is_at_least(mode, request.parse_mode()):
                     raise CommandError(f"lock {lock.id} already has a pending request")
                 return lock, mode

@@ -43,12 +43,15 @@ async def check_victim(*coroutines):
     return not done
 
 
-async def run_false_conversion(client, rival, holder, prefix):
+async def run_false_conversion(client, rival, holder, prefix, is_split=False):
     """One child converts the parent's lock while a sibling waits. Control: a cached lock."""
     async def run_children(table):
         async def convert_table():
             await asyncio.sleep(0.4)
-            await table.convert("EX")
+            if not is_split:
+                return await table.convert("EX")
+            await table.request_conversion("EX")
+            await table.wait_for_grant()
         await asyncio.gather(acquire_nested(client, prefix + "page", "EX", prefix + "busy", 0),
                              convert_table())
 
@@ -63,6 +66,24 @@ async def run_false_conversion(client, rival, holder, prefix):
     return await check_no_victim(
         run_parent(), release_after(busy, 2),
         acquire_nested(rival, prefix + "table", "PR", prefix + "page", 0.2))
+
+
+async def run_false_split_conversion(*arguments):
+    """The same with request_conversion() and wait_for_grant()."""
+    return await run_false_conversion(*arguments, is_split=True)
+
+
+async def run_missed_during_conversion(client, rival, holder, prefix):
+    """A child converts the parent's lock, and its sibling is in a cycle. Control: no conversion."""
+    async def run_parent():
+        await asyncio.sleep(0.1)
+        async with client.acquire(prefix + "table", "PR") as table:
+            await asyncio.gather(acquire_nested(client, prefix + "page", "EX", prefix + "row", 0),
+                                 asyncio.sleep(20) if IS_CONTROL else table.convert("EX"))
+
+    await holder.acquire(prefix + "table", "PR")
+    return await check_victim(run_parent(),
+                              acquire_nested(rival, prefix + "row", "EX", prefix + "table", 0.6))
 
 
 async def run_false_joined(client, rival, holder, prefix):
@@ -161,7 +182,8 @@ async def run_missed_as_completed(client, rival, holder, prefix):
 
 SCENARIOS = {function.__name__[4:]: function for function in (
     run_false_conversion, run_false_joined, run_missed_transaction_block, run_missed_later_block,
-    run_missed_lockstep, run_missed_as_completed, run_false_stale_group)}
+    run_missed_lockstep, run_missed_as_completed, run_false_stale_group,
+    run_false_split_conversion, run_missed_during_conversion)}
 TRIAL_COUNT = 10
 
 

@@ -1,9 +1,11 @@
 """Python's hold_at_least reports CW after a conversion from PR to CW has been undone.
 
-A cancellation or a rollback undoes it. With --control, the conversion's target is EX.
+A cancellation or a rollback undoes it, or a rollback or release whose reply is outstanding.
+With --control, the conversion's target is EX.
 """
 
 import asyncio
+import contextlib
 import sys
 
 import harness
@@ -15,13 +17,15 @@ TARGET_MODE = "EX" if "--control" in sys.argv else "CW"
 async def has_conflicting_grant(cluster, name):
     async with (interlock.aio.connect(cluster.directory / "node-0.sock") as client,
                 client.begin_transaction() as transaction):
-        lock = await transaction.acquire(name, "NL")
         savepoint = await transaction.create_savepoint()
-        await transaction.hold_at_least(name, "PR")
-        if name == "rollback":
+        lock = await transaction.acquire(name, "PR")
+        if name != "cancellation":
             await lock.request_conversion(TARGET_MODE)
             assert not await lock.wait_until_queued()
-            await transaction.roll_back_to(savepoint)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None if name == "rollback" else 0):
+                    await (lock.release() if name == "unanswered_release"
+                           else transaction.roll_back_to(savepoint))
         else:
             task = asyncio.create_task(lock.convert(TARGET_MODE))
             await asyncio.sleep(0)
@@ -37,7 +41,8 @@ async def has_conflicting_grant(cluster, name):
 
 def reproduce_fault():
     with harness.Cluster(2) as cluster:
-        names = [name for name in ("rollback", "cancellation")
+        names = [name for name in ("rollback", "cancellation", "unanswered_rollback",
+                                   "unanswered_release")
                  if asyncio.run(has_conflicting_grant(cluster, name))]
     return bool(names), f"PR was granted beside CW after: {names}"
 
