@@ -120,8 +120,6 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
       return receive_report<EarlyConfirmation>(now, sender, payload);
     case CancelCommand::kType:
       return receive_query<CancelCommand>(now, sender, payload);
-    case WaitCycleNotice::kType:
-      return receive_query<WaitCycleNotice>(now, sender, payload);
     case CancelReport::kType:
       return receive_report<CancelReport>(now, sender, payload);
     case TermNotice::kType:

@@ -123,16 +123,10 @@ Task DetectionRound::run_round(WaitQuery query) {
   co_await run_job(&RoundAnalysis::index_waits);
   co_await collect_holds();
   co_await run_job(&RoundAnalysis::find_locks_on_cycles);
-  if (query.is_complete) {
-    co_await send_chunks(analysis_->get_acyclic_waits(),
-                         &DetectionRound::send_wait_cycle_notice<false>);
-  }
   has_found_cycle_ = analysis_->has_cycle();
   if (has_found_cycle_) {
     co_await confirm_locks();
     co_await run_job(&RoundAnalysis::select_victims);
-    co_await send_chunks(analysis_->get_cyclic_waits(),
-                         &DetectionRound::send_wait_cycle_notice<true>);
     co_await cancel_victims();
     send_thrashing_notice();
   }
@@ -192,7 +186,6 @@ void DetectionRound::receive_report(MonotonicTime now, NodeId sender, WaitReport
     }
     nodes_with_omitted_waits_ |= report.omitted_count != 0 ? node : 0;
     nodes_with_reported_holds_ |= report.has_all_holds ? node : 0;
-    analysis_->request_cycle_notices(report.needs_cycle_notices ? node : 0);
     filter_.add_report(report);
     analysis_->add_holds(sender, std::move(report.holds));
     analysis_->add_waits(sender, std::move(report.entries));
@@ -239,15 +232,6 @@ Task DetectionRound::send_chunks(const LocksByNode& locks, ChunkSender send_chun
       co_await runner_.count_steps(size * kRecordStepCount);
     }
   }
-}
-
-template <bool IsOnCycle>
-void DetectionRound::send_wait_cycle_notice(NodeId node, LockSpan waits) {
-  WaitCycleNotice notice{id_, IsOnCycle};
-  for (const std::uint32_t index : waits) {
-    notice.waits.push_back(analysis_->get_table().get_locks()[index].lock);
-  }
-  context_.outbox.broadcast(participants_ & get_node_bit(node), notice);
 }
 
 Task DetectionRound::confirm_locks() {

@@ -96,8 +96,6 @@ class DetectionRound {
   // Sends one chunk to each node in turn.
   Task send_chunks(const LocksByNode& locks, ChunkSender send_chunk);
   void send_confirmation_query(NodeId node, LockSpan locks);
-  template <bool IsOnCycle>
-  void send_wait_cycle_notice(NodeId node, LockSpan waits);
   void send_cancel_command(NodeId node, LockSpan victims);
   template <typename Report, typename Query>
   void send_query(NodeMask nodes, const Query& query);

@@ -90,7 +90,6 @@ struct WaitReport {
   std::uint32_t omitted_count = 0;
   std::vector<TransactionId> joined_transactions;  // If full, there may be more.
   bool has_all_holds = false;  // The answers had every blocking lock, so no HoldQuery is needed.
-  bool needs_cycle_notices = false;  // See WaitSource.
 };
 
 struct QueuePosition {
@@ -174,15 +173,6 @@ struct CancelReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 9;
   RoundId round;
   std::vector<LockVersion> uncancelled_victims;
-};
-
-// Requests of the recipient that were on no cycle in a round with all members, or else on the
-// cycle of a victim. Has no answer.
-struct WaitCycleNotice {
-  static constexpr MessageType kType = kFirstDeadlockMessageType + 18;
-  RoundId round;
-  bool is_on_cycle = false;
-  std::vector<LockVersion> waits;
 };
 
 // The remaining messages elect the resolver.

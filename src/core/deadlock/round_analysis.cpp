@@ -67,18 +67,6 @@ void RoundAnalysis::find_locks_on_cycles() {
       }
     }
   }
-  if (cycle_notice_nodes_ != 0) {
-    list_acyclic_waits(is_listed);
-  }
-}
-
-void RoundAnalysis::list_acyclic_waits(const std::vector<bool>& is_on_cycle) {
-  for (std::uint32_t index = 0; index < table_.get_wait_count(); ++index) {
-    if (const ReportedLock& lock = table_.get_locks()[index];
-        !is_on_cycle[index] && (cycle_notice_nodes_ & get_node_bit(lock.node)) != 0) {
-      acyclic_waits_[lock.node].push_back(index);
-    }
-  }
 }
 
 void RoundAnalysis::find_components() {
@@ -155,15 +143,6 @@ void RoundAnalysis::select_victims() {
     victims_[node].push_back(victim);
   }
   const std::span cycles = selection.cycles;
-  for (const Cycle& cycle : cycles) {
-    for (const Vertex vertex : cycle) {
-      if (const NodeId node = graph_state_->graph.get_lock(vertex).node;
-          graph_state_->graph.is_request(vertex) &&
-          (cycle_notice_nodes_ & get_node_bit(node)) != 0) {
-        cyclic_waits_[node].push_back(vertex);
-      }
-    }
-  }
   for (const Cycle& cycle : cycles.last(std::min(cycles.size(), kMaxRecentDeadlockCount))) {
     victim_cycles_.push_back(describe_cycle(cycle, texts));
   }

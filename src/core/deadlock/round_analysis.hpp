@@ -39,7 +39,6 @@ class RoundAnalysis {
   void index_waits();
   const WaitTable& get_table() const { return table_; }
   void add_holds(NodeId node, PageVector<LockEntry> entries);
-  void request_cycle_notices(NodeMask nodes) { cycle_notice_nodes_ |= nodes; }
 
   // Job: finds the locks that any cycle needs.
   void find_locks_on_cycles();
@@ -49,8 +48,6 @@ class RoundAnalysis {
   const LocksByNode& get_locks_on_cycles() const { return locks_on_cycles_; }
   // Those of them that are queued requests.
   const VertexList& get_requests_on_cycles() const { return requests_on_cycles_; }
-  // The requests that no cycle needs, on the nodes that have requested this list.
-  const LocksByNode& get_acyclic_waits() const { return acyclic_waits_; }
   LockCheck make_check(std::uint32_t lock_index) const;
   // The reports of `node` follow the order of get_locks_on_cycles()[node].
   void add_confirmation(NodeId node, ConfirmationReport report);
@@ -61,8 +58,6 @@ class RoundAnalysis {
   void select_victims();
   // Includes the victims that the plan has dropped since.
   const LocksByNode& get_victims() const { return victims_; }
-  // The requests on the victims' cycles, on the same nodes as get_acyclic_waits().
-  const LocksByNode& get_cyclic_waits() const { return cyclic_waits_; }
   CancelPlan& get_plan() { return plan_; }
   // The cycles of up to kMaxRecentDeadlockCount victims.
   std::vector<VictimCycle>& get_victim_cycles() { return victim_cycles_; }
@@ -83,7 +78,6 @@ class RoundAnalysis {
   };
 
   void find_components();
-  void list_acyclic_waits(const std::vector<bool>& is_on_cycle);
   std::uint32_t count_chained_transactions() const;
   HugePageVector<LockText> read_confirmations() const;
   // Returns whether any lock on a cycle is excluded, or has lost a request or a mode.
@@ -99,9 +93,6 @@ class RoundAnalysis {
   std::vector<VertexList> components_;
   LocksByNode locks_on_cycles_;
   VertexList requests_on_cycles_;
-  NodeMask cycle_notice_nodes_ = 0;
-  LocksByNode acyclic_waits_;
-  LocksByNode cyclic_waits_;
   std::array<std::vector<ConfirmationReport>, kMaxNodeCount> confirmations_;
   CancelPlan plan_;
   LocksByNode victims_;

@@ -118,12 +118,6 @@ void WaitReporter::receive_message(MonotonicTime now, CancelCommand command) {
   runner.start_task(cancel_victims(runner, std::move(command)));
 }
 
-void WaitReporter::receive_message(MonotonicTime now, WaitCycleNotice notice) {
-  validate_chunk_size(WaitCycleNotice::kType, notice.waits.size());
-  SliceRunner& runner = add_task(now);
-  runner.start_task(apply_cycle_notice(runner, std::move(notice)));
-}
-
 SliceRunner& WaitReporter::add_task(MonotonicTime now) {
   work_time_ = now;
   return tasks_.emplace_back();
@@ -189,7 +183,6 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   const bool has_all_holds =
       context_.source.try_list_all_blocking_locks(max_unfiltered_count, locks);
   co_await append_holds(runner, locks, report, checks);
-  report.needs_cycle_notices = context_.source.needs_cycle_notices();
   // Each overlapping round would repeat the confirmation of a large report.
   if (query.is_final && omitted_count == 0 && has_all_holds &&
       checks.size() <= 2 * kMaxUnfilteredLockCount) {
@@ -325,17 +318,6 @@ Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
     }
   }
   context_.outbox.send(resolver_, report);
-}
-
-Task WaitReporter::apply_cycle_notice(SliceRunner& runner, WaitCycleNotice notice) {
-  for (const LockVersion wait : notice.waits) {
-    if (notice.is_on_cycle) {
-      context_.source.handle_cyclic_wait(wait);
-    } else {
-      context_.source.handle_acyclic_wait(wait);
-    }
-    co_await runner.count_steps(kRecordStepCount);
-  }
 }
 
 }  // namespace interlock::deadlock

@@ -48,7 +48,6 @@ class WaitReporter {
   void receive_message(MonotonicTime now, HoldQuery query);
   void receive_message(MonotonicTime now, ConfirmationQuery query);
   void receive_message(MonotonicTime now, CancelCommand command);
-  void receive_message(MonotonicTime now, WaitCycleNotice notice);
 
   void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const;
@@ -69,7 +68,6 @@ class WaitReporter {
   Task check_locks(SliceRunner& runner, ConfirmationQuery& query, ConfirmationReport& report);
   void append_confirmation(const LockCheck& check, ConfirmationReport& report) const;
   Task cancel_victims(SliceRunner& runner, CancelCommand command);
-  Task apply_cycle_notice(SliceRunner& runner, WaitCycleNotice notice);
   template <typename Record>
   LockEntry make_entry(RoundId round, const Record& record) const;
   template <typename Report>

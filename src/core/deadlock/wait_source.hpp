@@ -69,8 +69,7 @@ class WaitSource {
   // When the oldest of the current waits was queued, or kNever if there is none.
   virtual MonotonicTime get_oldest_wait_time() const = 0;
   // Rises whenever this node may have gained an edge: a queued request, a blocking notice, an
-  // attach or a detach. No cycle closes without a rise on some node. It also rises
-  // while requests await handle_acyclic_wait().
+  // attach or a detach. No cycle closes without a rise on some node.
   virtual std::uint64_t get_edge_change_count() const = 0;
 
   // Up to `max_count` distinct transactions of which a part that joined by ID has a queued request
@@ -99,11 +98,6 @@ class WaitSource {
   // Ends the request with StatusCode::deadlock if the lock is unchanged. Returns whether it was.
   virtual bool cancel_victim(LockVersion lock) = 0;
   virtual void handle_thrashing_notice(deadlock::ThrashingNotice notice) = 0;
-  // Whether this node may refuse queued requests to end thrashing. So that a deadlock still loses
-  // exactly one request, it then learns which are on a victim's cycle, and which are on none.
-  virtual bool needs_cycle_notices() const { return false; }
-  virtual void handle_cyclic_wait(LockVersion /*lock*/) {}
-  virtual void handle_acyclic_wait(LockVersion /*lock*/) {}
 };
 
 }  // namespace interlock

@@ -17,9 +17,6 @@ constexpr Duration kPollInterval = 1ms;
 // A blocking notice or a BlockingProbeReply counts for this long, since its request may have ended.
 constexpr Duration kBlockingLifetime = 100ms;
 constexpr Duration kProbeInterval = 25ms;  // For each transaction.
-// Refusals continue this long after a poll with many chained transactions. Each awaits a round of
-// deadlock detection, and the queues of hot rows need several rounds to drain.
-constexpr Duration kRefusalDuration = 250ms;
 // Below this priority, a transaction soon meets no conflict by chance. See compute_priority().
 constexpr std::uint64_t kMinExemptPriority = 64;
 // An admitted transaction counts as running until it ends, waits for a lock, or is this old.
@@ -82,7 +79,7 @@ void Admission::run_timers() {
     retry_limiter_.end_period();
   }
   if (period_) {
-    poll_chained_waits();
+    refuse_chained_waits();
     update_running_transactions();
   }
   if (!retry_backlog_.empty()) {  // So that first attempts starve no retry.
@@ -132,13 +129,6 @@ void Admission::handle_message(MemberId /*sender*/, const BlockingProbeReply& re
   }
 }
 
-bool Admission::can_refuse_wait(PoolIndex lock) const {
-  const PoolIndex transaction = table_[lock].transaction;
-  return transaction != 0 && !transactions_[transaction].is_refused &&
-         table_.has_request(lock, RequestState::queued) && !table_.is_cancelled(lock) &&
-         !table_.get_request(lock).was_on_cycle && is_chained(transaction);
-}
-
 // Visits the next slice of the queued requests.
 std::vector<PoolIndex> Admission::list_chained_waits() {
   const std::set<PoolIndex>& waits = table_.get_wait_index().get_non_leaf_waits();
@@ -146,7 +136,9 @@ std::vector<PoolIndex> Admission::list_chained_waits() {
   auto wait = waits.lower_bound(scan_cursor_);
   for (std::uint32_t count = 0; count < context_.slice_size && wait != waits.end();
        ++count, ++wait) {
-    if (can_refuse_wait(*wait)) {
+    const PoolIndex transaction = table_[*wait].transaction;
+    if (transaction != 0 && !transactions_[transaction].is_refused && !table_.is_cancelled(*wait) &&
+        is_chained(transaction)) {
       locks.push_back(*wait);
     }
   }
@@ -154,47 +146,32 @@ std::vector<PoolIndex> Admission::list_chained_waits() {
   return locks;
 }
 
-void Admission::poll_chained_waits() {
+void Admission::refuse_chained_waits() {
   std::vector<PoolIndex> locks = list_chained_waits();
-  const auto are_many = [&] {
-    return locks.size() * std::popcount(context_.view.nodes) >= deadlock::kThrashingChainedCount;
+  const auto are_few = [&] {
+    return locks.size() * std::popcount(context_.view.nodes) < deadlock::kThrashingChainedCount;
   };
-  if (!are_many() && !is_refusing()) {
+  if (!are_few()) {
+    std::erase_if(locks,
+                  [this](PoolIndex lock) { return !confirm_blocking(table_[lock].transaction); });
+  }
+  if (are_few()) {
     return;
   }
-  std::erase_if(locks,
-                [this](PoolIndex lock) { return !confirm_blocking(table_[lock].transaction); });
-  if (are_many()) {
-    refusal_end_time_ = context_.now + kRefusalDuration;
-  }
+  const auto get_transaction = [this](PoolIndex lock) -> TransactionRecord& {
+    return transactions_[table_[lock].transaction];
+  };
+  const TransactionRecord& highest = get_transaction(std::ranges::max(
+      locks, {}, [&](PoolIndex lock) { return compute_priority(get_transaction(lock)); }));
+  const TransactionRecord* const exempt =
+      compute_priority(highest) >= kMinExemptPriority ? &highest : nullptr;
   for (const PoolIndex lock : locks) {
-    round_request_count_ += !try_exempt_wait(lock) && is_refusing() ? 1 : 0;
+    if (TransactionRecord& transaction = get_transaction(lock);
+        &transaction != exempt && !std::exchange(transaction.is_refused, true)) {
+      record_refusal(transaction);
+      report_refusal(lock);
+    }
   }
-}
-
-bool Admission::try_exempt_wait(PoolIndex lock) {
-  const PoolIndex exempt_lock = table_.find_lock(exempt_lock_);
-  const auto get_priority = [this](PoolIndex wait) {
-    return compute_priority(transactions_[table_[wait].transaction]);
-  };
-  if (get_priority(lock) < kMinExemptPriority ||
-      (exempt_lock != 0 && exempt_lock != lock && can_refuse_wait(exempt_lock) &&
-       get_priority(exempt_lock) >= get_priority(lock))) {
-    return false;
-  }
-  exempt_lock_ = table_.get_lock_id(lock);
-  return true;
-}
-
-void Admission::handle_acyclic_wait(PoolIndex lock) {
-  if (!is_refusing() || !can_refuse_wait(lock) || !confirm_blocking(table_[lock].transaction) ||
-      try_exempt_wait(lock)) {
-    return;
-  }
-  TransactionRecord& transaction = transactions_[table_[lock].transaction];
-  transaction.is_refused = true;
-  record_refusal(transaction);
-  report_refusal(lock);
   if (has_backlog()) {
     period_end_time_ = context_.now + kPeriodLength;
   }

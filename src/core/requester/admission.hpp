@@ -28,13 +28,6 @@ class Admission {
   void request_admission(TransactionHandle transaction, EventTarget target);
   // Returns whether the unsent request of `lock` is refused. See RetryLimiter.
   bool try_refuse_retry(PoolIndex lock, const HashedName& name);
-  bool is_refusing() const { return period_ && context_.now < refusal_end_time_; }
-  // Deadlock detection has found the request of `lock` on no cycle, so it may be refused.
-  void handle_acyclic_wait(PoolIndex lock);
-  // The request of `lock` is on a victim's cycle, which must lose no second request.
-  void handle_cyclic_wait(PoolIndex lock) { table_.get_request(lock).was_on_cycle = true; }
-  // Rises with each poll that needs a round of deadlock detection.
-  std::uint64_t get_round_request_count() const { return round_request_count_; }
 
   MonotonicTime get_next_deadline() const { return poll_time_; }
   void run_timers();
@@ -57,11 +50,8 @@ class Admission {
   // Returns whether `transaction` has recently blocked a request. Asks a master before that
   // expires.
   bool confirm_blocking(PoolIndex transaction);
-  bool can_refuse_wait(PoolIndex lock) const;
   std::vector<PoolIndex> list_chained_waits();
-  void poll_chained_waits();
-  // Makes `lock` the one exempt request, if no other has its priority.
-  bool try_exempt_wait(PoolIndex lock);
+  void refuse_chained_waits();
   void record_refusal(const TransactionRecord& transaction);
   void report_refusal(PoolIndex lock);
   void update_running_transactions();
@@ -80,9 +70,6 @@ class Admission {
   MonotonicTime period_end_time_;
   MonotonicTime poll_time_ = kNever;
   PoolIndex scan_cursor_ = 0;
-  MonotonicTime refusal_end_time_ = MonotonicTime::min();
-  std::uint64_t round_request_count_ = 0;
-  LockId exempt_lock_ = LockId::none;
   std::deque<WaitingTransaction> backlog_;
   // Those with a victim cost. They are probably retries, and so not unrelated to the thrashing.
   std::deque<WaitingTransaction> retry_backlog_;

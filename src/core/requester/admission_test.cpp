@@ -76,25 +76,6 @@ TEST_F(AdmissionTest, RefusesEachChainedTransactionOnce) {
   EXPECT_FALSE(cluster_.get_engine(0).get_thrashing_period());
 }
 
-TEST_F(AdmissionTest, CycleOfChainedTransactionsLosesOneRequestToTheDeadlockError) {
-  create_chain(kChainLength);
-  close_cycles(11);
-  std::vector<ClientTransaction*> cycle;
-  for (int index = 0; index < kChainLength; ++index) {
-    cycle.push_back(&cluster_.begin_transaction(0));
-    cluster_.acquire_lock(*cycle.back(), fmt::format("@0/seat/{}", index), Mode::EX);
-  }
-  const Statistics before = get_statistics();
-  for (int index = 0; index < kChainLength; ++index) {
-    cluster_.request_lock(*cycle[index], fmt::format("@0/seat/{}", (index + 1) % kChainLength),
-                          Mode::EX);
-  }
-  cluster_.run_for(1s);
-  EXPECT_EQ(get_statistics().queued_count - before.queued_count, kChainLength);
-  EXPECT_EQ(get_statistics().deadlock_count - before.deadlock_count, 1);
-  EXPECT_EQ(get_statistics().retryable_count - before.retryable_count, 0);
-}
-
 TEST_F(AdmissionTest, RefusesNoTransactionWhoseWaiterHasTimedOut) {
   std::vector<ClientTransaction*> unchained;
   ClientTransaction& holder = cluster_.begin_transaction(1);

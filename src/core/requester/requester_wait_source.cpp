@@ -8,7 +8,7 @@ MonotonicTime RequesterWaitSource::get_oldest_wait_time() const {
 }
 
 std::uint64_t RequesterWaitSource::get_edge_change_count() const {
-  return index_.get_edge_change_count() + admission_.get_round_request_count();
+  return index_.get_edge_change_count();
 }
 
 std::vector<TransactionId> RequesterWaitSource::list_joined_transactions(
@@ -126,26 +126,9 @@ TransactionSummary RequesterWaitSource::summarize_part(PoolIndex lock) const {
   return summary;
 }
 
-bool RequesterWaitSource::is_wait_unchanged(LockVersion lock) const {
-  const std::optional<WaitRecord> wait = find_wait(lock.lock);
-  return wait && wait->lock.version == lock.version;
-}
-
-void RequesterWaitSource::handle_cyclic_wait(LockVersion lock) {
-  if (is_wait_unchanged(lock)) {
-    admission_.handle_cyclic_wait(table_.find_lock(lock.lock));
-  }
-}
-
-void RequesterWaitSource::handle_acyclic_wait(LockVersion lock) {
-  if (const PoolIndex index = table_.find_lock(lock.lock);
-      is_wait_unchanged(lock) && table_.has_request(index, RequestState::queued)) {
-    admission_.handle_acyclic_wait(index);
-  }
-}
-
 bool RequesterWaitSource::cancel_victim(LockVersion victim) {
-  if (!is_wait_unchanged(victim)) {
+  const std::optional<WaitRecord> wait = find_wait(victim.lock);
+  if (!wait || wait->lock.version != victim.version) {
     return false;
   }
   completer_.fail_request(table_.find_lock(victim.lock), StatusCode::deadlock);

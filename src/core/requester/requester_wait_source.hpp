@@ -30,14 +30,10 @@ class RequesterWaitSource final : public WaitSource {
   void handle_thrashing_notice(deadlock::ThrashingNotice notice) override {
     admission_.record_notice(std::move(notice));
   }
-  bool needs_cycle_notices() const override { return admission_.get_period().has_value(); }
-  void handle_cyclic_wait(LockVersion lock) override;
-  void handle_acyclic_wait(LockVersion lock) override;
 
  private:
   // Returns 0 unless a running client owns the lock.
   PoolIndex find_live_lock(LockId id) const;
-  bool is_wait_unchanged(LockVersion lock) const;
   TransactionSummary summarize_part(PoolIndex lock) const;
 
   const NodeContext& context_;
