@@ -1,12 +1,12 @@
-# DL-14: conversion deadlocks began a thrashing period
+# DL-14: conversion deadlocks begin a thrashing period (open)
 
 **Found by** an independent model's test. At peak on 1,000 seats, a pause of 0.6 s began one although seats were locked in order.
 
 **Cause.** Since [the fix of DL-3](bug-dl-3-second-victim.md), general rounds resolve conversion deadlocks, and counted the
 transactions behind them as chained.
 
-**Fix.** A deadlock whose requests all convert locks on one resource does not count.
+**Failed attempt, in commit d0d37999.** A deadlock whose requests all convert locks on one resource did not count. The script then
+passed, but that workload had no load control. In an independent model's test on three CPUs, nothing committed for 20 s after an overload
+of 2 s. That is worse than the period, so the change was reverted.
 
 **Test.** `deadlock/short_pause_starts_thrashing.py`.
-
-**Cost.** Load control does not limit a workload that has only such deadlocks.

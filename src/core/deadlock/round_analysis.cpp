@@ -6,23 +6,6 @@
 #include "deadlock/victim_selector.hpp"
 
 namespace interlock::deadlock {
-namespace {
-
-// Whether all requests of `component` convert locks on one resource. Such deadlocks recur on a hot
-// resource even if transactions lock in a fixed order, so they are no sign of thrashing.
-bool is_conversion_deadlock(const WaitForGraph& graph, const VertexList& component) {
-  std::optional<std::uint32_t> resource_index;
-  return std::ranges::all_of(component, [&](Vertex vertex) {
-    if (!graph.is_request(vertex)) {
-      return true;
-    }
-    const ReportedLock& lock = graph.get_lock(vertex);
-    resource_index = resource_index.value_or(lock.resource_index);
-    return lock.held_mode && lock.resource_index == resource_index;
-  });
-}
-
-}  // namespace
 
 void RoundAnalysis::add_waits(NodeId node, PageVector<WaitEntry> entries) {
   entry_count_ += entries.size();
@@ -98,9 +81,6 @@ std::uint32_t RoundAnalysis::count_chained_transactions() const {
   VertexList pending;
   std::uint32_t max_chained_count = 0;
   for (const VertexList& component : components_) {
-    if (is_conversion_deadlock(graph, component)) {
-      continue;
-    }
     pending.push_back(component.front());
     std::uint32_t chained_count = 0;
     while (!pending.empty()) {
