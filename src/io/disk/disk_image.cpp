@@ -22,18 +22,14 @@ std::uint64_t read_link_count(int descriptor) {
   return ::fstat(descriptor, &attributes) == 0 ? attributes.st_nlink : 1;
 }
 
-// Ends the current run at `position`, and starts one whose ID exceeds `minimum_run_id`. When the
-// history drops the run of a relocation, its oldest run stands for that one.
+// Ends the current run at `position`, and starts one whose ID exceeds `minimum_run_id`.
 void append_run(ImageMetadata& metadata, const ImagePosition& position,
                 std::uint64_t minimum_run_id) {
-  const std::vector<ImagePosition>& runs = metadata.history.finished_runs;
-  std::uint64_t& relocation_run_id = metadata.relocation_run_id;
-  const bool is_relocated =
-      relocation_run_id != 0 &&
-      (relocation_run_id == position.run_id ||
-       std::ranges::count(runs, relocation_run_id, &ImagePosition::run_id) != 0);
+  // Version 0.3.0 stored a hash there. A lower one acts as a move that the nodes have completed.
+  if (metadata.relocation_run_id > position.run_id) {
+    metadata.relocation_run_id = 0;
+  }
   metadata.history.start_run(position, minimum_run_id);
-  relocation_run_id = is_relocated ? std::max(relocation_run_id, runs.front().run_id) : 0;
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ struct ImageMetadata {
   // Format version 1 ends here.
   ImageHistory history;
   std::uint64_t cache_id = 0;  // Changes when writes that were not flushed may have been lost.
-  // The run in which the address, host or path last changed. Ignored unless `history` has that run.
+  // The run in which the address, host or path last changed. Ignored above history.run_id.
   std::uint64_t relocation_run_id = 0;
   bool is_flushed = false;  // The latest run ended with a successful flush.
 };
