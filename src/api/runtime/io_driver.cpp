@@ -13,7 +13,8 @@ std::shared_ptr<disk::PositionTracker> make_position_tracker(const NodeResources
       [&log = resources.log](const Status& error) {
         log.get_logger().warn("a restart of this node will not notice an older disk image: {}",
                               error.get_message());
-      });
+      },
+      resources.previous_disk_state);
 }
 
 }  // namespace

@@ -47,6 +47,26 @@ std::shared_ptr<SavedRegistry> update_saved_registry(const std::string& cluster_
   return saved;
 }
 
+// What a node has learnt from the disk. Its state file may be lost or reverted with the image.
+struct SeenDiskState {
+  disk::StoredState state;
+  admin::StoredRecord record;
+};
+
+// Calls `update`, unless it is empty, on what the earlier incarnations of `node` in this process
+// have seen. Returns the result.
+SeenDiskState update_seen_disk_state(const std::string& cluster_id, NodeId node,
+                                     const std::function<void(SeenDiskState&)>& update) {
+  static std::mutex mutex;
+  static auto& states = *new std::map<std::pair<std::string, NodeId>, SeenDiskState>();
+  const std::lock_guard lock(mutex);
+  SeenDiskState& seen = states[{cluster_id, node}];
+  if (update) {
+    update(seen);
+  }
+  return seen;
+}
+
 EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& node,
                                 const NodeOptions& options) {
   std::random_device random;
@@ -188,7 +208,8 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
              keys, std::move(listening_socket), log_,
              [this](posix::FileDescriptor socket) {
                operator_endpoint_.adopt_connection(std::move(socket));
-             }},
+             },
+             update_seen_disk_state(config_.cluster_id, engine_config.membership.node, {}).state},
             get_page(*page_), channel_),
       inspector_(make_inspector(engine_config.membership.node)),
       operator_endpoint_(inspector_, std::move(keys), log_.get_logger()),
@@ -221,7 +242,8 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
           loop_.get_driver().get_disk_positions(),
           [this] { return connections_ || has_published_socket_; },
           std::bind_front(&NodeLog::log_operator_action, &log_),
-          find_cpu_protection(!connections_)};
+          find_cpu_protection(!connections_),
+          update_seen_disk_state(config_.cluster_id, node, {}).record};
 }
 
 SessionDescription Runtime::describe_owner(LockId lock) {
@@ -401,6 +423,14 @@ void Runtime::run_engine_thread() {
         find_host_fence(membership.get_record(), get_node(membership.get_self())) == nullptr) {
       static_cast<void>(processes->clear());
     }
+    update_seen_disk_state(config_.cluster_id, inspector_.node, [&](SeenDiskState& seen) {
+      seen.state = {inspector_.disk_positions.get_position(),
+                    inspector_.disk_positions.is_move_pending()};
+      if (membership.get_record().epoch != 0) {
+        seen.record = {membership.get_record_revision(),
+                       membership.get_record().copy_without_events()};
+      }
+    });
   } catch (const SelfFenceError&) {
     threads_->record_exception();
     try {

@@ -96,6 +96,12 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
   if (!posix::is_client_descriptor(posix::FileDescriptor(::open("/", O_PATH | O_CLOEXEC)).get())) {
     report.exhausted_descriptor_limit = posix::get_descriptor_limit();
   }
+  if (report.record.epoch == 0) {
+    report.record_revision = previous_record.revision;
+    if (previous_record.revision != 0) {
+      report.record = previous_record.record;
+    }
+  }
   report.disk_run_id = disk_positions.get_connected_run_id();
   report.disk_position = disk_positions.get_position();
   report.requested_disk_run_id = disk_positions.get_agreed_run_id();

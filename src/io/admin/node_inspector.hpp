@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "admin/client/record_client.hpp"
 #include "admin/messages.hpp"
 #include "config/cluster_config.hpp"
 #include "disk/position_tracker.hpp"
@@ -30,6 +31,8 @@ struct NodeInspector {
   // Logs an operator's action. It is called within run_on_engine.
   std::function<void(std::string_view text)> log_action;
   CpuProtection cpu_protection = CpuProtection::none;
+  // Of the previous incarnation in this process. It is reported until the node has read a record.
+  StoredRecord previous_record;
 
   // Occupies that thread for a time that depends only on the number of members.
   NodeReport make_report(const StatusQuery& query) const;

@@ -9,9 +9,19 @@ namespace {
 
 constexpr Duration kStoreInterval = std::chrono::milliseconds(50);
 
+void merge_position(const ImagePosition& position, ImagePosition& newest) {
+  if (position.run_id > newest.run_id) {
+    newest = position;
+  } else if (position.run_id == newest.run_id) {
+    newest.sequence = std::max(newest.sequence, position.sequence);
+    newest.flush_count = std::max(newest.flush_count, position.flush_count);
+  }
+}
+
 }  // namespace
 
-PositionTracker::PositionTracker(StateFile file, ErrorHandler handle_error)
+PositionTracker::PositionTracker(StateFile file, ErrorHandler handle_error,
+                                 const StoredState& known_state)
     : handle_error_(std::move(handle_error)), file_(std::move(file)) {
   if (const Result<StoredState> state = file_->load_state(); state.is_ok()) {
     stored_state_ = *state;
@@ -20,6 +30,10 @@ PositionTracker::PositionTracker(StateFile file, ErrorHandler handle_error)
   } else {
     handle_error_(state.get_status());
   }
+  if (known_state.position.run_id >= position_.run_id) {
+    is_move_pending_ |= known_state.is_move_pending;
+  }
+  merge_position(known_state.position, position_);
   thread_ = posix::start_thread_without_signals([this] {
     pthread_setname_np(pthread_self(), "interlock-state");
     store_positions();
@@ -68,12 +82,7 @@ void PositionTracker::record_position(const ImagePosition& position) {
   const std::lock_guard lock(mutex_);
   const StoredState previous_state{position_, is_move_pending_};
   is_move_pending_ &= run_gate_.get_admitted_run_id() != position.run_id;
-  if (position.run_id > position_.run_id) {
-    position_ = position;
-  } else if (position.run_id == position_.run_id) {
-    position_.sequence = std::max(position_.sequence, position.sequence);
-    position_.flush_count = std::max(position_.flush_count, position.flush_count);
-  }
+  merge_position(position, position_);
   connected_run_id_ = position_.run_id;
   if (is_thread_idle_ && StoredState{position_, is_move_pending_} != previous_state) {
     state_changed_.notify_one();

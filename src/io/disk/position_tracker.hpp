@@ -22,7 +22,8 @@ class PositionTracker {
   PositionTracker() = default;
   // Starts with the position in `file`, which a thread keeps current within 50 ms. An unusable file
   // is reported to `handle_error`. Throws std::system_error.
-  PositionTracker(StateFile file, ErrorHandler handle_error);
+  // `known_state` replaces an older one in the file.
+  PositionTracker(StateFile file, ErrorHandler handle_error, const StoredState& known_state = {});
   ~PositionTracker();
 
   ImagePosition get_position() const;
