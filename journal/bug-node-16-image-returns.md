@@ -15,4 +15,4 @@ writes that were not flushed, so their holders must learn of a failure. An embed
 **Test.** `tests/bugs/known/no_resume_after_image_returns.py`. Six tests and two scripts waited for the exit. The tests now require
 repeated refusals, no lease and a refused read (`verify_refused_rejoins`).
 
-**Cost.** A supervisor no longer sees an exit. `interlock status` and the log show the refusal.
+**Cost.** A supervisor no longer sees an exit. `interlock status` shows the node as down, and its log has the refusal.

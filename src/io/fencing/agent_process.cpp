@@ -33,16 +33,20 @@ constexpr const char* kSupervisorScript =
 // Leads the session as a child subreaper, and runs its arguments. When they end, or at SIGTERM, it
 // kills its descendants, which may have their own process groups or sessions. It repeats the scan
 // until that finds no new process. It waits for a process of another user, which it cannot kill.
+// Its list of children has those that the scan misses: just forked, or hidden by hidepid.
 constexpr const char* kSessionLeaderScript = R"sh(
 kill_descendants() {
-  killed=$$ previous= status=0
+  killed=$$ previous= children= status=0
   while [ "$killed" != "$previous" ]; do
     previous=$killed
-    for file in $(cd /proc && echo [0-9]*/stat |
-                  LC_ALL=C xargs grep -lsE "\) . ($killed|[0-9]+ [0-9]+ $$) [^)]*\$"); do
+    files=$(cd /proc && echo [0-9]*/stat |
+            LC_ALL=C xargs grep -lsE "\) . ($killed|[0-9]+ [0-9]+ $$) [^)]*\$")
+    read -r children < /proc/$$/task/$$/children
+    for file in $children $files; do
       id=${file%/stat}
       case "|$killed|" in *"|$id|"*) continue ;; esac
-      if kill -KILL "$id"; then killed="$killed|$id"; elif [ -e "/proc/$id" ]; then status=1; fi
+      if kill -KILL "$id"; then killed="$killed|$id"; continue; fi
+      case " $children " in *" $id "*) status=1 ;; *) [ ! -e "/proc/$id" ] || status=1 ;; esac
     done
   done
   return $status

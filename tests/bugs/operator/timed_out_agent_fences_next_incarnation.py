@@ -5,6 +5,8 @@ to a process group of its own. The first `off` takes 6 s, with fence_timeout_ms 
 succeeds at once, and the node rejoins. The first command then fences the healthy member.
 --setsid: the command runs in a session of its own instead.
 --other-user: it runs as another user, whose processes the nodes cannot kill.
+--other-user --hidepid: /proc also hides those processes.
+--respawn: before it runs, it repeatedly forks into a new session, and its parent exits.
 --control: the agent runs the same command without timeout(1).
 """
 
@@ -23,9 +25,20 @@ if [ "$action" = on ]; then rm -f "fenced-$plug"; exit; fi
 if mkdir first-attempt; then delay_s=6; else delay_s=0; fi
 PREFIX sh -c "sleep $delay_s; touch fenced-$plug"
 """
+RESPAWN_PREFIX = """sh -c '"$@" | cat' sh /usr/bin/python3 -c "
+import os, time
+deadline = time.monotonic() + $delay_s
+while time.monotonic() < deadline:
+    if os.fork():
+        os._exit(0)
+    os.setsid()
+    time.sleep(0.01)
+open('fenced-$plug', 'w')" """
 
 
 def get_command_prefix():
+    if "--respawn" in sys.argv:
+        return RESPAWN_PREFIX
     if "--other-user" in sys.argv:
         return "setpriv --reuid 65534 --inh-caps +dac_override --ambient-caps +dac_override"
     return "setsid --fork --wait" if "--setsid" in sys.argv else "timeout 30"
@@ -47,6 +60,11 @@ def evict_with_slow_agent():
 
 
 if "--other-user" in sys.argv and "--without-cap-kill" not in sys.argv:
-    os.execvp("setpriv", ["setpriv", "--bounding-set", "-kill", sys.executable, *sys.argv,
-                          "--without-cap-kill"])
+    if "--hidepid" in sys.argv:
+        os.execvp("unshare", [
+            "unshare", "--mount", "sh", "-c",
+            'mount -t proc -o hidepid=2,gid=12345 proc /proc && exec "$@"', "sh", sys.executable,
+            *(argument for argument in sys.argv if argument != "--hidepid")])
+    os.execvp("setpriv", ["setpriv", "--bounding-set", "-kill,-sys_ptrace", sys.executable,
+                          *sys.argv, "--without-cap-kill"])
 run_reproduction(evict_with_slow_agent)
