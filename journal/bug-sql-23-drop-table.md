@@ -14,6 +14,9 @@ leaves a reserve that covers its free list.
 **Cost.** Such a database holds 5% less. A commit that moves over 16 pages reads the catalog. On a full disk, the callback replaces the program's own
 if the database is attached.
 
+**Failed attempt.** An estimate of the moves from the page counts also limited a deletion at the end of the file, which then had to log pages
+that a whole vacuum truncates. An independent model's review found that. The callback now counts the moves in the pointer map.
+
 **Open.** With `secure_delete`, small pages and interleaved tables, the commit changes a part of every stored page. Only half of the disk would
 be a sufficient reserve. A log of partial pages needs another recovery, since a torn home frame has no other copy, and was not attempted. Another
 database can also take the larger reserve. Stock SQLite fails on a full disk too, for its journal. Deleting rows in small batches works.

@@ -16,3 +16,7 @@ back at the same depth when a later read of that load fails. After any other fai
 
 **Rejected.** A rollback after every such failure. When a name is missing, SQLite checks the schema cookie and discards that error. The
 program would see only "no such table", and commit the rest of its transaction statement by statement.
+
+**Second round.** An independent model's review found that a rollback inside a schema load, also SQLite's own, keeps the other files' uncommitted
+tables in the cached schemas. A `DELETE` then emptied another table. The failure now resets every schema
+(`test_failed_schema_load_keeps_no_uncommitted_table`).

@@ -9,7 +9,8 @@ that lock left only the shared connection without statistics, so it chose anothe
 equal. Both connections then reload their statistics, and the repeated query must match exactly. A run without such a difference is unchanged.
 
 Seeds 8 to 10 showed two more gaps. A refused `CREATE TEMP TABLE` opens the temporary database, so both connections now do. After a conflict
-before a transaction's first access, its later writes commit, so stock SQLite now runs them too.
+before a transaction's first access, its later writes commit, so stock SQLite now runs them too. Seeds 13 to 18 had a reordered cursor, and an
+`ALTER TABLE` that ignored a conflict in its reload of the statistics.
 
 **Test.** That command.
 

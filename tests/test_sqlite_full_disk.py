@@ -54,6 +54,17 @@ def test_later_commits_finish_the_vacuum(create_cluster, open_uri, tmp_path, mon
     assert_intact(writer)
 
 
+@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError,
+                   reason="SQL-23: the moves cannot be counted beside another file")
+def test_table_is_dropped_beside_another_file(create_cluster, open_uri):
+    connection = open_uri(get_uri(start_small_cluster(create_cluster, "16MiB"), 0, "db"),
+                          other=":memory:")
+    connection.execute("PRAGMA auto_vacuum=FULL")
+    insert_rows(connection, "history", 20, 200_000)
+    fill_disk(connection, ["sales"])
+    connection.executescript("BEGIN IMMEDIATE; DROP TABLE history; COMMIT")
+
+
 @pytest.mark.parametrize("secure_delete", ["OFF", pytest.param("ON", marks=pytest.mark.xfail(
     strict=True, raises=sqlite3.OperationalError,
     reason="SQL-23: the commit changes a part of every stored page"))])
@@ -63,4 +74,19 @@ def test_table_with_small_pages_is_dropped(create_cluster, open_uri, secure_dele
     fill_disk(connection, ["history"] * 7 + ["sales"], row_count=10, size=2000)
     connection.execute("DROP TABLE history")
     insert_rows(connection, "sales", 1, 200_000)
+    assert_intact(connection)
+
+
+@both_modes
+@pytest.mark.parametrize("page_size", [512, 4096])
+def test_deletion_at_the_end_of_the_file_is_vacuumed_at_once(create_cluster, open_uri, mode,
+                                                             page_size):
+    cluster = start_small_cluster(create_cluster, "16MiB")
+    connection = open_uri(get_uri(cluster, 0, "db") + get_mode_parameter(mode, 0))
+    connection.executescript(f"PRAGMA page_size={page_size}; PRAGMA auto_vacuum=FULL")
+    insert_rows(connection, "history", 1, 1)
+    insert_rows(connection, "sales", 10, 200_000)
+    fill_disk(connection, ["history"])
+    connection.executescript("SAVEPOINT s; DELETE FROM history WHERE id > 1; RELEASE s")
+    assert query_value(connection, "PRAGMA freelist_count") == 0
     assert_intact(connection)

@@ -110,3 +110,53 @@ def test_failed_release_beside_a_local_file_ends_the_transaction(create_cluster,
         assert query_value(connection, "SELECT n FROM a") == 1
         connection.close()
         assert query_value(open_uri(local_uri), "SELECT n FROM b") == 1
+
+
+@both_modes
+def test_failed_load_of_statistics_fails_the_commit(create_cluster, open_uri, mode):
+    """ALTER TABLE reloads sqlite_stat1, which is the only page that the connection lacks."""
+    cluster = create_cluster(2).start()
+    writer = open_uri(get_uri(cluster, 0, "db"))
+    connection = open_uri(get_uri(cluster, 1, "db") + get_mode_parameter(mode, 0))
+    create_counters(connection, "a")
+    connection.execute("ANALYZE")
+    writer.execute("UPDATE a SET n = 1")
+    connection.executescript("BEGIN; UPDATE a SET n = 2")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("ALTER TABLE a ADD COLUMN m")
+        connection.commit()
+    assert not connection.in_transaction
+    assert connection.execute("SELECT * FROM a").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("read", ["", "PRAGMA shared.user_version"])
+def test_failed_schema_load_keeps_no_uncommitted_table(create_cluster, open_uri, tmp_path, read):
+    cluster = create_cluster(2).start()
+    local_uri = f"file:{tmp_path}/local.db"
+    other = open_uri(local_uri, shared=get_uri(cluster, 0, "db"))
+    create_counters(other, "b")
+    other.execute(f"CREATE TABLE shared.a(n DEFAULT '{'x' * 10000}')")
+    connection = open_uri(local_uri, shared=get_uri(cluster, 1, "db"))
+    other.execute("INSERT INTO a VALUES (1)")
+    connection.executescript(f"BEGIN; {read}; CREATE TABLE c(n); SAVEPOINT s; ROLLBACK TO s")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("INSERT INTO c VALUES (1)")
+    create_counters(other, "d")
+    with expect_code(sqlite3.SQLITE_ERROR):
+        connection.execute("DELETE FROM c")
+    assert query_value(other, "SELECT n FROM d") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="SQL-42: PRAGMA table_list discards the error of a virtual table")
+def test_failure_in_table_list_fails_the_commit(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).executescript(
+        "CREATE TABLE a(n); CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    connection.executescript("BEGIN; INSERT INTO a VALUES (1)")
+    with keep_second_node_stopped(cluster):
+        assert connection.in_transaction
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("PRAGMA table_list").fetchall()
+        connection.commit()

@@ -24,6 +24,7 @@ READ_LOCKS = ("access/CR", "access/PR", "page/CR")
 # It reads the schema that the connection has cached.
 INDEX_QUERY = ("SELECT t.name, i.name, c.* FROM pragma_table_list t, pragma_index_list(t.name) i,"
                " pragma_index_xinfo(i.name) c ORDER BY 1, 2, 3")
+STATISTICS_QUERY = "SELECT * FROM sqlite_stat1"
 DDL_KEYWORDS = ("CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX", "VACUUM")
 
 
@@ -89,6 +90,7 @@ class ConnectionPair:
 
     def __init__(self, local_connection, shared_connection, is_concurrent):
         self.cursors = {}
+        self._cursor_table = None
         self._is_concurrent = is_concurrent
         self._may_lack_statistics = False
         self._connections = (local_connection, shared_connection)
@@ -98,6 +100,8 @@ class ConnectionPair:
 
     def compare_outcomes(self, operation, *arguments):
         """Returns the name of the result code."""
+        if operation is advance_cursor and not self.cursors:
+            self._cursor_table = arguments[1]
         return self._compare_with_local(get_outcome(self._connections[1], operation, arguments),
                                         operation, arguments)
 
@@ -112,6 +116,10 @@ class ConnectionPair:
             # FTS5 drops the extended code. This pragma fails in a transaction that had a conflict.
             if (get_outcome(shared, run_statement, ["PRAGMA page_count"])[0] in CONFLICT_CODES
                     or (self.is_in_transaction() and not shared.in_transaction)):
+                code_name = "SQLITE_BUSY_SNAPSHOT"
+        if target and self._is_concurrent and code_name == "SQLITE_OK" and sql.startswith("ALTER"):
+            # It ignores a conflict in its reload of the statistics, which the next read reports.
+            if get_outcome(shared, run_statement, [STATISTICS_QUERY])[0] in CONFLICT_CODES:
                 code_name = "SQLITE_BUSY_SNAPSHOT"
         if (target and self._is_concurrent and code_name == "SQLITE_IOERR"
                 and sql.startswith(("COMMIT", "END", "RELEASE")) and self._has_fts5_table()):
@@ -183,6 +191,12 @@ class ConnectionPair:
                 and self._is_reordered(arguments[0], actual, expected)):
             self._reload_statistics()
             return self.compare_outcomes(operation, *arguments)
+        if (self._may_lack_statistics and operation is advance_cursor and actual != expected
+                and actual[0] == expected[0] == "SQLITE_OK"):
+            self.close_cursors()
+            self.compare_outcomes(run_statement, f"SELECT k FROM {self._cursor_table}")
+            if not self._may_lack_statistics:  # The whole result was reordered, and now matches.
+                return expected[0]
         if actual != expected:
             raise Mismatch(f"{operation.__name__}{arguments}: expected {reprlib.repr(expected)}, "
                            f"got {reprlib.repr(actual)}")

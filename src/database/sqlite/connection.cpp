@@ -16,6 +16,15 @@ std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> prepare_internal_statement
   return {statement, sqlite3_finalize};
 }
 
+std::string format_pragma(const char* schema, const char* pragma) {
+  const std::unique_ptr<char, void (*)(void*)> sql(
+      sqlite3_mprintf("PRAGMA \"%w\".%s", schema, pragma), sqlite3_free);
+  if (sql == nullptr) {
+    throw std::bad_alloc();
+  }
+  return sql.get();
+}
+
 // `sql` must start no transaction. The result is empty if it fails, as under an authorizer. A
 // second step would call the WAL hook, which cannot checkpoint inside a commit.
 std::string query_setting(sqlite3* connection, const char* sql) {
@@ -133,14 +142,17 @@ void Connection::roll_back_transaction() const {
   }
 }
 
-bool Connection::roll_back_in_schema_load() const {
-  if (is_in_autocommit_mode()) {
-    return false;
-  }
-  // SQLite keeps the text of every statement, except while it loads a schema.
+// SQLite keeps the text of every statement, except while it loads a schema.
+bool Connection::is_loading_schema() const {
   const auto statement = prepare_internal_statement(*handle_, "ROLLBACK");
-  return statement != nullptr && sqlite3_sql(statement.get()) == nullptr &&
-         sqlite3_step(statement.get()) == SQLITE_DONE;
+  return statement != nullptr && sqlite3_sql(statement.get()) == nullptr;
+}
+
+void Connection::reset_schemas() const {
+  int is_writable = 0;
+  sqlite3_db_config(*handle_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, -1, &is_writable);
+  prepare_internal_statement(*handle_, "PRAGMA writable_schema=RESET");
+  sqlite3_db_config(*handle_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable, &is_writable);
 }
 
 void Connection::protect_temporary_rollbacks() const {
@@ -158,6 +170,17 @@ bool Connection::is_checking_integrity() const {
            sqlite3_column_count(statement) == 1 &&
            is_integrity_check(sqlite3_column_name(statement, 0)) &&
            sqlite3_strlike("%pragma%", sql, 0) == 0;
+  });
+}
+
+bool Connection::is_loading_statistics() const {
+  return std::ranges::any_of(list_running_statements(), [](sqlite3_stmt* statement) {
+    const char* const name =
+        sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) > 1
+            ? sqlite3_column_name(statement, 0)
+            : nullptr;
+    return name != nullptr &&
+           (sqlite3_strglob("*tbl", name) == 0 || sqlite3_strglob("*idx", name) == 0);
   });
 }
 
@@ -182,12 +205,8 @@ void Connection::require_normal_locking_mode(const File& file) const {
     return;  // `main` refuses the pragma.
   }
   // If the query fails, DatabaseFile detects the mode after the first commit.
-  const std::unique_ptr<char, void (*)(void*)> sql(
-      sqlite3_mprintf("PRAGMA \"%w\".locking_mode", get_database(file).schema), sqlite3_free);
-  if (sql == nullptr) {
-    throw std::bad_alloc();
-  }
-  if (query_setting(*handle_, sql.get()) == "exclusive") {
+  if (query_setting(*handle_, format_pragma(get_database(file).schema, "locking_mode").c_str()) ==
+      "exclusive") {
     throw storage::Error(storage::ErrorKind::unsupported, kExclusiveModeMessage);
   }
 }

@@ -60,16 +60,17 @@ class Connection {
   sqlite3_stmt* find_commit_statement(bool needs_write = true) const;
   // Call it only when no pager operation is in progress.
   void roll_back_transaction() const;
-  // SQLite ends a transaction after an I/O error in a statement, but not after one with which it
-  // starts to load a schema. Call this when a file fails on which it has no transaction yet.
-  // Returns false, and changes nothing, unless it is loading a schema outside autocommit mode.
-  bool roll_back_in_schema_load() const;
-  // Makes SQLite write the changed pages that no cursor uses. Call it only before a rollback.
+  bool is_loading_schema() const;
+  // Makes SQLite load all schemas again. It prepares PRAGMA writable_schema, which `main` sees.
+  void reset_schemas() const;
+  // Makes SQLite write the changed pages that no cursor uses.
   void flush_caches() const { sqlite3_db_cacheflush(*handle_); }
   // If a temporary database's journal names the super-journal, SQLite skips its rollback once that
   // of `main` has deleted that file, and version 3.53 otherwise crashes.
   void protect_temporary_rollbacks() const;
   bool is_checking_integrity() const;
+  // Whether a schema load is reading sqlite_stat1 or sqlite_stat4.
+  bool is_loading_statistics() const;
   bool has_changed_local_file() const;
   // Returns the connection's files on a shared disk, except `file`.
   std::vector<File*> list_other_shared_files(const File& file) const;

@@ -194,9 +194,29 @@ unsigned DatabaseFile::limit_vacuum(unsigned page_count, unsigned free_page_coun
     return free_page_count;
   }
   const std::uint64_t free_frame_count = count_free_frames();
-  return frame_count <= free_frame_count ? free_page_count : free_frame_count / 2 / frames_per_move;
+  if (frame_count <= free_frame_count) {
+    return free_page_count;
+  }
+  // A deletion at the end of the file moves nothing, and fits only with a whole vacuum. SQLite
+  // cannot flush another file after its phase one.
+  if (!had_free_pages(get_file())) {
+    std::uint64_t move_count = 0;
+    if (std::ranges::none_of(connection_.list_other_databases(*this), &OpenDatabase::is_writing)) {
+      connection_.flush_caches();
+      throw_if_aborted();
+      run_page_access([&] {
+        move_count = count_used_pages(get_file(), page_count - free_page_count + 1, page_count);
+      });
+    }
+    if (frames_per_move * move_count <= free_frame_count) {
+      return free_page_count;
+    }
+  }
+  return free_frame_count / 2 / frames_per_move;
 } catch (const std::exception&) {
-  return free_page_count;  // The commit reports a failure that persists.
+  is_cache_stale_ = true;
+  abort_transaction(std::current_exception());
+  return free_page_count;
 }
 
 }  // namespace interlock::sqlite

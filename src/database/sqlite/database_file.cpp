@@ -29,6 +29,7 @@ constexpr auto kMaxRetryDelay = 256ms;
 constexpr std::uint64_t kMaxSerializedSize = 1ULL << 31;  // SQLite allocates no larger buffer.
 
 thread_local storage::LockClient* waiting_client = nullptr;
+thread_local bool is_resetting_schemas = false;
 
 bool is_lock_refusal(const Error& error) {
   return error.get_kind() == ErrorKind::busy || error.get_kind() == ErrorKind::conflict;
@@ -230,7 +231,7 @@ int DatabaseFile::control_file(int operation, void* argument) {
       finish_commit();
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
-      return handle_pragma(argument);
+      return std::exchange(is_resetting_schemas, false) ? SQLITE_NOTFOUND : handle_pragma(argument);
     case SQLITE_FCNTL_PDB:
       connection_.set_handle(argument);
       if (sqlite3_db_name(connection_.get_handle(), 0) == nullptr) {
@@ -252,7 +253,7 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
   try {
     throw;
   } catch (const PendingFailureError& error) {
-    connection_.roll_back_in_schema_load();  // The statement can be ATTACH.
+    roll_back_in_schema_load();  // The statement can be ATTACH.
     return report_error(
         error.code, options_.name,
         "the transaction of an earlier failure may still have been open, and is now "
@@ -265,6 +266,10 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
         get_current_error().get_kind() != ErrorKind::corrupt &&
         connection_.is_checking_integrity()) {
       sqlite3_interrupt(connection_.get_handle());
+    }
+    // SQLite would roll back and then discard the error. With this code, a later call reports it.
+    if (!was_lock_busy_ && connection_.has_handle() && connection_.is_loading_statistics()) {
+      return SQLITE_ABORT;
     }
     if ((code & 0xFF) == SQLITE_IOERR && connection_.has_handle()) {
       record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
@@ -431,13 +436,28 @@ void DatabaseFile::record_io_error(int code) {
   if (sqlite3_stmt* const commit = connection_.find_commit_statement();
       is_release_statement(commit)) {
     record_failed_release(commit, code);
-  } else if (!connection_.is_in_autocommit_mode() && !connection_.has_transaction_on(*this)) {
-    if (connection_.roll_back_in_schema_load()) {
+  } else if (!connection_.is_in_autocommit_mode()) {
+    if (roll_back_in_schema_load()) {
       take_pending_failure();
-    } else if (!connection_.is_accessing_rows()) {
+    } else if (!connection_.has_transaction_on(*this) && !connection_.is_accessing_rows()) {
       pending_failure_code_ = code;  // SQLite may discard this error, which would hide a rollback.
     }
   }
+}
+
+// Returns false, and changes nothing, unless SQLite is loading a schema outside autocommit mode.
+bool DatabaseFile::roll_back_in_schema_load() {
+  if (connection_.is_in_autocommit_mode() || !connection_.is_loading_schema()) {
+    return false;
+  }
+  if (!connection_.has_transaction_on(*this)) {  // Otherwise the load's own statement rolls back.
+    connection_.roll_back_transaction();
+  }
+  // Neither rollback removes the uncommitted tables from the cached schemas.
+  is_resetting_schemas = true;
+  connection_.reset_schemas();
+  is_resetting_schemas = false;
+  return true;
 }
 
 // Without a local file, the program keeps its savepoints, as in stock SQLite.

@@ -75,6 +75,7 @@ class DatabaseFile : public File {
   void end_transaction();
   void verify_locks() const;
   void verify_other_files();
+  bool roll_back_in_schema_load();
   void record_io_error(int code);
   void record_failed_release(sqlite3_stmt* release, int code);
   int take_pending_failure();

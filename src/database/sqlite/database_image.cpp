@@ -198,6 +198,33 @@ bool has_auto_vacuum(std::span<const std::byte> header) {
   return load_big_endian(header, kAutoVacuumOffset) != 0;
 }
 
+bool had_free_pages(const storage::SharedFile& file) {
+  return get_first_trunk_page(file.get_committed_allocation_state()) != 0;
+}
+
+std::uint64_t count_used_pages(storage::SharedFile& file, std::uint64_t first, std::uint64_t last) {
+  constexpr std::size_t kEntrySize = 5;
+  constexpr std::byte kFreePageType{2};
+  if (file.get_committed_size() == 0) {
+    return 0;  // The header is only in SQLite's cache.
+  }
+  const Header header = read_header(file);
+  const std::uint64_t page_size = get_page_size(header);
+  const std::uint64_t map_interval =
+      (page_size - load_big_endian(header, kReservedSizeOffset, 1)) / kEntrySize + 1;
+  std::uint64_t used_count = 0;
+  for (std::uint64_t page = first; page <= last; ++page) {
+    std::uint64_t map_page = (page - 2) / map_interval * map_interval + 2;
+    map_page += (map_page - 1) * page_size == kLockPageOffset ? 1 : 0;
+    if (page > map_page && map_page * page_size <= file.get_size()) {
+      std::byte type{};
+      file.read_bytes((map_page - 1) * page_size + (page - map_page - 1) * kEntrySize, {&type, 1});
+      used_count += type != kFreePageType ? 1 : 0;
+    }
+  }
+  return used_count;
+}
+
 bool has_unfinished_vacuum(std::span<const std::byte> header) {
   return has_auto_vacuum(header) && load_big_endian(header, kIncrementalVacuumOffset) == 0 &&
          load_big_endian(header, kFreePageCountOffset) != 0;

@@ -28,6 +28,10 @@ bool is_initial_header(std::span<const std::byte> header);
 bool is_in_wal_mode(std::span<const std::byte> header);
 std::uint64_t get_page_size(std::span<const std::byte> header);
 bool has_auto_vacuum(std::span<const std::byte> header);
+// Whether the committed free list has a page.
+bool had_free_pages(const storage::SharedFile& file);
+// Counts the pages `first` to `last` that the pointer map of auto_vacuum shows in use.
+std::uint64_t count_used_pages(storage::SharedFile& file, std::uint64_t first, std::uint64_t last);
 // Whether the database has free pages in spite of auto_vacuum=FULL.
 bool has_unfinished_vacuum(std::span<const std::byte> header);
 std::uint32_t get_change_counter(std::span<const std::byte> header);
