@@ -12,3 +12,6 @@ next round, so no answer is older than its call. They receive their copies in sl
 **Test.** `tests/bugs/core/concurrent_queries_evict_node.py`.
 
 **Cost.** A query can wait for earlier rounds.
+
+**Review.** A model's test showed that one slow member limited a node to 16 names per round trip. Up to 512 answered rounds
+can now await their barrier (`slow_member_starves_queries.py`).

@@ -11,7 +11,9 @@ namespace {
 constexpr std::size_t kMaxQueryCount = 65536;
 // The other members answer a round in one step, so this limits their stalls and send queues. A name
 // has at most one round.
-constexpr std::size_t kMaxRoundCount = 16;
+constexpr std::size_t kMaxUnansweredRoundCount = 16;
+// Includes the rounds that await their barrier, and so the slowest member.
+constexpr std::size_t kMaxRoundCount = 512;
 
 // Holders, queued conversions, queued new requests, and then the requests without a position.
 auto get_queue_key(const ReportedLock& lock) {
@@ -63,8 +65,13 @@ void LockQueryClient::enqueue_query(std::uint64_t id, const std::string& name) {
 }
 
 void LockQueryClient::start_rounds() {
+  std::size_t unanswered_count = std::ranges::count_if(rounds_, [](const auto& entry) {
+    return entry.second.part_count == 0 ||
+           entry.second.finished_part_count < entry.second.part_count;
+  });
   auto name = waiting_names_.begin();
-  while (!is_suspended_ && name != waiting_names_.end() && rounds_.size() < kMaxRoundCount) {
+  while (!is_suspended_ && name != waiting_names_.end() && rounds_.size() < kMaxRoundCount &&
+         unanswered_count < kMaxUnansweredRoundCount) {
     if (std::ranges::any_of(rounds_,
                             [&](const auto& entry) { return entry.second.name == *name; })) {
       ++name;
@@ -75,6 +82,7 @@ void LockQueryClient::start_rounds() {
     context_.outbox.send(shard_map_.get_directory_node(HashedName(*name)),
                          ResourceQuery{{context_.view.epoch, context_.self, *name}, round_id});
     name = waiting_names_.erase(name);
+    ++unanswered_count;
   }
 }
 
@@ -85,6 +93,7 @@ void LockQueryClient::record_part(Round& round, const LockQueryReport& report) {
     sort_reported_locks(round.locks);
     // The master may not know of its demotion. A serving member then announces the new epoch first.
     barrier_.start_barrier([this, round_id = report.query] { deliver_round(round_id); });
+    start_rounds();
   }
 }
 

@@ -7,8 +7,6 @@ request CW. Meanwhile one session on each survivor locks and releases a name of 
 Trigger: the readers precede the writers, so 20,000 requests are deferred when each writer arrives.
 --null-locks: the readers request NL.
 --control: the same requests, with the writers first.
-
-Demotion is disabled, since one during a recovery blocks the probes' names (NODE-22).
 """
 
 import subprocess
@@ -24,7 +22,7 @@ REQUEST_COUNT_PER_MODE = 20000
 PROBE_TIME_S = 5
 MAX_UNRELATED_WAIT_S = 1
 READER_MODE = "NL" if "--null-locks" in sys.argv else "CR"
-CONFIG = "[sessions]\nhas_recovery_handler = true\n[policy]\nis_demotion_enabled = false\n"
+CONFIG = "[sessions]\nhas_recovery_handler = true\n"
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.hpp>
