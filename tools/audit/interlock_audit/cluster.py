@@ -164,6 +164,10 @@ class Cluster:
         config_path.write_text(f'{self.config_path.read_text()}\n[[node]]\nid = {self.disk}\n'
                                f'address = "{self.network.get_address(self.disk)}:7400"\n')
         with open(os.devnull, "wb") as history:
+            # A node without a state file starts alone only if every other one is kept out.
+            for node_id in self.nodes:
+                self.start_process(self.disk, [self.binary, "evict", str(node_id), "--keep-out",
+                                               "--config", config_path], history).wait()
             node = self.start_process(self.disk, [
                 self.binary.with_name(CLIENT_NAME), "--config", config_path, f"--id={self.disk}",
                 "--sessions=1", "--rate=1", "--pages=1"], history)
