@@ -238,7 +238,11 @@ def test_clone_of_the_volume_is_refused_or_harms_no_member(create_cluster):
             staging.image_file.unlink()
             staging.image_file.symlink_to(volume.mount_point / "disk.img")
             staging.start_disk(host.prefix)
-            # Node 2 would wait for the other configured nodes on this clone.
+            staging.spawn_node(2)
+            wait_until(lambda: "this node does not use the disk" in staging.read_log("node-2"),
+                       "node 2 waits for the other configured nodes")
+            assert " joined;" not in staging.read_log("node-2")
+            staging.stop_node(2)
             staging.config_file.write_text(re.sub(r"\[\[node]]\nid = [01]\n(?:[^\[\n].*\n)*", "",
                                                   staging.config_file.read_text()))
             staging.spawn_node(2)

@@ -36,8 +36,12 @@ def verify_refused_rejoins(cluster, node_id, cause):
     wait_until(lambda: len(list_failed_joins()) >= 2, f"node {node_id} is refused twice")
     last_line = list_failed_joins()[-1]
     assert cause in last_line and "`interlock accept-image " in last_line, last_line
+    join_count = cluster.read_log(f"node-{node_id}").count(" joined;")
     assert not cluster.get_info(node_id).get("lease_valid")
     assert get_error_code(read_bytes(cluster, node_id)) == "TRYAGAIN"
+    refusal_count = len(list_failed_joins())
+    wait_until(lambda: len(list_failed_joins()) > refusal_count, f"node {node_id} is refused again")
+    assert cluster.read_log(f"node-{node_id}").count(" joined;") == join_count
 
 
 class Volume:

@@ -2,7 +2,7 @@
 
 Node 0 keeps an unrelated EX orphan. Node 1 is killed. The handler adopts its lock, completes the
 recovery, and is killed. Node 0 then fences itself, as documented, but nobody else has the registry.
---control restarts node 1 first.
+--control restarts node 1 first. With --joiner, it restarts before node 0 has rejoined.
 """
 
 import sys
@@ -25,8 +25,12 @@ def reproduce():
             cluster.start_node(1)
         time.sleep(2)
         handler.process.kill()
+        has_joiner = "--joiner" in sys.argv and "--control" not in sys.argv
+        if has_joiner:
+            time.sleep(0.1)
+            cluster.start_node(1)
         time.sleep(3)
-        successor = RecoveryHandler(cluster, 0)
+        successor = RecoveryHandler(cluster, int(has_joiner))
         successor.require_success(f"complete_recovery {successor.wait_for_recovery()}")
         time.sleep(0.5)
         client = cluster.connect(0)

@@ -1,0 +1,30 @@
+"""`status` shows a running node as down while it refuses a reverted image.
+
+With --control, the image is not reverted.
+"""
+
+import sys
+import time
+
+from harness import Cluster, run_reproduction, wait_until
+
+
+def reproduce_fault():
+    with Cluster(2) as cluster:
+        image_path, client = cluster.directory / "disk.img", cluster.connect(0)
+        snapshot = image_path.read_bytes()
+        client.execute("DISK.UNGUARDED")
+        assert client.execute("DISK.WRITE", 0, "sold") == "OK"
+        time.sleep(3)
+        if "--control" not in sys.argv:
+            with image_path.open("r+b") as image:
+                image.write(snapshot)
+            client.send("DISK.READ", 0, 4)
+            log_path = cluster.directory / "node-0.log"
+            assert wait_until(lambda: "the join failed" in log_path.read_text(), 20)
+        output = cluster.run_operator_command("status").stdout
+        assert cluster.nodes[0].poll() is None
+        return "down" in output.split(), output
+
+
+run_reproduction(reproduce_fault)
