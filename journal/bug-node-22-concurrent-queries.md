@@ -13,5 +13,5 @@ next round, so no answer is older than its call. They receive their copies in sl
 
 **Cost.** A query can wait for earlier rounds.
 
-**Review.** A model's test showed that one slow member limited a node to 16 names per round trip. Up to 512 answered rounds
-can now await their barrier (`slow_member_starves_queries.py`).
+**Review.** A model's test showed that one slow member limited a node to 16 names per round trip. Up to 128 answered rounds
+can now await their barrier (`slow_member_starves_queries.py`). With 512, another such test stalled the engine for up to 1.1 s.

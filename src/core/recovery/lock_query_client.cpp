@@ -12,8 +12,9 @@ constexpr std::size_t kMaxQueryCount = 65536;
 // The other members answer a round in one step, so this limits their stalls and send queues. A name
 // has at most one round.
 constexpr std::size_t kMaxUnansweredRoundCount = 16;
-// Includes the rounds that await their barrier, and so the slowest member.
-constexpr std::size_t kMaxRoundCount = 512;
+// Includes the rounds that await their barrier, and so the slowest member. start_rounds() takes
+// time quadratic in it.
+constexpr std::size_t kMaxRoundCount = 128;
 
 // Holders, queued conversions, queued new requests, and then the requests without a position.
 auto get_queue_key(const ReportedLock& lock) {

@@ -18,7 +18,7 @@
 
 namespace interlock::admin {
 
-inline constexpr std::uint32_t kOperatorProtocolVersion = 4;
+inline constexpr std::uint32_t kOperatorProtocolVersion = 5;
 // Every version of a node refuses another one with this text.
 inline constexpr std::string_view kVersionRefusal = "the node has operator protocol version";
 // The most locks, resources or cycle participants in one list of one node's report.
