@@ -33,7 +33,9 @@ constexpr const char* kSupervisorScript =
 // Leads the session as a child subreaper, and runs its arguments. When they end, or at SIGTERM, it
 // kills its descendants, which may have their own process groups or sessions. It repeats the scan
 // until that finds no new process. It waits for a process of another user, which it cannot kill.
-// Its list of children has those that the scan misses: just forked, or hidden by hidepid.
+// Its list of children has those that the scan misses: just forked, or hidden by hidepid. A
+// process enters that list only when its parent has exited, so under hidepid the list must be
+// empty.
 constexpr const char* kSessionLeaderScript = R"sh(
 kill_descendants() {
   killed=$$ previous= children= status=0
@@ -49,6 +51,7 @@ kill_descendants() {
       case " $children " in *" $id "*) status=1 ;; *) [ ! -e "/proc/$id" ] || status=1 ;; esac
     done
   done
+  if [ -n "$children" ] && grep -qs ' /proc .*hidepid=' /proc/self/mounts; then status=1; fi
   return $status
 }
 kill_session() {

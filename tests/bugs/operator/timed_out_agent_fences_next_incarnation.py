@@ -6,6 +6,7 @@ succeeds at once, and the node rejoins. The first command then fences the health
 --setsid: the command runs in a session of its own instead.
 --other-user: it runs as another user, whose processes the nodes cannot kill.
 --other-user --hidepid: /proc also hides those processes.
+--other-user --hidepid --slow-exit: its parent, which is killed, needs long to free its memory.
 --respawn: before it runs, it repeatedly forks into a new session, and its parent exits.
 --control: the agent runs the same command without timeout(1).
 """
@@ -34,13 +35,22 @@ while time.monotonic() < deadline:
     os.setsid()
     time.sleep(0.01)
 open('fenced-$plug', 'w')" """
+OTHER_USER_PREFIX = "setpriv --reuid 65534 --inh-caps +dac_override --ambient-caps +dac_override"
+# 8 GiB of mappings of one 16 MiB file.
+SLOW_EXIT_PREFIX = """/usr/bin/python3 -c "
+import mmap, os, sys
+descriptor = os.memfd_create('pages')
+os.write(descriptor, bytes(16 << 20))
+mappings = [mmap.mmap(descriptor, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
+            for _ in range(512 if $delay_s else 0)]
+os.waitpid(os.posix_spawnp(sys.argv[1], sys.argv[1:], os.environ), 0)" """
 
 
 def get_command_prefix():
     if "--respawn" in sys.argv:
         return RESPAWN_PREFIX
     if "--other-user" in sys.argv:
-        return "setpriv --reuid 65534 --inh-caps +dac_override --ambient-caps +dac_override"
+        return (SLOW_EXIT_PREFIX if "--slow-exit" in sys.argv else "") + OTHER_USER_PREFIX
     return "setsid --fork --wait" if "--setsid" in sys.argv else "timeout 30"
 
 
