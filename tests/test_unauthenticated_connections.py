@@ -145,8 +145,7 @@ def test_client_proves_its_key_first_and_outlasts_a_flood(
         assert not poller.poll(0)
 
     with intercept_command(cluster, address_index, command) as (process, listener):
-        if command == "status":
-            listener.accept()[0].close()  # A displacement before the proof was read.
+        listener.accept()[0].close()  # A displacement before the proof was read.
         client = listener.accept()[0]
         client.settimeout(TIMEOUT)
         assert TLS_HANDSHAKE_PREFIX in client.recv(4096, socket.MSG_PEEK)

@@ -204,6 +204,7 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   ++connection_count_;
   sent_write_count_ = 0;
   key_failure_count_ = 0;
+  has_retried_handshake_ = false;
   is_open_ = true;
 }
 
@@ -256,6 +257,8 @@ void NbdChannel::handle_connection_error(MonotonicTime now, const std::string& c
   if (tunnel_->is_in_tls_handshake()) {
     handle_key_failure(
         now, fmt::format("the service refuses every key in {} ({})", key_file_.native(), cause));
+  } else if (!is_open_ && !std::exchange(has_retried_handshake_, true)) {
+    close_connection(now);  // A flood may have displaced it before its proof of the key arrived.
   } else {
     handle_connection_failure(now, cause);
   }
@@ -376,6 +379,7 @@ void NbdChannel::close_connection(MonotonicTime now) {
 void NbdChannel::fail_commands(MonotonicTime now, int error, std::string_view cause) {
   failure_cause_ = fmt::format("disk {}: {}", format_address(address_), escape_bytes(cause));
   key_failure_count_ = 0;
+  has_retried_handshake_ = false;
   untried_addresses_.clear();
   close_connection(now);
   const auto in_flight = std::exchange(in_flight_, {});

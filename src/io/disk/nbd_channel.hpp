@@ -109,6 +109,7 @@ class NbdChannel {
   MonotonicTime last_activity_time_;
   MonotonicTime next_connection_time_;
   std::size_t key_failure_count_ = 0;  // Consecutive.
+  bool has_retried_handshake_ = false;
   ServiceIdentity identity_;
   std::uint64_t export_size_ = 0;
   std::uint64_t connection_count_ = 0;
