@@ -415,7 +415,6 @@ void Runtime::run_engine_thread() {
     status = loop_.run([this] { report_join_or_stop(); });
     const MembershipAgent& membership = loop_.get_engine().get_membership();
     is_departure_recorded_ = !membership.get_record().make_view().contains(membership.get_self());
-    raise_seen_revision(config_.cluster_id, membership.get_record_revision());
     // After a leave with no write lock, no process has a reason to write.
     if (fencing::ProcessList* const processes = loop_.get_driver().get_processes();
         processes != nullptr && status.state == NodeState::left &&
@@ -423,14 +422,6 @@ void Runtime::run_engine_thread() {
         find_host_fence(membership.get_record(), get_node(membership.get_self())) == nullptr) {
       static_cast<void>(processes->clear());
     }
-    update_seen_disk_state(config_.cluster_id, inspector_.node, [&](SeenDiskState& seen) {
-      seen.state = {inspector_.disk_positions.get_position(),
-                    inspector_.disk_positions.is_move_pending()};
-      if (membership.get_record().epoch != 0) {
-        seen.record = {membership.get_record_revision(),
-                       membership.get_record().copy_without_events()};
-      }
-    });
   } catch (const SelfFenceError&) {
     threads_->record_exception();
     try {
@@ -442,6 +433,7 @@ void Runtime::run_engine_thread() {
   } catch (...) {
     threads_->record_exception();
   }
+  save_seen_disk_state();
   const bool has_status = status.state != NodeState::member;
   const NodeState state = has_status ? status.state : NodeState::fenced;
   const std::string_view reason = has_status ? status.reason.c_str() : threads_->get_failure();
@@ -452,6 +444,22 @@ void Runtime::run_engine_thread() {
   operator_endpoint_.stop();
   loop_.close();
   report_join_or_stop();
+}
+
+// Also runs after an exception. The record is replaced as a whole, so it is then still valid.
+void Runtime::save_seen_disk_state() try {
+  const MembershipAgent& membership = loop_.get_engine().get_membership();
+  raise_seen_revision(config_.cluster_id, membership.get_record_revision());
+  update_seen_disk_state(config_.cluster_id, inspector_.node, [&](SeenDiskState& seen) {
+    seen.state = {inspector_.disk_positions.get_position(),
+                  inspector_.disk_positions.is_move_pending()};
+    if (membership.get_record().epoch != 0) {
+      seen.record = {membership.get_record_revision(),
+                     membership.get_record().copy_without_events()};
+    }
+  });
+} catch (const std::bad_alloc&) {
+  threads_->record_exception();
 }
 
 void Runtime::report_join_or_stop() {

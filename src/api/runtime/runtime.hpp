@@ -53,6 +53,7 @@ class Runtime {
   void start_attach_listener(const std::filesystem::path& socket_file);
   Status record_process(pid_t process_id);
   void run_engine_thread();
+  void save_seen_disk_state();
   void report_join_or_stop();
 
   const std::shared_ptr<posix::ThreadGroup> threads_;
