@@ -160,4 +160,6 @@ std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& 
   return results;
 }
 
+bool is_local_node(const NodeConfig& node) { return transport::has_local_host(node.address); }
+
 }  // namespace interlock::admin

@@ -28,6 +28,9 @@ std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& 
                                                    Duration timeout,
                                                    const std::stop_token& stop_token = {});
 
+// Returns whether messages to `node` stay on this host. Blocks. Throws std::system_error.
+bool is_local_node(const NodeConfig& node);
+
 // Returns an empty report if `answer` is an error, or is malformed.
 template <typename Report>
 Report decode_answer(const Result<std::string>& answer) try {

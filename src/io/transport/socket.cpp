@@ -1,8 +1,10 @@
 #include "transport/socket.hpp"
 
+#include <ifaddrs.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 
+#include <memory>
 #include <thread>
 
 #include "posix/files.hpp"
@@ -49,6 +51,17 @@ bool is_loopback_address(const SocketAddress& address) {
   return ntohl(host.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+bool is_same_ip_address(const sockaddr& left, const sockaddr& right) {
+  if (left.sa_family != right.sa_family) {
+    return false;
+  }
+  return left.sa_family == AF_INET6
+             ? IN6_ARE_ADDR_EQUAL(&reinterpret_cast<const sockaddr_in6&>(left).sin6_addr,
+                                  &reinterpret_cast<const sockaddr_in6&>(right).sin6_addr)
+             : reinterpret_cast<const sockaddr_in&>(left).sin_addr.s_addr ==
+                   reinterpret_cast<const sockaddr_in&>(right).sin_addr.s_addr;
+}
+
 std::optional<SocketAddress> find_loopback_address(const Address& address) {
   const std::optional<Resolution> resolution = poll_resolution(address);
   if (!resolution || !resolution->is_ok() || !is_loopback_address((*resolution)->front())) {
@@ -87,6 +100,25 @@ Result<posix::FileDescriptor> open_listener(const Address& address) {
 
 bool has_loopback_host(const Address& address) {
   return find_loopback_address(address).has_value();
+}
+
+bool has_local_host(const Address& address) {
+  const Resolution resolution = wait_for_resolution(address);
+  if (!resolution.is_ok()) {
+    return false;
+  }
+  ifaddrs* interfaces = nullptr;
+  posix::check_result(::getifaddrs(&interfaces), "getifaddrs");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(interfaces, ::freeifaddrs);
+  bool is_local = false;
+  for (const SocketAddress& resolved : *resolution) {
+    is_local |= is_loopback_address(resolved);
+    for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+      is_local |= entry->ifa_addr != nullptr &&
+                  is_same_ip_address(*resolved.get_native_address(), *entry->ifa_addr);
+    }
+  }
+  return is_local;
 }
 
 bool is_free_loopback_address(const Address& address) {

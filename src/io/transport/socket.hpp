@@ -19,6 +19,10 @@ Duration read_min_round_trip(const posix::FileDescriptor& socket);
 // Returns false while the host name of `address` is not resolved.
 bool has_loopback_host(const Address& address);
 
+// Returns whether the host of `address` resolves to a loopback address, or to one of a local
+// interface. Blocks on name resolution. Throws std::system_error.
+bool has_local_host(const Address& address);
+
 // Returns whether `address` is a loopback address on which no process listens. Throws
 // std::system_error.
 bool is_free_loopback_address(const Address& address);

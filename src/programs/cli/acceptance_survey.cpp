@@ -45,10 +45,11 @@ Status make_unknown_token_error(std::string_view cause) {
                       cause)};
 }
 
-// Returns one answer for each of `nodes`.
+}  // namespace
+
 Result<std::vector<Result<std::string>>> request_node_reports(const ClusterConfig& config,
                                                               const std::vector<NodeConfig>& nodes,
-                                                              Duration timeout = kNodeTimeout) {
+                                                              Duration timeout) {
   const Result<std::vector<PresharedKey>> keys = load_keys(config.key_file);
   INTERLOCK_RETURN_IF_ERROR(keys.get_status());
   std::vector<admin::NodeRequest> requests;
@@ -60,23 +61,15 @@ Result<std::vector<Result<std::string>>> request_node_reports(const ClusterConfi
   return admin::exchange_messages(config.key_file, *keys, requests, timeout);
 }
 
-}  // namespace
-
-// The service's file is stale if the disk has since run on another host, and one node suffices to
-// issue tokens there. So each node must answer, or have its state directory on this host.
 Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
                                                   bool has_highest_token) {
-  const auto answers = request_node_reports(config, config.nodes);
+  const auto answers = request_node_reports(config, config.nodes, kNodeTimeout);
   INTERLOCK_RETURN_IF_ERROR(answers.get_status());
   const disk::ImagePosition service_position = load_stored_position(config, config.disk.pid_file);
   AcceptanceSurvey survey{service_position.sequence, service_position.run_id,
                           service_position.image_id};
-  NodeMask stateless_nodes = 0;
-  NodeMask unreported_nodes = 0;
-  NodeMask local_nodes = 0;
   for (std::size_t index = 0; index < config.nodes.size(); ++index) {
     const NodeConfig& node = config.nodes[index];
-    const NodeMask bit = get_node_bit(node.id);
     const Result<std::string>& answer = (*answers)[index];
     const auto report = admin::decode_answer<admin::NodeReport>(answer);
     const disk::ImagePosition stored = load_stored_position(config, node.pid_file);
@@ -93,30 +86,63 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
         position.image_id != 0) {
       survey.node_image_ids.push_back(position.image_id);
     }
-    if (report.version.empty()) {
-      unreported_nodes |= bit;
-      survey.silent_nodes |=
-          answer.get_status().get_code() != admin::kConnectionRefusedCode ? bit : 0;
+    if (!report.version.empty()) {
+      survey.reported_image_ids[node.id] = report.disk_position.image_id;
+    } else if (answer.get_status().get_code() != admin::kConnectionRefusedCode) {
+      survey.silent_nodes |= get_node_bit(node.id);
     }
-    stateless_nodes |= sequence == 0 ? bit : 0;
-    local_nodes |= stored.sequence != 0 ? find_nodes_on_host(config, node.address.host) : 0;
+    if (stored.sequence != 0) {
+      survey.stored_image_ids[node.id] = stored.image_id;
+    }
   }
-  if (has_highest_token) {
-    return survey;
+  if (!has_highest_token) {
+    INTERLOCK_RETURN_IF_ERROR(
+        verify_token_coverage(config, survey, [](std::uint64_t /*image_id*/) { return true; }));
+  }
+  return survey;
+}
+
+// The service's file is stale if the disk has since run on another host, and one node suffices to
+// issue tokens there. So each node must answer, or have its address and state file on this host.
+Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey& survey,
+                             const std::function<bool(std::uint64_t)>& is_own_image) {
+  NodeMask stateless_nodes = 0;
+  NodeMask unreported_nodes = 0;
+  NodeMask local_nodes = 0;
+  NodeMask unrelated_nodes = 0;
+  for (const NodeConfig& node : config.nodes) {
+    const NodeMask bit = get_node_bit(node.id);
+    const auto reported = survey.reported_image_ids.find(node.id);
+    const auto stored = survey.stored_image_ids.find(node.id);
+    const bool has_answered = reported != survey.reported_image_ids.end();
+    const bool has_file = stored != survey.stored_image_ids.end() && admin::is_local_node(node);
+    if (has_file && is_own_image(stored->second)) {
+      local_nodes |= find_nodes_on_host(config, node.address.host);
+    } else if (!has_answered || reported->second == 0) {
+      stateless_nodes |= bit;
+      unrelated_nodes |= has_file ? bit : 0;
+    }
+    unreported_nodes |= has_answered ? 0 : bit;
+  }
+  if (const NodeMask nodes = unreported_nodes & ~local_nodes & unrelated_nodes) {
+    return make_unknown_token_error(
+        fmt::format("the state of {} on this host is of another image, as after a drill",
+                    admin::format_nodes(nodes)));
   }
   if (const NodeMask nodes = unreported_nodes & ~local_nodes) {
     return make_unknown_token_error(fmt::format(
         "{} did not answer. Start every node, which needs no disk for this, and repeat the command",
         admin::format_nodes(nodes)));
   }
-  if (survey.service_image_id == 0 &&
+  if ((survey.service_image_id == 0 || !is_own_image(survey.service_image_id)) &&
       2 * std::popcount(stateless_nodes) >= std::ssize(config.nodes)) {
     return make_unknown_token_error(
-        fmt::format("{} is missing, and so is the state of {}",
+        fmt::format("{} is missing{}, and so is the state of {}",
                     escape_bytes(disk::get_state_file(config.disk.pid_file).native()),
+                    survey.service_image_id == 0 ? "" : " or of another image",
                     admin::format_nodes(stateless_nodes)));
   }
-  return survey;
+  return {};
 }
 
 Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config) {
@@ -142,7 +168,7 @@ Status verify_unlisted_members(const ClusterConfig& config, const MembershipReco
       nodes.push_back({.id = get_node(member.id), .address = *address});
     }
   }
-  const auto answers = request_node_reports(config, nodes);
+  const auto answers = request_node_reports(config, nodes, kNodeTimeout);
   INTERLOCK_RETURN_IF_ERROR(answers.get_status());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if ((*answers)[index].get_status().get_code() != admin::kConnectionRefusedCode) {

@@ -2,6 +2,8 @@
 // backed up.
 #pragma once
 
+#include <map>
+
 #include "admin/client/record_client.hpp"
 
 namespace interlock::cli {
@@ -16,11 +18,24 @@ struct AcceptanceSurvey {
   NodeMask silent_nodes = 0;                  // They neither answered nor refused the connection.
   admin::StoredRecord newest_record;          // Of the running nodes.
   std::uint64_t record_image_id = 0;          // The image from which newest_record was read, or 0.
+  // The image of each node that has answered, or 0 if it has no position.
+  std::map<NodeId, std::uint64_t> reported_image_ids;
+  std::map<NodeId, std::uint64_t> stored_image_ids;  // Of this host's state files of nodes.
 };
+
+// Returns one encoded NodeReport, or an error, for each of `nodes`.
+Result<std::vector<Result<std::string>>> request_node_reports(const ClusterConfig& config,
+                                                              const std::vector<NodeConfig>& nodes,
+                                                              Duration timeout);
 
 // Unless `has_highest_token`, fails if the result may not cover every issued fencing token.
 Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
                                                   bool has_highest_token);
+
+// Fails if `survey` may not cover every issued fencing token. A state file counts only if its image
+// ID satisfies `is_own_image`.
+Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey& survey,
+                             const std::function<bool(std::uint64_t)>& is_own_image);
 
 // Returns the position of each node that has one: its answer, or else its state file on this host.
 Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config);

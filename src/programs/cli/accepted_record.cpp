@@ -38,6 +38,20 @@ bool is_current_image(const AcceptanceSurvey& survey, const disk::ImageMetadata&
          (survey.has_reported_position || is_continued(accepted.image_id));
 }
 
+// Returns whether the image `image_id` is known to be of the cluster that has written `accepted`,
+// or of the running one, and so not of a staging cluster. An empty image has no history to compare.
+bool is_own_image(const AcceptanceSurvey& survey, const disk::ImageMetadata& previous,
+                  const disk::ImageMetadata& accepted, std::uint64_t image_id) {
+  const auto is_related = [&](std::uint64_t other_id) {
+    return other_id == image_id ||
+           (continues_image(previous, image_id) && continues_image(previous, other_id));
+  };
+  return accepted.record.revision == 0 || continues_image(accepted, image_id) ||
+         is_related(accepted.image_id) ||
+         std::ranges::any_of(survey.reported_image_ids,
+                             [&](const auto& entry) { return is_related(entry.second); });
+}
+
 MembershipRecord select_newest_record(const ClusterConfig& config, const AcceptanceSurvey& survey,
                                       const disk::ImageMetadata& previous,
                                       const disk::ImageMetadata& accepted) {
@@ -148,6 +162,11 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
   MembershipRecord newest = select_newest_record(config, survey, previous.metadata, metadata);
   const NodeMask unrecorded_nodes =
       find_unrecorded_nodes(config, survey, is_current_image(survey, previous.metadata, metadata));
+  if (!highest_token) {
+    INTERLOCK_RETURN_IF_ERROR(verify_token_coverage(config, survey, [&](std::uint64_t image_id) {
+      return is_own_image(survey, previous.metadata, metadata, image_id);
+    }));
+  }
   if (!highest_token && !previous.is_replaced_in_place) {
     INTERLOCK_RETURN_IF_ERROR(verify_unlisted_members(config, newest));
   }
