@@ -22,6 +22,7 @@ int run_admission(const RecordChangeOptions& options, const ClusterConfig& confi
         return is_changed;
       });
   if (record.is_ok()) {
+    wait_for_record_copies(config, {disk.get_updated_revision(), *record});
     print_report(options, {{"node", node}, {"is_changed", is_changed}}, format_admission);
   }
   return report_status(record.get_status());

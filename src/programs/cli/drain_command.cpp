@@ -80,6 +80,7 @@ int run_drain(const DrainOptions& options, ClusterClient& client, bool is_draine
         {StatusCode::conflict,
          fmt::format("node {} cannot be drained: it is the last member that is not", node)});
   }
+  wait_for_record_copies(client.get_config(), {disk.get_updated_revision(), *record});
   const NodeMask awaited_nodes =
       options.no_wait ? 0 : wait_for_rebuild(client, *record, options.get_timeout());
   print_report(options,

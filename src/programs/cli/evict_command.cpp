@@ -59,6 +59,9 @@ int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
                                         node, status.get_message())});
   }
   const bool is_excluded = (record->excluded_nodes & get_node_bit(node)) != 0;
+  if (is_excluded) {
+    wait_for_record_copies(config, {disk.get_updated_revision(), *record});
+  }
   print_report(options,
                {{"node", node},
                 {"is_evicted", is_evicted},

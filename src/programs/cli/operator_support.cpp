@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include <charconv>
+#include <thread>
 
+#include "admin/node_exchange.hpp"
 #include "base/text.hpp"
+#include "cli/acceptance_survey.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -180,6 +183,47 @@ Result<MembershipRecord> change_node(
                   fmt::format("node {} is neither configured nor in the membership record", node));
   }
   return result;
+}
+
+void wait_for_record_copies(const ClusterConfig& config, const admin::StoredRecord& stored) {
+  using namespace std::chrono_literals;
+  std::vector<NodeConfig> nodes;
+  for (const MemberEntry& member : stored.record.members) {
+    if (const Result<Address> address = parse_address(member.address); address.is_ok()) {
+      nodes.push_back({.id = get_node(member.id), .address = *address});
+    }
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (stored.record.find_member(node.id) == nullptr) {
+      nodes.push_back(node);
+    }
+  }
+  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  bool has_copy = false;
+  while (!nodes.empty() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(20ms);
+    const auto answers = request_node_reports(config, nodes, 250ms);
+    if (!answers.is_ok()) {
+      continue;
+    }
+    NodeMask finished_nodes = 0;
+    NodeMask answering_members = 0;
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const Result<std::string>& answer = (*answers)[index];
+      const auto report = admin::decode_answer<admin::NodeReport>(answer);
+      const bool is_current = report.record_revision >= stored.revision;
+      has_copy |= is_current;
+      if (is_current || answer.get_status().get_code() == admin::kConnectionRefusedCode) {
+        finished_nodes |= get_node_bit(nodes[index].id);
+      }
+      answering_members |= report.is_member() ? get_node_bit(nodes[index].id) : 0;
+    }
+    // A silent or joining node is awaited only while no node has the record.
+    finished_nodes |= has_copy ? ~answering_members : 0;
+    std::erase_if(nodes, [finished_nodes](const NodeConfig& entry) {
+      return (finished_nodes & get_node_bit(entry.id)) != 0;
+    });
+  }
 }
 
 }  // namespace interlock::cli

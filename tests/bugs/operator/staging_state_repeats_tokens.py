@@ -56,7 +56,8 @@ def restore_on_standby():
         if "--service-file" in sys.argv:
             delete_state(standby, ["node-0.state"])
             standby.start_node(0)
-            assert wait_until(lambda: "joining" in standby.run_operator_command("status").stdout, 10)
+            assert wait_until(
+                lambda: "joining" in standby.run_operator_command("status").stdout, 10)
         edit_configs(standby, local_address, address)
         result = standby.run_operator_command("restore", backup_file)
         if result.returncode != 0:

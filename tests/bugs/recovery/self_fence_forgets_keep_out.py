@@ -28,12 +28,14 @@ def restore_after_self_fence():
             (cluster.directory / name).unlink()
         if "--control" not in sys.argv:
             handler.process.kill()
-            assert wait_until(lambda: "joining" in cluster.run_operator_command("status").stdout, 10)
+            assert wait_until(
+                lambda: "joining" in cluster.run_operator_command("status").stdout, 10)
         result = cluster.run_operator_command("restore", cluster.directory / "backup")
         assert result.returncode == 0, result.stderr
         cluster.start_disk()
         assert wait_until(lambda: cluster.run_operator_command("events").returncode == 0, 10)
-        nodes = json.loads(cluster.run_operator_command("status", "--json").stdout)["kept_out_nodes"]
+        status = json.loads(cluster.run_operator_command("status", "--json").stdout)
+        nodes = status["kept_out_nodes"]
         return nodes != [1], f"kept_out_nodes: expected [1], actual {nodes}"
 
 

@@ -71,6 +71,7 @@ Result<MembershipRecord> RecordClient::update_record(
           format_node_list(nodes), stored->record.protocol_version));
     }
     if (!change(stored->record)) {
+      updated_revision_ = stored->revision;
       return stored->record;
     }
     const Result<ControlReply> reply = run_request({.operation = ControlOperation::swap_record,
@@ -81,6 +82,7 @@ Result<MembershipRecord> RecordClient::update_record(
                     reply.get_status().get_message() + "; the change may still take effect");
     }
     if (reply->outcome == ControlOutcome::ok) {
+      updated_revision_ = reply->revision;
       return stored->record;
     }
   }

@@ -25,6 +25,8 @@ class RecordClient {
   // `change` returns true. Returns the final record.
   Result<MembershipRecord> update_record(const std::function<bool(MembershipRecord&)>& change);
   Status fence_member(MemberId member);
+  // Of the record that update_record() has last returned.
+  std::uint64_t get_updated_revision() const { return updated_revision_; }
 
  private:
   // The outcome of a returned reply is ok or mismatch.
@@ -34,6 +36,7 @@ class RecordClient {
   const std::string address_;
   const Duration timeout_;
   std::uint64_t last_request_id_ = 0;
+  std::uint64_t updated_revision_ = 0;
   std::mutex mutex_;
   std::condition_variable reply_arrived_;
   ControlReply newest_reply_;  // Under mutex_.
