@@ -7,8 +7,8 @@
 **Cause.** The fix of REC-3 turns the death of one process into a node's failure, and persistent locks need one surviving member.
 
 **Fix.** A node that fences itself hands its registry to its next incarnation in the same process. That one uses it if it is the only member
-and its join is the only new epoch, since no barrier can then have passed without it. If another node joins in that second, the
-locks are still lost, as after any failure of all members.
+and its join is the only new epoch, since no barrier can then have passed without it.
+[REC-37](bug-rec-37-joiner-after-self-fence.md) later removed those two conditions.
 
 **Rejected.** Postponing the fence until another member has the registry would block the repair forever on a single node.
 

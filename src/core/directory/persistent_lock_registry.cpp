@@ -48,6 +48,9 @@ void PersistentLockRegistry::handle_message(MemberId sender,
   for (const PersistentLock& lock : snapshot.locks) {
     validate_entry(lock, snapshot.owner);
   }
+  if (snapshot.owner != MemberId::none && snapshot.owner < context_.self) {
+    saved_contents_.reset();
+  }
   if (receive_part(sender, snapshot)) {
     context_.send(sender, PersistentLockDemand{snapshot.owner, /*is_acknowledgement=*/true});
   } else {
@@ -65,6 +68,7 @@ void PersistentLockRegistry::handle_message(MemberId sender, const PersistentLoc
 }
 
 void PersistentLockRegistry::apply_end(MemberId sender, const PersistentLockKey& key) {
+  saved_contents_.reset();
   const MemberId owner = key.holder.owner;
   departed_end_count_ += context_.view.contains(owner) ? 0 : 1;
   const auto copy = copies_.find(owner);
@@ -85,23 +89,23 @@ void PersistentLockRegistry::apply_end(MemberId sender, const PersistentLockKey&
 
 std::shared_ptr<SavedRegistry> PersistentLockRegistry::take_contents() {
   outgoing_transfers_.clear();
-  SavedRegistry saved{context_.self, context_.view.epoch, std::exchange(copies_, {}),
-                      std::exchange(tombstones_, {})};
+  SavedRegistry saved{context_.self, std::exchange(copies_, {}), std::exchange(tombstones_, {})};
   return is_complete_ ? std::make_shared<SavedRegistry>(std::move(saved)) : nullptr;
 }
 
-// No barrier has passed without saved.member if this node's join is the only epoch since.
-void PersistentLockRegistry::restore_contents(SavedRegistry& saved) {
-  if (get_peers() == 0 && context_.view.epoch == saved.epoch + 1 &&
-      context_.view.has_departure(saved.member)) {
-    copies_ = std::move(saved.copies);
-    tombstones_ = std::move(saved.tombstones);
+// No barrier has passed without one of the two incarnations, and a member's snapshot precedes its
+// barriers. So the saved copies are those of a member whose latest input was lost.
+void PersistentLockRegistry::restore_saved_contents() {
+  if (saved_contents_ && context_.view.get_oldest_member(context_.view.nodes) == context_.self) {
+    copies_.merge(saved_contents_->copies);
+    tombstones_.merge(saved_contents_->tombstones);
+    saved_contents_.reset();
   }
-  saved = {};
 }
 
 void PersistentLockRegistry::install_view(const View& previous_view) {
   const View& view = context_.view;
+  restore_saved_contents();
   const auto is_recovered = [this](const auto& entry) { return !is_unrecovered(entry.first); };
   std::erase_if(copies_, is_recovered);
   std::erase_if(accepted_offers_, is_recovered);

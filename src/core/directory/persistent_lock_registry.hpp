@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "directory/persistent_lock_table.hpp"
@@ -17,10 +18,9 @@ struct PersistentLockCopy {
   std::unique_ptr<PersistentLockTable> locks = std::make_unique<PersistentLockTable>();
 };
 
-// The registry of `member`, which has stopped itself in `epoch`.
+// The registry of `member`, which has fenced itself.
 struct SavedRegistry {
   MemberId member = MemberId::none;
-  std::uint32_t epoch = 0;
   std::map<MemberId, PersistentLockCopy> copies;
   std::map<MemberId, PersistentLockTable> tombstones;
 };
@@ -52,9 +52,9 @@ class PersistentLockRegistry {
 
   // Empties the registry of a node that stops. Returns null if it is incomplete.
   std::shared_ptr<SavedRegistry> take_contents();
-  // Empties `saved`, and keeps its contents if no other member can have had later ones. Must
-  // precede the first install_view().
-  void restore_contents(SavedRegistry& saved);
+  // `saved` is restored if every older member departs before it has sent anything. saved.member
+  // must have been a member until this one joined. Must precede the first install_view().
+  void set_saved_contents(SavedRegistry saved) { saved_contents_ = std::move(saved); }
   // Must precede the epoch's MemberBarrier::restart_rounds().
   void install_view(const View& previous_view);
   void trim_memory(TrimBudget& budget);
@@ -126,6 +126,7 @@ class PersistentLockRegistry {
     return context_.view.nodes & ~get_node_bit(context_.get_local_node());
   }
   void apply_end(MemberId sender, const PersistentLockKey& key);
+  void restore_saved_contents();
   void begin_transfers(const View& previous_view);
   void begin_snapshot(MemberId receiver, MemberId owner);
   void repeat_ends(MemberId receiver, bool includes_own_ends);
@@ -149,6 +150,7 @@ class PersistentLockRegistry {
   // By owner: each ended entry, until its owner removes it or is recovered. Its sender tells all
   // others while it is a member.
   std::map<MemberId, PersistentLockTable> tombstones_;
+  std::optional<SavedRegistry> saved_contents_;
   std::uint64_t departed_end_count_ = 0;
   std::uint64_t confirmation_barrier_ = 0;  // Follows the last part of every snapshot, or is 0.
   bool is_complete_ = false;

@@ -137,6 +137,9 @@ class Engine {
   Status confirm_adoption(LockId lock);
   // Returns the total work of all adoptions' searches, as a number of ordinary requests.
   std::uint64_t get_adoption_cost() const;
+  // Returns whether this node can fence itself without a loss of persistent locks. The driver
+  // repeats the call until then, and calls take_registry() before any further input.
+  bool try_prepare_restart();
   // For EngineConfig::saved_registry. The driver must not run this engine afterwards.
   std::shared_ptr<SavedRegistry> take_registry();
   // Cancels the lock's request, and returns whether it holds more than `mode`. With

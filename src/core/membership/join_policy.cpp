@@ -13,6 +13,8 @@ namespace {
 // Each join costs a handshake with every member, and a rebuild. Without this limit a mass start
 // overloads the members until their links time out.
 constexpr int kMaxUnestablishedCount = 8;
+// The time that the process of a restarting member has to open its node again.
+constexpr Duration kRestartTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -50,6 +52,12 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
         decision.action != JoinAction::join) {
       return decision;
     }
+  }
+  const MemberEntry* const own_entry = record.find_member(config_.node);
+  replaces_saved_incarnation_ = own_entry != nullptr && own_entry->id == config_.saved_incarnation;
+  if (JoinDecision decision = decide_restart_wait(now, record);
+      decision.action != JoinAction::join) {
+    return decision;
   }
   if (count_unestablished_members(record) >= kMaxUnestablishedCount) {
     record_heartbeat_wait();
@@ -141,6 +149,23 @@ JoinDecision JoinPolicy::decide_version_change(MonotonicTime now,
             fmt::format("waiting for the disk heartbeats of nodes {} to stop, since they have an "
                         "incompatible protocol version",
                         format_node_list(awaited_nodes))};
+  }
+  return {};
+}
+
+// A joiner without the replicated state could evict the only member that has it, and serve alone.
+JoinDecision JoinPolicy::decide_restart_wait(MonotonicTime now, const MembershipRecord& record) {
+  for (const MemberEntry& member : record.members) {
+    const NodeId node = get_node(member.id);
+    const Duration timeout = kRestartTimeout + config_.fence_agent_timeouts[node] +
+                             std::max(timing_.suspicion_timeout, timing_.lease_period);
+    if (member.is_restarting && node != config_.node && !replaces_saved_incarnation_ &&
+        !has_stopped(now, node, timeout)) {
+      restart_wait_ = std::max(restart_wait_, timeout);
+      return {JoinAction::wait,
+              fmt::format("waiting up to {} ms for node {} to rejoin with the persistent locks",
+                          timeout / std::chrono::milliseconds(1), node)};
+    }
   }
   return {};
 }

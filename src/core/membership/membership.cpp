@@ -180,6 +180,23 @@ void MembershipAgent::leave(MonotonicTime now, bool needs_recovery) {
   run_pending_work(now);
 }
 
+void MembershipAgent::announce_restart(MonotonicTime now) {
+  if (!std::exchange(has_announced_restart_, true)) {
+    next_deadline_ = std::min(next_deadline_, now);
+  }
+}
+
+bool MembershipAgent::is_restart_recorded() const {
+  const MemberEntry* const entry = get_record().find_member(config_.node);
+  return entry != nullptr && entry->id == self_ && entry->is_restarting;
+}
+
+bool MembershipAgent::can_restart() const {
+  return is_restart_recorded() && select_nodes(view_.nodes, [this](NodeId node) {
+                                    return lacks_replicated_state(node);
+                                  }) == 0;
+}
+
 void MembershipAgent::fail(std::string reason) {
   if (!is_stopped()) {
     stop(MemberState::failed, std::move(reason));
@@ -227,9 +244,7 @@ bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
 }
 
 NodeMask MembershipAgent::get_peers_without_state(MonotonicTime now) const {
-  const auto lacks_state = [this](NodeId node) {
-    return node != config_.node && !heartbeats_.get_slot(node).has_replicated_state;
-  };
+  const auto lacks_state = [this](NodeId node) { return lacks_replicated_state(node); };
   return now < lease_.get_expiry() + kLeaveTimeoutCount * config_.timing.suspicion_timeout
              ? select_nodes(view_.nodes, lacks_state)
              : 0;
@@ -548,7 +563,8 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
       get_record().epoch == obsolete_epoch_ && has_spare_epoch(get_record());
   const bool ends_provisional_state =
       is_provisional_ && needs_lease_ && has_room_for_departure(get_record());
-  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state &&
+  const bool records_restart = has_announced_restart_ && !is_restart_recorded();
+  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state && !records_restart &&
       released_departures_.empty() && !is_eviction_due && !is_role_change_due &&
       finished_departures_.empty() && repaired_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
@@ -564,6 +580,7 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   }
   for (MemberEntry& entry : proposal.members) {
     entry.is_provisional &= !(ends_provisional_state && entry.id == self_);
+    entry.is_restarting |= records_restart && entry.id == self_;
   }
   for (const MemberId member : finished_departures_) {
     remove_departure(proposal, member, self_, fencer_.get_phases(now, member));

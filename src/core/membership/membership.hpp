@@ -109,6 +109,12 @@ class MembershipAgent {
 
   // Tells the other members, through the heartbeat slot, not to rely on this one's state.
   void announce_leave(MonotonicTime now) { leave_announcement_time_ = now; }
+  // Sets MemberEntry::is_restarting, retrying until the record shows it.
+  void announce_restart(MonotonicTime now);
+  // Whether the record shows that, and every other member has the replicated state.
+  bool can_restart() const;
+  // Whether MembershipConfig::saved_incarnation was a member until this one joined.
+  bool has_replaced_saved_incarnation() const { return join_policy_.replaces_saved_incarnation(); }
   // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
   // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.
   void leave(MonotonicTime now, bool needs_recovery);
@@ -183,6 +189,10 @@ class MembershipAgent {
  private:
   bool is_stopped() const { return state_ >= MemberState::left; }
   bool has_joined() const { return self_ != MemberId::none; }
+  bool is_restart_recorded() const;
+  bool lacks_replicated_state(NodeId peer) const {
+    return peer != config_.node && !heartbeats_.get_slot(peer).has_replicated_state;
+  }
   void observe_time(MonotonicTime now);
   void send_peer_heartbeats(MonotonicTime now);
   void run_tick(MonotonicTime now);
@@ -233,6 +243,7 @@ class MembershipAgent {
   bool is_established_ = false;
   bool is_provisional_ = false;
   bool needs_lease_ = false;
+  bool has_announced_restart_ = false;
   bool has_proposed_join_ = false;
   View view_;
 

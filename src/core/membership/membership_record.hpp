@@ -33,6 +33,8 @@ enum class DemotionCause : std::uint8_t {
 };
 
 struct MemberEntry {
+  static constexpr std::size_t kRequiredFieldCount = 9;
+
   MemberId id = MemberId::none;
   // Lets a joining process recognize its own entry after a swap whose outcome is unknown.
   std::uint64_t join_token = 0;
@@ -44,6 +46,8 @@ struct MemberEntry {
   MembershipTiming timing;
   std::uint32_t role_epoch = 0;  // In which it last joined, was demoted or was promoted.
   DemotionCause demotion_cause = DemotionCause::none;
+  // It is about to fence itself, and its next incarnation will have its replicated state.
+  bool is_restarting = false;
   UnknownFields unknown_fields;
 
   bool is_demoted() const { return demotion_cause != DemotionCause::none; }

@@ -1,0 +1,144 @@
+// The persistent locks survive when the last members that have them fence themselves.
+#include <gtest/gtest.h>
+
+#include "simulator/cluster/simulated_cluster.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+// Nodes 0 and 1 hold persistent locks, and node 2 is the joiner. The parameter is a delay in ms.
+class SelfFenceTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr int kLockCount = 40;
+
+  SelfFenceTest() {
+    cluster_.start_cluster();
+    cluster_.leave_cluster(2);
+    run_for(1s);
+    for (int index = 0; index < kLockCount; ++index) {
+      const std::string name = fmt::format("row/{}", index);
+      const auto request_lock = [&](Engine& engine) {
+        return engine.request_lock({.name = name,
+                                    .mode = Mode::EX,
+                                    .options = {.persistent = true},
+                                    .target = {.queue = 1}});
+      };
+      EXPECT_TRUE(cluster_.call_engine(index % 2, request_lock).is_ok());
+    }
+    run_for(1s);
+  }
+
+  void run_for(Duration duration) { cluster_.get_scheduler().run_for(duration); }
+  void run_for_delay() { run_for(std::chrono::milliseconds(GetParam())); }
+  void remove_node(NodeId node) {
+    cluster_.crash_node(node, /*refuses_connections=*/true);
+    run_for(3s);
+  }
+  void prepare_restart(NodeId node) {
+    for (int count = 0; !cluster_.call_engine(node, std::mem_fn(&Engine::try_prepare_restart));
+         ++count) {
+      ASSERT_LT(count, 3000);
+      run_for(1ms);
+    }
+  }
+  void fence_node(NodeId node) {
+    prepare_restart(node);
+    saved_registries_[node] = cluster_.call_engine(node, std::mem_fn(&Engine::take_registry));
+    cluster_.crash_node(node, /*refuses_connections=*/true);
+  }
+  void verify_orphan_count(std::uint64_t expected_count) {
+    run_for(15s);
+    std::uint64_t orphan_count = 0;
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      orphan_count +=
+          cluster_.is_running(node) ? cluster_.get_engine(node).get_statistics().orphan_count : 0;
+    }
+    EXPECT_EQ(orphan_count, expected_count);
+    EXPECT_TRUE(cluster_.is_active_member(2));
+    EXPECT_TRUE(cluster_.is_converged());
+  }
+
+  std::array<std::shared_ptr<SavedRegistry>, 3> saved_registries_;
+  SimulatedCluster cluster_{{.seed = static_cast<std::uint64_t>(GetParam()),
+                             .engine = {.slice_size = 1},
+                             .customize_engine =
+                                 [this](EngineConfig& config) {
+                                   config.saved_registry =
+                                       saved_registries_[config.membership.node];
+                                 },
+                             .network = {.min_delay = 1ms, .max_delay = 5ms},
+                             .join_timeout = 2s}};
+};
+
+TEST_P(SelfFenceTest, JoinerWaitsForOnlyMember) {
+  remove_node(1);
+  fence_node(0);
+  cluster_.start_node(2);
+  run_for(std::chrono::milliseconds(GetParam()) * 8);
+  cluster_.start_node(0);
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, OnlyMemberWaitsForJoiner) {
+  remove_node(1);
+  cluster_.start_node(2);
+  run_for_delay();
+  fence_node(0);
+  cluster_.start_node(0);
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, OtherMemberHasFailedUnnoticed) {
+  cluster_.crash_node(1, /*refuses_connections=*/false);
+  fence_node(0);
+  cluster_.start_node(0);
+  run_for_delay();
+  cluster_.start_node(2);
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, OtherMemberRestartsWithoutRegistry) {
+  prepare_restart(0);
+  cluster_.crash_node(1, /*refuses_connections=*/true);
+  fence_node(0);
+  cluster_.start_node(1);
+  cluster_.start_node(2);
+  run_for_delay();
+  cluster_.start_node(0);
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, AllMembersFenceThemselves) {
+  prepare_restart(0);
+  fence_node(1);
+  fence_node(0);
+  cluster_.start_node(2);
+  cluster_.start_node(1);
+  run_for_delay();
+  cluster_.start_node(0);
+  verify_orphan_count(kLockCount);
+}
+
+// Node 1 could have ended locks without node 0, and an ended orphan must not return.
+TEST_P(SelfFenceTest, EvictionInvalidatesSavedRegistry) {
+  fence_node(0);
+  run_for(400ms);
+  cluster_.crash_node(1, /*refuses_connections=*/true);
+  cluster_.start_node(0);
+  run_for_delay();
+  cluster_.start_node(2);
+  verify_orphan_count(0);
+}
+
+TEST_P(SelfFenceTest, JoinerStartsAloneIfMemberNeverReturns) {
+  remove_node(1);
+  fence_node(0);
+  run_for_delay();
+  cluster_.start_node(2);
+  verify_orphan_count(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SelfFenceTest, testing::Values(0, 1, 2, 5, 20, 60, 350, 1200));
+
+}  // namespace
+}  // namespace interlock::simulator
