@@ -1,17 +1,24 @@
 """After SQLITE_IOERR, no transaction stays open without the program's knowledge."""
 
 import contextlib
+import itertools
 import signal
 import sqlite3
 
 import pytest
 
-from support.sqlite import get_mode_parameter, get_uri, query_value
+from support.sqlite import get_mode_parameter, get_uri, query_value, run_transaction
 from support.sqlite_fixtures import (  # noqa: F401
-    assert_intact, both_modes, create_counters, expect_code, make_opener)
+    assert_intact, both_modes, create_counters, expect_code, insert_rows, limit_file_size,
+    make_opener)
 
 # Python cannot load a library that needs a sanitizer's runtime.
 pytestmark = pytest.mark.release_only
+
+# Each opens the virtual table of a view, and ignores or replaces the result code.
+ERROR_DISCARDING_STATEMENTS = [
+    "PRAGMA table_list", "SELECT * FROM pragma_table_list", "ALTER TABLE b RENAME TO c",
+    "ALTER TABLE b DROP COLUMN m", "PRAGMA writable_schema=ON; ALTER TABLE b RENAME m TO k"]
 
 
 @contextlib.contextmanager
@@ -147,16 +154,169 @@ def test_failed_schema_load_keeps_no_uncommitted_table(create_cluster, open_uri,
     assert query_value(other, "SELECT n FROM d") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="SQL-42: PRAGMA table_list discards the error of a virtual table")
-def test_failure_in_table_list_fails_the_commit(create_cluster, open_uri):
+@both_modes
+def test_discarded_error_of_a_virtual_table_fails_the_commit(create_cluster, open_uri, mode):
     cluster = create_cluster(2).start()
-    open_uri(get_uri(cluster, 0, "db")).executescript(
-        "CREATE TABLE a(n); CREATE VIRTUAL TABLE f USING fts5(body)")
+    cases = []
+    for sql, is_attached in itertools.product(ERROR_DISCARDING_STATEMENTS, (False, True)):
+        creator = open_uri(get_uri(cluster, 0, len(cases)))
+        create_counters(creator, "a")
+        creator.executescript("CREATE VIRTUAL TABLE f USING fts5(body); CREATE TABLE b(m, n);"
+                              "CREATE VIEW v AS SELECT * FROM f")
+        uri = get_uri(cluster, 1, len(cases)) + get_mode_parameter(mode, 0)
+        connection = open_uri(":memory:", shared=uri) if is_attached else open_uri(uri)
+        connection.executescript("BEGIN; UPDATE a SET n = 1")
+        cases.append((connection, sql))
+    with keep_second_node_stopped(cluster):
+        assert all(connection.in_transaction for connection, _ in cases)
+    for connection, sql in cases:
+        with expect_code(sqlite3.SQLITE_IOERR):
+            try:
+                for statement in sql.split(";"):
+                    connection.execute(statement).fetchall()
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorname not in ("SQLITE_ERROR", "SQLITE_ABORT"):
+                    raise
+            connection.commit()
+        assert query_value(connection, "SELECT n FROM a") == 0
+
+
+def test_failed_content_scan_of_fts4_is_not_reported_as_damage(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    creator = open_uri(get_uri(cluster, 0, "db"))
+    creator.execute("CREATE VIRTUAL TABLE f USING fts4(body)")
+    creator.execute("INSERT INTO f VALUES (?)", ("word".ljust(1 << 20),))
     connection = open_uri(get_uri(cluster, 1, "db"))
-    connection.executescript("BEGIN; INSERT INTO a VALUES (1)")
+    connection.executescript("BEGIN IMMEDIATE; SELECT docid FROM f WHERE f MATCH 'word'")
+    with keep_second_node_stopped(cluster), pytest.raises(MemoryError):
+        connection.execute("INSERT INTO f(f) VALUES (?)", ("integrity-check",))
+    assert not connection.in_transaction
+    connection.execute("INSERT INTO f(f) VALUES ('integrity-check')")
+
+
+@pytest.mark.parametrize("sql, error", [("PRAGMA table_list(f)", sqlite3.OperationalError),
+                                        ("SELECT * FROM pragma_table_list('f')", MemoryError)])
+def test_reading_transaction_lists_no_table_without_columns(create_cluster, open_uri, sql, error):
+    cluster = create_cluster(2).start()
+    creator = open_uri(get_uri(cluster, 0, "db"))
+    create_counters(creator, "a")
+    creator.execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    connection.executescript("BEGIN; SELECT * FROM a")
     with keep_second_node_stopped(cluster):
         assert connection.in_transaction
+    with pytest.raises(error):
+        connection.execute(sql).fetchall()
+    assert not connection.in_transaction
+    assert connection.execute(sql).fetchall() == creator.execute(sql).fetchall()
+
+
+def test_rtree_is_usable_after_a_failed_read_of_its_statistics(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    observer = open_uri(get_uri(cluster, 0, "db"))
+    observer.executescript("CREATE VIRTUAL TABLE r USING rtree(id, x, y, +label);"
+                           "INSERT INTO r VALUES (1, 0, 1, 'first')")
+    insert_rows(observer, "padding", row_count=300, size=3000)
+    observer.execute("ANALYZE")
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    connection.execute("SELECT * FROM r_node").fetchall()
+    observer.executescript("DELETE FROM padding WHERE id = 1; ANALYZE")
+    connection.executescript("BEGIN; SELECT * FROM r_node")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("SELECT label FROM r WHERE id = 1").fetchall()
+    assert connection.execute("SELECT label FROM r WHERE id = 1").fetchall() == [("first",)]
+    connection.execute("INSERT INTO r VALUES (2, 0, 1, 'second')")
+    assert query_value(observer, "SELECT count(*) FROM r") == 2
+
+
+@pytest.mark.parametrize("column", ["", ", +label"])
+def test_rtree_stores_a_repeated_insert_after_a_conflict(create_cluster, open_uri, column):
+    uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
+    other, writer = open_uri(uri), open_uri(uri)
+    create_counters(other, "a", "b")
+    other.executescript(f"CREATE VIRTUAL TABLE r USING rtree(id, x, y{column}); ANALYZE")
+    conflicts = ["INSERT INTO b VALUES (zeroblob(20000)); ANALYZE b", ""]
+
+    def insert_row(connection):
+        connection.execute("UPDATE a SET n = 1")
+        other.executescript(conflicts.pop(0))
+        connection.execute("INSERT INTO r(id, x, y) VALUES (1, 0, 1)")
+
+    run_transaction(writer, insert_row)
+    assert not conflicts
+    assert query_value(other, "SELECT count(*) FROM r") == 1
+
+
+def test_fts5_totals_are_intact_after_a_repeated_insert(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    other, writer = (open_uri(get_uri(cluster, node_id, "db")) for node_id in (0, 1))
+    writer.executescript("CREATE TABLE a(body); CREATE VIRTUAL TABLE f USING fts5(body, content=a)")
+    insert = "INSERT INTO a VALUES ('word')"
+    index = "INSERT INTO f(rowid, body) VALUES (last_insert_rowid(), 'word')"
+    other.executescript(f"{insert}; {index};" * 10)
+    writer.executescript(f"BEGIN; {insert}")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        writer.execute(index)
+    writer.executescript(f"BEGIN; {insert}; {index}; COMMIT")
+    other.execute("INSERT INTO f(f, rank) VALUES ('integrity-check', 1)")
+
+
+def test_failed_integrity_check_after_an_fts5_write_ends_the_transaction(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    creator = open_uri(get_uri(cluster, 0, "db"))
+    creator.execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    insert_rows(creator, "padding", row_count=300, size=3000)
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    connection.executescript("BEGIN; INSERT INTO f VALUES ('word')")
+    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
+        assert_intact(connection)
+    connection.rollback()
+    assert query_value(connection, "SELECT count(*) FROM f") == 0
+
+
+def test_discarded_refusal_of_a_local_lock_fails_the_commit(create_cluster, open_uri, tmp_path):
+    cluster = create_cluster(2).start()
+    local_uri = f"file:{tmp_path}/local.db"
+    open_uri(local_uri).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(get_uri(cluster, 1, "db"), local=local_uri)
+    create_counters(connection, "a")
+    connection.executescript("BEGIN; UPDATE a SET n = 1")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("PRAGMA local.table_list").fetchall()
+        connection.commit()
+    assert query_value(connection, "SELECT n FROM a") == 0
+
+
+def test_discarded_journal_error_fails_the_commit(create_cluster, open_uri):
+    """A cache spill appends a header to the journal, which is in TMPDIR beyond 8 MiB."""
+    uri = get_uri(create_cluster(1).start(), 0, "db")
+    creator = open_uri(uri)
+    create_counters(creator, "a")
+    insert_rows(creator, "b", row_count=3000, size=3000)
+    creator.execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(uri)
+    connection.executescript("PRAGMA cache_size=10000; BEGIN; UPDATE a SET n = 1;"
+                             "UPDATE b SET value = zeroblob(3000); PRAGMA cache_size=1")
+    with limit_file_size(0):
+        connection.execute("PRAGMA table_list").fetchall()
+    assert connection.in_transaction
+    with pytest.raises(sqlite3.OperationalError):
+        connection.commit()
+    connection.rollback()
+    assert query_value(connection, "SELECT n FROM a") == 0
+    assert query_value(connection, "SELECT count(*) FROM b WHERE value = zeroblob(3000)") == 0
+
+
+def test_table_list_does_not_hide_a_pending_failure(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    create_counters(connection, "a", "temp.b")
+    connection.executescript("SAVEPOINT s; UPDATE a SET n = 1")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("RELEASE s")
+    connection.rollback()
+    connection.executescript("BEGIN; UPDATE b SET n = 1")
     with expect_code(sqlite3.SQLITE_IOERR):
         connection.execute("PRAGMA table_list").fetchall()
-        connection.commit()
+    assert not connection.in_transaction

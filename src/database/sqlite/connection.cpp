@@ -1,6 +1,10 @@
 #include "sqlite/connection.hpp"
 
 #include <algorithm>
+#include <array>
+#include <iomanip>
+#include <limits>
+#include <sstream>
 
 #include "sqlite/errors.hpp"
 #include "sqlite/pragmas.hpp"
@@ -8,6 +12,8 @@
 
 namespace interlock::sqlite {
 namespace {
+
+using SqlText = std::unique_ptr<char, void (*)(void*)>;
 
 std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> prepare_internal_statement(
     sqlite3* connection, const char* sql) {
@@ -17,8 +23,7 @@ std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> prepare_internal_statement
 }
 
 std::string format_pragma(const char* schema, const char* pragma) {
-  const std::unique_ptr<char, void (*)(void*)> sql(
-      sqlite3_mprintf("PRAGMA \"%w\".%s", schema, pragma), sqlite3_free);
+  const SqlText sql(sqlite3_mprintf("PRAGMA \"%w\".%s", schema, pragma), sqlite3_free);
   if (sql == nullptr) {
     throw std::bad_alloc();
   }
@@ -39,6 +44,31 @@ std::string query_setting(sqlite3* connection, const char* sql) {
 // A false match only makes the caller lock more.
 bool is_begin_exclusive(const std::string& sql) {
   return sqlite3_strlike("%begin%exclusive%", sql.c_str(), 0) == 0;
+}
+
+std::vector<sqlite3_stmt*> list_statements(sqlite3* connection) {
+  std::vector<sqlite3_stmt*> statements;
+  for (sqlite3_stmt* statement = sqlite3_next_stmt(connection, nullptr); statement != nullptr;
+       statement = sqlite3_next_stmt(connection, statement)) {
+    statements.push_back(statement);
+  }
+  return statements;
+}
+
+// SQLite lists a statement from its first instruction, and stores its text after the last one.
+bool is_being_prepared(sqlite3_stmt* statement) {
+  return sqlite3_sql(statement) == nullptr && sqlite3_stmt_busy(statement) == 0;
+}
+
+bool has_column_name(sqlite3_stmt* statement, int index, const char* pattern) {
+  const char* const name = sqlite3_column_name(statement, index);
+  return name != nullptr && sqlite3_strglob(pattern, name) == 0;
+}
+
+// Whether `statement` reads sqlite_stat1 or sqlite_stat4 for a schema load.
+bool is_statistics_query(sqlite3_stmt* statement) {
+  return sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) > 1 &&
+         (has_column_name(statement, 0, "*tbl") || has_column_name(statement, 0, "*idx"));
 }
 
 }  // namespace
@@ -90,13 +120,9 @@ Connection::Activity Connection::get_activity(const File& file) const {
 }
 
 std::vector<sqlite3_stmt*> Connection::list_running_statements() const {
-  std::vector<sqlite3_stmt*> statements;
-  for (sqlite3_stmt* statement = sqlite3_next_stmt(*handle_, nullptr); statement != nullptr;
-       statement = sqlite3_next_stmt(*handle_, statement)) {
-    if (sqlite3_stmt_busy(statement) != 0) {
-      statements.push_back(statement);
-    }
-  }
+  std::vector<sqlite3_stmt*> statements = list_statements(*handle_);
+  std::erase_if(statements,
+                [](sqlite3_stmt* statement) { return sqlite3_stmt_busy(statement) == 0; });
   return statements;
 }
 
@@ -173,14 +199,79 @@ bool Connection::is_checking_integrity() const {
   });
 }
 
-bool Connection::is_loading_statistics() const {
+bool Connection::is_listing_tables() const {
+  return std::ranges::any_of(list_statements(*handle_), [](sqlite3_stmt* statement) {
+    return is_being_prepared(statement) && has_column_name(statement, 3, "ncol");
+  });
+}
+
+bool Connection::is_opening_rtree() const {
+  return std::ranges::any_of(list_running_statements(), [this](sqlite3_stmt* statement) {
+    const char* const sql = sqlite3_sql(statement);
+    if (sql == nullptr ||
+        sqlite3_strglob("SELECT stat FROM '*'.sqlite_stat1 WHERE tbl = '*_rowid'", sql) != 0) {
+      return false;
+    }
+    std::istringstream text(sql);
+    std::array<std::string, 2> names;  // Of the schema and the table.
+    for (std::string& name : names) {
+      text.ignore(std::numeric_limits<std::streamsize>::max(), '\'').unget();
+      text >> std::quoted(name, '\'', '\0');
+      for (std::string part; text.peek() == '\'' && text >> std::quoted(part, '\'', '\0');) {
+        name += '\'' + part;
+      }
+    }
+    return sqlite3_table_column_metadata(*handle_, names[0].c_str(), names[1].c_str(), "a0",
+                                         nullptr, nullptr, nullptr, nullptr, nullptr) == SQLITE_OK;
+  });
+}
+
+// The command `rebuild` runs the same query, and reports its failure.
+bool Connection::is_checking_fts3_content() const {
+  return is_executing_sql("SELECT % FROM '%'.'%' AS x", /*is_read_only=*/true) &&
+         is_executing_sql("%", /*is_read_only=*/false) &&
+         !is_executing_sql("%'rebuild'%", /*is_read_only=*/false);
+}
+
+bool Connection::is_discarding_errors() const {
+  // ALTER TABLE resolves each view and trigger, and reports any failure as SQLITE_ERROR.
+  const bool is_resolving_schema =
+      std::ranges::any_of(list_statements(*handle_), is_being_prepared) &&
+      is_executing_sql("%alter%table%", /*is_read_only=*/false);
+  return is_resolving_schema || is_listing_tables() || is_opening_rtree() ||
+         is_checking_fts3_content() ||
+         std::ranges::any_of(list_running_statements(), is_statistics_query);
+}
+
+// A writer's commit fails in any case. SQLite opens the target of a write before it creates the
+// statement, and the tables of a query afterwards.
+bool Connection::must_fail_outer_statement(bool is_writing) const {
+  if (is_listing_tables()) {
+    return !is_writing;
+  }
+  return is_checking_fts3_content() ||
+         (is_opening_rtree() &&
+          (!is_writing || std::ranges::any_of(list_statements(*handle_), is_being_prepared)));
+}
+
+// SQLite's modules write the names of their tables as 'schema'.'table'.
+bool Connection::is_using_virtual_table() const {
+  return list_running_statements().size() > 1 &&
+         (has_blob_handle() || is_executing_sql("% '%'.'%", /*is_read_only=*/true) ||
+          is_executing_sql("% '%'.'%", /*is_read_only=*/false));
+}
+
+bool Connection::has_blob_handle() const {
   return std::ranges::any_of(list_running_statements(), [](sqlite3_stmt* statement) {
-    const char* const name =
-        sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) > 1
-            ? sqlite3_column_name(statement, 0)
-            : nullptr;
-    return name != nullptr &&
-           (sqlite3_strglob("*tbl", name) == 0 || sqlite3_strglob("*idx", name) == 0);
+    return sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) <= 1;
+  });
+}
+
+bool Connection::is_executing_sql(const char* pattern, bool is_read_only) const {
+  return std::ranges::any_of(list_running_statements(), [=](sqlite3_stmt* statement) {
+    const char* const sql = sqlite3_sql(statement);
+    return sql != nullptr && (sqlite3_stmt_readonly(statement) != 0) == is_read_only &&
+           sqlite3_strlike(pattern, sql, 0) == 0;
   });
 }
 

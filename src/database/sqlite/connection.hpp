@@ -69,8 +69,23 @@ class Connection {
   // of `main` has deleted that file, and version 3.53 otherwise crashes.
   void protect_temporary_rollbacks() const;
   bool is_checking_integrity() const;
-  // Whether a schema load is reading sqlite_stat1 or sqlite_stat4.
-  bool is_loading_statistics() const;
+  // Whether SQLite is preparing PRAGMA table_list, which opens each view and virtual table.
+  bool is_listing_tables() const;
+  // After a failure of this query, an R*Tree with auxiliary columns opens without its statements.
+  // It then finds no row by its ID, and stores none.
+  bool is_opening_rtree() const;
+  // The command `integrity-check` of FTS3 and FTS4 takes a failure for the end of the table.
+  bool is_checking_fts3_content() const;
+  // Whether the call serves a nested statement whose result code SQLite discards or replaces.
+  // SQLITE_IOERR or SQLITE_FULL would then end the transaction without the program's knowledge.
+  bool is_discarding_errors() const;
+  // Whether the outer statement would give a wrong result after that error. `is_writing` tells
+  // whether the failed file is in the write transaction.
+  bool must_fail_outer_statement(bool is_writing) const;
+  // Whether the call may serve a method of a virtual table. After SQLITE_IOERR, that method
+  // continues although SQLite has already called its xRollback.
+  bool is_using_virtual_table() const;
+  bool has_blob_handle() const;
   bool has_changed_local_file() const;
   // Returns the connection's files on a shared disk, except `file`.
   std::vector<File*> list_other_shared_files(const File& file) const;
@@ -84,6 +99,8 @@ class Connection {
   std::vector<OpenDatabase> list_other_databases(const File& file) const;
 
  private:
+  // `pattern` is an operand of LIKE.
+  bool is_executing_sql(const char* pattern, bool is_read_only) const;
   std::vector<OpenDatabase> list_databases(const File* file = nullptr) const;
 
   sqlite3** handle_ = nullptr;

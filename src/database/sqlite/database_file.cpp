@@ -27,6 +27,7 @@ constexpr auto kMinReadTimeout = 3s;
 constexpr auto kSerialOperationTimeout = 30s;
 constexpr auto kMaxRetryDelay = 256ms;
 constexpr std::uint64_t kMaxSerializedSize = 1ULL << 31;  // SQLite allocates no larger buffer.
+constexpr int kMinVersionForNestedNomem = 3'039'003;
 
 thread_local storage::LockClient* waiting_client = nullptr;
 thread_local bool is_resetting_schemas = false;
@@ -253,6 +254,10 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
   try {
     throw;
   } catch (const PendingFailureError& error) {
+    if (connection_.is_discarding_errors()) {
+      pending_failure_code_ = error.code;
+      return kDeferredFailureCode;
+    }
     roll_back_in_schema_load();  // The statement can be ATTACH.
     return report_error(
         error.code, options_.name,
@@ -267,9 +272,12 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
         connection_.is_checking_integrity()) {
       sqlite3_interrupt(connection_.get_handle());
     }
-    // SQLite would roll back and then discard the error. With this code, a later call reports it.
-    if (!was_lock_busy_ && connection_.has_handle() && connection_.is_loading_statistics()) {
-      return SQLITE_ABORT;
+    if (connection_.has_handle()) {
+      has_unusable_table_ |= connection_.is_opening_rtree() ||
+                             (!was_lock_busy_ && connection_.is_using_virtual_table());
+    }
+    if (connection_.has_handle() && connection_.is_discarding_errors()) {
+      return replace_discarded_code(code);
     }
     if ((code & 0xFF) == SQLITE_IOERR && connection_.has_handle()) {
       record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
@@ -278,6 +286,41 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
   }
 } catch (const std::bad_alloc&) {
   abort_transaction(std::current_exception());
+  return SQLITE_IOERR_NOMEM;
+}
+
+// Returns the code for a nested statement whose failure SQLite does not pass on.
+int DatabaseFile::replace_discarded_code(int code) {
+  const int deferred_code = was_lock_busy_ ? code : kDeferredFailureCode;
+  const bool is_only_statement = connection_.list_running_statements().size() == 1;
+  if (code == SQLITE_BUSY || !connection_.has_transaction_on(*this) ||
+      (connection_.is_in_autocommit_mode() && is_only_statement)) {
+    return deferred_code;  // The outer statement has yet to lock the file.
+  }
+  const bool is_writing = connection_.get_database(*this).is_writing();
+  if (!connection_.must_fail_outer_statement(is_writing)) {
+    return deferred_code;
+  }
+  if (!is_writing && is_only_statement &&
+      std::ranges::none_of(connection_.list_other_databases(*this), &OpenDatabase::is_persistent)) {
+    // After SQLite's rollback, the outer statement locks the file again, and gets this code.
+    unreported_rollback_code_ = was_lock_busy_ ? kCommitConflictCode : SQLITE_IOERR_LOCK;
+    return unreported_rollback_code_;
+  }
+  // SQLite passes only this code on to the outer statement.
+  return sqlite3_libversion_number() >= kMinVersionForNestedNomem ? SQLITE_IOERR_NOMEM
+                                                                  : deferred_code;
+}
+
+// SQLite continues with the incomplete journal after kDeferredFailureCode.
+int DatabaseFile::handle_journal_exception(int io_code) noexcept try {
+  if (!connection_.is_discarding_errors()) {
+    has_unusable_table_ |= connection_.is_using_virtual_table();
+    return report_current_exception(io_code, options_.name);
+  }
+  is_cache_stale_ = true;
+  return handle_exception(io_code);
+} catch (const std::bad_alloc&) {
   return SQLITE_IOERR_NOMEM;
 }
 
@@ -396,6 +439,10 @@ void DatabaseFile::begin_transaction() {
     load_snapshot();
   }
   expects_full_scan_ &= !is_full_scan;
+  if (std::exchange(has_unusable_table_, false)) {
+    schema_cookie_.force_schema_reload();
+    is_cache_stale_ = true;
+  }
   // A counter that SQLite has not seen makes it drop its own cache, so that it reads, and thereby
   // locks, every page that the transaction uses.
   if (std::exchange(abort_cause_, nullptr) || is_cache_stale_ || !get_file().is_unchanged()) {
@@ -487,6 +534,9 @@ int DatabaseFile::take_pending_failure() {
 void DatabaseFile::end_failed_transaction(const Connection::Activity& activity) {
   if (!activity.has_statement) {
     return;  // SQLite may discard the error of any other call.
+  }
+  if (unreported_rollback_code_ != SQLITE_OK && !connection_.is_discarding_errors()) {
+    throw PendingFailureError(std::exchange(unreported_rollback_code_, SQLITE_OK));
   }
   if (const int code = take_pending_failure();
       code != SQLITE_OK && !connection_.is_in_autocommit_mode()) {
@@ -613,9 +663,14 @@ int DatabaseFile::handle_pragma(void* argument) try {
     prepare_full_scan(
         may_start_serialization(argument, connection_.get_activity(*this).sql.c_str()));
   }
+  const bool is_check = is_integrity_check(static_cast<char**>(argument)[1]);
+  // Until its transaction ends, FTS5 can keep a blob handle open. With it, an interrupt of the
+  // check would stay in force, and fail each ROLLBACK too.
+  if (is_check && lock_level_ != SQLITE_LOCK_NONE && connection_.has_blob_handle()) {
+    run_page_access([this] { get_file().load_snapshot(); });
+  }
   // Without a schema, the pragma reaches only `main`, but checks every database.
-  if (is_integrity_check(static_cast<char**>(argument)[1]) &&
-      connection_.get_database(*this).is_main()) {
+  if (is_check && connection_.get_database(*this).is_main()) {
     for (File* const file : connection_.list_other_shared_files(*this)) {
       if (auto& other = static_cast<DatabaseFile&>(*file); other.lock_level_ != SQLITE_LOCK_NONE) {
         if (const int code = other.handle_pragma(argument); code != SQLITE_NOTFOUND) {

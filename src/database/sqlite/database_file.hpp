@@ -34,6 +34,8 @@ struct DatabaseOptions {
 //      a call whose error SQLite reports, and is never reversed.
 //   5. A transaction reads and commits only while all its shared files have their locks.
 //   6. After SQLITE_IOERR, no statement on a shared file succeeds in the same SQL transaction.
+//   7. A failure that SQLite discards ends no SQL transaction, unless the outer statement fails
+//   too.
 class DatabaseFile : public File {
  public:
   // `path` is the argument of xOpen.
@@ -48,6 +50,7 @@ class DatabaseFile : public File {
   void lower_lock(int level) override;
   int control_file(int operation, void* argument) override;
   int handle_exception(int io_code) noexcept override;
+  int handle_journal_exception(int io_code) noexcept;
 
   // Inside a busy handler that a DatabaseFile has invoked, sleeps until its lock is granted or
   // `duration` has passed. Otherwise returns false at once.
@@ -81,6 +84,7 @@ class DatabaseFile : public File {
   int take_pending_failure();
   void end_failed_transaction(const Connection::Activity& activity);
   int report_failure(int io_code);
+  int replace_discarded_code(int code);
 
   // database_commit.cpp
   void record_header_write(std::span<const std::byte> header);
@@ -116,12 +120,15 @@ class DatabaseFile : public File {
   std::uint32_t change_counter_ = 0;   // As SQLite reads it.
   std::uint32_t written_counter_ = 0;  // As SQLite last wrote it.
   SchemaCookie schema_cookie_;
+  // A virtual table may have kept the state of a failed call, so SQLite must open it again.
+  bool has_unusable_table_ = false;
   CommitState commit_state_ = CommitState::none;
   bool has_commit_header_ = false;  // SQLite has written page 1 for a commit, and not restored it.
   bool is_cache_stale_ = false;     // SQLite's copies of the pages may differ from the stored ones.
   bool are_page_versions_known_ = false;  // To the SharedFile, for all of those copies.
   // The result of a failure whose SQL transaction may still be open.
   int pending_failure_code_ = SQLITE_OK;
+  int unreported_rollback_code_ = SQLITE_OK;  // That transaction has changed no persistent file.
   std::optional<ReleaseRollback> release_rollback_;
   bool was_lock_busy_ = false;  // SQLite may be repeating the call under its busy handler.
   // The statement that was refused RESERVED in the previous transaction.

@@ -15,6 +15,10 @@ inline constexpr const char* kTwoFilesMessage =
 // would invite the caller to repeat only that statement. SQLite itself never returns this code.
 inline constexpr int kCommitConflictCode = SQLITE_IOERR_BLOCKED;
 
+// Replaces a code that the program would not get. SQLite ends only the nested statement for it, so
+// the transaction stays open, and a later call reports the cause.
+inline constexpr int kDeferredFailureCode = SQLITE_ABORT;
+
 // A VFS cannot set the message of a result code. So the cause goes to SQLite's error log and,
 // unless `code` reports a lock conflict, to standard error. Returns `code`.
 int report_error(int code, std::string_view database_name, std::string_view cause) noexcept;

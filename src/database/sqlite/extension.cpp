@@ -89,7 +89,9 @@ int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flag
     if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
       install_file(handle, std::make_unique<DatabaseFile>(path, parse_options(path, flags)));
     } else if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
-      install_file(handle, std::make_unique<JournalFile>(get_database_name(path)));
+      File* const database = find_file(sqlite3_database_file_object(path));
+      install_file(handle, std::make_unique<JournalFile>(get_database_name(path),
+                                                         static_cast<DatabaseFile*>(database)));
     } else {
       throw storage::Error(storage::ErrorKind::unsupported, "journal_mode=WAL is not supported");
     }

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "sqlite/database_file.hpp"
 #include "sqlite/errors.hpp"
 #include "sqlite/file_methods.hpp"
 #include "storage/spill_buffer.hpp"
@@ -13,7 +14,8 @@ namespace interlock::sqlite {
 // journal need not outlive its process.
 class JournalFile : public File {
  public:
-  explicit JournalFile(std::string database_name) : database_name_(std::move(database_name)) {}
+  explicit JournalFile(std::string database_name, DatabaseFile* database = nullptr)
+      : database_name_(std::move(database_name)), database_(database) {}
 
   std::size_t read_bytes(std::uint64_t offset, std::span<std::byte> buffer) override {
     buffer = clip_to_file(buffer, offset, content_.get_size());
@@ -24,11 +26,13 @@ class JournalFile : public File {
   void truncate_bytes(std::uint64_t size) override;
   std::uint64_t get_size() override;
   int handle_exception(int io_code) noexcept override {
-    return report_current_exception(io_code, database_name_);
+    return database_ != nullptr ? database_->handle_journal_exception(io_code)
+                                : report_current_exception(io_code, database_name_);
   }
 
  private:
   const std::string database_name_;
+  DatabaseFile* const database_;  // Null for a super-journal. SQLite closes the journal first.
   storage::SpillBuffer content_;
   std::string super_journal_path_;  // Empty unless the journal ends with one.
 };

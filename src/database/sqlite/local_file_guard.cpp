@@ -37,12 +37,18 @@ struct LocalFileGuard::State {
   }
 
   int report_failure(int code, std::string_view cause) {
-    has_failure = true;
-    call_with_connection([this] {
-      if (sqlite3_get_autocommit(connection) != 0) {
+    call_with_connection([&] {
+      Connection caller;
+      caller.set_handle(static_cast<void*>(&connection));
+      if (caller.is_discarding_errors()) {
+        code = kDeferredFailureCode;
+      } else if (caller.is_in_autocommit_mode()) {
         callbacks.prepare_rollback();
       }
     });
+    if (code != kDeferredFailureCode) {
+      has_failure = true;
+    }
     return report_error(code, database_name, cause);
   }
 };

@@ -15,6 +15,11 @@ namespace interlock::sqlite {
 class SchemaCookie {
  public:
   void record_reattachment() { is_unverified_ = schema_id_ != 0; }
+  // Call it before a transaction's first read.
+  void force_schema_reload() {
+    ++offset_;
+    ++visible_value_;
+  }
 
   std::uint32_t translate_read(std::uint32_t stored_value, std::uint64_t schema_id) {
     if (std::exchange(is_unverified_, false) && schema_id != schema_id_ &&

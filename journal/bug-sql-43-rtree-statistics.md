@@ -1,0 +1,14 @@
+# SQL-43: An R*Tree found no rows and stored none
+
+Found by failing each read of many statements in turn, for [SQL-42](bug-sql-42-discarded-statistics-error.md), and by an independent model's test of the clients. After one conflict or node failure, a connection's
+queries by ID returned no row, and its inserts committed nothing. The table had an auxiliary column, and the database was analyzed.
+
+**Cause.** `rtreeSqlInit` reads `sqlite_stat1`, skips its statements after an error, and then overwrites the error if there is an auxiliary column. The table stays
+open in that state.
+
+**Fix.** After such a failure, the connection's next transaction sees a higher schema cookie, so SQLite opens the table again. If the outer statement would run
+in the same transaction, a query fails as `table_list` does for a reader, and a write fails at the latest in its commit.
+
+**Tests.** `test_rtree_is_usable_after_a_failed_read_of_its_statistics`, `test_rtree_stores_a_repeated_insert_after_a_conflict`.
+
+**Cost.** A query can get `SQLITE_NOMEM`, and `schema_version` is above the stored one on that connection.
