@@ -10,6 +10,6 @@ list, so the script passed. Try-locks and NL requests stayed, and caused the sam
 **Fix.** The first pass suspends those too, so each deferred request is copied once after any request is queued.
 
 **Test.** `tests/bugs/deadlock/frozen_hot_table_stalls_master.py`, with and without `--null-locks`. The longest unrelated wait with that option fell
-from 3.3 s to 0.01 s. Its cases use `--no-demotion`, and so fail at 0102b31. Without that option the script can also show [NODE-25](bug-node-25-demotion-in-recovery.md).
+from 3.3 s to 0.01 s. The script also found [NODE-25](bug-node-25-demotion-in-recovery.md).
 
 **Cost.** None.

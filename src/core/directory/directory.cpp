@@ -12,7 +12,8 @@ Coverage make_coverage(const View& previous_view, const WitnessedMasters& master
   const bool covers_departures =
       frozen_shards != masters.frozen_shards.end() &&
       !(shard && std::ranges::binary_search(frozen_shards->second, *shard));
-  return {previous_view.members[node], covers_departures ? previous_view.epoch : 0};
+  const Coverage coverage{previous_view.members[node], covers_departures ? previous_view.epoch : 0};
+  return shard == get_home_shard(node) ? coverage.copy_without_master() : coverage;
 }
 
 }  // namespace
@@ -39,7 +40,8 @@ DirectoryAnswer Directory::look_up(const HashedName& name) const {
 
 Coverage Directory::get_coverage(const Entry& entry) const {
   const auto master = coverages_.find(entry.master_id);
-  return master != coverages_.end() && !entry.is_assigned ? master->second : Coverage();
+  const Coverage coverage = master != coverages_.end() ? master->second : Coverage();
+  return entry.is_assigned ? coverage.copy_without_master() : coverage;
 }
 
 void Directory::record_master(const HashedName& name, NodeId master, bool is_assigned) {
@@ -100,7 +102,7 @@ void Directory::reassign_shards(const View& previous_view, const WitnessedMaster
       const NodeId previous_owner = previous_map.get_owner(id);
       const bool is_witnessed = is_only_loss &&
                                 (masters.nodes & get_node_bit(previous_owner)) != 0 &&
-                                previous_map.find_witness(id, previous_owner) == local_node;
+                                previous_map.find_successor(id, previous_owner) == local_node;
       shard = {
           ShardState::registering, context_.view.epoch,
           is_witnessed ? make_coverage(previous_view, masters, previous_owner, id) : Coverage()};

@@ -15,6 +15,11 @@ struct Coverage {
   MemberId master = MemberId::none;   // The resource's former master.
   std::uint32_t departure_epoch = 0;  // Also each incarnation that had departed by this epoch.
   bool includes_repaired = false;     // Also each repaired one. The registry has all of its locks.
+
+  // For a resource on which the master's own locks have no witness.
+  Coverage copy_without_master() const {
+    return {MemberId::none, departure_epoch, includes_repaired};
+  }
 };
 
 // An incarnation has reported once it has finished a restoration in the epoch of the latest change

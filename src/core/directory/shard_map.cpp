@@ -22,11 +22,8 @@ namespace {
   return node;
 }
 
-// Returns the owner and its successor.
-std::pair<NodeId, NodeId> select_nodes(std::size_t shard, NodeMask nodes) {
-  if (shard >= kHashedShardCount && (nodes & get_node_bit(shard - kHashedShardCount)) != 0) {
-    return {shard - kHashedShardCount, shard - kHashedShardCount};
-  }
+// Returns the two nodes with the highest weights, or the only one twice.
+std::pair<NodeId, NodeId> select_nodes_by_weight(std::size_t shard, NodeMask nodes) {
   using WeightedNode = std::optional<std::pair<std::uint64_t, NodeId>>;
   WeightedNode first;
   WeightedNode second;
@@ -38,6 +35,16 @@ std::pair<NodeId, NodeId> select_nodes(std::size_t shard, NodeMask nodes) {
   });
   const NodeId owner = first ? first->second : 0;
   return {owner, second ? second->second : owner};
+}
+
+// Returns the owner and its successor.
+std::pair<NodeId, NodeId> select_nodes(std::size_t shard, NodeMask nodes) {
+  const NodeMask home_bit =
+      shard >= kHashedShardCount ? get_node_bit(shard - kHashedShardCount) : 0;
+  if ((nodes & home_bit) != 0 && nodes != home_bit) {
+    return {shard - kHashedShardCount, select_nodes_by_weight(shard, nodes & ~home_bit).first};
+  }
+  return select_nodes_by_weight(shard, nodes);
 }
 
 }  // namespace

@@ -106,21 +106,18 @@ void WitnessTable::handle_message(MemberId sender, const DepartedRecordsComplete
   if (!std::ranges::is_sorted(message.frozen_shards)) {
     throw ProtocolError("frozen_shards is not in ascending order");
   }
-  complete_masters_.frozen_shards[get_node(sender)] = message.frozen_shards;
+  const NodeId node = get_node(sender);
+  std::vector<ShardId>& shards = complete_masters_.frozen_shards[node] = message.frozen_shards;
+  if (!message.includes_home_shard) {
+    shards.insert(std::ranges::lower_bound(shards, get_home_shard(node)), get_home_shard(node));
+  }
+  replicated_nodes_ |= message.is_unconfirmed ? 0 : get_node_bit(node);
 }
 
 void WitnessTable::finish_departures() {
   std::erase_if(departed_record_sets_, [this](const auto& entry) {
     return !context_.view.has_departure(entry.second->get_owner());
   });
-}
-
-NodeMask WitnessTable::get_replicated_nodes() const {
-  NodeMask nodes = 0;
-  for (const auto& [node, shards] : complete_masters_.frozen_shards) {
-    nodes |= get_node_bit(node);
-  }
-  return nodes;
 }
 
 // In an epoch that this node has skipped, a master may have granted itself locks without it.
@@ -143,7 +140,7 @@ FinalRecords WitnessTable::install_view(const View& previous_view) {
   record_sets_ = {};
   unacknowledged_counts_ = {};
   complete_masters_ = {};
-  unacknowledged_nodes_ = 0;
+  unacknowledged_nodes_ = replicated_nodes_ = 0;
   return records;
 }
 

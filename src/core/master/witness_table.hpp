@@ -82,8 +82,8 @@ class WitnessTable {
   FinalRecords install_view(const View& previous_view);
   // Erases the records of recovered owners.
   void finish_departures();
-  // The masters whose records also cover the departures.
-  NodeMask get_replicated_nodes() const;
+  // The masters whose records also cover the departures, at every witness.
+  NodeMask get_replicated_nodes() const { return replicated_nodes_; }
 
   std::uint32_t get_record_count() const;
   void trim_memory(TrimBudget& budget);
@@ -96,6 +96,7 @@ class WitnessTable {
   std::map<std::pair<NodeId, MemberId>, std::unique_ptr<WitnessRecordSet>>
       departed_record_sets_;  // By master and owner.
   WitnessedMasters complete_masters_;
+  NodeMask replicated_nodes_ = 0;
   std::array<std::uint32_t, kMaxNodeCount> unacknowledged_counts_{};
   NodeMask unacknowledged_nodes_ = 0;
 };

@@ -11,10 +11,11 @@ void RetainedLockReplicator::install_view() {
   resource_cursor_.reset();
 }
 
-void RetainedLockReplicator::begin_replication() {
+void RetainedLockReplicator::begin_replication(MemberBarrier& barrier) {
   if (std::exchange(has_begun_, true)) {
     return;
   }
+  barrier_ = &barrier;
   lock_cursor_ = resource_cursor_ = 0;
   frozen_name_count_ = 0;
   frozen_shards_.clear();
@@ -84,9 +85,19 @@ void RetainedLockReplicator::finish_replication() {
       send_frozen_name(name);
     }
   });
+  send_completion(/*is_unconfirmed=*/true);
+  // A witness ignores records that a demotion of this node overtakes.
+  barrier_->start_barrier([this, epoch = context_.view.epoch] {
+    if (epoch == context_.view.epoch) {
+      send_completion(/*is_unconfirmed=*/false);
+    }
+  });
+}
+
+void RetainedLockReplicator::send_completion(bool is_unconfirmed) {
   context_.outbox.broadcast(
       context_.view.get_serving_nodes() & ~get_node_bit(context_.get_local_node()),
-      DepartedRecordsCompleteMessage{frozen_shards_});
+      DepartedRecordsCompleteMessage{frozen_shards_, /*includes_home_shard=*/true, is_unconfirmed});
 }
 
 }  // namespace interlock

@@ -1,6 +1,7 @@
 // Makes the retained locks at this master known to its witnesses.
 #pragma once
 
+#include "protocol/member_barrier.hpp"
 #include "recovery/takeover.hpp"
 
 namespace interlock {
@@ -16,7 +17,7 @@ class RetainedLockReplicator {
   void install_view();
   // Takes effect once per epoch. Every member must have reported, and every departed owner's locks
   // and bounds must have become retained locks, after which they can only end.
-  void begin_replication();
+  void begin_replication(MemberBarrier& barrier);
   bool has_background_work() const { return resource_cursor_.has_value(); }
   void run_slice();
 
@@ -29,11 +30,13 @@ class RetainedLockReplicator {
   bool send_resource(PoolIndex resource);
   void send_frozen_name(const HashedName& name);
   void finish_replication();
+  void send_completion(bool is_unconfirmed);
 
   NodeContext& context_;
   const Directory& directory_;
   Master& master_;
   const ReportTable& reports_;
+  MemberBarrier* barrier_ = nullptr;
   bool has_begun_ = false;
   ScanCursor lock_cursor_;
   ScanCursor resource_cursor_;

@@ -6,7 +6,6 @@ request CW. Meanwhile one session on each survivor locks and releases a name of 
 
 Trigger: the readers precede the writers, so 20,000 requests are deferred when each writer arrives.
 --null-locks: the readers request NL.
---no-demotion: excludes NODE-25, by which a demotion blocks the same names.
 --control: the same requests, with the writers first.
 """
 
@@ -24,8 +23,6 @@ PROBE_TIME_S = 5
 MAX_UNRELATED_WAIT_S = 1
 READER_MODE = "NL" if "--null-locks" in sys.argv else "CR"
 CONFIG = "[sessions]\nhas_recovery_handler = true\n"
-if "--no-demotion" in sys.argv:
-    CONFIG += "[policy]\nis_demotion_enabled = false\n"
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.hpp>

@@ -94,6 +94,39 @@ TEST_P(AssignedNameTest, StaysFrozenAtItsNextMaster) {
   }
 }
 
+TEST_P(AssignedNameTest, SurvivorsUnwitnessedNamesWaitOnlyForItsReport) {
+  const std::vector<std::string> retained_names{"@2/retained", make_name(kSecondNode, 1),
+                                                make_name(1, 0)};
+  const std::vector<std::string> free_names{"@2/free", make_name(kSecondNode, 1), make_name(1, 0)};
+  for (const std::vector<std::string>& names : {retained_names, free_names}) {
+    for (const std::string& name : names) {
+      for (int count = 0; count < 10; ++count) {
+        client_.release_lock(acquire_lock(kSecondNode, name, Mode::EX));
+      }
+      ASSERT_EQ(request_lock(kSecondNode, name, Mode::CR).outcome, StatusCode::ok);
+    }
+  }
+  for (const std::string& name : retained_names) {
+    acquire_lock(kFailingNode, name, Mode::CW);
+  }
+  crash_node();
+  fail_second_node();
+  if (GetParam() == SecondFault::pause) {
+    for (const std::string& name : free_names) {
+      EXPECT_FALSE(is_granted_at_once(0, name, Mode::EX)) << name;
+    }
+    cluster_.run_for(600ms);
+  }
+
+  for (const std::string& name : free_names) {
+    EXPECT_TRUE(is_granted_at_once(0, name, Mode::PW)) << name;
+  }
+  for (const std::string& name : retained_names) {
+    EXPECT_TRUE(is_granted_at_once(0, name, Mode::CW)) << name;
+    EXPECT_FALSE(is_granted_at_once(0, name, Mode::PR)) << name;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, AssignedNameTest, kSecondFaults);
 
 TEST_F(TakeoverTest, KeepsHomeShardFrozenAtItsNextMaster) {
@@ -162,6 +195,21 @@ TEST_F(AutomaticDemotionTest, ServesFreeNameOfMasterThatPausesDuringRecovery) {
   cluster_.run_for(100ms);
 
   EXPECT_EQ(lock.outcome, StatusCode::ok);
+}
+
+TEST_F(AutomaticDemotionTest, DemotionDoesNotOvertakeRetainedLockRecords) {
+  cluster_.run_for(3s);
+  injector_.crash_node(kFailingNode, true);
+  cluster_.wait_until([this] {
+    return cluster_.get_engine(0).get_rebuild_progress().phase == RebuildPhase::fencing;
+  });
+  cluster_.run_for(20ms);
+  injector_.cut_links(get_node_bit(kSecondNode), get_node_bit(1), false, 600ms);
+  cluster_.run_for(350ms);
+  injector_.pause_node(kSecondNode, 300ms);
+  cluster_.run_for(1s);
+
+  EXPECT_TRUE(is_granted_at_once(0, make_name(kSecondNode, 1), Mode::EX));
 }
 
 }  // namespace
