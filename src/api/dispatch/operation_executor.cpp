@@ -259,20 +259,27 @@ bool OperationExecutor::defer_end(HandleBinding& binding) {
   deferred.size = std::bit_cast<std::uint64_t>(context_.now);  // For the rest of its timeout.
   const Duration timeout = std::clamp(
       operation_.get_request_options().timeout.value_or(kMaxDeferral), Duration(), kMaxDeferral);
+  MonotonicTime end_time = context_.now + timeout;
+  // A conversion is a request, whose bound in a disk outage counts from the lapse of the lease.
+  if (const MonotonicTime lease_expiry = engine_.get_membership().get_lease_expiry();
+      operation_.type == OperationType::convert && lease_expiry < context_.now) {
+    end_time = std::clamp(lease_expiry + kMaxDeferral, context_.now, end_time);
+  }
   // Deadlines are rounded up, so that one scan serves many operations.
   const MonotonicTime deadline =
       operation_.port == 0
           ? kNever
-          : MonotonicTime(std::chrono::ceil<std::chrono::duration<std::int64_t, std::centi>>(
-                context_.now + timeout));
+          : MonotonicTime(
+                std::chrono::ceil<std::chrono::duration<std::int64_t, std::centi>>(end_time));
   context_.deferral_deadline = std::min(context_.deferral_deadline, deadline);
   return &barrier.defer_operation(scope, deferred, deadline);
 }
 
 void OperationExecutor::expire_deferred() {
   if (operation_.type == OperationType::convert) {
+    const Duration delay = context_.now - std::bit_cast<MonotonicTime>(operation_.size);
     return complete_deferred_conversion(
-        {operation_.has_flag(kTimeoutFlag) && Duration(operation_.argument) <= kMaxDeferral
+        {operation_.has_flag(kTimeoutFlag) && Duration(operation_.argument) <= delay
              ? StatusCode::timeout
              : StatusCode::retryable,
          "the conversion still waits for earlier disk writes", RetryCause::disk_outage});
