@@ -261,6 +261,18 @@ def test_fts5_totals_are_intact_after_a_repeated_insert(create_cluster, open_uri
     other.execute("INSERT INTO f(f, rank) VALUES ('integrity-check', 1)")
 
 
+def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, open_uri):
+    uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
+    other, writer = open_uri(uri), open_uri(uri)
+    other.execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    writer.executescript("BEGIN; INSERT INTO f VALUES ('word')")
+    other.executescript("BEGIN; INSERT INTO f_idx VALUES (0, zeroblob(20000), 0);"
+                        "DELETE FROM f_idx; COMMIT")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        writer.commit()
+    assert len({query_value(each, "PRAGMA schema_version") for each in (writer, other)}) == 1
+
+
 def test_failed_integrity_check_after_an_fts5_write_ends_the_transaction(create_cluster, open_uri):
     cluster = create_cluster(2).start()
     creator = open_uri(get_uri(cluster, 0, "db"))

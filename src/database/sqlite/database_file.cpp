@@ -272,7 +272,8 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
         connection_.is_checking_integrity()) {
       sqlite3_interrupt(connection_.get_handle());
     }
-    if (connection_.has_handle()) {
+    // In a commit, a virtual table only writes its buffers, which the rollback then discards.
+    if (connection_.has_handle() && code != kCommitConflictCode) {
       has_unusable_table_ |= connection_.is_opening_rtree() ||
                              (!was_lock_busy_ && connection_.is_using_virtual_table());
     }
