@@ -29,6 +29,8 @@ using disk::NbdCommand;
 constexpr std::size_t kMaxCommandSize = 1 << 20;
 constexpr std::size_t kMaxConcurrentFlushCount = 4;
 constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
+// While an operation is stalled. A large reply that the path drops has this time to precede it.
+constexpr Duration kStallProbeDelay = std::chrono::milliseconds(100);
 
 enum class OperationType : std::uint8_t { read, write, flush };
 
@@ -130,7 +132,7 @@ class DiskDataClient::Implementation {
     return {};
   }
 
-  bool is_stalled() const { return stalled_operation_count_ != 0; }
+  bool is_stalled() const { return stalled_operation_count_ != 0 && !is_probe_answered_; }
 
   Duration get_oldest_operation_age() const {
     const MonotonicTime start_time = oldest_start_time_;
@@ -173,6 +175,9 @@ class DiskDataClient::Implementation {
 
   // The channel gets only what it can send, so a failed connection attempt costs O(1).
   std::vector<NbdChannel*> fill_channel() {
+    channel_.set_probe_delay(stalled_operation_count_ != 0 ? kStallProbeDelay
+                                                           : kSilenceTimeout / 2);
+    is_probe_answered_ = channel_.is_probe_answered();
     confirm_flushed_operations();
     take_submitted_operations();
     oldest_start_time_ = operations_.empty() ? kNever : operations_.front().start_time;
@@ -351,6 +356,7 @@ class DiskDataClient::Implementation {
   const bool is_read_only_;
   std::atomic<std::size_t> operation_count_ = 0;
   std::atomic<int> stalled_operation_count_ = 0;
+  std::atomic<bool> is_probe_answered_ = false;  // The operations wait for the storage.
   std::atomic<MonotonicTime> oldest_start_time_ = kNever;
   std::atomic<bool> is_stopping_ = false;
   std::mutex submission_mutex_;

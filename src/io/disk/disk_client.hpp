@@ -63,7 +63,7 @@ class DiskDataClient {
   // Once the service may have lost a completed write that was not flushed, every flush fails.
   Status flush(CompletionCallback callback);
   // Whether an operation has waited for 2 s, and its latest attempt ended with a failed connection.
-  // A slow device does not cause this, since its connection still answers probes.
+  // False while the next connection answers probes, as beside a slow device.
   bool is_stalled() const;
   // Returns zero if no operation is outstanding.
   Duration get_oldest_operation_age() const;

@@ -82,7 +82,7 @@ MonotonicTime NbdChannel::get_next_deadline() const {
   if (is_open_ && !queued_.empty() && in_flight_.size() < kMaxInFlightCount) {
     return {};
   }
-  return last_activity_time_ + (is_open_ && !is_probing_ ? silence_timeout_ / 2 : silence_timeout_);
+  return last_activity_time_ + (is_open_ && !is_probing_ ? probe_delay_ : silence_timeout_);
 }
 
 void NbdChannel::run_iteration(MonotonicTime now, int poll_events) {
@@ -338,7 +338,8 @@ void NbdChannel::detect_silence(MonotonicTime now) {
         now, fmt::format("no answer for {} ms", silence_timeout_ / std::chrono::milliseconds(1)));
     return;
   }
-  NbdCommand probe{.complete = [](int /*error*/) {}};
+  is_probe_answered_ = false;
+  NbdCommand probe{.complete = [this](int /*error*/) { is_probe_answered_ = is_open_; }};
   const std::int64_t cookie = send_command(probe);
   if (cookie < 0 || is_connection_lost()) {
     fail_commands(now, kDisconnectedError, get_library_error());
@@ -346,8 +347,8 @@ void NbdChannel::detect_silence(MonotonicTime now) {
   }
   in_flight_.emplace(cookie, std::move(probe));
   is_probing_ = true;
-  // The probe gets half the timeout, even if this process was paused before it sent the probe.
-  last_activity_time_ = now - silence_timeout_ / 2;
+  // The probe gets the rest of the timeout, even if this process was paused before it sent it.
+  last_activity_time_ = now - probe_delay_;
   relay_bytes(now);
 }
 
@@ -374,6 +375,7 @@ void NbdChannel::close_connection(MonotonicTime now) {
   is_open_ = false;
   admission_poll_time_ = kNever;
   is_probing_ = false;
+  is_probe_answered_ = false;
 }
 
 void NbdChannel::fail_commands(MonotonicTime now, int error, std::string_view cause) {

@@ -72,6 +72,10 @@ class NbdChannel {
   const std::string& get_failure_cause() const { return failure_cause_; }
   // Whether a TLS handshake has failed for the commands that wait for a connection.
   bool has_key_failure() const { return key_failure_count_ != 0; }
+  // Whether the service has answered the latest probe, and so has received every earlier command.
+  bool is_probe_answered() const { return is_probe_answered_; }
+  // Sets the silence after which a probe is sent. The silence after which a connection fails stays.
+  void set_probe_delay(Duration delay) { probe_delay_ = delay; }
 
  private:
   void start_connection(MonotonicTime now);
@@ -110,6 +114,8 @@ class NbdChannel {
   MonotonicTime next_connection_time_;
   std::size_t key_failure_count_ = 0;  // Consecutive.
   bool has_retried_handshake_ = false;
+  bool is_probe_answered_ = false;
+  Duration probe_delay_ = silence_timeout_ / 2;
   ServiceIdentity identity_;
   std::uint64_t export_size_ = 0;
   std::uint64_t connection_count_ = 0;

@@ -2,10 +2,14 @@
 
 The image's file system is frozen for 6 s, which affects all nodes alike. Node 1 has one write in
 flight, and its connections to the service are reset once. Its path works throughout.
---control: no reset. Needs root, a loop device and `ss --kill`.
+--late: the reset follows after 2.5 s instead of 0.5 s.
+--pause: the service is instead paused for 3 s, and the stall lasts for 14 s.
+--control: no reset or pause. Needs root, a loop device and `ss --kill`.
 """
 
+import signal
 import subprocess
+import sys
 import time
 
 from harness import Cluster, run_reproduction
@@ -21,6 +25,20 @@ def reset_disk_connections(cluster, node_id):
         subprocess.check_output(["ss", "-HtK", "src", source, *destination])
 
 
+def interrupt_connections(cluster):
+    if "--pause" in sys.argv:
+        cluster.disk.send_signal(signal.SIGCONT if IS_CONTROL else signal.SIGSTOP)
+        time.sleep(3)
+        cluster.disk.send_signal(signal.SIGCONT)
+        time.sleep(11)
+        return
+    delay_s = 2.5 if "--late" in sys.argv else 0.5
+    time.sleep(delay_s)
+    if not IS_CONTROL:
+        reset_disk_connections(cluster, 1)
+    time.sleep(6 - delay_s)
+
+
 def reset_during_stall():
     cluster = Cluster(3)
     with mount_image_volume(cluster) as volume:
@@ -30,10 +48,7 @@ def reset_during_stall():
         try:
             run_command("fsfreeze", "--freeze", volume)
             holder.send("DISK.WRITE", 0, "sold", "seat")
-            time.sleep(0.5)
-            if not IS_CONTROL:
-                reset_disk_connections(cluster, 1)
-            time.sleep(5.5)
+            interrupt_connections(cluster)
         finally:
             run_command("fsfreeze", "--unfreeze", volume)
         holder.read_reply()
