@@ -32,6 +32,19 @@ void append_run(ImageMetadata& metadata, const ImagePosition& position,
   metadata.history.start_run(position, minimum_run_id);
 }
 
+// Returns the location that `metadata` records for the image at `file`. A restore of version 0.3.0
+// recorded the temporary name, which the first start of the service then replaced.
+ImageLocation get_recorded_location(const ImageMetadata& metadata,
+                                    const std::filesystem::path& file) {
+  ImageLocation location = metadata.history.location;
+  std::error_code error;
+  if (metadata.history.run_id == metadata.history.acceptance_run_id &&
+      location.path_hash == hash_image_path(weakly_canonical(file, error).native() + ".partial")) {
+    location.path_hash = hash_image_path(file);
+  }
+  return location;
+}
+
 }  // namespace
 
 PreviousImage inspect_previous_image(const ImageFile& file, const ImageOptions& options) {
@@ -41,7 +54,7 @@ PreviousImage inspect_previous_image(const ImageFile& file, const ImageOptions& 
   }
   const Result<ImageLocation> location =
       read_image_location(file.get_descriptor(), options.file, options.address);
-  return {metadata, location.is_ok() && *location == metadata.history.location};
+  return {metadata, location.is_ok() && *location == get_recorded_location(metadata, options.file)};
 }
 
 DiskImage::DiskImage(const ImageOptions& options)
@@ -62,7 +75,7 @@ Result<std::unique_ptr<DiskImage>> DiskImage::open(const ImageOptions& options) 
   }
   append_run(metadata, image->position_, 0);
   // A clone of the volume may differ from the original in either hash alone.
-  if (const ImageLocation& stored = metadata.history.location;
+  if (const ImageLocation stored = get_recorded_location(image->get_metadata(), options.file);
       stored.address_hash != 0 && (stored.address_hash != image->location_.address_hash ||
                                    stored.path_hash != image->location_.path_hash)) {
     metadata.relocation_run_id = metadata.history.run_id;
@@ -194,7 +207,8 @@ Status DiskImage::verify_history() const {
   if (may_repeat_tokens(recorded_position_)) {
     return make_refusal(StatusCode::invalid_argument, kRepeatedTokensCause);
   }
-  if (history.run_id != 0 && is_copy(history.location, location_)) {
+  if (history.run_id != 0 &&
+      is_copy(get_recorded_location(get_metadata(), options_.file), location_)) {
     return make_refusal(StatusCode::invalid_argument,
                         "it is a copy of the file that was last served, which may still be in use");
   }
