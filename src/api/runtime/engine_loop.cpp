@@ -34,7 +34,8 @@ EngineLoop::EngineLoop(NodeResources resources, NodePage& page,
   dispatcher_.add_embedded_client(std::move(channel));
 }
 
-NodeStatus EngineLoop::run(const std::function<void()>& report_join) {
+NodeStatus EngineLoop::run(MonotonicTime start_time, const std::function<void()>& report_join) {
+  engine_start_time_ = start_time;
   posix::request_low_latency();
   const posix::ThreadGroup& threads = *posix::ThreadGroup::get_current();
   for (bool has_joined = false; status_.state == NodeState::member;) {
@@ -74,15 +75,17 @@ bool EngineLoop::run_iteration() {
   if (request_.load(std::memory_order_acquire) != Request::none) [[unlikely]] {
     handle_request();
   }
-  if (context_.now >= deadline_ && get_node_state(engine_) == NodeState::member) {
+  if (context_.now >= std::max(deadline_, engine_start_time_) &&
+      get_node_state(engine_) == NodeState::member) {
     engine_.run_timers();
   }
   publish_membership();
   context_.publish_heartbeat();
   const bool has_completions = send_output();
-  deadline_ = std::min({engine_.get_next_deadline(), driver_.get_next_deadline(),
-                        context_.ports.get_next_deadline(), context_.deferral_deadline,
-                        leave_.get_next_deadline(), context_.now + kHeartbeatInterval});
+  deadline_ = std::min({std::max(engine_.get_next_deadline(), engine_start_time_),
+                        driver_.get_next_deadline(), context_.ports.get_next_deadline(),
+                        context_.deferral_deadline, leave_.get_next_deadline(),
+                        context_.now + kHeartbeatInterval});
   const MonotonicTime end_time = posix::read_boot_clock();
   if (has_input) {
     if (start_time >= session_spin_deadline_) {

@@ -19,7 +19,8 @@ class EngineLoop {
 
   // Returns why the node has stopped. Calls `report_join` once it is a member. After an exception
   // the engine may be inconsistent, and only stop_clients() and close() may follow.
-  NodeStatus run(const std::function<void()>& report_join);
+  // The engine begins its join at `start_time`.
+  NodeStatus run(MonotonicTime start_time, const std::function<void()>& report_join);
   // Ends the lease and the disk operations, and then every call of every client.
   void stop_clients(NodeState state, std::string_view reason) noexcept;
   // Closes the port and every connection.
@@ -69,6 +70,7 @@ class EngineLoop {
   const FutexWaker wake_futex_ = std::bind_front(&SendThread::wake_futex, &send_thread_);
 
   SpinPolicy spin_policy_;
+  MonotonicTime engine_start_time_;
   MonotonicTime deadline_;  // Of the next timer. It changes only in an iteration with work.
   // Sessions often run on this core for a shorter time, and would only suffer from a suspension.
   posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8),

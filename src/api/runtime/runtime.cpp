@@ -233,6 +233,7 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
       throw std::runtime_error("the node has stopped");  // This ends the endpoint's thread.
     }
   };
+  admin::JoinDelay join_delay = connections_ ? connections_->get_join_delay() : admin::JoinDelay();
   return {config_,
           node,
           run_on_engine,
@@ -243,7 +244,8 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
           [this] { return connections_ || has_published_socket_; },
           std::bind_front(&NodeLog::log_operator_action, &log_),
           find_cpu_protection(!connections_),
-          update_seen_disk_state(config_.cluster_id, node, {}).record};
+          update_seen_disk_state(config_.cluster_id, node, {}).record,
+          std::move(join_delay)};
 }
 
 SessionDescription Runtime::describe_owner(LockId lock) {
@@ -412,7 +414,7 @@ void Runtime::run_engine_thread() {
         timeout != Duration::zero()) {
       idle_process_monitor.emplace(loop_, timeout, log_.get_logger());
     }
-    status = loop_.run([this] { report_join_or_stop(); });
+    status = loop_.run(inspector_.join_delay.end_time, [this] { report_join_or_stop(); });
     const MembershipAgent& membership = loop_.get_engine().get_membership();
     is_departure_recorded_ = !membership.get_record().make_view().contains(membership.get_self());
     // After a leave with no write lock, no process has a reason to write.

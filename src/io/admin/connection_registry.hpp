@@ -20,6 +20,12 @@ inline constexpr std::string_view kTerminationRefusal =
     "the node has a fence_agent, so the process could still write to its own storage. Kill the "
     "process, or evict the node";
 
+// An incarnation answers operators from its start, but asks to join only at `end_time`.
+struct JoinDelay {
+  MonotonicTime end_time;  // On the boot clock.
+  std::string reason;
+};
+
 // The socket server fills it. A connection's ID is the notice context of its locks. Thread-safe.
 class ConnectionRegistry {
  public:
@@ -32,6 +38,9 @@ class ConnectionRegistry {
   // node uses it too, whatever the file holds by then. Set before the first one opens.
   void set_config(ClusterConfig config) { config_ = std::move(config); }
   const ClusterConfig& get_config() const { return config_; }
+  // Set while no incarnation exists.
+  void set_join_delay(JoinDelay delay) { join_delay_ = std::move(delay); }
+  const JoinDelay& get_join_delay() const { return join_delay_; }
 
   // Passes the process ID of each present and later entry to `observer`, which may be empty.
   // Returns its first error.
@@ -96,6 +105,7 @@ class ConnectionRegistry {
   }
 
   ClusterConfig config_;
+  JoinDelay join_delay_;
   std::function<Status(pid_t)> process_observer_;
   posix::EventDescriptor descriptor_;
   mutable std::mutex mutex_;

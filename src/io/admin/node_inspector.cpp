@@ -96,6 +96,9 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
   if (!posix::is_client_descriptor(posix::FileDescriptor(::open("/", O_PATH | O_CLOEXEC)).get())) {
     report.exhausted_descriptor_limit = posix::get_descriptor_limit();
   }
+  if (report.time < join_delay.end_time) {
+    report.state_reason = join_delay.reason;
+  }
   if (report.record.epoch == 0) {
     report.record_revision = previous_record.revision;
     if (previous_record.revision != 0) {

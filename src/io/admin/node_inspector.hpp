@@ -5,6 +5,7 @@
 #include <map>
 
 #include "admin/client/record_client.hpp"
+#include "admin/connection_registry.hpp"
 #include "admin/messages.hpp"
 #include "config/cluster_config.hpp"
 #include "disk/position_tracker.hpp"
@@ -33,6 +34,7 @@ struct NodeInspector {
   CpuProtection cpu_protection = CpuProtection::none;
   // Of the previous incarnation in this process. It is reported until the node has read a record.
   StoredRecord previous_record;
+  JoinDelay join_delay;
 
   // Occupies that thread for a time that depends only on the number of members.
   NodeReport make_report(const StatusQuery& query) const;

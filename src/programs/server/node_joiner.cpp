@@ -3,6 +3,7 @@
 #include <spdlog/logger.h>
 
 #include "config/cluster_config.hpp"
+#include "posix/clock.hpp"
 #include "runtime/server_hooks.hpp"
 
 namespace interlock::server {
@@ -48,10 +49,14 @@ JoinResult join_cluster(const JoinOptions& options, bool is_rejoin,
                  : std::move(result);
     }
     options.rejoin_count += code == StatusCode::fenced ? 1 : 0;
-    options.logger.warn("the join failed, and is retried: {}", result.get_status().get_message());
-    std::this_thread::sleep_for(is_image_refusal(result.get_status().get_message())
-                                    ? kImageRefusalRetryDelay
-                                    : kRetryDelay);
+    const std::string reason = result.get_status().get_message();
+    options.logger.warn("the join failed, and is retried: {}", reason);
+    if (is_image_refusal(reason)) {  // `status` and `restore` need its answers meanwhile.
+      options.registry->set_join_delay(
+          {posix::read_boot_clock() + kImageRefusalRetryDelay, reason});
+    } else {
+      std::this_thread::sleep_for(kRetryDelay);
+    }
   }
 }
 

@@ -22,6 +22,7 @@ def reproduce_fault():
             client.send("DISK.READ", 0, 4)
             log_path = cluster.directory / "node-0.log"
             assert wait_until(lambda: "the join failed" in log_path.read_text(), 20)
+            time.sleep(0.3)  # Between two attempts.
         output = cluster.run_operator_command("status").stdout
         assert cluster.nodes[0].poll() is None
         return "down" in output.split(), output

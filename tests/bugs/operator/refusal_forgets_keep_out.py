@@ -3,6 +3,7 @@
 restore  The service loses its volume and formats an image. The operator restores a backup.
 accept   The image and disk.state are reverted. The operator accepts the image.
 --after-backup: the keep-out follows the backup or snapshot. Otherwise that has it too.
+--at-once: the command follows the stop of the service at once, between two attempts to join.
 --control: the service does not start on the wrong image, so the nodes refuse nothing.
 """
 import signal
@@ -12,6 +13,8 @@ import time
 from disk_fixture import (IS_CONTROL, access_seat, read_files, run_checked_command, start_disk,
                           stop_disk, write_files)
 from harness import Cluster, run_reproduction, wait_until
+
+REFUSAL_COUNT = 2 if "--at-once" in sys.argv else 1
 
 
 def repair_refused_image():
@@ -38,10 +41,10 @@ def repair_refused_image():
         if not IS_CONTROL:
             start_disk(cluster)
             assert wait_until(lambda: all(
-                "Provide the current" in cluster.read_log(f"node-{node_id}")
+                cluster.read_log(f"node-{node_id}").count("Provide the current") >= REFUSAL_COUNT
                 for node_id in range(3)), 15)
             stop_disk(cluster)
-        time.sleep(2)
+        time.sleep(0 if "--at-once" in sys.argv else 2)
         print(run_checked_command(cluster, *(
             ["accept-image"] if sys.argv[1] == "accept"
             else ["restore", cluster.directory / "backup"])))
