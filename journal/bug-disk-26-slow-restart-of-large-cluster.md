@@ -1,4 +1,4 @@
-# DISK-26: many nodes on few CPUs regain their leases slowly after a restart of the disk service (open in part)
+# DISK-26: many nodes on few CPUs regain their leases slowly after a restart of the disk service
 
 **Found by.** An independent model's review of the fix of DISK-8.
 
@@ -11,7 +11,7 @@ handshakes, and so starved the service that had to answer. See [NODE-30](bug-nod
 **Result.** With that fix, six runs needed 2.2 to 4.8 s, against 6.2 to 15.6 s in five runs just before it. That is below the 7.5 s
 after which requests fail.
 
-**The rest.** A trace shows 3 or 4 rounds of the split check per node, each with a TLS handshake with every other node. Only the first
+**The rest** is [DISK-42](bug-disk-42-restart-connects-all-pairs.md). A trace shows 3 or 4 rounds of the split check per node, each with a TLS handshake with every other node. Only the first
 is needed to find another run, but the later ones notice a node that has withdrawn its agreement, so they were kept.
 
 **Failed attempts.** Repeating the query to only one node in each attempt gave 3.3 and 5.2 s. Also keeping the disk connections

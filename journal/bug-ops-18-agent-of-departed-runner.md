@@ -8,6 +8,9 @@
 to kill the other user's. The target sees a silent runner, as after a power loss of that host. There it must start, alone if need be, so its wait is finite.
 The agent's command has no epoch that the storage could check. A power agent for the runner's host ends both processes, if a member is left to run it.
 
+The argument does not cover a runner that restarts while the other user's process lives: it could ask the target to wait. That was not built. The runner is no member then,
+so it needs a new message, and it helps only if the restart precedes the end of the target's wait.
+
 **Effect.** The storage refuses the member's I/O until its next start. No two writers result, since the late command only fences.
 
 **Test.** `tests/bugs/operator/suspended_agent_fences_member.py` is an expected failure.
