@@ -12,6 +12,9 @@ that survivor. So it must continue in both, and the other side, which it cannot 
 | `exact-clone`: a clone has the same inode, birth time, host name, path and address. | The original has restarted, and the other nodes have crashed. A clone of a virtual machine repeats every byte that the service can read. |
 | `unlisted`: the configurations omit each other. | The operator has removed the other nodes for good, or runs a staging cluster. Either must start. No process has the other side's addresses. |
 
+A second reading found two cases with other inputs, which [DISK-38](bug-disk-38-known-copy-is-ignored.md) fixes. The machine ID would tell some clones of a volume from
+the original. But a volume that moves to another machine under the same host name has the same inputs, and is an unchanged image.
+
 A majority of the configured nodes would exclude the first two, but would break the promise that one node carries on.
 
 **Test.** These cases of `tests/bugs/disk/unreachable_copy.py` are expected failures.

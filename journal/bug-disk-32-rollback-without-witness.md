@@ -12,6 +12,8 @@ unchanged image, and must continue, and a backup must succeed.
 | It was a paused member, or needed more than 25 ms. | A longer wait must end with its eviction, which gives the first variant. |
 | `backup` can ask only such a node. | It has the same evidence as that node. |
 
+The argument failed for a node that can read the writer's state file, which [DISK-39](bug-disk-39-local-state-file-is-ignored.md) fixes.
+
 When a node that knows the write returns, the image is refused. That fails if the node could not write its state file and has restarted. It also fails
 after 64 runs in which the others have made more changes than were lost, since the metadata has a fixed size and the node must be able to rejoin.
 

@@ -347,7 +347,10 @@ def test_lease_does_not_resume_while_a_node_uses_a_copy(start_cluster, create_cl
         cluster.disk.send_signal(signal.SIGCONT)
     wait_for_log(cluster, 0, f"node 1 at {cluster.addresses[2]} uses another copy")
     assert not cluster.get_info(0)["lease_valid"]
-    cluster.stop_node(1)
+    cluster.stop_node(1)  # To node 0, that is the same as a firewall.
+    wait_for_log(cluster, 0, "`interlock evict 1 --keep-out`")
+    assert not cluster.get_info(0)["lease_valid"]
+    run_successfully("evict", 1, "--keep-out", "--config", cluster.config_file)
     wait_for_lease(cluster, 0)
 
 
@@ -531,6 +534,7 @@ def test_node_notices_a_reverted_host_whose_only_writer_is_silent(start_cluster)
     revert_host = save_disk_files(cluster)
     write_bytes(cluster, 0, "sold")
     cluster.pause_node(0)
+    (cluster.directory / "node-0.state").unlink()  # As on a host of its own.
     stop_processes(cluster.disk)
     revert_host()
     (cluster.directory / "disk.state").unlink()  # It may have been saved later than the image.

@@ -56,14 +56,33 @@ Result<bool> is_position_continued(const ClusterConfig& config, NodeId node,
   return error == 0 && !channel.get_identity().is_relocated;
 }
 
+// Returns the other nodes, with an entry for each address that one may have. The current file
+// has the nodes that were added or moved since this one started.
+std::vector<NodeConfig> list_possible_peers(const NodeInspector& inspector) {
+  std::vector<NodeConfig> peers;
+  const auto add_peer = [&](const NodeConfig& node) {
+    if (node.id != inspector.node && std::ranges::none_of(peers, [&](const NodeConfig& peer) {
+          return peer.id == node.id && peer.address == node.address;
+        })) {
+      peers.push_back(node);
+    }
+  };
+  if (const Result<ClusterConfig> current = load_config(inspector.config.source_file);
+      current.is_ok() && current->cluster_id == inspector.config.cluster_id) {
+    std::ranges::for_each(current->nodes, add_peer);
+  }
+  std::ranges::for_each(inspector.config.nodes, add_peer);
+  return peers;
+}
+
 // Decides one request of the RunGate, in as many attempts as that needs.
 class RunVerifier {
  public:
   RunVerifier(const NodeInspector& inspector, const disk::RunGate::Request& request,
               std::stop_token stop_token)
       : inspector_(inspector), request_(request), stop_token_(std::move(stop_token)) {
-    for (const NodeConfig& node : inspector.config.nodes) {
-      undecided_nodes_ |= node.id != inspector.node ? get_node_bit(node.id) : 0;
+    for (const NodeConfig& node : peers_) {
+      undecided_nodes_ |= get_node_bit(node.id);
     }
   }
 
@@ -95,6 +114,11 @@ class RunVerifier {
     return inspector_.disk_positions.get_position().image_id;
   }
 
+  bool is_image_unchanged() const {
+    return get_seen_image_id() != 0 && !request_.identity.is_relocated &&
+           !inspector_.disk_positions.is_move_pending();
+  }
+
   void query_nodes(NodeMask nodes, std::uint64_t claimed_run_id) {
     const ClusterConfig& config = inspector_.config;
     const StatusQuery query{.includes_keys = false, .claimed_disk_run_id = claimed_run_id};
@@ -103,19 +127,35 @@ class RunVerifier {
       return;
     }
     std::vector<NodeRequest> requests;
-    visit_nodes(nodes, [&](NodeId node) {
-      const QueryHeader header{.cluster_id = config.cluster_id, .node = node};
-      requests.push_back({config.find_node(node)->address, encode(header) + encode(query)});
-    });
+    std::vector<NodeId> targets;
+    for (const NodeConfig& peer : peers_) {
+      const auto known = answering_addresses_.find(peer.id);
+      if ((nodes & get_node_bit(peer.id)) != 0 &&
+          (known == answering_addresses_.end() || known->second == peer.address)) {
+        const QueryHeader header{.cluster_id = config.cluster_id, .node = peer.id};
+        requests.push_back({peer.address, encode(header) + encode(query)});
+        targets.push_back(peer.id);
+      }
+    }
     const auto answers = exchange_messages(config.key_file, load_current_keys(config.key_file).keys,
                                            requests, answer_timeout_, stop_token_);
-    auto answer = answers.begin();
-    visit_nodes(nodes, [&](NodeId node) { record_answer(node, *answer++); });
+    visit_nodes(nodes, [&](NodeId node) {
+      answering_addresses_.erase(node);
+      NodeReport report;
+      for (std::size_t index = 0; index < targets.size() && report.version.empty(); ++index) {
+        if (targets[index] == node) {
+          report = decode_answer<NodeReport>(answers[index]);
+        }
+        if (!report.version.empty()) {
+          answering_addresses_[node] = requests[index].address;
+        }
+      }
+      record_answer(node, std::move(report));
+    });
   }
 
   // Only a request for this run is agreement. Any other node may yet start on another image.
-  void record_answer(NodeId node, const Result<std::string>& answer) {
-    auto report = decode_answer<NodeReport>(answer);
+  void record_answer(NodeId node, NodeReport report) {
     is_run_in_use_ |= report.disk_run_id == get_run_id();
     if (report.requested_disk_run_id == get_run_id()) {
       requesting_nodes_ |= get_node_bit(node);
@@ -160,6 +200,10 @@ class RunVerifier {
     lease_start_time_ = std::min(lease_start_time_, now);
     const bool is_renewed =
         now - lease_start_time_ >= 2 * report.record.timing.lease_period + answer_timeout_;
+    // A later attempt must not take the silence of `node` for a crash.
+    if (is_renewed && get_seen_image_id() != 0) {
+      inspector_.disk_positions.record_pending_move();
+    }
     return {is_renewed ? StatusCode::io_error : StatusCode::retryable,
             is_renewed
                 ? fmt::format("{} uses another copy of the disk image than the one at {}, so its "
@@ -175,13 +219,14 @@ class RunVerifier {
   // On an unchanged image, a single node must be able to continue. On a new or relocated one, the
   // first node needs the agreement of all others, since they may continue on the original. So does
   // one that cannot tell whether the others have moved to a copy: it has no state file, or has
-  // agreed to that move.
+  // agreed to that move, or has found a node on the copy.
   Status verify_required_answers() {
     const std::uint64_t seen_image_id = get_seen_image_id();
-    if (undecided_nodes_ == 0 || is_run_in_use_ ||
-        (seen_image_id != 0 && !request_.identity.is_relocated &&
-         !inspector_.disk_positions.is_move_pending())) {
+    if (undecided_nodes_ == 0 || is_run_in_use_) {
       return {};
+    }
+    if (is_image_unchanged()) {
+      return verify_local_positions();
     }
     const Result<StoredRecord> stored =
         RecordClient(inspector_.config, kRequiredAnswerTimeout).read_record();
@@ -197,8 +242,43 @@ class RunVerifier {
     return verdict;
   }
 
+  // The state file of a silent node on this host can prove that the image was reverted.
+  Status verify_local_positions() const {
+    const auto get_order = [](const disk::ImagePosition& position) {
+      return std::tuple(position.run_id, position.flush_count, position.sequence);
+    };
+    disk::ImagePosition newest = inspector_.disk_positions.get_position();
+    const NodeConfig* newest_node = nullptr;
+    for (const NodeConfig& node : peers_) {
+      if ((undecided_nodes_ & get_node_bit(node.id)) == 0 ||
+          !transport::has_loopback_host(node.address)) {
+        continue;
+      }
+      if (const Result<disk::StoredState> state = load_node_state(inspector_.config, node);
+          state.is_ok() && state->position.image_id == request_.identity.position.image_id &&
+          get_order(state->position) > get_order(newest)) {
+        newest = state->position;
+        newest_node = &node;
+      }
+    }
+    if (newest_node == nullptr) {
+      return {};
+    }
+    const Result<bool> is_continued =
+        is_position_continued(inspector_.config, newest_node->id, newest);
+    if (!is_continued.is_ok() || *is_continued) {
+      return is_continued.get_status();
+    }
+    return {
+        StatusCode::retryable,
+        fmt::format(
+            "the state file of {} records changes that the image lacks. Put the current image back "
+            "or accept this one. If that node has used a clone, stop it and delete the file",
+            describe_node(newest_node->id))};
+  }
+
   Status verify_new_image() const {
-    for (const NodeConfig& node : inspector_.config.nodes) {
+    for (const NodeConfig& node : peers_) {
       if ((undecided_nodes_ & get_node_bit(node.id)) != 0 &&
           !is_unused_local_node(inspector_.config, node)) {
         return {StatusCode::retryable,
@@ -212,7 +292,7 @@ class RunVerifier {
   }
 
   Status verify_unknown_image(const MembershipRecord& record) {
-    for (const NodeConfig& node : inspector_.config.nodes) {
+    for (const NodeConfig& node : peers_) {
       if ((undecided_nodes_ & ~record.excluded_nodes & get_node_bit(node.id)) != 0 &&
           (request_.identity.is_relocated || !is_unused_local_node(inspector_.config, node)) &&
           !is_local_node_on_this_image(node)) {
@@ -258,7 +338,7 @@ class RunVerifier {
     return make_wait_verdict(
         request_.identity.is_relocated
             ? "the image was copied or moved, and {} may still use the original"
-            : "this node has last reached a copied or moved image, which {} may use",
+            : "this node has last found a copied or moved image, which {} may use",
         static_cast<NodeId>(std::countr_zero(awaited_nodes)));
   }
 
@@ -273,12 +353,14 @@ class RunVerifier {
 
   std::string describe_node(NodeId node) const {
     return fmt::format("node {} at {}", node,
-                       format_address(inspector_.config.find_node(node)->address));
+                       format_address(std::ranges::find(peers_, node, &NodeConfig::id)->address));
   }
 
   const NodeInspector& inspector_;
   const disk::RunGate::Request request_;
   const std::stop_token stop_token_;
+  const std::vector<NodeConfig> peers_ = list_possible_peers(inspector_);
+  std::map<NodeId, Address> answering_addresses_;  // Of each node's latest query, if answered.
   const MonotonicTime start_time_ = std::chrono::steady_clock::now();
   // A member writes no heartbeat while it waits, so each optional wait stays below this.
   const Duration suspicion_timeout_ = inspector_.config.timing.suspicion_timeout;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "admin/client/formatting.hpp"
 #include "admin/messages.hpp"
 #include "admin/node_exchange.hpp"
@@ -12,6 +14,8 @@ namespace interlock::cli {
 namespace {
 
 constexpr Duration kNodeTimeout = std::chrono::seconds(3);
+// A rejoining node closes its port for less than this between two attempts.
+constexpr Duration kRejoinGap = std::chrono::milliseconds(300);
 // A silent node delays each backup by this much.
 constexpr Duration kPositionTimeout = std::chrono::seconds(1);
 
@@ -45,25 +49,61 @@ Status make_unknown_token_error(std::string_view cause) {
                       cause)};
 }
 
+// Returns one answer for each configured node. Repeats the queries that failed before the timeout.
+Result<std::vector<Result<std::string>>> request_reports_across_rejoin(
+    const ClusterConfig& config) {
+  auto answers = request_node_reports(config, config.nodes, kNodeTimeout);
+  INTERLOCK_RETURN_IF_ERROR(answers.get_status());
+  std::vector<NodeConfig> nodes;
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < config.nodes.size(); ++index) {
+    if (const Result<std::string>& answer = (*answers)[index];
+        !answer.is_ok() && !answer.get_status().get_message().starts_with("timed out")) {
+      nodes.push_back(config.nodes[index]);
+      indices.push_back(index);
+    }
+  }
+  if (!nodes.empty()) {
+    std::this_thread::sleep_for(kRejoinGap);
+    auto repeated_answers = request_node_reports(config, nodes, kNodeTimeout);
+    INTERLOCK_RETURN_IF_ERROR(repeated_answers.get_status());
+    for (std::size_t index = 0; index < indices.size(); ++index) {
+      (*answers)[indices[index]] = std::move((*repeated_answers)[index]);
+    }
+  }
+  return answers;
+}
+
+// Returns whether the node of `report` counts a node of `config` as its peer.
+bool lists_configured_node(const ClusterConfig& config, const admin::NodeReport& report) {
+  return std::ranges::any_of(list_shared_settings(config), [&report](const Setting& own) {
+    return own.key.starts_with("node.") && own.key.ends_with(".address") &&
+           std::ranges::any_of(report.settings, [&own](const Setting& other) {
+             return other.key == own.key && other.value == own.value;
+           });
+  });
+}
+
 }  // namespace
 
 Result<std::vector<Result<std::string>>> request_node_reports(const ClusterConfig& config,
                                                               const std::vector<NodeConfig>& nodes,
-                                                              Duration timeout) {
+                                                              Duration timeout,
+                                                              bool includes_settings) {
   const Result<std::vector<PresharedKey>> keys = load_keys(config.key_file);
   INTERLOCK_RETURN_IF_ERROR(keys.get_status());
   std::vector<admin::NodeRequest> requests;
   for (const NodeConfig& node : nodes) {
     const admin::QueryHeader header{.cluster_id = config.cluster_id, .node = node.id};
-    requests.push_back(
-        {node.address, encode(header) + encode(admin::StatusQuery{.includes_keys = false})});
+    requests.push_back({node.address, encode(header) + encode(admin::StatusQuery{
+                                                           .includes_keys = includes_settings})});
   }
   return admin::exchange_messages(config.key_file, *keys, requests, timeout);
 }
 
 Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
                                                   bool has_highest_token) {
-  const auto answers = request_node_reports(config, config.nodes, kNodeTimeout);
+  const auto answers = request_reports_across_rejoin(config);
   INTERLOCK_RETURN_IF_ERROR(answers.get_status());
   const disk::ImagePosition service_position = load_stored_position(config, config.disk.pid_file);
   AcceptanceSurvey survey{service_position.sequence, service_position.run_id,
@@ -160,7 +200,8 @@ Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterCon
   return positions;
 }
 
-Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record) {
+Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record,
+                               bool has_highest_token) {
   std::vector<NodeConfig> nodes;
   for (const MemberEntry& member : record.members) {
     const Result<Address> address = parse_address(member.address);
@@ -168,10 +209,20 @@ Status verify_unlisted_members(const ClusterConfig& config, const MembershipReco
       nodes.push_back({.id = get_node(member.id), .address = *address});
     }
   }
-  const auto answers = request_node_reports(config, nodes, kNodeTimeout);
+  const auto answers =
+      request_node_reports(config, nodes, kNodeTimeout, /*includes_settings=*/true);
   INTERLOCK_RETURN_IF_ERROR(answers.get_status());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if ((*answers)[index].get_status().get_code() != admin::kConnectionRefusedCode) {
+    const Result<std::string>& answer = (*answers)[index];
+    if (has_highest_token &&
+        lists_configured_node(config, admin::decode_answer<admin::NodeReport>(answer))) {
+      return {StatusCode::invalid_argument,
+              fmt::format("node {} at {} is running, and the configuration omits it, although both "
+                          "have a node address in common. Add it to the configuration, or stop it. "
+                          "A separate cluster needs its own node addresses",
+                          nodes[index].id, format_address(nodes[index].address))};
+    }
+    if (!has_highest_token && answer.get_status().get_code() != admin::kConnectionRefusedCode) {
       return make_unknown_token_error(fmt::format(
           "node {} at {} is a member that the configuration omits, and may still grant locks on "
           "the original image. Add it to the configuration, or make sure that it is stopped",

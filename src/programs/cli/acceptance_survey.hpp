@@ -26,7 +26,8 @@ struct AcceptanceSurvey {
 // Returns one encoded NodeReport, or an error, for each of `nodes`.
 Result<std::vector<Result<std::string>>> request_node_reports(const ClusterConfig& config,
                                                               const std::vector<NodeConfig>& nodes,
-                                                              Duration timeout);
+                                                              Duration timeout,
+                                                              bool includes_settings = false);
 
 // Unless `has_highest_token`, fails if the result may not cover every issued fencing token.
 Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
@@ -41,7 +42,9 @@ Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey
 Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config);
 
 // Fails if a member of `record` that `config` omits may be running. No node of `config` would ask
-// it which image it uses.
-Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record);
+// it which image it uses. With `has_highest_token`, it must also answer, and list a node of
+// `config`.
+Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record,
+                               bool has_highest_token);
 
 }  // namespace interlock::cli

@@ -167,8 +167,8 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
       return is_own_image(survey, previous.metadata, metadata, image_id);
     }));
   }
-  if (!highest_token && !previous.is_replaced_in_place) {
-    INTERLOCK_RETURN_IF_ERROR(verify_unlisted_members(config, newest));
+  if (!previous.is_replaced_in_place) {
+    INTERLOCK_RETURN_IF_ERROR(verify_unlisted_members(config, newest, highest_token.has_value()));
   }
   const std::uint64_t used_epoch = std::max<std::uint64_t>(
       record.epoch, highest_token.value_or(0) >> FencingClock::kCounterBitCount);

@@ -4,6 +4,7 @@ Node 0 writes. The image and disk.state return to their earlier content, and nod
 last-member  All other nodes are paused right after the write.
 power-loss   Node 3 is the writer and the only member. Its host loses power right after the write.
 absent       Node 3 is stopped during the write, and all other nodes are paused after it.
+shared-host  The same, but node 3 can read their state files.
 --backup: `backup` reads instead, on a host without state files. In the case no-node, none runs.
 --control: no rollback.
 """
@@ -55,6 +56,8 @@ def read_through_node(cluster):
     while (cluster.nodes[3].poll() is None
            and cluster.read_log("node-3").count("the join failed, and is retried") < 2):
         assert time.monotonic() < deadline, cluster.read_log("node-3")
+        if CASE == "shared-host" and "changes that the image lacks" in cluster.read_log("node-3"):
+            return None
         with contextlib.suppress(OSError), contextlib.closing(cluster.connect(3)) as client:
             if (reply := client.execute("DISK.READ", 0, 4)) in ("free", "sold"):
                 return reply
@@ -94,7 +97,7 @@ def read_after_rollback():
                 "\nid = 3\n", '\nid = 3\npid_file = "volume/node-3.pid"\n'))
             cluster.start_node(3)
             assert wait_until((cluster.directory / "node-3.sock").exists, 20)
-        elif CASE in ("absent", "no-node"):
+        elif CASE in ("absent", "shared-host", "no-node"):
             cluster.stop_node(3, signal.SIGTERM)
         writer = cluster.connect(3 if CASE == "power-loss" else 0)
         writer.acquire_lock("seat", "EX")
@@ -114,8 +117,10 @@ def read_after_rollback():
         else:
             for node_id in range(3):
                 cluster.pause_node(node_id)
+                if CASE != "shared-host":  # As on a host of its own.
+                    (cluster.directory / f"node-{node_id}.state").unlink()
         restart_disk(cluster, {} if "--control" in sys.argv else snapshot)
-        if CASE in ("power-loss", "absent"):
+        if CASE in ("power-loss", "absent", "shared-host"):
             cluster.start_node(3)
         value = None if CASE == "no-node" else read_through_node(cluster)
         if "--backup" in sys.argv:
