@@ -40,8 +40,8 @@ void read_keys(const std::filesystem::path& key_file, NodeReport& report) {
 
 // A node takes its peers' addresses from the record. So those with which it started have no
 // effect, and the ones in its current file replace them.
-void read_settings(ClusterConfig config, NodeId own_node, NodeReport& report) {
-  const Result<ClusterConfig> current_config = load_config(config.source_file);
+void read_settings(ClusterConfig config, const Result<ClusterConfig>& current_config,
+                   NodeId own_node, NodeReport& report) {
   for (NodeConfig& node : config.nodes) {
     const NodeConfig* current_node =
         current_config.is_ok() ? current_config->find_node(node.id) : nullptr;
@@ -62,7 +62,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
                     .max_transaction_count = config.limits.max_transaction_count};
   if (query.includes_keys) {
     read_keys(config.key_file, report);
-    read_settings(config, node, report);
+    read_settings(config, load_current_config(), node, report);
     const std::filesystem::path& socket_file = config.find_node(node)->socket_file;
     if (std::error_code error; needs_socket_file() && !is_socket(socket_file, error)) {
       report.missing_socket_file = socket_file;
@@ -125,6 +125,13 @@ std::map<NodeId, Address> NodeInspector::list_member_addresses() const {
     }
   });
   return addresses;
+}
+
+Result<ClusterConfig> NodeInspector::load_current_config() const {
+  if (std::error_code error; !is_regular_file(config.source_file, error)) {
+    return Status(StatusCode::io_error, "source_file is not a regular file");
+  }
+  return load_config(config.source_file);
 }
 
 LockEntry NodeInspector::make_entry(const LockDescription& lock) const {

@@ -39,6 +39,8 @@ struct NodeInspector {
   // Occupies that thread for a time that depends only on the number of members.
   NodeReport make_report(const StatusQuery& query) const;
   std::map<NodeId, Address> list_member_addresses() const;
+  // Reads config.source_file again. Fails for a pipe, which could block.
+  Result<ClusterConfig> load_current_config() const;
   LockEntry make_entry(const LockDescription& lock) const;
 };
 

@@ -67,7 +67,7 @@ std::vector<NodeConfig> list_possible_peers(const NodeInspector& inspector) {
       peers.push_back(node);
     }
   };
-  if (const Result<ClusterConfig> current = load_config(inspector.config.source_file);
+  if (const Result<ClusterConfig> current = inspector.load_current_config();
       current.is_ok() && current->cluster_id == inspector.config.cluster_id) {
     std::ranges::for_each(current->nodes, add_peer);
   }
