@@ -13,4 +13,5 @@ with half of the nodes' files lost, and now passes the token.
 
 **Cost.** With stopped nodes, the token is also needed for an image that predates a move, or a restore whose image is gone. Their state files then look like a drill's.
 
-**Limit.** A node that is started on a drill's state file reports it as its own, so the manual says to delete those files.
+**Limit.** A node that is started on a drill's state file reports it as its own, so the manual says to delete those files. An independent model's review showed the same for
+`accept-image --format` while all nodes are local and stopped. Its inputs are then exactly those of the drill's own cluster after the loss of its image, which needs no token.
