@@ -19,8 +19,7 @@ interlock_add_component(simulator
 add_executable(interlock-simulator main.cpp)
 target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI11)
 
-interlock_add_test(simulator_history SOURCES tests/history_test.cpp tests/wait_graph_test.cpp
-                   LIBRARIES interlock_simulator)
+interlock_add_test(simulator_history SOURCES tests/history_test.cpp LIBRARIES interlock_simulator)
 interlock_add_test(prior_art SHARDS 3 SOURCES tests/prior_art_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(simulator_regression SOURCES tests/rare_schedule_test.cpp tests/join_test.cpp

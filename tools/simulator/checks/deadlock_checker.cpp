@@ -15,6 +15,9 @@ class DeadlockChecker : public Checker {
 
   // Remembers, for each request, every state in which it could reach a cycle.
   void handle_change(const Resource& resource) override {
+    if (!edge_start_times_.empty()) {
+      update_edges(build_wait_graph(model_, {}));
+    }
     const WaitScope scope{.includes_evicted_members = true};
     if (std::none_of(resource.locks.begin(), resource.locks.end(),
                      [&](const Lock* lock) { return scope.includes_request(*lock); })) {
@@ -48,11 +51,13 @@ class DeadlockChecker : public Checker {
 
   void check_deadlines() override {
     check_oracle_agreement();
+    WaitGraph graph = build_wait_graph(model_, {});
+    update_edges(graph);
     const WaitScope scope{.latest_time = model_.now.time - kMaxCycleDuration};
     if (!model_.faults.has_at_most_one_node_failure_since(scope.latest_time)) {
       return;
     }
-    const WaitGraph graph = build_wait_graph(model_, scope);
+    remove_recent_edges(graph, scope);
     for (std::size_t index = 0; index < graph.vertices.size(); ++index) {
       if (graph.is_on_cycle(index, 0)) {
         throw Violation("deadlock", "{} has been on a cycle for 2 s",
@@ -66,6 +71,47 @@ class DeadlockChecker : public Checker {
     std::shared_ptr<const WaitGraph> graph;
     std::size_t vertex = 0;
   };
+
+  // The submissions of a request and of one that it waits for.
+  using Edge = std::pair<Step, Step>;
+
+  // Calls visit(edge, source_index, target_index) for each edge from one of `sources`.
+  template <typename Visitor>
+  static void visit_edges(const WaitGraph& graph, const VertexMask& sources, Visitor&& visit) {
+    const std::vector<WaitGraph::Vertex>& vertices = graph.vertices;
+    for (std::size_t source = 0; source < vertices.size(); ++source) {
+      for (std::size_t target = 0; sources[source] && target < vertices.size(); ++target) {
+        if (vertices[source].successors[target]) {
+          visit(Edge(vertices[source].request_step, vertices[target].request_step), source, target);
+        }
+      }
+    }
+  }
+
+  void update_edges(const WaitGraph& graph) {
+    const std::map<Edge, TrueTime> previous_times = std::exchange(edge_start_times_, {});
+    visit_edges(graph, graph.find_deadlocked_vertices(), [&](Edge edge, std::size_t, std::size_t) {
+      const auto previous = previous_times.find(edge);
+      edge_start_times_[edge] =
+          previous != previous_times.end() ? previous->second : model_.now.time;
+    });
+  }
+
+  // An edge is old if the requests and held modes in `scope` cause it, or if it has been part of a
+  // deadlock since scope.latest_time, through any change of the locks that cause it.
+  void remove_recent_edges(WaitGraph& graph, const WaitScope& scope) const {
+    std::set<Edge> old_edges;
+    visit_edges(build_wait_graph(model_, scope), ~VertexMask(),
+                [&](Edge edge, std::size_t, std::size_t) { old_edges.insert(edge); });
+    for (const auto& [edge, start_time] : edge_start_times_) {
+      if (start_time <= scope.latest_time) {
+        old_edges.insert(edge);
+      }
+    }
+    visit_edges(graph, ~VertexMask(), [&](Edge edge, std::size_t source, std::size_t target) {
+      graph.vertices[source].successors[target] = old_edges.contains(edge);
+    });
+  }
 
   void check_victim(const Lock& lock, const std::vector<CycleState>& states) const {
     if (std::none_of(states.rbegin(), states.rend(), [](const CycleState& state) {
@@ -107,6 +153,7 @@ class DeadlockChecker : public Checker {
   std::shared_ptr<const WaitGraph> latest_graph_;
   std::map<Step, std::vector<CycleState>> cycle_states_;  // By pending request.
   std::set<Step> victims_;
+  std::map<Edge, TrueTime> edge_start_times_;  // Of the requests that can reach a cycle now.
 };
 
 }  // namespace

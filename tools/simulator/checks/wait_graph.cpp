@@ -41,10 +41,6 @@ VertexMask find_successors(const WaitGraph& graph, const WaitScope& scope, const
       effective_mode = other->request.value().mode;
     } else if (scope.includes_grant_ahead_of(*other, request)) {
       effective_mode = other->request.value().mode;
-    } else if (other->request && other->request->submitted.time > scope.latest_time &&
-               is_ahead_of(*other->request, request) &&
-               !are_in_conflict(other->request->mode, request.mode)) {
-      continue;  // A newer conversion between CW and PR has ended the wait for its transaction.
     }
     if (are_in_conflict(effective_mode, request.mode)) {
       successors |= find_transaction_vertices(graph, *other);

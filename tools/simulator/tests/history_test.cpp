@@ -401,6 +401,50 @@ TEST_F(HistoryTest, RejectsCycleThatLastsTwoSecondsThroughOneFailure) {
   EXPECT_VIOLATION(advance_time(2ms), "on a cycle for 2 s");
 }
 
+// Transaction 2 holds a table in CW and waits for transaction 3, which requests that table in PR.
+class CycleAgeHistoryTest : public HistoryTest {
+ protected:
+  CycleAgeHistoryTest() {
+    history_.get_faults().begin_fault({FaultSeverity::node_failure});
+    hold_lock(kFirst, Mode::CW, 1, "table");
+    hold_lock(kSecond, Mode::EX, 3);
+    queue_lock(kFirst, Mode::EX, 2);
+    queue_lock(kSecond, Mode::PR, 3, "table");
+    advance_time(0ms);
+    advance_time(1999ms);
+  }
+  void queue_conversion(Mode mode) {
+    history_.record_conversion(converter_, mode, {});
+    history_.record_queued(converter_, ++last_sequence_);
+  }
+
+  Lock& converter_ = hold_lock(kFirst, Mode::CW, 2, "table");
+};
+
+TEST_F(CycleAgeHistoryTest, AcceptsCycleThatCompatibleConversionHasEnded) {
+  queue_conversion(Mode::PR);
+  EXPECT_NO_THROW(advance_time(2ms));
+}
+
+TEST_F(CycleAgeHistoryTest, RejectsCycleWithConflictingConversion) {
+  queue_conversion(Mode::EX);
+  EXPECT_VIOLATION(advance_time(2ms), "on a cycle for 2 s");
+}
+
+TEST_F(CycleAgeHistoryTest, RejectsCycleWithPendingTryConversion) {
+  history_.record_conversion(converter_, Mode::PR, {.no_wait = true});
+  EXPECT_VIOLATION(advance_time(2ms), "on a cycle for 2 s");
+}
+
+TEST_F(CycleAgeHistoryTest, RejectsCycleWhoseBlockingLockHasChanged) {
+  Lock& replacement = history_.record_request(kFirst, 2, "table", Mode::NL, {});
+  history_.record_grant(replacement, Mode::NL);
+  history_.record_conversion(replacement, Mode::CW, {});
+  history_.record_grant(replacement, Mode::CW);
+  history_.record_release(converter_);
+  EXPECT_VIOLATION(advance_time(2ms), "on a cycle for 2 s");
+}
+
 TEST_F(HistoryTest, RejectsEvictionAfterShortPause) {
   history_.get_faults().begin_fault({FaultSeverity::node_failure, 500ms, get_node_bit(1), 1});
   EXPECT_VIOLATION(history_.record_view(kFirst, 3, {kFirst}), "node 1 was evicted");
