@@ -3,6 +3,7 @@
 #include <rapidcheck.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "deadlock/bulk_selector.hpp"
@@ -393,6 +394,48 @@ TEST(DeadlockPropertyTest, RequestOnAllCyclesIsTheOnlyVictimAtEqualCosts) {
       RC_ASSERT(common_requests.contains(cycles[0][0]));
     }
   });
+}
+
+// Each transaction requests a resource of its own, which random transactions hold.
+TEST(DeadlockPropertyTest, EachChordlessCycleHasOneVictimIfAnySetOfVictimsPermitsThat) {
+  EXPECT_TRUE(rc::check([] {
+    constexpr unsigned kRequestCount = 6;
+    constexpr unsigned kSetCount = 1U << kRequestCount;
+    Scenario scenario;
+    std::array<unsigned, kRequestCount> successors{};
+    for (unsigned index = 0; index < kRequestCount; ++index) {
+      scenario.push_back(make_wait(index + 1, std::to_string(index)));
+    }
+    for (unsigned count = 0; count < 2 * kRequestCount; ++count) {
+      const unsigned waiter = count / 2;
+      const unsigned holder = generate_integer(0, kRequestCount - 1);
+      scenario.push_back(make_hold(holder + 1, std::to_string(waiter), Mode::PR));
+      successors[waiter] |= 1U << holder;
+    }
+    // The minimal sets in which each request has a successor.
+    std::vector<unsigned> cycles;
+    for (unsigned set = 1; set < kSetCount; ++set) {
+      bool is_cycle =
+          std::ranges::none_of(cycles, [set](unsigned cycle) { return (cycle & ~set) == 0; });
+      for (unsigned index = 0; index < kRequestCount; ++index) {
+        is_cycle &= (set >> index & 1) == 0 || (successors[index] & set) != 0;
+      }
+      if (is_cycle) {
+        cycles.push_back(set);
+      }
+    }
+    const auto is_exact = [&cycles](unsigned set) {
+      return std::ranges::all_of(
+          cycles, [set](unsigned cycle) { return std::has_single_bit(cycle & set); });
+    };
+    unsigned victims = 0;
+    for (const auto& cycle : Analysis(scenario).select_cycles()) {
+      victims |= 1U << cycle.front();
+    }
+    for (unsigned set = 0; set < kSetCount; ++set) {
+      RC_ASSERT(is_exact(victims) || !is_exact(set));
+    }
+  }));
 }
 
 // Compares each cancel with the brute-force model, at the instant at which it takes effect.

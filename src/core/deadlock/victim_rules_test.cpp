@@ -85,6 +85,16 @@ TEST(VictimRulesTest, AppliesTheOtherRulesIfNoRequestIsOnAllCycles) {
               ElementsAre(2, 3, 5, 6));
 }
 
+// Transactions 3, 4 and 5 form a ring. Two further cycles join 4 with 1, and 5 with 2.
+TEST(VictimRulesTest, TakesExactlyOneVictimFromEachOverlappingCycle) {
+  EXPECT_THAT(resolve_scenario({make_hold(4, "1"), make_hold(5, "2"), make_hold(4, "3"),
+                                make_hold(5, "4", PR), make_hold(1, "4", PR), make_hold(3, "5", PR),
+                                make_hold(2, "5", PR), make_hold(1, "a"), make_hold(2, "b"),
+                                make_hold(3, "c"), make_wait(1, "1"), make_wait(2, "2"),
+                                make_wait(3, "3"), make_wait(4, "4"), make_wait(5, "5")}),
+              ElementsAre(1, 5));
+}
+
 TEST(VictimRulesTest, FindsDeadlockThatOnlyConversionOrderShows) {
   EXPECT_THAT(resolve_scenario({make_conversion(1, "t", NL, EX), make_conversion(2, "t", PR, EX)}),
               ElementsAre(2));

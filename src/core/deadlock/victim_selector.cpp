@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "deadlock/bulk_selector.hpp"
 #include "deadlock/deadlock_report.hpp"
+#include "deadlock/exact_selector.hpp"
 
 namespace interlock::deadlock {
 namespace {
@@ -38,6 +39,7 @@ Selection VictimSelector::select_victims(std::vector<VertexList> components) {
     }
   }
   VertexList victims = bulk_components.empty() ? VertexList() : select_in_bulk(bulk_components);
+  replace_bulk_victims(bulk_components, victims);
   omit_dependent_cycles();
   const VertexList other_victims = list_first_requests(cycles_);
   victims.insert(victims.end(), other_victims.begin(), other_victims.end());
@@ -161,6 +163,42 @@ VertexList VictimSelector::select_in_bulk(std::vector<VertexList>& components) {
     });
   }
   return victims;
+}
+
+// Each of BulkSelector's victims has a cycle of its own, but another cycle can contain two of them.
+void VictimSelector::replace_bulk_victims(const std::vector<VertexList>& components,
+                                          VertexList& victims) {
+  if (components.empty()) {
+    return;
+  }
+  // By lock: whether its requested mode makes a request wait for another lock's request.
+  std::vector<bool> has_dependent_edge(graph_.get_table().get_locks().size());
+  for (Vertex vertex = 0; vertex < graph_.get_vertex_count(); ++vertex) {
+    if (const VertexData& data = graph_[vertex];
+        data.kind == VertexKind::requested_mode && data.first_target != data.lock_index) {
+      has_dependent_edge[data.lock_index] = true;
+    }
+  }
+  const auto is_request = [this](Vertex vertex) { return graph_.is_request(vertex); };
+  const auto is_victim = [this](Vertex vertex) { return search_.is_removed(vertex); };
+  for (const VertexList& component : components) {
+    if (std::cmp_greater(std::ranges::count_if(component, is_request), kMaxExactRequestCount) ||
+        std::ranges::any_of(component, [&](Vertex vertex) {
+          return has_dependent_edge[graph_[vertex].lock_index];
+        })) {
+      continue;
+    }
+    VertexList requests = rank_requests(component);
+    std::stable_partition(requests.begin(), requests.end(), is_victim);
+    const VertexList exact_victims = select_one_victim_per_cycle(graph_, component, requests);
+    if (!exact_victims.empty()) {
+      std::ranges::remove_copy_if(exact_victims, std::back_inserter(victims), is_victim);
+      for (const Vertex request : requests) {
+        search_.set_removed(request, std::ranges::count(exact_victims, request) != 0);
+      }
+    }
+  }
+  std::erase_if(victims, [&](Vertex request) { return !is_victim(request); });
 }
 
 // Returns the requests of `components` in the order of BulkSelector::select_victims().

@@ -6,6 +6,7 @@
 // A strongly connected component loses one request if one lies on all its cycles.
 // Other components are left to BulkSelector. Both prefer the lowest victim cost, then
 // the later of two converters on one resource, the fewest locks, and the latest first request.
+// select_one_victim_per_cycle() then corrects the victims of small components.
 #pragma once
 
 #include <vector>
@@ -38,6 +39,7 @@ class VictimSelector {
   bool has_steps_left() const { return search_.get_step_count() < last_step_; }
 
   VertexList select_in_bulk(std::vector<VertexList>& components);
+  void replace_bulk_victims(const std::vector<VertexList>& components, VertexList& victims);
   VertexList order_requests(const std::vector<VertexList>& components) const;
   void omit_dependent_cycles();
   void trace_some_cycles(const VertexList& component);
