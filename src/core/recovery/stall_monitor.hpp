@@ -54,6 +54,9 @@ class StallMonitor {
 
  private:
   void check_for_stall() {
+    // A node that lacks CPU delays each request behind its own, even if it is never silent.
+    const bool is_check_late =
+        next_check_time_ != MonotonicTime() && context_.now - next_check_time_ >= kMaxCheckDelay;
     next_check_time_ = context_.now + kCheckInterval;
     has_unqueued_slice_ = true;
     roles_.query_client.fail_older(context_.now - kAnswerTimeout, StatusCode::retryable);
@@ -67,7 +70,7 @@ class StallMonitor {
     // Without a lease no master can serve this node, and any holder may be an undelivered grant.
     const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, silence_threshold);
     unusable_masters_ = context_.is_lease_valid() ? silent_nodes : context_.view.nodes;
-    report_lasting_failure(silent_nodes);
+    report_lasting_failure(silent_nodes, is_check_late);
     if (unusable_masters_ == 0 && rebuild_.is_complete()) {
       stalled_since_ = kNever;
       stalled_cursor_.reset();
@@ -112,13 +115,13 @@ class StallMonitor {
     return context_.now - inheritance_progress_time_ >= kMinHealthyTime;
   }
 
-  void report_lasting_failure(NodeMask silent_nodes) {
+  void report_lasting_failure(NodeMask silent_nodes, bool is_check_late) {
     const Statistics& statistics = context_.statistics;
     const std::uint64_t failed_count = statistics.retryable_count + statistics.timeout_count +
                                        statistics.cancelled_count + statistics.conflict_count;
     const bool has_new_failed_request = std::exchange(failed_count_, failed_count) != failed_count;
-    const bool has_fault =
-        check_for_missed_renewal() || silent_nodes != 0 || membership_.has_slow_demoted_member();
+    const bool has_fault = check_for_missed_renewal() || silent_nodes != 0 || is_check_late ||
+                           membership_.has_slow_demoted_member();
     const bool is_inheritance_blocked = check_for_blocked_inheritance();
     if (!has_fault && rebuild_.is_complete()) {
       if (context_.now >= failure_end_time_) {
@@ -138,6 +141,7 @@ class StallMonitor {
   }
 
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kMaxCheckDelay = std::chrono::milliseconds(100);
   static constexpr Duration kStallTimeout = std::chrono::milliseconds(7500);
   // For a request that no master has queued, whatever the cause, such as a flapping node.
   static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(8500);

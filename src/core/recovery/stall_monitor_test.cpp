@@ -140,6 +140,29 @@ INSTANTIATE_TEST_SUITE_P(Timings, StallMonitorTest,
                                          MembershipTiming{300ms, 50ms, 30s},
                                          MembershipTiming{60s, 10s, 600s}));
 
+using StarvedMemberStallTest = StallMonitorTest;
+INSTANTIATE_TEST_SUITE_P(Timings, StarvedMemberStallTest, testing::Values(MembershipTiming{}));
+
+TEST_P(StarvedMemberStallTest, EndsWaitOnlyWhileUndemotedMembersStayStarved) {
+  const auto starve_nodes = [this](Duration duration) {
+    for (Duration time{}; time < duration; time += 200ms) {
+      cluster_.pause_node(1);
+      cluster_.pause_node(2);
+      run_for(195ms);
+      cluster_.resume_node(1);
+      cluster_.resume_node(2);
+      run_for(5ms);
+    }
+  };
+  request_lock(2, "@0/held");
+  request_lock(0, "@0/held");
+  starve_nodes(5s);
+  run_for(20s);
+  EXPECT_TRUE(take_outcomes(0).empty());
+  starve_nodes(9s);
+  EXPECT_EQ(take_outcomes(0), std::vector{StatusCode::retryable});
+}
+
 class SlowMemberStallTest : public StallMonitorTest {
  protected:
   SlowMemberStallTest() : StallMonitorTest(true) {}

@@ -4,6 +4,7 @@ Node 2 runs for 2 ms in every 200 ms, which evicts nobody. Its sessions release 
 they get it, and a request of node 1 is queued behind them.
 
 --control leaves the pauses out. --no-demotion sets is_demotion_enabled = false.
+--short-pauses pauses it for 50 ms at a time, with four times as many sessions.
 """
 
 import sys
@@ -11,7 +12,7 @@ import time
 
 from harness import NO_REPLY, Cluster, run_reproduction
 
-SESSION_COUNT = 100
+SESSION_COUNT, PAUSE_S = (400, 0.05) if "--short-pauses" in sys.argv else (100, 0.2)
 BOUND_S = 10
 
 
@@ -31,7 +32,7 @@ def reproduce():
             if (push := starved.read_push(0.01))[0] == "granted":
                 starved.send("UNLOCK", push[1])
             if "--control" not in sys.argv:
-                time.sleep(0.2)
+                time.sleep(PAUSE_S)
                 cluster.resume_node(2)
     return outcome == NO_REPLY, f"expected: an outcome within {BOUND_S} s; actual: {outcome}"
 
