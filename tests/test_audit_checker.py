@@ -293,15 +293,11 @@ def test_disk_outage_excuses_no_late_grant(tmp_path):
     assert {"rebuild_delay", "timely_withdrawal"} <= violations
 
 
-@pytest.mark.parametrize("role, word, is_in_rebuild, is_violation", [
-    ("demoted", 0, 1, False), ("demoted", 6, 1, True), ("demoted", 0, 0, True),
-    ("promoted", 0, 1, True)])
-def test_held_value_is_invalid_only_in_rebuild_of_demoted_holder(tmp_path, role, word,
-                                                                 is_in_rebuild, is_violation):
+@pytest.mark.parametrize("word", [0, 6])
+def test_held_value_lasts_through_rebuild_of_demoted_holder(tmp_path, word):
     (tmp_path / "host-0.log").write_text(
-        f"1970-01-01T00:00:00.000000Z info interlock node 0: node 0 (incarnation 1) {role}\n")
-    violations = check_histories(tmp_path, [[f"held_value 5 row 7 {word} {is_in_rebuild}"]])
-    assert ("value_under_lock" in violations) == is_violation
+        "1970-01-01T00:00:00.000000Z info interlock node 0: node 0 (incarnation 1) demoted\n")
+    assert "value_under_lock" in check_histories(tmp_path, [[f"held_value 5 row 7 {word} 1"]])
 
 
 @pytest.mark.parametrize("number, is_violation", [(1, False), (2, True)])

@@ -52,6 +52,10 @@ void AnswerHandler::handle_granted(MemberId sender, const GrantedMessage& messag
     RequestRecord& request = table_.get_request(lock);
     request.blocked_modes = message.blocked_modes;
     request.fencing_token = message.fencing_token.value_or(0);
+    request.awaits_restored_value = (message.flags & kValueUnrestored) != 0 && is_restoring_;
+    if (request.awaits_restored_value) [[unlikely]] {
+      value_waiters_.emplace(table_[lock].name.get_view(), message.lock);
+    }
     accept_grant(lock, is_revocable ? GrantKind::release_right : get_grant_kind(message.flags));
   } else {
     table_.set_fencing_token(lock, message.fencing_token.value_or(0));
@@ -152,6 +156,37 @@ void AnswerHandler::handle_bound(MemberId sender, const BoundMessage& message) {
       table_.get_request(lock).reserved_sequence = *message.reserved_sequence;
       highest_sequence_ = std::max(highest_sequence_, *message.reserved_sequence);
     }
+    completer_.resume_delivery(lock);
+    if (!value_waiters_.empty()) {
+      share_restored_value(lock);
+    }
+  }
+}
+
+// The condition is that under which MasterLink::send_restore() includes the value.
+void AnswerHandler::share_restored_value(PoolIndex lock) {
+  const LockRecord& record = table_[lock];
+  if (record.held_mode > Mode::CR && table_.get_value(record.value) &&
+      !link_.get_publisher().may_be_adopted(lock)) {
+    while (const auto waiter = value_waiters_.extract(std::string(record.name.get_view()))) {
+      end_value_wait(waiter.mapped(), table_.get_value(record.value));
+    }
+  }
+}
+
+void AnswerHandler::finish_restoration() {
+  is_restoring_ = false;
+  for (const auto& [name, id] : std::exchange(value_waiters_, {})) {
+    end_value_wait(id, std::nullopt);
+  }
+}
+
+void AnswerHandler::end_value_wait(LockId id, const ValueField& value) {
+  const LockIndex lock = table_.find_record(id);
+  if (lock != 0 && table_[lock].request != 0 &&
+      std::exchange(table_.get_request(lock).awaits_restored_value, false) &&
+      table_.has_final_grant(lock)) {
+    table_.set_value(lock, value);
     completer_.resume_delivery(lock);
   }
 }

@@ -1,6 +1,9 @@
 // Applies the answers, notices and recalls of masters.
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "protocol/retained_lock_messages.hpp"
 #include "requester/request_completer.hpp"
 
@@ -28,7 +31,12 @@ class AnswerHandler {
   void handle_release_prepared(MemberId sender, const ReleasePreparedMessage& message);
   void handle_retained_conflict(MemberId sender, const RetainedLockConflict& message);
 
-  void install_view() { are_departures_expired_ = false; }
+  void install_view() {
+    are_departures_expired_ = false;
+    is_restoring_ = true;
+  }
+  // Masters have recorded every lock above NL, so no further value can be restored.
+  void finish_restoration();
   // An evicted node can grant a later request until its lease expires. So a provisional position
   // counts for deadlock detection at once, but its `queued` event waits for this call.
   void handle_expired_departures();
@@ -41,6 +49,9 @@ class AnswerHandler {
   // Returns whether `attempt` is the lock's request, and awaits an answer.
   bool accept_answer(LockIndex lock, MemberId sender, std::uint32_t attempt);
   void accept_grant(LockIndex lock, GrantKind kind);
+  // Passes the value of `lock` to the grants that await it.
+  void share_restored_value(PoolIndex lock);
+  void end_value_wait(LockId id, const ValueField& value);
 
   const NodeContext& context_;
   LockTable& table_;
@@ -50,6 +61,9 @@ class AnswerHandler {
   RequestCompleter& completer_;
   bool are_departures_expired_ = false;  // Of the current view.
   std::uint64_t highest_sequence_ = 0;
+  bool is_restoring_ = false;
+  // By name. Contains each lock whose request awaits_restored_value, and possibly others.
+  std::multimap<std::string, LockId> value_waiters_;
 };
 
 }  // namespace interlock

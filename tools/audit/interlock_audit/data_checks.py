@@ -50,18 +50,10 @@ def check_value_lifetimes(report: Report) -> None:
 
 
 def check_held_values(report: Report) -> None:
-    """A value outlasts every fault under a PR lock. A demoted holder first has to restore it."""
-    role_changes = [(time, node, match["role"]) for time, node, match in report.run.find_log_lines(
-        r"node \2 \(incarnation \d+\) (?P<role>demoted|promoted)")]
-
-    def is_demoted(owner: Incarnation, time: int) -> bool:
-        return [role for change_time, node, role in role_changes if node == owner.node
-                and change_time <= owner.get_unix_time(time)][-1:] == ["demoted"]
-
+    """A value outlasts every fault under a PR lock."""
     for record in report.run.records["held_value"]:
-        written, read, is_in_rebuild = map(int, record.fields[1:])
-        report.verify("value_under_lock", read == written or (
-            read == 0 and is_in_rebuild == 1 and is_demoted(record.owner, record.time)), record)
+        written, read, _ = map(int, record.fields[1:])
+        report.verify("value_under_lock", read == written, record)
 
 
 def check_invalid_values(report: Report) -> None:

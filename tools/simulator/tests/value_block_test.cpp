@@ -64,6 +64,26 @@ TEST_F(ValueBlockTest, OutlastsEachChangeOfMasterOnlyUnderLockAboveConcurrentRea
   }
 }
 
+TEST_F(ValueBlockTest, IsValidForDemotedHolderBeforeItsRestoration) {
+  keep_value(kFailingNode, name_);
+  acquire_lock(kFailingNode, name_, Mode::PR);
+  const std::string unwritten_name = make_name();
+  acquire_lock(kFailingNode, unwritten_name, Mode::PR);
+  // The demoted node restores nothing before it has the flush marker of node 1.
+  cluster_.get_network().hold_link(1, kFailingNode);
+  demote_node();
+  ClientLock& reader = request_lock(kFailingNode, name_, Mode::PR);
+  ClientLock& other_reader = request_lock(kFailingNode, unwritten_name, Mode::PR);
+  EXPECT_TRUE(is_granted_at_once(2, name_, Mode::PR));
+  EXPECT_TRUE(is_granted_at_once(kFailingNode, make_name(), Mode::EX));
+  cluster_.get_network().release_link(1, kFailingNode);
+
+  ASSERT_EQ(cluster_.wait_for_outcome(reader), StatusCode::ok);
+  EXPECT_EQ(cluster_.read_value(kFailingNode, reader.id)->get_bytes(), "old");
+  ASSERT_EQ(cluster_.wait_for_outcome(other_reader), StatusCode::ok);
+  EXPECT_FALSE(cluster_.read_value(kFailingNode, other_reader.id)->is_valid);
+}
+
 TEST_F(ValueBlockTest, IsRestoredByOrphanAboveConcurrentRead) {
   std::map<Mode, std::string> names;
   for (const Mode mode : {Mode::CR, Mode::CW, Mode::PR, Mode::PW, Mode::EX}) {
