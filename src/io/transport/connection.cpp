@@ -9,6 +9,13 @@
 #include "transport/displacement.hpp"
 
 namespace interlock::transport {
+namespace {
+
+std::size_t get_segment_header_size(bool has_send_time) {
+  return kSegmentHeaderSize + (has_send_time ? sizeof(Duration::rep) : 0);
+}
+
+}  // namespace
 
 Connection::Connection(posix::FileDescriptor socket, ConnectionRole role, Poller& poller,
                        ConnectionOwner& owner, MonotonicTime now)
@@ -44,6 +51,15 @@ void Connection::open_channels(SendQueue& queue) {
 }
 
 std::optional<Segment> Connection::read_segment() {
+  const std::optional<Segment> segment = peek_segment();
+  if (segment) {
+    last_segment_size_ =
+        get_segment_header_size(segment->send_time.has_value()) + segment->payload.size();
+  }
+  return segment;
+}
+
+std::optional<Segment> Connection::peek_segment() {
   input_.consume(std::exchange(last_segment_size_, 0));
   const std::string_view bytes = input_.get_bytes();
   if (bytes.size() < kSegmentHeaderSize || has_failed()) {
@@ -54,15 +70,22 @@ std::optional<Segment> Connection::read_segment() {
   std::memcpy(&payload_size, bytes.data(), sizeof(payload_size));
   std::memcpy(&segment.received_offset, bytes.data() + sizeof(payload_size),
               sizeof(segment.received_offset));
+  const bool has_send_time = (payload_size & kSendTimeFlag) != 0;
+  payload_size &= ~kSendTimeFlag;
   if (payload_size > kMaxSegmentPayloadSize) [[unlikely]] {
     error_ = fmt::format("payload_size={} exceeds {}", payload_size, kMaxSegmentPayloadSize);
     return std::nullopt;
   }
-  if (bytes.size() < kSegmentHeaderSize + payload_size) {
+  const std::size_t header_size = get_segment_header_size(has_send_time);
+  if (bytes.size() < header_size + payload_size) {
     return std::nullopt;
   }
-  last_segment_size_ = kSegmentHeaderSize + payload_size;
-  segment.payload = bytes.substr(kSegmentHeaderSize, payload_size);
+  if (has_send_time) {
+    Duration::rep send_time = 0;
+    std::memcpy(&send_time, bytes.data() + kSegmentHeaderSize, sizeof(send_time));
+    segment.send_time = Duration(send_time);
+  }
+  segment.payload = bytes.substr(header_size, payload_size);
   return segment;
 }
 
@@ -71,12 +94,18 @@ void Connection::write_segment(const Segment& segment) {
     return;
   }
   const auto payload_size = static_cast<std::uint32_t>(segment.payload.size());
-  char* buffer = plaintext_output_.reserve(kSegmentHeaderSize + payload_size);
-  std::memcpy(buffer, &payload_size, sizeof(payload_size));
+  const std::uint32_t size_field = payload_size | (segment.send_time ? kSendTimeFlag : 0);
+  const std::size_t header_size = get_segment_header_size(segment.send_time.has_value());
+  char* buffer = plaintext_output_.reserve(header_size + payload_size);
+  std::memcpy(buffer, &size_field, sizeof(size_field));
   std::memcpy(buffer + sizeof(payload_size), &segment.received_offset,
               sizeof(segment.received_offset));
-  segment.payload.copy(buffer + kSegmentHeaderSize, payload_size);
-  plaintext_output_.commit(kSegmentHeaderSize + payload_size);
+  if (segment.send_time) {
+    const Duration::rep send_time = segment.send_time->count();
+    std::memcpy(buffer + kSegmentHeaderSize, &send_time, sizeof(send_time));
+  }
+  segment.payload.copy(buffer + header_size, payload_size);
+  plaintext_output_.commit(header_size + payload_size);
 }
 
 void Connection::send_output(bool has_more_output) {
@@ -129,6 +158,14 @@ void Connection::finish_connect() {
   }
   is_connected_ = true;
   watch_output(false);
+}
+
+bool Connection::try_read_input() {
+  const std::size_t previous_size = input_.get_size();
+  if (!has_failed()) {
+    receive_input();
+  }
+  return input_.get_size() != previous_size;
 }
 
 void Connection::receive_input() {

@@ -63,6 +63,10 @@ class Connection final : public PollHandler {
   void open_channels(SendQueue& queue);
   // Returns the next whole segment, which stays valid until the next read.
   std::optional<Segment> read_segment();
+  // The same, but the next call returns that segment again.
+  std::optional<Segment> peek_segment();
+  // Makes one recv() without a readiness event. Returns whether that has added plaintext.
+  bool try_read_input();
   // Appends `segment` to the output. Needs is_authenticated().
   void write_segment(const Segment& segment);
   std::size_t get_output_size() {

@@ -2,6 +2,8 @@
 
 #include <system_error>
 
+#include "posix/clock.hpp"
+
 namespace interlock::transport {
 namespace {
 
@@ -86,23 +88,41 @@ void Peer::run_timers(MonotonicTime now) {
 
 void Peer::handle_progress(MonotonicTime now, Connection& connection) {
   if (&connection == connection_.get()) [[likely]] {
-    receive_segments(now);
-    send_segments(now);
+    has_progress_ = true;
   } else {
     advance_attempt(now, connection);
   }
 }
 
-void Peer::receive_segments(MonotonicTime now) {
-  while (const std::optional<Segment> segment = connection_->read_segment()) {
-    Status status = session_.receive_segment(now, *segment);
-    if (status.is_ok() && !segment->payload.empty()) {
-      status = environment_.listener.receive_messages(member_, segment->payload);
-    }
-    if (!status.is_ok()) [[unlikely]] {
-      end_session(status);
-      return;
-    }
+std::optional<MonotonicTime> Peer::estimate_next_arrival(MonotonicTime read_time) {
+  const std::optional<Segment> segment =
+      has_progress_ && connection_ ? connection_->peek_segment() : std::nullopt;
+  if (!segment) {
+    return std::nullopt;
+  }
+  return segment->send_time ? arrivals_.estimate_arrival(*segment->send_time, read_time)
+                            : read_time;
+}
+
+void Peer::deliver_next_segment(MonotonicTime now) {
+  const Segment segment = connection_->read_segment().value();
+  Status status = session_.receive_segment(now, segment);
+  if (status.is_ok() && !segment.payload.empty()) {
+    status = environment_.listener.receive_messages(member_, segment.payload);
+  }
+  if (!status.is_ok()) [[unlikely]] {
+    end_session(status);
+  }
+}
+
+bool Peer::try_read_input() {
+  has_progress_ = true;
+  return connection_ && connection_->try_read_input();
+}
+
+void Peer::finish_input(MonotonicTime now) {
+  if (std::exchange(has_progress_, false)) {
+    send_segments(now);
   }
 }
 
@@ -138,7 +158,9 @@ bool Peer::write_segments(MonotonicTime now) {
   pacer_.record_send(now);
   ++environment_.sent_packet_count;
   do {
-    connection_->write_segment(session_.take_segment());
+    Segment segment = session_.take_segment();
+    segment.send_time = posix::read_boot_clock().time_since_epoch();
+    connection_->write_segment(segment);
   } while (session_.has_output(now) && connection_->get_output_size() < kMaxSendSize &&
            !connection_->has_failed());
   return session_.has_output(now);

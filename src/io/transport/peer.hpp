@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "transport/arrival_estimator.hpp"
 #include "transport/environment.hpp"
 #include "transport/send_pacer.hpp"
 #include "transport/session.hpp"
@@ -41,6 +42,17 @@ class Peer final : public ConnectionOwner {
                           const Hello& hello, std::uint64_t peer_received_offset);
   void run_timers(MonotonicTime now);
 
+  // The rest is for InputMerger. A segment that is lost with its connection before its delivery is
+  // sent again.
+  // Returns nothing unless a whole segment has been read. `read_time` follows the latest read.
+  std::optional<MonotonicTime> estimate_next_arrival(MonotonicTime read_time);
+  // Needs a result of estimate_next_arrival().
+  void deliver_next_segment(MonotonicTime now);
+  // See Connection::try_read_input().
+  bool try_read_input();
+  // Acknowledges the delivered segments, and closes a failed connection.
+  void finish_input(MonotonicTime now);
+
  private:
   static constexpr std::size_t kMaxAttemptCount = 4;
   static constexpr Duration kMinRetryDelay = std::chrono::microseconds(250);
@@ -48,7 +60,6 @@ class Peer final : public ConnectionOwner {
   bool is_client() const { return environment_.self > member_; }
 
   void handle_progress(MonotonicTime now, Connection& connection) override;
-  void receive_segments(MonotonicTime now);
   void send_segments(MonotonicTime now);
   // Returns whether it has left output that could be sent now.
   bool write_segments(MonotonicTime now);
@@ -73,6 +84,8 @@ class Peer final : public ConnectionOwner {
   std::uint64_t connection_number_ = 0;
   SendPacer pacer_;
   std::uint32_t send_count_ = 0;
+  ArrivalEstimator arrivals_;
+  bool has_progress_ = false;  // Of connection_, since finish_input().
   bool is_blocked_ = false;
   bool has_ever_connected_ = false;
   bool has_ended_ = false;  // Bytes were lost or malformed, so the session can never resume.

@@ -69,7 +69,9 @@ void Poller::dispatch_events(MonotonicTime now) {
       handler->handle_events(now, ready_events_[index].events);
     }
   }
-  ready_count_ = 0;
+  if (std::exchange(ready_count_, 0) != 0 && dispatch_end_callback_) {
+    dispatch_end_callback_(now);
+  }
 }
 
 }  // namespace interlock::transport

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 
 #include "base/time.hpp"
 #include "posix/file_descriptor.hpp"
@@ -35,6 +36,10 @@ class Poller {
   void modify(int descriptor, std::uint32_t events, PollHandler& handler);
   // `handler` is not called again, not even by a dispatch() in progress.
   void remove(int descriptor, const PollHandler& handler);
+  // `callback` follows the handlers of each dispatch that has an event. It may be empty.
+  void set_dispatch_end_callback(std::function<void(MonotonicTime)> callback) {
+    dispatch_end_callback_ = std::move(callback);
+  }
 
   // Blocks until a descriptor is ready or `deadline` has come, and sometimes returns earlier.
   void wait_until(MonotonicTime deadline) const;
@@ -52,6 +57,7 @@ class Poller {
   ReadAhead read_ahead_;
   posix::FileDescriptor epoll_;
   std::array<epoll_event, 2 * kMaxEpollEventCount> ready_events_{};
+  std::function<void(MonotonicTime)> dispatch_end_callback_;
   int ready_count_ = 0;
   int skippable_poll_count_ = 0;
 };

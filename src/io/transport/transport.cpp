@@ -6,7 +6,12 @@ Transport::Transport(TransportConfig config, posix::FileDescriptor listening_soc
                      SendQueue& send_queue, TransportListener& listener, spdlog::logger& logger)
     : environment_{std::move(config), poller, send_queue, listener, logger},
       acceptor_(environment_, std::move(listening_socket),
-                std::bind_front(&Transport::receive_hello, this)) {}
+                std::bind_front(&Transport::receive_hello, this)) {
+  poller.set_dispatch_end_callback(
+      [this](MonotonicTime now) { input_merger_.deliver_segments(now, peers_); });
+}
+
+Transport::~Transport() { environment_.poller.set_dispatch_end_callback(nullptr); }
 
 void Transport::set_view(MonotonicTime now, MemberId self, const View& view) {
   environment_.self = self;

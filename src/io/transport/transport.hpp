@@ -6,7 +6,7 @@
 
 #include "protocol/view.hpp"
 #include "transport/acceptor.hpp"
-#include "transport/peer.hpp"
+#include "transport/input_merger.hpp"
 #include "transport/prober.hpp"
 
 namespace interlock::transport {
@@ -20,6 +20,9 @@ class Transport {
   // `listening_socket` comes from open_listener(). Throws std::system_error.
   Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller,
             SendQueue& send_queue, TransportListener& listener, spdlog::logger& logger);
+  Transport(const Transport&) = delete;
+  Transport& operator=(const Transport&) = delete;
+  ~Transport();
 
   // Starts a session with each new member, and ends those of departed incarnations. Until the
   // first call, every Hello is refused. `self` never changes.
@@ -52,6 +55,7 @@ class Transport {
   Environment environment_;
   std::map<MemberId, Peer> peers_;
   std::array<Peer*, kMaxNodeCount> members_{};  // The peers that are in the view.
+  InputMerger input_merger_;
   std::map<NodeId, Prober> probers_;
   std::uint32_t epoch_ = 0;
   MonotonicTime next_tick_time_;

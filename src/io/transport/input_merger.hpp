@@ -1,0 +1,35 @@
+// Delivers the segments of several peers in the order of their arrival.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "transport/peer.hpp"
+
+namespace interlock::transport {
+
+// A node that did not run finds input on several connections, and must not serve a later request
+// first. Each peer's own order never changes, so a wrong estimate affects nothing else.
+// Not thread-safe.
+class InputMerger {
+ public:
+  // Delivers every whole segment that `peers` have read.
+  void deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers);
+
+ private:
+  struct NextSegment {
+    MonotonicTime arrival_time;
+    Peer* peer = nullptr;
+  };
+
+  // Reads the socket of `peer` if it has no segment, as far as remaining_read_count_ permits.
+  void add_next_segment(Peer& peer);
+
+  std::vector<NextSegment> next_segments_;
+  MonotonicTime read_time_;   // Follows the latest read.
+  MonotonicTime start_time_;  // Of the latest deliver_segments().
+  int remaining_read_count_ = 0;
+  bool has_stalled_ = false;  // Before the latest deliver_segments().
+};
+
+}  // namespace interlock::transport
