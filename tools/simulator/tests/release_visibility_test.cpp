@@ -32,6 +32,14 @@ TEST_F(ReleaseVisibilityTest, FailedNodesIdleDelegationCausesNoConflict) {
   EXPECT_EQ(cluster_.try_lock(0, remote_name, Mode::EX), StatusCode::ok);
 }
 
+TEST_F(ReleaseVisibilityTest, SurvivorsIdleDelegationBesideFailedNodesCausesNoConflict) {
+  const std::string remote_name = make_name(1, 2);
+  obtain_delegation(kFailingNode, remote_name, Mode::CW);
+  crash_node();
+  obtain_delegation(0, remote_name, Mode::CW);
+  EXPECT_EQ(cluster_.try_lock(1, remote_name, Mode::EX), StatusCode::retryable);
+}
+
 TEST_F(ReleaseVisibilityTest, FailedNodesUnusedPrefetchCausesNoConflict) {
   const std::array names{name_, make_name(1, 2)};
   for (const std::string& name : names) {
