@@ -17,6 +17,10 @@ if the database is attached.
 **Failed attempt.** An estimate of the moves from the page counts also limited a deletion at the end of the file, which then had to log pages
 that a whole vacuum truncates. An independent model's review found that. The callback now counts the moves in the pointer map.
 
-**Open.** With `secure_delete`, small pages and interleaved tables, the commit changes a part of every stored page. Only half of the disk would
+**Beside another file.** The count needs `sqlite3_db_cacheflush`, which was omitted beside any other writing file. But SQLite's phase one leaves changed pages only in a
+temporary database, so only an earlier one prevents the flush (`test_table_is_dropped_beside_another_file`).
+
+**Open.** That case remains: a temporary database in the write transaction, before an attached shared one. The flush would write its pages after its phase one,
+and SQLite has no call that flushes one file. With `secure_delete`, small pages and interleaved tables, the commit changes a part of every stored page. Only half of the disk would
 be a sufficient reserve. A log of partial pages needs another recovery, since a torn home frame has no other copy, and was not attempted. Another
 database can also take the larger reserve. Stock SQLite fails on a full disk too, for its journal. Deleting rows in small batches works.

@@ -27,5 +27,17 @@ So "changes neither" is already false when the extension gets its first call, an
 file whole. Nor can that success survive a kill, since stock SQLite opens the local file without any log of the extension. Stock SQLite
 3.40 with only local files does the same: after an `UPDATE` of 100 rows with a cache of 10 pages, `ROLLBACK` left 93 of them changed.
 
+**Third round.** In stock SQLite 3.40, a `SIGKILL` after that `UPDATE` also left 93 rows changed, before any commit or second file. So the split
+can be prevented only by keeping each spill out of the local file, before the extension knows whether a shared change will follow.
+
+| Attempt | Result |
+|---|---|
+| Answer the spill's lock with `SQLITE_BUSY`, so that the pages stay in memory. Measured in stock SQLite, with a reader's lock. | Two inserts of 75 MB took 223 MiB instead of a cache of 10 pages, and 11.7 s, since each ran out its `busy_timeout`. `locking_mode=EXCLUSIVE` asks for no lock. `cache_spill=OFF` has no wait, but needs the same memory. |
+| Buffer the spills in `TMPDIR`. Not built. | Each export to such a file would need its size there, although it changes no shared database. With `locking_mode=EXCLUSIVE`, a rollback makes no call, so the buffer cannot be discarded. |
+| Keep the overwritten pages, refuse the commit, and write them back. Not built. | It would pass the test, but a kill loses those copies, and leaves the same rows changed. |
+
+None of them reaches a spill before the `ATTACH`, or before the extension is loaded. In an empty database, the journal is the same after `BEGIN IMMEDIATE` as
+after a change. A refusal there would fail each large local transaction beside an unused shared database.
+
 **Rejected.** `PRAGMA journal_mode` loads the schema and may commit, so it is safe neither in a lock call nor in a commit. Failing only
 the shared statement makes the program roll back, which corrupts the local file without any fault.

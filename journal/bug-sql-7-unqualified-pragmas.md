@@ -26,3 +26,8 @@ pragma on a local `main`, also if it is qualified, which a file cannot see. The 
 transaction skips `xUnlock`. So no VFS gets any call, and none can tell this from a transaction that is still open. The authorizer and the
 trace callback would see the pragma, but cannot be chained to the program's own. Stock SQLite 3.40 keeps the lock of an attached local
 file in the same case, and another connection's write gets `SQLITE_BUSY`. That case of the test is expected to fail.
+
+**Failed attempt.** `SQLITE_FCNTL_FILE_POINTER` returns the closed file of a database in memory. A prototype gave it a method table, and in SQLite 3.40 it then saw and
+refused the pragma. But the pager takes such a file for open, against `assert( !isOpen(pPager->fd) || !MEMDB )` in `getPageNormal`, and chooses its reads, writes and
+rollbacks by that. A wrong choice would lose the program's data, while the bug only keeps a lock that the program asked for. Nor can a blocking notice release
+the lock, since SQLite would go on reading its cached pages without any call.

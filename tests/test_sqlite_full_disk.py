@@ -54,15 +54,24 @@ def test_later_commits_finish_the_vacuum(create_cluster, open_uri, tmp_path, mon
     assert_intact(writer)
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError,
-                   reason="SQL-23: the moves cannot be counted beside another file")
-def test_table_is_dropped_beside_another_file(create_cluster, open_uri):
-    connection = open_uri(get_uri(start_small_cluster(create_cluster, "16MiB"), 0, "db"),
-                          other=":memory:")
-    connection.execute("PRAGMA auto_vacuum=FULL")
-    insert_rows(connection, "history", 20, 200_000)
-    fill_disk(connection, ["sales"])
+@pytest.mark.parametrize("main, other, pragma", [
+    ("shared", ":memory:", ""), (":memory:", "shared", ""), ("shared", "", ""),
+    ("shared", "local.db", "PRAGMA other.journal_mode=OFF"), ("local.db", "shared", ""),
+    ("local.db", "shared", "PRAGMA main.journal_mode=WAL"),
+    pytest.param("", "shared", "", marks=pytest.mark.xfail(
+        strict=True, raises=sqlite3.OperationalError,
+        reason="SQL-23: the moves cannot be counted after a temporary database's phase one"))])
+def test_table_is_dropped_beside_another_file(create_cluster, open_uri, tmp_path, monkeypatch, main,
+                                              other, pragma):
+    monkeypatch.chdir(tmp_path)
+    uris = {"shared": get_uri(start_small_cluster(create_cluster, "16MiB"), 0, "db")}
+    connection = open_uri(uris.get(main, main), other=uris.get(other, other))
+    schema = "main" if main == "shared" else "other"
+    connection.executescript(f"{pragma}; PRAGMA {schema}.auto_vacuum=FULL")
+    insert_rows(connection, f"{schema}.history", 20, 200_000)
+    fill_disk(connection, [f"{schema}.sales"])
     connection.executescript("BEGIN IMMEDIATE; DROP TABLE history; COMMIT")
+    assert_intact(connection)
 
 
 @pytest.mark.parametrize("secure_delete", ["OFF", pytest.param("ON", marks=pytest.mark.xfail(

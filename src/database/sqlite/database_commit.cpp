@@ -198,10 +198,14 @@ unsigned DatabaseFile::limit_vacuum(unsigned page_count, unsigned free_page_coun
     return free_page_count;
   }
   // A deletion at the end of the file moves nothing, and fits only with a whole vacuum. SQLite
-  // cannot flush another file after its phase one.
+  // cannot flush a file after its phase one, after which only a temporary one has changed pages.
+  const auto prevents_flush = [](const OpenDatabase& other) {
+    return other.commits_earlier && other.is_writing() &&
+           is_temporary_path(sqlite3_db_filename(other.connection, other.schema));
+  };
   if (!had_free_pages(get_file())) {
     std::uint64_t move_count = 0;
-    if (std::ranges::none_of(connection_.list_other_databases(*this), &OpenDatabase::is_writing)) {
+    if (std::ranges::none_of(connection_.list_other_databases(*this), prevents_flush)) {
       connection_.flush_caches();
       throw_if_aborted();
       run_page_access([&] {
