@@ -1,9 +1,7 @@
 """Runs the same random SQL on the shared disk and in stock SQLite on a local file."""
 
-import collections
 import contextlib
 import random
-import re
 import reprlib
 import sqlite3
 import struct
@@ -11,6 +9,7 @@ import tempfile
 
 from sqlite_checks.random_sql import PRAGMA_VALUES, TABLES, SqlGenerator
 from sqlite_checks.report import Report
+from sqlite_checks.statistics_loads import StatisticsLoads
 from support.sqlite import connect_uri, get_mode_parameter, get_uri, query_value
 from support.waiting import TIMEOUT
 
@@ -20,10 +19,6 @@ FIRST_TRUNK_PAGE_OFFSET = 32
 CONFLICT_CODES = ("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_BLOCKED", "SQLITE_IOERR_LOCK")
 # SQLite reports these if it gets no lock to check for a new schema, or to load it.
 SCHEMA_CODES = ("SQLITE_ERROR", "SQLITE_SCHEMA")
-READ_LOCKS = ("access/CR", "access/PR", "page/CR")
-# It reads the schema that the connection has cached.
-INDEX_QUERY = ("SELECT t.name, i.name, c.* FROM pragma_table_list t, pragma_index_list(t.name) i,"
-               " pragma_index_xinfo(i.name) c ORDER BY 1, 2, 3")
 STATISTICS_QUERY = "SELECT * FROM sqlite_stat1"
 DDL_KEYWORDS = ("CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX", "VACUUM")
 
@@ -88,38 +83,45 @@ def get_outcome(connection, operation, arguments):
 class ConnectionPair:
     """A connection to each of the two databases. Both get the same calls."""
 
-    def __init__(self, local_connection, shared_connection, is_concurrent):
+    def __init__(self, connect_local, connect_shared, is_concurrent):
         self.cursors = {}
-        self._cursor_table = None
         self._is_concurrent = is_concurrent
-        self._may_lack_statistics = False
-        self._connections = (local_connection, shared_connection)
+        self._loads = (StatisticsLoads(connect_local), StatisticsLoads(connect_shared))
+        self._connections = [loads.connection for loads in self._loads]
         for connection in self._connections:
             connection.text_factory = bytes
             register_functions(connection)
 
     def compare_outcomes(self, operation, *arguments):
         """Returns the name of the result code."""
-        if operation is advance_cursor and not self.cursors:
-            self._cursor_table = arguments[1]
         return self._compare_with_local(get_outcome(self._connections[1], operation, arguments),
                                         operation, arguments)
 
     def compare_under_fault(self, sql, faults, generator, report):
         """Refuses a lock of `sql`. If that fails it, stock SQLite does what the code promises."""
+        local_loads, shared_loads = self._loads
         shared = self._connections[1]
-        actual, target = faults.run_with_fault(lambda: get_outcome(shared, run_statement, [sql]))
+        with (local_loads.observe_loads(), shared_loads.observe_loads(),
+              faults.observe_refusals(lambda: shared_loads.repeat_refusal(local_loads))):
+            actual, target = faults.run_with_fault(
+                lambda: get_outcome(shared, run_statement, [sql]))
+            report.counts.update([f"refusals of {target}"] if target else [])
+            was_load_refused = shared_loads.row_count_at_refusal is not None
+            report.counts["refused loads of statistics"] += was_load_refused
+            code_name = self._compare_after_fault(sql, actual, target, generator)
+            if was_load_refused and code_name == "SQLITE_OK" and sql.startswith("ALTER"):
+                # That load was its last read, so only the next one can report the refusal.
+                actual = get_outcome(shared, run_statement, [STATISTICS_QUERY])
+                self._compare_after_fault(STATISTICS_QUERY, actual, target, generator)
+        return code_name
+
+    def _compare_after_fault(self, sql, actual, target, generator):
+        shared = self._connections[1]
         code_name = actual[0]
-        report.counts.update([f"refusals of {target}"] if target else [])
-        self._may_lack_statistics |= target in READ_LOCKS
         if target and self._is_concurrent and code_name in ("SQLITE_BUSY", *SCHEMA_CODES):
             # FTS5 drops the extended code. This pragma fails in a transaction that had a conflict.
             if (get_outcome(shared, run_statement, ["PRAGMA page_count"])[0] in CONFLICT_CODES
                     or (self.is_in_transaction() and not shared.in_transaction)):
-                code_name = "SQLITE_BUSY_SNAPSHOT"
-        if target and self._is_concurrent and code_name == "SQLITE_OK" and sql.startswith("ALTER"):
-            # It ignores a conflict in its reload of the statistics, which the next read reports.
-            if get_outcome(shared, run_statement, [STATISTICS_QUERY])[0] in CONFLICT_CODES:
                 code_name = "SQLITE_BUSY_SNAPSHOT"
         if (target and self._is_concurrent and code_name == "SQLITE_IOERR"
                 and sql.startswith(("COMMIT", "END", "RELEASE")) and self._has_fts5_table()):
@@ -165,13 +167,16 @@ class ConnectionPair:
     def _commit_after_conflict(self, generator):
         """A program that ignores the conflict must store none of its further writes."""
         local, shared = self._connections
-        code_name = None
         # A conflict in the schema load before the first access leaves the transaction usable.
         may_continue = not self._is_local_file_locked()
-        for sql in (generator.generate_write(), "ROLLBACK TO s0", "COMMIT"):
-            code_name = shared.in_transaction and get_outcome(shared, run_statement, [sql])[0]
-            if may_continue and code_name and code_name not in CONFLICT_CODES and sql != "COMMIT":
-                get_outcome(local, run_statement, [sql])
+        outcomes = [(sql, get_outcome(shared, run_statement, [sql]))
+                    for sql in (generator.generate_write(), "ROLLBACK TO s0")
+                    if shared.in_transaction]
+        code_name = shared.in_transaction and get_outcome(shared, run_statement, ["COMMIT"])[0]
+        if may_continue and code_name == "SQLITE_OK":
+            for sql, actual in outcomes:
+                if actual[0] not in ("SQLITE_BUSY", *CONFLICT_CODES):  # These must store nothing.
+                    self._compare_with_local(actual, run_statement, [sql])
         self.close_cursors()
         get_outcome(local, run_statement, ["COMMIT" if code_name == "SQLITE_OK" else "ROLLBACK"])
         if code_name == "SQLITE_BUSY":
@@ -186,34 +191,10 @@ class ConnectionPair:
 
     def _compare_with_local(self, actual, operation, arguments):
         expected = get_outcome(self._connections[0], operation, arguments)
-        if (self._may_lack_statistics and operation is run_statement
-                and arguments[0].startswith("SELECT") and "ORDER BY" not in arguments[0]
-                and self._is_reordered(arguments[0], actual, expected)):
-            self._reload_statistics()
-            return self.compare_outcomes(operation, *arguments)
-        if (self._may_lack_statistics and operation is advance_cursor and actual != expected
-                and actual[0] == expected[0] == "SQLITE_OK"):
-            self.close_cursors()
-            self.compare_outcomes(run_statement, f"SELECT k FROM {self._cursor_table}")
-            if not self._may_lack_statistics:  # The whole result was reordered, and now matches.
-                return expected[0]
         if actual != expected:
             raise Mismatch(f"{operation.__name__}{arguments}: expected {reprlib.repr(expected)}, "
                            f"got {reprlib.repr(actual)}")
         return expected[0]
-
-    def _is_reordered(self, sql, actual, expected):
-        if actual == expected or actual[0] != "SQLITE_OK" or actual[::2] != expected[::2]:
-            return False
-        all_rows = run_statement(self._connections[0], re.sub(r" LIMIT \d+$", "", sql))
-        return (len(actual[1]) == len(expected[1])
-                and collections.Counter(actual[1]) <= collections.Counter(all_rows))
-
-    def _reload_statistics(self):
-        """SQLite ignores a refusal in its load of sqlite_stat1, and then plans without it."""
-        self._may_lack_statistics = False
-        self.compare_outcomes(run_statement, INDEX_QUERY)
-        self.compare_outcomes(run_statement, "PRAGMA writable_schema = RESET")
 
     def is_in_transaction(self):
         return self._connections[0].in_transaction
@@ -271,9 +252,10 @@ def compare_with_stock(cluster, seed, statement_count, mode, faults=None,
             uri = get_uri(cluster, choices.randrange(cluster.node_count), f"random-{seed}")
             uri += f"&cache_pages={choices.choice([128, 8192])}"
             parameter = get_mode_parameter(mode, choices.randrange(CONNECTION_COUNT))
-            pair = ConnectionPair(connect_uri(f"file:{directory}/local.db", timeout=0),
-                                  connect_shared(uri + parameter, timeout=0 if faults else TIMEOUT),
-                                  bool(parameter))
+            pair = ConnectionPair(
+                lambda: connect_uri(f"file:{directory}/local.db", timeout=0),
+                lambda: connect_shared(uri + parameter, timeout=0 if faults else TIMEOUT),
+                bool(parameter))
             stack.callback(pair.close)
             for name in ("cache_size", "page_size", "auto_vacuum"):
                 pair.compare_outcomes(run_statement,

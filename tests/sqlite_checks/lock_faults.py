@@ -1,5 +1,6 @@
 """Makes the extension's lock requests fail, through libinterlock_lock_faults.so."""
 
+import contextlib
 import ctypes
 import fnmatch
 import os
@@ -22,9 +23,19 @@ class LockFaults:
     """Create it before the process loads the extension. `pattern` selects from FAULTS."""
 
     def __init__(self, seed, pattern):
-        self._schedule = ctypes.CDLL(str(LIBRARY), ctypes.RTLD_GLOBAL).schedule_lock_faults
+        self._library = ctypes.CDLL(str(LIBRARY), ctypes.RTLD_GLOBAL)
+        self._schedule = self._library.schedule_lock_faults
         self._random = random.Random(f"faults {seed}")
         self._faults = fnmatch.filter(FAULTS, pattern)
+
+    @contextlib.contextmanager
+    def observe_refusals(self, record_refusal):
+        callback = ctypes.CFUNCTYPE(None)(record_refusal)
+        self._library.set_refusal_callback(callback)
+        try:
+            yield
+        finally:
+            self._library.set_refusal_callback(None)
 
     def run_with_fault(self, operation):
         """Returns the result of operation(), and the refused kind of request or None."""

@@ -22,6 +22,7 @@ struct LockState {
 };
 
 thread_local Schedule schedule;
+thread_local void (*refusal_callback)() = nullptr;
 thread_local std::map<std::pair<const CompletionQueue*, LockId>, LockState> lock_states;
 
 bool take_refusal(const std::string& target) {
@@ -30,6 +31,9 @@ bool take_refusal(const std::string& target) {
     return false;
   }
   ++schedule.refusal_count;
+  if (refusal_callback != nullptr) {
+    refusal_callback();
+  }
   return true;
 }
 
@@ -96,6 +100,11 @@ Status CompletionQueue::write_disk(std::uint64_t offset, std::span<const std::by
   const auto original = reinterpret_cast<Method>(find_original_method());
   return take_refusal("disk/write") ? Status(StatusCode::io_error, "an injected fault")
                                     : original(this, offset, bytes, is_durable, context);
+}
+
+// `callback` runs in each refused call on this thread. It may be null.
+extern "C" INTERLOCK_API void set_refusal_callback(void (*callback)()) {
+  refusal_callback = callback;
 }
 
 // After `skip_count` requests for `target` on this thread, the next `refusal_limit` ones get the
