@@ -6,9 +6,14 @@ queries by ID returned no row, and its inserts committed nothing. The table had 
 **Cause.** `rtreeSqlInit` reads `sqlite_stat1`, skips its statements after an error, and then overwrites the error if there is an auxiliary column. The table stays
 open in that state.
 
-**Fix.** After such a failure, the connection's next transaction sees a higher schema cookie, so SQLite opens the table again. If the outer statement would run
-in the same transaction, a query fails as `table_list` does for a reader, and a write fails at the latest in its commit.
+**Fix.** The query fails with an extended code whose primary code is `SQLITE_OK`. The table then opens whole, without its estimate, and its next read reports the cause.
+
+That is impossible after `sqlite3_extended_result_codes`, and for `SQLITE_BUSY`, which SQLite repeats. Then the connection's next transaction sees a higher schema cookie, so SQLite opens the table again. If the outer statement would run
+in the same transaction, it fails with `SQLITE_NOMEM`.
 
 **Tests.** `test_rtree_is_usable_after_a_failed_read_of_its_statistics`, `test_rtree_stores_a_repeated_insert_after_a_conflict`.
 
-**Cost.** A query can get `SQLITE_NOMEM`, and `schema_version` is above the stored one on that connection.
+**Cost.** Only in those cases, a statement can get `SQLITE_NOMEM`, and `schema_version` is above the stored one on that connection.
+
+**Failed attempts.** An independent model's review broke two ways to keep the usual codes. If only a writer's commit fails, its earlier statements miss existing rows.
+If SQLite rolls back and the next lock fails, `EXPLAIN` takes no lock and hides the rollback. `SQLITE_NOMEM` for every such failure broke retry loops that had been correct.

@@ -5,7 +5,7 @@ Found by failing each read of many statements in turn, for [SQL-42](bug-sql-42-d
 
 **Cause.** An interrupt lasts while any statement is active. In SQLite 3.40, FTS5 keeps a blob handle open until the transaction ends.
 
-**Fix.** Beside an open blob handle, the pragma first copies the database, as `serialize()` does. A failure there is `SQLITE_IOERR`, and the check reads only the copy.
+**Fix.** Beside an open blob handle, the pragma or its first lock copies the database, as `serialize()` does. A failure there is `SQLITE_IOERR`, and the check reads only the copy.
 
 **Test.** `test_failed_integrity_check_after_an_fts5_write_ends_the_transaction`.
 

@@ -7,7 +7,8 @@ import sqlite3
 
 import pytest
 
-from support.sqlite import get_mode_parameter, get_uri, query_value, run_transaction
+from support.sqlite import (SQLITE_LIBRARY, connect_with_handle, get_mode_parameter, get_uri,
+                            query_value)
 from support.sqlite_fixtures import (  # noqa: F401
     assert_intact, both_modes, create_counters, expect_code, insert_rows, limit_file_size,
     make_opener)
@@ -229,21 +230,24 @@ def test_rtree_is_usable_after_a_failed_read_of_its_statistics(create_cluster, o
     assert query_value(observer, "SELECT count(*) FROM r") == 2
 
 
-@pytest.mark.parametrize("column", ["", ", +label"])
-def test_rtree_stores_a_repeated_insert_after_a_conflict(create_cluster, open_uri, column):
+@pytest.mark.parametrize("column, has_extended_codes, error", [
+    ("", True, sqlite3.DatabaseError), (", +label", False, sqlite3.OperationalError),
+    (", +label", True, MemoryError)])
+def test_rtree_stores_a_repeated_insert_after_a_conflict(create_cluster, open_uri, column,
+                                                         has_extended_codes, error):
     uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
-    other, writer = open_uri(uri), open_uri(uri)
+    other = open_uri(uri)
+    writer, handle = connect_with_handle(lambda: open_uri(uri))
+    SQLITE_LIBRARY.sqlite3_extended_result_codes(handle, has_extended_codes)
     create_counters(other, "a", "b")
     other.executescript(f"CREATE VIRTUAL TABLE r USING rtree(id, x, y{column}); ANALYZE")
-    conflicts = ["INSERT INTO b VALUES (zeroblob(20000)); ANALYZE b", ""]
-
-    def insert_row(connection):
-        connection.execute("UPDATE a SET n = 1")
-        other.executescript(conflicts.pop(0))
-        connection.execute("INSERT INTO r(id, x, y) VALUES (1, 0, 1)")
-
-    run_transaction(writer, insert_row)
-    assert not conflicts
+    writer.executescript("BEGIN; UPDATE a SET n = 1")
+    other.executescript("INSERT INTO b VALUES (zeroblob(20000)); ANALYZE b")
+    insert = "INSERT INTO r(id, x, y) VALUES (1, 0, 1)"
+    with pytest.raises(error):
+        writer.execute(insert)
+    writer.rollback()
+    writer.execute(insert)
     assert query_value(other, "SELECT count(*) FROM r") == 1
 
 
@@ -261,6 +265,32 @@ def test_fts5_totals_are_intact_after_a_repeated_insert(create_cluster, open_uri
     other.execute("INSERT INTO f(f, rank) VALUES ('integrity-check', 1)")
 
 
+@pytest.mark.parametrize("schema", ["main", "local", "shared"])
+def test_failed_constructor_keeps_no_uncommitted_schema(create_cluster, open_uri, tmp_path, schema):
+    cluster = create_cluster(2).start()
+    cases = []
+    for has_cursor, ddl_count in itertools.product((False, True), range(3)):
+        other, writer = (open_uri(get_uri(cluster, node_id, len(cases)),
+                                  local=f"file:{tmp_path}/{len(cases)}.db",
+                                  shared=get_uri(cluster, node_id, f"shared-{len(cases)}"))
+                         for node_id in (0, 1))
+        other.executescript("CREATE TABLE a(n); CREATE INDEX i ON a(n);"
+                            f"CREATE VIRTUAL TABLE {schema}.f USING fts5(body)")
+        writer.executescript(f"SELECT * FROM a, f_data WHERE 0; SELECT * FROM {schema}.f_idx;"
+                             "BEGIN; DROP INDEX i")
+        cursor = writer.execute(f"SELECT * FROM (VALUES (1), (2)) WHERE {has_cursor}")
+        cases.append((other, writer, cursor, ddl_count))
+    with keep_second_node_stopped(cluster):
+        for _, writer, cursor, _ in cases:
+            with expect_code(sqlite3.SQLITE_IOERR):
+                writer.execute("SELECT * FROM f")
+            cursor.close()
+    for other, writer, _, ddl_count in cases:
+        create_counters(other, *"bc"[:ddl_count])
+        writer.execute("INSERT INTO a VALUES (1)")
+        assert_intact(other)
+
+
 def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, open_uri):
     uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
     other, writer = open_uri(uri), open_uri(uri)
@@ -273,15 +303,20 @@ def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, ope
     assert len({query_value(each, "PRAGMA schema_version") for each in (writer, other)}) == 1
 
 
-def test_failed_integrity_check_after_an_fts5_write_ends_the_transaction(create_cluster, open_uri):
+@pytest.mark.parametrize("schema", ["main", "temp"])
+def test_failed_integrity_check_after_an_fts5_write_ends_the_transaction(create_cluster, open_uri,
+                                                                         schema):
     cluster = create_cluster(2).start()
-    creator = open_uri(get_uri(cluster, 0, "db"))
-    creator.execute("CREATE VIRTUAL TABLE f USING fts5(body)")
-    insert_rows(creator, "padding", row_count=300, size=3000)
+    insert_rows(open_uri(get_uri(cluster, 0, "db")), "padding", row_count=300, size=3000)
     connection = open_uri(get_uri(cluster, 1, "db"))
-    connection.executescript("BEGIN; INSERT INTO f VALUES ('word')")
-    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
+    connection.executescript(f"CREATE VIRTUAL TABLE {schema}.f USING fts5(body);"
+                             "BEGIN; INSERT INTO f VALUES ('word')")
+    with contextlib.ExitStack() as stack, contextlib.suppress(sqlite3.OperationalError):
+        stops = [keep_second_node_stopped(cluster)]
+        # The handler's first call follows the statement's locks.
+        connection.set_progress_handler(lambda: stops and stack.enter_context(stops.pop()), 1)
         assert_intact(connection)
+    assert not stops
     connection.rollback()
     assert query_value(connection, "SELECT count(*) FROM f") == 0
 

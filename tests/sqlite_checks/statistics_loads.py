@@ -9,12 +9,12 @@ import ctypes
 import sqlite3
 from collections.abc import Callable, Iterator
 
+from support.sqlite import SQLITE_LIBRARY as library, connect_with_handle
+
 SQLITE_TRACE_ROW = 4
 Pointer = ctypes.c_void_p
-EntryPoint = ctypes.CFUNCTYPE(ctypes.c_int, Pointer, Pointer, Pointer)
 TraceCallback = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_uint, Pointer, Pointer, Pointer)
 
-library = ctypes.CDLL("libsqlite3.so.0")
 library.sqlite3_next_stmt.restype = library.sqlite3_sql.restype = Pointer
 library.sqlite3_column_name.restype = ctypes.c_char_p
 
@@ -30,14 +30,7 @@ class StatisticsLoads:
     """Opens a connection, and observes its loads."""
 
     def __init__(self, connect: Callable[[], sqlite3.Connection]) -> None:
-        handles = []
-        entry_point = EntryPoint(lambda handle, *_: handles.append(handle) or sqlite3.SQLITE_OK)
-        library.sqlite3_auto_extension(entry_point)
-        try:
-            self.connection = connect()
-        finally:
-            library.sqlite3_cancel_auto_extension(entry_point)
-        self._handle = Pointer(handles[-1])
+        self.connection, self._handle = connect_with_handle(connect)
         self._row_count = 0
         # The number of rows in the latest load, if none followed a refusal inside it.
         self.row_count_at_refusal: int | None = None

@@ -1,6 +1,7 @@
 """Connections to databases on a cluster's shared disk."""
 
 import contextlib
+import ctypes
 import functools
 import os
 import sqlite3
@@ -11,6 +12,7 @@ from support.waiting import TIMEOUT
 
 EXTENSION = os.environ.get("INTERLOCK_SQLITE_LIBRARY",
                            BINARY.parents[1] / "lib/libinterlock_sqlite.so")
+SQLITE_LIBRARY = ctypes.CDLL("libsqlite3.so.0")
 LOCKING_MODES = ("default", "concurrent", "mixed")
 
 
@@ -37,6 +39,18 @@ def connect_uri(uri, timeout=TIMEOUT):
     load_extension()
     return sqlite3.connect(uri, uri=True, timeout=timeout, isolation_level=None,
                            check_same_thread=False)
+
+
+def connect_with_handle(connect):
+    """Returns the connection that connect() opens, and its handle for SQLITE_LIBRARY."""
+    handles = []
+    entry_point = ctypes.CFUNCTYPE(ctypes.c_int, *[ctypes.c_void_p] * 3)(
+        lambda handle, *_: handles.append(handle) or sqlite3.SQLITE_OK)
+    SQLITE_LIBRARY.sqlite3_auto_extension(entry_point)
+    try:
+        return connect(), ctypes.c_void_p(handles[-1])
+    finally:
+        SQLITE_LIBRARY.sqlite3_cancel_auto_extension(entry_point)
 
 
 def query_value(connection, sql, *parameters):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <iomanip>
 #include <limits>
 #include <sstream>
@@ -226,9 +227,14 @@ bool Connection::is_opening_rtree() const {
   });
 }
 
-// The command `rebuild` runs the same query, and reports its failure.
+// The command `rebuild` runs the same scan, and reports its failure. It lists no languages first.
 bool Connection::is_checking_fts3_content() const {
-  return is_executing_sql("SELECT % FROM '%'.'%' AS x", /*is_read_only=*/true) &&
+  const auto lists_languages = [](sqlite3_stmt* statement) {
+    const char* const sql = sqlite3_sql(statement);
+    return sql != nullptr && std::string_view(sql).starts_with("SELECT ? UNION SELECT level /");
+  };
+  return std::ranges::any_of(list_statements(*handle_), lists_languages) &&
+         is_executing_sql("SELECT % FROM '%'.'%' AS x", /*is_read_only=*/true) &&
          is_executing_sql("%", /*is_read_only=*/false) &&
          !is_executing_sql("%'rebuild'%", /*is_read_only=*/false);
 }
@@ -238,27 +244,39 @@ bool Connection::is_discarding_errors() const {
   const bool is_resolving_schema =
       std::ranges::any_of(list_statements(*handle_), is_being_prepared) &&
       is_executing_sql("%alter%table%", /*is_read_only=*/false);
-  return is_resolving_schema || is_listing_tables() || is_opening_rtree() ||
+  // From version 3.44, an integrity check opens each virtual table, and may repeat a failed
+  // prepare.
+  const bool is_preparing_check =
+      std::ranges::any_of(list_statements(*handle_), [](sqlite3_stmt* statement) {
+        return is_being_prepared(statement) && has_column_name(statement, 0, "*_check");
+      });
+  return is_resolving_schema || is_preparing_check || is_listing_tables() || is_opening_rtree() ||
          is_checking_fts3_content() ||
          std::ranges::any_of(list_running_statements(), is_statistics_query);
 }
 
-// A writer's commit fails in any case. SQLite opens the target of a write before it creates the
-// statement, and the tables of a query afterwards.
-bool Connection::must_fail_outer_statement(bool is_writing) const {
-  if (is_listing_tables()) {
-    return !is_writing;
+// SQLite's modules write the names of their tables as 'schema'.'table'. A constructor's statement
+// can be the only one.
+bool Connection::is_using_virtual_table() const {
+  const std::vector<sqlite3_stmt*> statements = list_running_statements();
+  for (int index = 0; const char* const schema = sqlite3_db_name(*handle_, index); ++index) {
+    const SqlText prefix(sqlite3_mprintf(" %Q.", schema), sqlite3_free);
+    if (prefix == nullptr || std::ranges::any_of(statements, [&](sqlite3_stmt* statement) {
+          const char* const sql = sqlite3_sql(statement);
+          return sql != nullptr && std::strstr(sql, prefix.get()) != nullptr;
+        })) {
+      return true;
+    }
   }
-  return is_checking_fts3_content() ||
-         (is_opening_rtree() &&
-          (!is_writing || std::ranges::any_of(list_statements(*handle_), is_being_prepared)));
+  return has_blob_handle() &&
+         (statements.size() > 1 || sqlite3_data_count(statements.front()) == 0);
 }
 
-// SQLite's modules write the names of their tables as 'schema'.'table'.
-bool Connection::is_using_virtual_table() const {
-  return list_running_statements().size() > 1 &&
-         (has_blob_handle() || is_executing_sql("% '%'.'%", /*is_read_only=*/true) ||
-          is_executing_sql("% '%'.'%", /*is_read_only=*/false));
+// SQLite has no getter for that setting, so this causes SQLITE_ERROR_MISSING_COLLSEQ.
+bool Connection::returns_primary_codes() const {
+  const auto statement =
+      prepare_internal_statement(*handle_, "SELECT '' = '' COLLATE interlock_missing");
+  return sqlite3_errcode(*handle_) != sqlite3_extended_errcode(*handle_);
 }
 
 bool Connection::has_blob_handle() const {

@@ -79,12 +79,12 @@ class Connection {
   // Whether the call serves a nested statement whose result code SQLite discards or replaces.
   // SQLITE_IOERR or SQLITE_FULL would then end the transaction without the program's knowledge.
   bool is_discarding_errors() const;
-  // Whether the outer statement would give a wrong result after that error. `is_writing` tells
-  // whether the failed file is in the write transaction.
-  bool must_fail_outer_statement(bool is_writing) const;
   // Whether the call may serve a method of a virtual table. After SQLITE_IOERR, that method
-  // continues although SQLite has already called its xRollback.
+  // continues although SQLite has already called its xRollback. A rollback inside a constructor
+  // also keeps the uncommitted schema.
   bool is_using_virtual_table() const;
+  // False after sqlite3_extended_result_codes(), or if that cannot be determined.
+  bool returns_primary_codes() const;
   bool has_blob_handle() const;
   bool has_changed_local_file() const;
   // Returns the connection's files on a shared disk, except `file`.

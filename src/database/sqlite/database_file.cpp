@@ -264,7 +264,7 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
         "the transaction of an earlier failure may still have been open, and is now "
         "rolled back; run the transaction again");
   } catch (const std::exception&) {
-    const int code = report_failure(io_code);
+    int code = report_failure(io_code);
     was_lock_busy_ = (code & 0xFF) == SQLITE_BUSY;
     // An integrity check would return the failure as a row that reports damage.
     if (code != SQLITE_BUSY && lock_level_ != SQLITE_LOCK_NONE &&
@@ -272,16 +272,18 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
         connection_.is_checking_integrity()) {
       sqlite3_interrupt(connection_.get_handle());
     }
-    // In a commit, a virtual table only writes its buffers, which the rollback then discards.
-    if (connection_.has_handle() && code != kCommitConflictCode) {
-      has_unusable_table_ |= connection_.is_opening_rtree() ||
-                             (!was_lock_busy_ && connection_.is_using_virtual_table());
+    if (!connection_.has_handle()) {
+      return code;
     }
-    if (connection_.has_handle() && connection_.is_discarding_errors()) {
-      return replace_discarded_code(code);
-    }
-    if ((code & 0xFF) == SQLITE_IOERR && connection_.has_handle()) {
+    if (connection_.is_discarding_errors()) {
+      code = replace_discarded_code(code);
+    } else if ((code & 0xFF) == SQLITE_IOERR) {
       record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
+    }
+    // In a commit, a virtual table only writes its buffers, which the rollback then discards.
+    if ((code & 0xFF) != SQLITE_BUSY && code != kDeferredFailureCode &&
+        code != kIgnoredFailureCode && connection_.find_commit_statement() == nullptr) {
+      record_rollback_of_all_files();
     }
     return code;
   }
@@ -292,18 +294,27 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
 
 // Returns the code for a nested statement whose failure SQLite does not pass on.
 int DatabaseFile::replace_discarded_code(int code) {
+  const bool is_opening_rtree = connection_.is_opening_rtree();
+  if (is_opening_rtree && code != SQLITE_BUSY && connection_.returns_primary_codes()) {
+    return kIgnoredFailureCode;  // The table only lacks its estimate, and its next read fails.
+  }
+  has_unusable_table_ |= is_opening_rtree;
   const int deferred_code = was_lock_busy_ ? code : kDeferredFailureCode;
   const bool is_only_statement = connection_.list_running_statements().size() == 1;
   if (code == SQLITE_BUSY || !connection_.has_transaction_on(*this) ||
       (connection_.is_in_autocommit_mode() && is_only_statement)) {
     return deferred_code;  // The outer statement has yet to lock the file.
   }
-  const bool is_writing = connection_.get_database(*this).is_writing();
-  if (!connection_.must_fail_outer_statement(is_writing)) {
+  // It would list a table without columns, and no commit would fail afterwards.
+  const bool is_reading_table_list =
+      connection_.is_listing_tables() && !connection_.get_database(*this).is_writing();
+  if (!is_reading_table_list && !is_opening_rtree && !connection_.is_checking_fts3_content()) {
     return deferred_code;
   }
-  if (!is_writing && is_only_statement &&
-      std::ranges::none_of(connection_.list_other_databases(*this), &OpenDatabase::is_persistent)) {
+  if (is_reading_table_list && is_only_statement &&
+      std::ranges::none_of(connection_.list_other_databases(*this), [](const OpenDatabase& other) {
+        return other.is_persistent() || other.is_writing();
+      })) {
     // After SQLite's rollback, the outer statement locks the file again, and gets this code.
     unreported_rollback_code_ = was_lock_busy_ ? kCommitConflictCode : SQLITE_IOERR_LOCK;
     return unreported_rollback_code_;
@@ -313,10 +324,23 @@ int DatabaseFile::replace_discarded_code(int code) {
                                                                   : deferred_code;
 }
 
+// Call it before a failure that makes SQLite roll back at once.
+void DatabaseFile::record_rollback() {
+  has_unusable_table_ |=
+      lock_level_ >= SQLITE_LOCK_RESERVED && connection_.is_using_virtual_table();
+}
+
+void DatabaseFile::record_rollback_of_all_files() {
+  record_rollback();
+  for (File* const file : connection_.list_other_shared_files(*this)) {
+    static_cast<DatabaseFile*>(file)->record_rollback();
+  }
+}
+
 // SQLite continues with the incomplete journal after kDeferredFailureCode.
 int DatabaseFile::handle_journal_exception(int io_code) noexcept try {
   if (!connection_.is_discarding_errors()) {
-    has_unusable_table_ |= connection_.is_using_virtual_table();
+    record_rollback_of_all_files();
     return report_current_exception(io_code, options_.name);
   }
   is_cache_stale_ = true;
@@ -439,6 +463,9 @@ void DatabaseFile::begin_transaction() {
   if (is_full_scan && is_serialization_statement(activity.sql.c_str())) {
     load_snapshot();
   }
+  if (activity.needs_serial_locks && connection_.is_checking_integrity()) {
+    prepare_integrity_check();
+  }
   expects_full_scan_ &= !is_full_scan;
   if (std::exchange(has_unusable_table_, false)) {
     schema_cookie_.force_schema_reload();
@@ -455,11 +482,16 @@ void DatabaseFile::begin_transaction() {
   has_released_locks_ = false;
   local_guard_.emplace(
       connection_.get_handle(), options_.name,
-      LocalFileGuard::Callbacks{
-          .verify_locks = [this] { verify_locks(); },
+      LocalFileGuard::Callbacks{.verify_locks = [this] { verify_locks(); },
 
-          .update_change_state = [this] { update_change_state(); },
-          .prepare_rollback = [this] { connection_.protect_temporary_rollbacks(); }});
+                                .update_change_state = [this] { update_change_state(); },
+                                .prepare_rollback =
+                                    [this] {
+                                      record_rollback();
+                                      if (connection_.is_in_autocommit_mode()) {
+                                        connection_.protect_temporary_rollbacks();
+                                      }
+                                    }});
   for (const OpenDatabase& other : connection_.list_other_databases(*this)) {
     if (other.has_local_handle()) {
       local_guard_->add_database(other);
@@ -665,10 +697,8 @@ int DatabaseFile::handle_pragma(void* argument) try {
         may_start_serialization(argument, connection_.get_activity(*this).sql.c_str()));
   }
   const bool is_check = is_integrity_check(static_cast<char**>(argument)[1]);
-  // Until its transaction ends, FTS5 can keep a blob handle open. With it, an interrupt of the
-  // check would stay in force, and fail each ROLLBACK too.
-  if (is_check && lock_level_ != SQLITE_LOCK_NONE && connection_.has_blob_handle()) {
-    run_page_access([this] { get_file().load_snapshot(); });
+  if (is_check && lock_level_ != SQLITE_LOCK_NONE) {
+    prepare_integrity_check();
   }
   // Without a schema, the pragma reaches only `main`, but checks every database.
   if (is_check && connection_.get_database(*this).is_main()) {
@@ -700,6 +730,14 @@ void DatabaseFile::prepare_full_scan(bool needs_snapshot) {
     if (needs_snapshot) {
       load_snapshot();
     }
+  }
+}
+
+// Until its transaction ends, FTS5 can keep a blob handle open. With it, an interrupt of the check
+// would stay in force, and fail each ROLLBACK too.
+void DatabaseFile::prepare_integrity_check() {
+  if (connection_.has_blob_handle()) {
+    run_page_access([this] { get_file().load_snapshot(); });
   }
 }
 

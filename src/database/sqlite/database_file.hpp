@@ -84,6 +84,8 @@ class DatabaseFile : public File {
   int take_pending_failure();
   void end_failed_transaction(const Connection::Activity& activity);
   int report_failure(int io_code);
+  void record_rollback();
+  void record_rollback_of_all_files();
   int replace_discarded_code(int code);
 
   // database_commit.cpp
@@ -104,6 +106,7 @@ class DatabaseFile : public File {
   void run_serial_operation(const std::function<void()>& operation);
   int handle_pragma(void* argument);
   void prepare_full_scan(bool needs_snapshot);
+  void prepare_integrity_check();
   void load_snapshot();
   void abort_transaction(std::exception_ptr cause);
   void throw_if_aborted() const;

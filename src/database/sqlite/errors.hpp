@@ -19,6 +19,9 @@ inline constexpr int kCommitConflictCode = SQLITE_IOERR_BLOCKED;
 // the transaction stays open, and a later call reports the cause.
 inline constexpr int kDeferredFailureCode = SQLITE_ABORT;
 
+// Ends a nested query like any error. Its caller gets the primary code, SQLITE_OK, and no row.
+inline constexpr int kIgnoredFailureCode = SQLITE_OK | (0x7F << 8);
+
 // A VFS cannot set the message of a result code. So the cause goes to SQLite's error log and,
 // unless `code` reports a lock conflict, to standard error. Returns `code`.
 int report_error(int code, std::string_view database_name, std::string_view cause) noexcept;

@@ -42,7 +42,7 @@ struct LocalFileGuard::State {
       caller.set_handle(static_cast<void*>(&connection));
       if (caller.is_discarding_errors()) {
         code = kDeferredFailureCode;
-      } else if (caller.is_in_autocommit_mode()) {
+      } else {
         callbacks.prepare_rollback();
       }
     });

@@ -36,7 +36,7 @@ class LocalFileGuard {
     std::function<void()> verify_locks;
     // Calls set_change_state() if the shared file has changed before its phase one.
     std::function<void()> update_change_state;
-    // Called when the guard fails a commit.
+    // Called when the guard fails a call, after which SQLite rolls back.
     std::function<void()> prepare_rollback;
   };
 

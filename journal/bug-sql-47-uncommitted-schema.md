@@ -1,0 +1,13 @@
+# SQL-47: A connection kept a schema that it had rolled back
+
+Found by an independent model's review of [SQL-46](bug-sql-46-fts5-totals.md). A transaction dropped an index, its node restarted, and the first use of an FTS5 table failed.
+A later insert then left out the index.
+
+**Cause.** A rollback inside a virtual table's constructor does not reset the schema. SQLite notices that only by the cookie, which another connection's
+DDL can raise to the uncommitted value. So did the first fix of SQL-46, which added 1.
+
+**Fix.** After any failure that rolls back inside a virtual table, each shared file of the write transaction adds 1,000,000 to the cookie that its connection sees.
+
+**Test.** `test_failed_constructor_keeps_no_uncommitted_schema`.
+
+**Cost.** That connection's `schema_version` shows the addition.
