@@ -73,3 +73,18 @@ def test_cluster_starts_on_image_of_earlier_release(create_cluster, format_name)
         for process in (cluster.nodes[0], cluster.disk):
             process.kill()
             process.wait()
+
+
+def test_keep_out_evicts_stopped_members_of_an_incompatible_version(create_cluster):
+    cluster = create_cluster(5)
+    cluster.config_file.write_text(re.sub(r"(?m)^cluster_id = .*$", 'cluster_id = "format-1"',
+                                          cluster.config_file.read_text()))
+    (cluster.directory / "disk.img").write_bytes(
+        gzip.decompress((REPOSITORY / "tests/fixtures/format-1/disk.img.gz").read_bytes()))
+    cluster.start_disk()
+    assert get_report(cluster, "evict", 3, "--keep-out")["is_kept_out"]
+    report = get_report(cluster, "status", status=1)
+    assert (report["members"], report["kept_out_nodes"]) == ([], [3, 4])
+    assert {entry["node"] for entry in report["departures"] if entry["needs_recovery"]} >= {0, 3}
+    cluster.start_node(0)
+    assert cluster.connect(0).run_command("DISK.READ", 0, 11) == b"first bytes"

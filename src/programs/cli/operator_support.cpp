@@ -42,6 +42,16 @@ std::uint64_t count_locks(admin::ClusterClient& client, const admin::LocksQuery&
   return lock_count;
 }
 
+std::vector<NodeConfig> list_member_nodes(const MembershipRecord& record) {
+  std::vector<NodeConfig> nodes;
+  for (const MemberEntry& member : record.members) {
+    if (const Result<Address> address = parse_address(member.address); address.is_ok()) {
+      nodes.push_back({.id = get_node(member.id), .address = *address});
+    }
+  }
+  return nodes;
+}
+
 }  // namespace
 
 CommandRunner define_operator_command(CLI::App& command, OperatorOptions& options,
@@ -185,14 +195,18 @@ Result<MembershipRecord> change_node(
   return result;
 }
 
+bool has_answering_member(const ClusterConfig& config, const MembershipRecord& record) {
+  const auto answers =
+      request_node_reports(config, list_member_nodes(record), std::chrono::seconds(3));
+  return !answers.is_ok() || std::ranges::any_of(*answers, [](const Result<std::string>& answer) {
+    return admin::decode_answer<admin::NodeReport>(answer).is_member() ||
+           answer.get_status().get_message().find(admin::kVersionRefusal) != std::string::npos;
+  });
+}
+
 void wait_for_record_copies(const ClusterConfig& config, const admin::StoredRecord& stored) {
   using namespace std::chrono_literals;
-  std::vector<NodeConfig> nodes;
-  for (const MemberEntry& member : stored.record.members) {
-    if (const Result<Address> address = parse_address(member.address); address.is_ok()) {
-      nodes.push_back({.id = get_node(member.id), .address = *address});
-    }
-  }
+  std::vector<NodeConfig> nodes = list_member_nodes(stored.record);
   for (const NodeConfig& node : config.nodes) {
     if (stored.record.find_member(node.id) == nullptr) {
       nodes.push_back(node);

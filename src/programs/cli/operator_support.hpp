@@ -68,6 +68,8 @@ std::uint64_t count_transaction_locks(admin::ClusterClient& client, TransactionI
 Result<MembershipRecord> change_node(
     admin::RecordClient& disk, const ClusterConfig& config, NodeId node,
     const std::function<bool(MembershipRecord&, WallTime)>& change);
+// Returns whether a node of `record` answers as a member, or refuses the protocol version.
+bool has_answering_member(const ClusterConfig& config, const MembershipRecord& record);
 // Waits until the running nodes know `stored`, since `restore` gets keep-outs and drains from them
 // if the image is lost. Stops asking after 2 s, because the commands need no running node.
 void wait_for_record_copies(const ClusterConfig& config, const admin::StoredRecord& stored);

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/status_macros.hpp"
 #include "config/resolver.hpp"
 #include "membership/event_text.hpp"
 #include "membership/record_changes.hpp"
@@ -87,6 +88,30 @@ Result<MembershipRecord> RecordClient::update_record(
     }
   }
   return make_error(fmt::format("the record changed during each of {} attempts", kMaxSwapCount));
+}
+
+Status RecordClient::evict_stopped_incompatible_members(
+    const std::function<bool(const MembershipRecord&)>& has_running_member) {
+  Result<StoredRecord> stored = read_record();
+  INTERLOCK_RETURN_IF_ERROR(stored.get_status());
+  MembershipRecord& record = stored->record;
+  const NodeMask nodes = find_incompatible_nodes(record, {});
+  if (nodes == 0 || has_running_member(record)) {
+    return {};
+  }
+  const Result<ControlReply> first = run_request({.operation = ControlOperation::read_heartbeats});
+  INTERLOCK_RETURN_IF_ERROR(first.get_status());
+  std::this_thread::sleep_for(record.timing.suspicion_timeout);
+  const Result<ControlReply> second = run_request({.operation = ControlOperation::read_heartbeats});
+  if (!second.is_ok() || second->heartbeats != first->heartbeats) {
+    return second.get_status();
+  }
+  const WallTime time = std::chrono::system_clock::now();
+  visit_nodes(nodes, [&](NodeId node) { evict_node(record, node, time); });
+  return run_request({.operation = ControlOperation::swap_record,
+                      .revision = stored->revision,
+                      .bytes = encode_record(record)})
+      .get_status();
 }
 
 Status RecordClient::fence_member(MemberId member) {

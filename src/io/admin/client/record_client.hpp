@@ -25,6 +25,10 @@ class RecordClient {
   // `change` returns true. Returns the final record.
   Result<MembershipRecord> update_record(const std::function<bool(MembershipRecord&)>& change);
   Status fence_member(MemberId member);
+  // Evicts the members whose protocol version is incompatible, as a join would, unless one writes
+  // a heartbeat within the suspicion timeout, or `has_running_member` returns true.
+  Status evict_stopped_incompatible_members(
+      const std::function<bool(const MembershipRecord&)>& has_running_member);
   // Of the record that update_record() has last returned.
   std::uint64_t get_updated_revision() const { return updated_revision_; }
 
