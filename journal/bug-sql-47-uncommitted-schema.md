@@ -7,7 +7,8 @@ A later insert then left out the index.
 DDL can raise to the uncommitted value. So did the first fix of SQL-46, which added 1.
 
 **Fix.** After any failure that rolls back inside a virtual table, each shared file of the write transaction adds 1,000,000 to the cookie that its connection sees.
+A local file cannot do that. So if one is in the write transaction, the constructor gets `SQLITE_ABORT`, and the rollback comes later.
 
-**Test.** `test_failed_constructor_keeps_no_uncommitted_schema`.
+**Tests.** `test_failed_constructor_keeps_no_uncommitted_schema`, `test_failed_constructor_keeps_no_uncommitted_local_schema`.
 
-**Cost.** That connection's `schema_version` shows the addition.
+**Cost.** That connection's `schema_version` shows the addition. Beside a local file, the result code changes.

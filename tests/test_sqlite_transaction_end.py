@@ -291,6 +291,21 @@ def test_failed_constructor_keeps_no_uncommitted_schema(create_cluster, open_uri
         assert_intact(other)
 
 
+def test_failed_constructor_keeps_no_uncommitted_local_schema(create_cluster, open_uri, tmp_path):
+    cluster = create_cluster(2).start()
+    other, writer = (open_uri(f"file:{tmp_path}/local.db", shared=get_uri(cluster, node_id, "db"))
+                     for node_id in (0, 1))
+    other.executescript("CREATE TABLE a(n); CREATE INDEX i ON a(n);"
+                        "CREATE VIRTUAL TABLE shared.f USING fts5(body)")
+    writer.executescript("SELECT * FROM a, f_idx; BEGIN; DROP INDEX i; SELECT * FROM f_idx")
+    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
+        writer.execute("SELECT * FROM f")
+    writer.rollback()
+    create_counters(other, "b")
+    writer.execute("INSERT INTO a VALUES (1)")
+    assert_intact(other)
+
+
 def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, open_uri):
     uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
     other, writer = open_uri(uri), open_uri(uri)

@@ -272,6 +272,13 @@ bool Connection::is_using_virtual_table() const {
          (statements.size() > 1 || sqlite3_data_count(statements.front()) == 0);
 }
 
+// Any other method runs inside a second executing statement, and nothing is then being prepared.
+bool Connection::may_be_opening_virtual_table() const {
+  return is_using_virtual_table() &&
+         (std::ranges::any_of(list_statements(*handle_), is_being_prepared) ||
+          std::ranges::count(list_running_statements(), 0, sqlite3_data_count) <= 1);
+}
+
 // SQLite has no getter for that setting, so this causes SQLITE_ERROR_MISSING_COLLSEQ.
 bool Connection::returns_primary_codes() const {
   const auto statement =

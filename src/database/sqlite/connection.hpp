@@ -83,6 +83,7 @@ class Connection {
   // continues although SQLite has already called its xRollback. A rollback inside a constructor
   // also keeps the uncommitted schema.
   bool is_using_virtual_table() const;
+  bool may_be_opening_virtual_table() const;
   // False after sqlite3_extended_result_codes(), or if that cannot be determined.
   bool returns_primary_codes() const;
   bool has_blob_handle() const;

@@ -277,6 +277,8 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
     }
     if (connection_.is_discarding_errors()) {
       code = replace_discarded_code(code);
+    } else if (!was_lock_busy_ && would_keep_local_schema()) {
+      code = kDeferredFailureCode;
     } else if ((code & 0xFF) == SQLITE_IOERR) {
       record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
     }
@@ -322,6 +324,15 @@ int DatabaseFile::replace_discarded_code(int code) {
   // SQLite passes only this code on to the outer statement.
   return sqlite3_libversion_number() >= kMinVersionForNestedNomem ? SQLITE_IOERR_NOMEM
                                                                   : deferred_code;
+}
+
+// A rollback inside a constructor keeps the uncommitted schemas, and only a shared file can change
+// its cookie. Nothing shows whether a file without a journal has changed.
+bool DatabaseFile::would_keep_local_schema() const {
+  return !connection_.is_in_autocommit_mode() && connection_.may_be_opening_virtual_table() &&
+         std::ranges::any_of(
+             connection_.list_other_databases(*this),
+             [](const OpenDatabase& other) { return other.is_local_file() && other.is_writing(); });
 }
 
 // Call it before a failure that makes SQLite roll back at once.

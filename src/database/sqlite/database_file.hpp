@@ -84,6 +84,7 @@ class DatabaseFile : public File {
   int take_pending_failure();
   void end_failed_transaction(const Connection::Activity& activity);
   int report_failure(int io_code);
+  bool would_keep_local_schema() const;
   void record_rollback();
   void record_rollback_of_all_files();
   int replace_discarded_code(int code);
