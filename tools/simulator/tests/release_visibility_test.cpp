@@ -57,6 +57,20 @@ TEST_F(ReleaseVisibilityTest, FailedNodesUnusedPrefetchCausesNoConflict) {
   }
 }
 
+// The master ends the retained locks in slices, after their departure has left its view.
+TEST_F(ReleaseVisibilityTest, RecoveredNodesUnusedPrefetchCausesNoConflict) {
+  for (int index = 0; index < 1000; ++index) {
+    request_unchecked_lock(1, fmt::format("@1/{}", index), Mode::EX);
+  }
+  const std::string remote_name = make_name(1, 2);
+  client_.prefetch_lock(cluster_.get_member(kFailingNode), remote_name, Mode::EX);
+  cluster_.run_for(5ms);
+  client_.complete_recovery(0, crash_node());
+  cluster_.wait_until(
+      [this] { return cluster_.get_engine(1).get_membership().get_view().departures.empty(); });
+  EXPECT_NE(cluster_.try_lock(1, remote_name, Mode::EX), StatusCode::conflict);
+}
+
 TEST_F(ReleaseVisibilityTest, PrefetchedReleaseThatNeverArrivesCausesNoConflict) {
   const std::string remote_name = make_name(1, 2);
   ClientLock& lock = acquire_lock(kFailingNode, remote_name, Mode::EX);
