@@ -296,10 +296,11 @@ def test_failed_constructor_keeps_no_uncommitted_local_schema(create_cluster, op
     other, writer = (open_uri(f"file:{tmp_path}/local.db", shared=get_uri(cluster, node_id, "db"))
                      for node_id in (0, 1))
     other.executescript("CREATE TABLE a(n); CREATE INDEX i ON a(n);"
-                        "CREATE VIRTUAL TABLE shared.f USING fts5(body)")
-    writer.executescript("SELECT * FROM a, f_idx; BEGIN; DROP INDEX i; SELECT * FROM f_idx")
+                        "CREATE VIRTUAL TABLE shared.f USING fts5(body);"
+                        "CREATE VIRTUAL TABLE shared.r USING rtree(id, x, y)")
+    writer.executescript("SELECT * FROM a, f; BEGIN; DROP INDEX i; INSERT INTO f VALUES ('word')")
     with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
-        writer.execute("SELECT * FROM f")
+        writer.execute("DELETE FROM r")
     writer.rollback()
     create_counters(other, "b")
     writer.execute("INSERT INTO a VALUES (1)")

@@ -66,6 +66,19 @@ bool has_column_name(sqlite3_stmt* statement, int index, const char* pattern) {
   return name != nullptr && sqlite3_strglob(pattern, name) == 0;
 }
 
+// SQLite's virtual tables write the names of their tables as 'schema'.'table'.
+bool is_module_statement(sqlite3_stmt* statement) {
+  const char* const sql = sqlite3_sql(statement);
+  sqlite3* const connection = sqlite3_db_handle(statement);
+  for (int index = 0; const char* const schema = sqlite3_db_name(connection, index); ++index) {
+    const SqlText prefix(sqlite3_mprintf(" %Q.", schema), sqlite3_free);
+    if (prefix == nullptr || (sql != nullptr && std::strstr(sql, prefix.get()) != nullptr)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Whether `statement` reads sqlite_stat1 or sqlite_stat4 for a schema load.
 bool is_statistics_query(sqlite3_stmt* statement) {
   return sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) > 1 &&
@@ -255,28 +268,23 @@ bool Connection::is_discarding_errors() const {
          std::ranges::any_of(list_running_statements(), is_statistics_query);
 }
 
-// SQLite's modules write the names of their tables as 'schema'.'table'. A constructor's statement
-// can be the only one.
+// A constructor's statement can be the only one.
 bool Connection::is_using_virtual_table() const {
   const std::vector<sqlite3_stmt*> statements = list_running_statements();
-  for (int index = 0; const char* const schema = sqlite3_db_name(*handle_, index); ++index) {
-    const SqlText prefix(sqlite3_mprintf(" %Q.", schema), sqlite3_free);
-    if (prefix == nullptr || std::ranges::any_of(statements, [&](sqlite3_stmt* statement) {
-          const char* const sql = sqlite3_sql(statement);
-          return sql != nullptr && std::strstr(sql, prefix.get()) != nullptr;
-        })) {
-      return true;
-    }
-  }
-  return has_blob_handle() &&
-         (statements.size() > 1 || sqlite3_data_count(statements.front()) == 0);
+  return std::ranges::any_of(statements, is_module_statement) ||
+         (has_blob_handle() &&
+          (statements.size() > 1 || sqlite3_data_count(statements.front()) == 0));
 }
 
-// Any other method runs inside a second executing statement, and nothing is then being prepared.
+// Any other method runs inside a statement of the program, and nothing is then being prepared.
 bool Connection::may_be_opening_virtual_table() const {
+  const auto is_outer_statement = [](sqlite3_stmt* statement) {
+    return sqlite3_sql(statement) != nullptr && sqlite3_data_count(statement) == 0 &&
+           !is_module_statement(statement);
+  };
   return is_using_virtual_table() &&
          (std::ranges::any_of(list_statements(*handle_), is_being_prepared) ||
-          std::ranges::count(list_running_statements(), 0, sqlite3_data_count) <= 1);
+          std::ranges::none_of(list_running_statements(), is_outer_statement));
 }
 
 // SQLite has no getter for that setting, so this causes SQLITE_ERROR_MISSING_COLLSEQ.
