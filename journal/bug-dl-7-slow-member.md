@@ -1,22 +1,21 @@
-# DL-7: slow or paused members delay a deadlock (partly fixed)
+# DL-7: slow members delay a deadlock (partly fixed)
 
-**Found by** an independent model's test. Cycles lasted up to 3.8 s on slow links, and ended with `retryable` while a majority
-with the resolver was paused.
+**Found by** an independent model's test. Cycles lasted up to 3.8 s on slow links.
 
-**Causes.** Only a majority could replace the resolver. And a member counted as slow only after its first late answer, so the
-first round took an extra round trip.
+**Causes.** A member counted as slow only after its first late answer, so the first round took an extra round trip. And only the
+owner of a queued request asked for a round, which took another.
 
-**Fix.** A resolver that was prompt and then stays silent for 1.5 s is replaced without votes; `ConfirmationLog` keeps victims
-exact for any sequence of terms. A single member that has not answered for 200 ms counts as slow at once, and a second round
-starts.
+**Fix.** A single member that has not answered for 200 ms counts as slow at once, and a second round starts. A master that has just
+queued a remote request asks for a round itself if a peer has not answered for 100 ms (`SlowOwnerMonitor`). That needs the response
+times, which are measured only with demotion enabled.
 
-**Tests.** `deadlock/conversion_deadlock_waits_for_resolver.py`, `MeetsTheBoundWhileMajorityWithResolverIsSilent`,
-`MeetsTheBoundInItsFirstSlowRound`.
+**Tests.** `MeetsTheBoundInItsFirstSlowRound`, `EndsTwoRoundTripsAfterTheQueuedEvents`.
 
-**Cost.** One more round when a member stalls. A member that returns from a partition may take the role of resolver.
+**Cost.** More rounds while a member is slow.
 
-**Result.** The three cases of `known/slow_node_deadlock.py` with one slow member fell from 2.2 s to between 1.55 and 1.7 s.
-The paused majority, whose script now has the ID DL-15, fell from 8.7 to 1.6 s.
+**Result.** The three default cases of `known/slow_node_deadlock.py` with one slow member fell from 2.2 s to between 1.55 and 1.8 s.
+The one with two fell from 2.4 to 1.6 s. These times count from the `queued` events, and the masters know the cycle half a round trip earlier.
 
-**Still open.** Its case with two slow members takes three round trips, or 2.4 s: the reports, the confirmations and the cancel.
-Only the last member to report can confirm at once, because all reports must precede all confirmations.
+**Still open.** Two members at a round trip of 1.2 s take 2.4 s. A victim needs a confirmation and a cancel, so some round trip is too
+long for any detector that takes no false victim. Evicting such a member was not built: it would turn a late deadlock error into the loss of
+all that member's locks.

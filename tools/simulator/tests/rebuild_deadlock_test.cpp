@@ -244,5 +244,47 @@ TEST_F(SlowLoopTest, RunsSeveralSlicesOfARebuildPerIteration) {
   EXPECT_EQ(get_phase(), RebuildPhase::complete);
 }
 
+// Each direction between nodes 2 and 3 and the others delivers in turn, after 400 ms.
+TEST(SlowOwnerDeadlockTest, EndsTwoRoundTripsAfterTheQueuedEvents) {
+  SimulatedCluster cluster({.node_count = 4});
+  cluster.start_cluster();
+  std::array<TransactionHandle, 4> transactions{};
+  const auto request_row = [&](NodeId node, NodeId row) {
+    const std::string name = fmt::format("@1/{}", row);
+    const LockRequest request{
+        .transaction = transactions[node], .name = name, .mode = Mode::EX, .target = {.queue = 1}};
+    ASSERT_TRUE(
+        cluster.call_engine(node, [&](Engine& engine) { return engine.request_lock(request); })
+            .is_ok());
+  };
+  const auto visit_links = [&](bool is_outbound, auto method) {
+    for (const NodeId slow : {2, 3}) {
+      for (const NodeId other : {0, 1}) {
+        (cluster.get_network().*method)(is_outbound ? slow : other, is_outbound ? other : slow);
+      }
+    }
+  };
+  for (const NodeId node : {2, 3}) {
+    transactions[node] =
+        cluster.call_engine(node, [](Engine& engine) { return engine.begin_transaction({}); })
+            ->handle;
+    request_row(node, node);
+  }
+  cluster.get_scheduler().run_for(1s);
+  visit_links(true, &SimulatedNetwork::hold_link);
+  visit_links(false, &SimulatedNetwork::hold_link);
+  request_row(2, 3);
+  request_row(3, 2);
+  for (int step = 0; step < 6; ++step) {
+    cluster.get_scheduler().run_for(398ms);
+    visit_links(step % 2 == 0, &SimulatedNetwork::release_link);
+    cluster.get_scheduler().run_for(2ms);
+    visit_links(step % 2 == 0, &SimulatedNetwork::hold_link);
+  }
+  EXPECT_EQ(cluster.get_engine(2).get_statistics().deadlock_count +
+                cluster.get_engine(3).get_statistics().deadlock_count,
+            1);
+}
+
 }  // namespace
 }  // namespace interlock::simulator
