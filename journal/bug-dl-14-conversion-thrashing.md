@@ -9,4 +9,4 @@ transactions behind them as chained.
 passed, but that workload had no load control. In an independent model's test on three CPUs, nothing committed for 20 s after an overload
 of 2 s. That is worse than the period, so the change was reverted.
 
-**Test.** `deadlock/short_pause_starts_thrashing.py`.
+**Tests.** `deadlock/conversion_deadlocks_start_thrashing.py` needs no load. `deadlock/short_pause_starts_thrashing.py` needs an idle host.
