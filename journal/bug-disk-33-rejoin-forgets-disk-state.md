@@ -13,4 +13,4 @@ At first that was skipped if the engine ended with an exception, as in a self-fe
 
 **Test.** `refusal_forgets_keep_out.py` and `rejoin_forgets_position.py` in `tests/bugs/operator`, and `tests/bugs/recovery/self_fence_forgets_keep_out.py`.
 
-**Cost.** One copy of the record in memory. Deleting a state file takes effect only while its node's process is stopped.
+**Cost.** One copy of the record in memory. Deleting a state file takes effect only while its node's process is stopped, or after a leave.

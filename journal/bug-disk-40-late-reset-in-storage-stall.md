@@ -10,3 +10,5 @@
 the operation's bytes, and its reply follows any earlier reply, so a path that drops large packets leaves it unanswered.
 
 **Test.** `tests/bugs/operator/reset_in_storage_stall_evicts.py`, with `--late` and `--pause`.
+
+**Cost.** If a path drops large replies and each read takes 0.6 s, probes are answered before the reply. A review measured about twice the time until that node is evicted: 5 s by default, and up to 12 s at a suspicion timeout of 3 s.

@@ -22,16 +22,6 @@ namespace {
 
 constexpr Duration kTaskSpinTime = std::chrono::milliseconds(1);
 
-// Raises the newest record revision that this process has seen for `cluster_id` to at least
-// `revision`, and returns it. So a rejoin cannot accept a disk that was restored from a backup.
-std::uint64_t raise_seen_revision(const std::string& cluster_id, std::uint64_t revision) {
-  static std::mutex mutex;
-  // Never destroyed, because a Node may outlive static destruction.
-  static auto& revisions = *new std::map<std::string, std::uint64_t>();
-  const std::lock_guard lock(mutex);
-  return revisions[cluster_id] = std::max(revisions[cluster_id], revision);
-}
-
 // Stores `registry` for the node's next incarnation in this process, unless it is null, and returns
 // the stored one. So the persistent locks survive when the only member fences itself.
 std::shared_ptr<SavedRegistry> update_saved_registry(const std::string& cluster_id, NodeId node,
@@ -51,20 +41,34 @@ std::shared_ptr<SavedRegistry> update_saved_registry(const std::string& cluster_
 struct SeenDiskState {
   disk::StoredState state;
   admin::StoredRecord record;
+  std::uint64_t revision = 0;  // A rejoin refuses a disk with a lower one.
+  bool has_left = false;       // The latest incarnation that joined has left.
 };
 
 // Calls `update`, unless it is empty, on what the earlier incarnations of `node` in this process
 // have seen. Returns the result.
-SeenDiskState update_seen_disk_state(const std::string& cluster_id, NodeId node,
+SeenDiskState update_seen_disk_state(const ClusterConfig& config, NodeId node,
                                      const std::function<void(SeenDiskState&)>& update) {
   static std::mutex mutex;
-  static auto& states = *new std::map<std::pair<std::string, NodeId>, SeenDiskState>();
+  // Never destroyed, because a Node may outlive static destruction.
+  static auto& states = *new std::map<std::pair<std::string, std::string>, SeenDiskState>();
   const std::lock_guard lock(mutex);
-  SeenDiskState& seen = states[{cluster_id, node}];
+  SeenDiskState& seen = states[{config.cluster_id, config.find_node(node)->pid_file.native()}];
   if (update) {
     update(seen);
   }
   return seen;
+}
+
+// Deleting the state file of a node that has left lets it use another image.
+void forget_deleted_disk_state(const ClusterConfig& config, const NodeConfig& node) {
+  if (std::error_code error; !exists(disk::get_state_file(node.pid_file), error) && !error) {
+    update_seen_disk_state(config, node.id, [](SeenDiskState& seen) {
+      if (seen.has_left) {
+        seen = {};
+      }
+    });
+  }
 }
 
 EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& node,
@@ -78,6 +82,7 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
     }
   }
   // GCC 12 destroys `membership` twice if a later initializer throws.
+  const std::uint64_t minimum_revision = update_seen_disk_state(config, node.id, {}).revision;
   JobExecutor job_executor = posix::make_thread_executor();
   auto saved_registry = update_saved_registry(config.cluster_id, node.id, nullptr);
   return {
@@ -90,7 +95,7 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                      .demotes_automatically = config.policy.is_demotion_enabled,
                      .wall_clock_offset = wall_time - posix::read_boot_clock().time_since_epoch(),
                      .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
-                     .minimum_revision = raise_seen_revision(config.cluster_id, 0),
+                     .minimum_revision = minimum_revision,
                      .fence_agent_timeouts = fence_agent_timeouts},
       .limits = config.limits,
       .policy = config.policy,
@@ -167,6 +172,7 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
   if (!listener.is_ok()) {
     return listener.get_status();
   }
+  forget_deleted_disk_state(*config, *node);
   auto runtime =
       std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
                                 current_keys.keys, *std::move(listener), std::move(connections));
@@ -209,7 +215,7 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
              [this](posix::FileDescriptor socket) {
                operator_endpoint_.adopt_connection(std::move(socket));
              },
-             update_seen_disk_state(config_.cluster_id, engine_config.membership.node, {}).state},
+             update_seen_disk_state(config_, engine_config.membership.node, {}).state},
             get_page(*page_), channel_),
       inspector_(make_inspector(engine_config.membership.node)),
       operator_endpoint_(inspector_, std::move(keys), log_.get_logger()),
@@ -244,7 +250,7 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
           [this] { return connections_ || has_published_socket_; },
           std::bind_front(&NodeLog::log_operator_action, &log_),
           find_cpu_protection(!connections_),
-          update_seen_disk_state(config_.cluster_id, node, {}).record,
+          update_seen_disk_state(config_, node, {}).record,
           std::move(join_delay)};
 }
 
@@ -451,8 +457,11 @@ void Runtime::run_engine_thread() {
 // Also runs after an exception. The record is replaced as a whole, so it is then still valid.
 void Runtime::save_seen_disk_state() try {
   const MembershipAgent& membership = loop_.get_engine().get_membership();
-  raise_seen_revision(config_.cluster_id, membership.get_record_revision());
-  update_seen_disk_state(config_.cluster_id, inspector_.node, [&](SeenDiskState& seen) {
+  update_seen_disk_state(config_, inspector_.node, [&](SeenDiskState& seen) {
+    seen.revision = std::max(seen.revision, membership.get_record_revision());
+    if (membership.get_self() != MemberId::none) {
+      seen.has_left = final_status_.state == NodeState::left;
+    }
     seen.state = {inspector_.disk_positions.get_position(),
                   inspector_.disk_positions.is_move_pending()};
     if (membership.get_record().epoch != 0) {

@@ -25,6 +25,7 @@ class NodeExchange final : private transport::ConnectionOwner {
     if (result_) {
       return;
     }
+    timeout = std::min(timeout, request_.max_timeout);
     if (addresses_.empty()) {
       resolve_address();
     }

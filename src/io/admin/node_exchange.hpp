@@ -13,6 +13,7 @@ namespace interlock::admin {
 struct NodeRequest {
   Address address;
   std::string message;
+  Duration max_timeout = Duration::max();  // Replaces a longer timeout of exchange_messages().
 };
 
 // The code of a result if the node's host has refused the connection at each address. Every other

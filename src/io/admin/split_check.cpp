@@ -119,6 +119,13 @@ class RunVerifier {
            !inspector_.disk_positions.is_move_pending();
   }
 
+  // A former host may be silent for ever. Meanwhile the node could join from its new address, and
+  // evict this one.
+  Duration get_answer_timeout(const NodeConfig& peer) const {
+    const bool is_current = &*std::ranges::find(peers_, peer.id, &NodeConfig::id) == &peer;
+    return is_current ? answer_timeout_ : optional_answer_timeout_;
+  }
+
   void query_nodes(NodeMask nodes, std::uint64_t claimed_run_id) {
     const ClusterConfig& config = inspector_.config;
     const StatusQuery query{.includes_keys = false, .claimed_disk_run_id = claimed_run_id};
@@ -133,7 +140,8 @@ class RunVerifier {
       if ((nodes & get_node_bit(peer.id)) != 0 &&
           (known == answering_addresses_.end() || known->second == peer.address)) {
         const QueryHeader header{.cluster_id = config.cluster_id, .node = peer.id};
-        requests.push_back({peer.address, encode(header) + encode(query)});
+        requests.push_back(
+            {peer.address, encode(header) + encode(query), get_answer_timeout(peer)});
         targets.push_back(peer.id);
       }
     }
@@ -364,7 +372,9 @@ class RunVerifier {
   const MonotonicTime start_time_ = std::chrono::steady_clock::now();
   // A member writes no heartbeat while it waits, so each optional wait stays below this.
   const Duration suspicion_timeout_ = inspector_.config.timing.suspicion_timeout;
-  Duration answer_timeout_ = std::min(kSplitCheckTimeout, suspicion_timeout_ * 3 / 10);
+  const Duration optional_answer_timeout_ =
+      std::min(kSplitCheckTimeout, suspicion_timeout_ * 3 / 10);
+  Duration answer_timeout_ = optional_answer_timeout_;
   NodeMask requesting_nodes_ = 0;         // They request the same run, and may be admitted first.
   NodeMask undecided_nodes_ = 0;          // They may use another run.
   std::map<NodeId, NodeReport> reports_;  // The latest answers that name another run.

@@ -4,14 +4,16 @@ refused  Node 1 is kept out of a copy. On the original it finds node 0, and fail
          starts again while it cannot reach node 0.
 omitted  `accept-image --highest-token` makes a copy for node 1, whose configuration omits the
          running node 0. That of node 0 lists node 1.
---control: node 1 can reach node 0, and lists it.
+moved    Node 1 runs on a copy, at an address that node 0 has only in its current file. The service
+         of the original restarts.
+--control: node 1 can reach node 0, lists it, and keeps its address.
 """
 
 import shutil
 import signal
 import sys
 
-from disk_fixture import IS_CONTROL
+from disk_fixture import IS_CONTROL, start_disk, stop_disk
 from harness import BINARY, Cluster, find_free_ports, run_reproduction, wait_until
 
 
@@ -41,7 +43,10 @@ def lock_on_both_copies():
             return False, cluster.read_log("copy").strip()
         start_on_copy("disk")
         assert wait_until((directory / "disk.pid").exists, 10), cluster.read_log("copy")
-        if sys.argv[1] == "omitted":
+        if sys.argv[1] == "moved" and not IS_CONTROL:
+            for path in (config_path, cluster.get_config_path(0)):
+                edit_file(path, f':{cluster.node_ports[1]}"', f':{unused_port}"')
+        if sys.argv[1] != "refused":
             shutil.copy(config_path, cluster.get_config_path(1))
         else:
             assert start_on_copy("evict", 1, "--keep-out").wait() == 0
@@ -56,10 +61,17 @@ def lock_on_both_copies():
                           f':{unused_port}"')
         holder = cluster.connect(0)
         holder.acquire_lock("seat", "EX")
+        if sys.argv[1] == "moved":
+            stop_disk(cluster)
+            assert start_on_copy("evict", 0, "--keep-out").wait() == 0
         cluster.start_node(1)
         if not wait_until((cluster.directory / "node-1.sock").exists, 6):
             return False, cluster.read_log("node-1").splitlines()[-1]
         reply = cluster.connect(1).execute("LOCK", "seat", "EX", "TIMEOUT", 5000)
+        if sys.argv[1] == "moved":
+            start_disk(cluster)
+            assert wait_until(lambda: holder.execute("LEASE") > 0
+                              or "uses another copy" in cluster.read_log("node-0"), 20)
         lease_ms = holder.execute("LEASE")
         return isinstance(reply, int) and lease_ms > 0, (
             f"expected: no second grant; actual: {reply}, beside a holder with {lease_ms=}")
