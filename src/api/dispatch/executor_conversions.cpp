@@ -76,6 +76,10 @@ Status OperationExecutor::resume_conversion() {
 
 Status OperationExecutor::start_conversion(HandleBinding& binding) {
   client_.raise_max_mode(binding, operation_.mode);
+  if (operation_.has_flag(kRevertFlag)) [[unlikely]] {
+    return engine_.revert_conversion(binding.get_lock(), operation_.mode,
+                                     operation_.get_request_options(), get_target());
+  }
   return engine_.request_conversion(binding.get_lock(), operation_.mode,
                                     operation_.get_request_options(), get_target());
 }

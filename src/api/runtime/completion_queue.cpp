@@ -364,7 +364,7 @@ std::uint64_t get_next_ticket(CompletionQueue& queue) {
 
 LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
                             std::uint64_t savepoint_ticket, const ReleaseOptions& options,
-                            void* context) {
+                            void* context, bool is_revert) {
   EventQueue& events = HandleAccess::get_queue(queue);
   EventQueue::Submission submission(events);
   const auto request =
@@ -377,6 +377,7 @@ LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
   if (request->lowers_mode()) {
     Operation operation{.flags = detail::kAcknowledgeFlag, .port = events.get_port()};
     operation.set_flag(detail::kInvalidateValueFlag, options.invalidate_value);
+    operation.set_flag(detail::kRevertFlag, is_revert);
     submit_queue_conversion(submission, *request, operation, context);
   }
   return {request->mode, request->lowers_mode()};
@@ -408,7 +409,8 @@ LockRollback restore_lock_snapshot(CompletionQueue& queue, LockId lock,
                                             .lock = static_cast<detail::Handle>(lock),
                                             .size = 1});
   }
-  return roll_back_lock(queue, {lock, snapshot.mode}, /*savepoint_ticket=*/UINT64_MAX, {}, context);
+  return roll_back_lock(queue, {lock, snapshot.mode}, /*savepoint_ticket=*/UINT64_MAX, {}, context,
+                        /*is_revert=*/true);
 }
 
 void defer_exchange_confirmation(CompletionQueue& queue) {

@@ -56,10 +56,11 @@ struct LockRollback {
   bool is_converting = false;  // An acknowledged down-conversion has been submitted.
 };
 // Cancels the request of hold_at_least() on hold.lock, and converts the lock down to
-// hold.prior_mode. An explicit conversion since the savepoint replaces that mode.
+// hold.prior_mode. An explicit conversion since the savepoint replaces that mode. With `is_revert`,
+// a lock that returns to PW does not write its staged value.
 LockRollback roll_back_lock(CompletionQueue& queue, const HoldResult& hold,
                             std::uint64_t savepoint_ticket, const ReleaseOptions& options,
-                            void* context);
+                            void* context, bool is_revert = false);
 
 // What the grant of an up-conversion changes.
 struct LockSnapshot {

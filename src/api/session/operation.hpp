@@ -130,6 +130,7 @@ enum OperationFlag : std::uint16_t {
   kPersistentFlag = 1 << 10,
   kFailIfRetainedFlag = 1 << 11,
   kHoldFlag = 1 << 12,    // The request comes from "hold at least".
+  kRevertFlag = 1 << 13,  // A down-conversion undoes a grant that the application never received.
   kOrphanFlag = 1 << 14,  // A request adopts an orphan, and a release leaves one.
   kTransactionFilterFlag = 1 << 15,
 };

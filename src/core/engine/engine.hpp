@@ -148,7 +148,10 @@ class Engine {
   // Cancels the lock's request, and lowers it to `mode` with no event. For a higher mode that the
   // application has not received.
   Status restore_mode(LockId lock, Mode mode);
-  // The same for persistence that the application has not received.
+  // As restore_mode(), with the events of request_conversion(). A return to PW writes no value.
+  Status revert_conversion(LockId lock, Mode mode, const RequestOptions& options,
+                           EventTarget target);
+  // Ends persistence that the application has not received.
   Status remove_persistence(LockId lock);
   // Ends the lock's request as its timeout would, if that only awaits the acknowledgement of the
   // held mode.

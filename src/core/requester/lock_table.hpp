@@ -72,6 +72,8 @@ class LockTable {
   }
   void stage_value(PoolIndex lock, const ValueField& field);
   void commit_staged_value(LockIndex lock);
+  // While the flag is cleared, commit_staged_value() leaves the staged value alone.
+  void set_staged_flag(PoolIndex lock, bool is_set) { locks_[lock].has_staged_value = is_set; }
   // Returns the committed value, unless an earlier call has.
   std::optional<ValueField> take_unsent_value(LockIndex lock);
 

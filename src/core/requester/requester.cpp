@@ -303,6 +303,18 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   return {};
 }
 
+Status Requester::revert_conversion(LockId id, Mode mode, const RequestOptions& options,
+                                    EventTarget target) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0 || !table_[lock].has_staged_value || !can_write_value(mode)) {
+    return request_conversion(id, mode, options, target);
+  }
+  table_.set_staged_flag(lock, false);
+  Status status = request_conversion(id, mode, options, target);
+  table_.set_staged_flag(lock, true);
+  return status;
+}
+
 void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& options,
                            EventTarget target) {
   upgrade_predictor_.record_upgrade(table_[lock].held_mode.value_or(Mode::NL));

@@ -25,6 +25,7 @@ class Requester {
   Result<HoldResult> request_at_least(const LockRequest& request);
   Status request_conversion(LockId id, Mode mode, const RequestOptions& options,
                             EventTarget target);
+  Status revert_conversion(LockId id, Mode mode, const RequestOptions& options, EventTarget target);
   Result<bool> cancel_request(LockId id);
   Status release_lock(LockId id, const ReleaseOptions& options, EventTarget target);
   Result<ValueBlock> get_value(LockId id) const;
