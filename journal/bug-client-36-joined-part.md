@@ -1,13 +1,11 @@
-# CLIENT-36: a child task's lock counts as its parent's transaction's
+# CLIENT-36: a child task's lock counted as its parent's transaction's
 
-Class 2, open. An independent model's test of the clients found it.
+Class 2. An independent model's test of the clients found it.
 
-**Effect.** A transaction awaits a child that holds a lock outside it and waits for another. A part with `join_id` that requests the first lock gets `DeadlockError`.
+**Effect.** A transaction awaited a child that held a lock outside it and waited for another. A part with `join_id` that requested the first lock got `DeadlockError`.
 
-**Cause.** A group is symmetric. To show that the transaction waits for the child, [CLIENT-24's fix](bug-client-24-child-task-deadlocks.md) makes the child
-a part of it. The client ends that before its own requests, but cannot see those of another client.
+**Cause.** A group is symmetric. To show that the transaction waits for the child, [CLIENT-24's fix](bug-client-24-child-task-deadlocks.md) made the child a part of it.
 
-**Why that fix stays.** Without it, a real deadlock through such a child never ends, whereas a false victim can retry. Like
-[CLIENT-33](bug-client-33-many-child-tasks.md), this needs a directed edge between two transactions. That has not been attempted.
+**Fix and cost.** The directed dependency of [CLIENT-33](bug-client-33-many-child-tasks.md). Python no longer groups a lock with the transaction.
 
-**Test.** `tests/bugs/clients/task_deadlocks.py false_joined`, which is expected to fail.
+**Test.** `tests/bugs/clients/task_deadlocks.py false_joined`.

@@ -4,11 +4,13 @@ import asyncio
 import concurrent.futures
 import contextlib
 import threading
+import time
 
 import pytest
 
 import interlock
 from interlock import aio
+from support.resp import get_error_code
 from support.waiting import TIMEOUT
 
 
@@ -168,3 +170,84 @@ def test_sibling_tasks_wait_for_each_other_without_a_victim(cluster, name):
     holder = cluster.connect(1)
     holder.acquire_lock(f"{name}/busy", "EX")
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_transactional", [False, True])
+def test_dependency_has_one_direction(cluster, name, is_transactional):
+    """The dependent waits for the request, whose own transaction does not wait for the dependent."""
+    client = cluster.connect(0, protocol=3)
+    cluster.connect(1).acquire_lock(f"{name}/inner", "PR")
+    inner_id = client.acquire_lock(f"{name}/inner", "PR", "NOTXN")
+    client.run_command("CONVERT", inner_id, "PW", "ASYNC")
+    assert client.read_outcome() == ("queued", inner_id, "PW")
+    outer_id = client.queue_lock(f"{name}/inner", "EX", *([] if is_transactional else ["NOTXN"]))
+    assert client.run_command("LOCK.DEPEND", inner_id, outer_id) == "OK"
+    time.sleep(0.3)
+    assert len([entry for entry in client.run_command("LOCK.QUERY", f"{name}/inner")
+                if entry[b"requested_mode"]]) == 2
+    assert client.run_command("LOCK.DEPEND", outer_id, inner_id) == "OK"
+    assert client.read_outcome()[::2] == ("failed", "DEADLOCK")
+
+
+@pytest.mark.parametrize("ending", ["LOCK.UNDEPEND", "TXN.END", "CANCEL"])
+def test_ended_dependency_closes_no_cycle(cluster, name, ending):
+    client, rival = cluster.connect(0, protocol=3), cluster.connect(1, protocol=3)
+    rival.acquire_lock(f"{name}/row", "EX")
+    row_id = client.acquire_lock(f"{name}/row", "NL", "NOTXN")
+    client.run_command("CONVERT", row_id, "EX", "ASYNC")
+    assert client.run_command("LOCK.DEPEND", row_id, "TXN") == "OK"
+    client.run_command(ending, *{"LOCK.UNDEPEND": [row_id, "TXN"], "CANCEL": [row_id]}.get(ending, []))
+    if ending == "CANCEL":
+        assert client.run_command("CONVERT", row_id, "EX", "ASYNC") == "OK"
+    client.run_command("TXN.COST", 1)
+    client.acquire_lock(name, "EX")
+    assert get_error_code(rival.run_command("LOCK", name, "EX", "TIMEOUT", 300)) == "TIMEOUT"
+    assert client.run_command("LOCK.DEPEND", row_id, "TXN") == "OK"
+    assert get_error_code(rival.run_command("LOCK", name, "EX")) == "DEADLOCK"
+
+
+def test_deadlock_through_a_joined_part_and_a_child_task_has_a_victim(cluster, name):
+    async def run_test():
+        async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
+                    client.begin_transaction() as transaction):
+            part.run_command("TXN.JOIN", transaction.id)
+            part.acquire_lock(name, "EX")
+            rival.queue_lock(name, "EX")
+            with pytest.raises(interlock.DeadlockError):
+                await asyncio.gather(client.acquire(f"{name}/row", "EX"))
+
+    part, rival = cluster.connect(1), cluster.connect(1, protocol=3)
+    rival.run_command("TXN.COST", 1)
+    rival.acquire_lock(f"{name}/row", "EX")
+    asyncio.run(run_test())
+
+
+def test_many_blocks_around_many_children_stay_below_the_dependency_limit(cluster, name):
+    """Each child is on its own cycle with the rival, which has the higher victim cost."""
+    async def run_test():
+        async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
+                    contextlib.AsyncExitStack() as stack):
+            for index in range(400):
+                await stack.enter_async_context(client.acquire(f"{name}/{index}", "EX"))
+            asyncio.get_running_loop().call_later(0.5, rival.queue_lock, f"{name}/7", "EX")
+            return await asyncio.gather(*(client.acquire(name, "PR") for _ in range(400)),
+                                        return_exceptions=True)
+
+    rival = cluster.connect(1, protocol=3)
+    rival.run_command("TXN.COST", 1)
+    rival.acquire_lock(name, "EX")
+    assert {type(result) for result in asyncio.run(run_test())} == {interlock.DeadlockError}
+
+
+def test_request_beyond_the_dependency_limit_is_refused(cluster, name):
+    other = cluster.connect(0, protocol=3)
+    cluster.connect(1).acquire_lock(name, "EX")
+    lock_ids = [other.acquire_lock(name, "NL", "NOTXN") for _ in range(250)]
+    for _ in range(400):
+        assert other.run_command("LOCK.DEPEND", other.queue_lock(name, "PR"), *lock_ids) == "OK"
+    with interlock.Client(cluster.get_socket_file(0)) as client, client.begin_transaction():
+        with pytest.raises(interlock.TryAgainError):
+            client.acquire(name, "PR", timeout=TIMEOUT)
+        other.run_command("UNLOCKALL")
+        with pytest.raises(interlock.LockTimeoutError):
+            client.acquire(name, "PR", timeout=0.3)

@@ -13,7 +13,6 @@ from typing import Any
 
 from interlock.channel import Channel
 from interlock.core.call import Call
-from interlock.core.grant_waits import update_groups
 from interlock.core.protocol import Protocol
 from interlock.direct_exchange import MAX_CHAIN_LENGTH, DirectExchange, ExchangeSlot
 from interlock.event_descriptor import EVENT_INCREMENT, EventDescriptor
@@ -139,7 +138,6 @@ class IoThread:
                 channel.read_input()
                 self._is_reading = False
             self._run_tasks(len(self._tasks))
-            update_groups(channel.protocol)
             channel.write_output()
             self._close_if_requested()
 
@@ -151,12 +149,11 @@ class IoThread:
 
     def _wait_for_events(self) -> dict[int, int]:
         slot = ExchangeSlot()
-        timeout = self._channel.protocol.groups.get_update_delay()
         if self._channel.protocol.is_idle():
             self._is_lending = True
             self._slot = slot
         try:
-            return dict(self._poller.poll(timeout, maxevents=2))
+            return dict(self._poller.poll(maxevents=2))
         finally:
             slot.take_over_chain()
             self._is_lending = False

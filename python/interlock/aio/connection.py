@@ -4,12 +4,13 @@ import asyncio
 import select
 import time
 import weakref
+from collections.abc import Iterable
 
 from interlock.aio.task_scopes import TaskScopes
 from interlock.channel import Channel
 from interlock.core import client_calls
 from interlock.core.call import Call, Result
-from interlock.core.grant_waits import update_groups
+from interlock.core.grant_waits import update_dependents
 from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
 from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError
@@ -22,7 +23,7 @@ class _ChannelWatcher:
         self.loop = asyncio.get_running_loop()
         self._channel = channel
         self._is_watching_output = False
-        self._group_timer: asyncio.TimerHandle | None = None
+        self._update_timer: asyncio.TimerHandle | None = None
         self.loop.add_reader(channel.socket.fileno(), self._read_input)
 
     def flush_output(self) -> None:
@@ -38,18 +39,21 @@ class _ChannelWatcher:
         elif self._is_watching_output and not has_output:
             self.loop.remove_writer(descriptor)
         self._is_watching_output = has_output
-        delay = channel.protocol.groups.get_update_delay()
-        if delay is not None and self._group_timer is None:
-            self._group_timer = self.loop.call_later(delay, self._update_groups)
+        delay = channel.protocol.wait_table.get_update_delay()
+        if delay is not None and self._update_timer is None:
+            self._update_timer = self.loop.call_later(delay, self._run_update_timer)
         if is_closed:
             self.loop.remove_reader(descriptor)
             channel.shut_down()
             channel.socket.close()
 
-    def _update_groups(self) -> None:
-        self._group_timer = None
-        update_groups(self._channel.protocol)
+    def update_scopes(self, scopes: Iterable[Scope] | None) -> None:
+        update_dependents(self._channel.protocol, scopes)
         self.flush_output()
+
+    def _run_update_timer(self) -> None:
+        self._update_timer = None
+        self.update_scopes(None)
 
     def _read_input(self) -> None:
         self._channel.read_input()
@@ -62,7 +66,7 @@ class Connection:
     def __init__(self, channel: Channel) -> None:
         self._channel = channel
         self._watcher = _ChannelWatcher(channel)
-        self._scopes = TaskScopes()
+        self._scopes = TaskScopes(self._watcher.update_scopes)
         weakref.finalize(self, channel.shut_down)
 
     def get_scope(self) -> Scope:

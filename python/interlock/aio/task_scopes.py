@@ -9,38 +9,96 @@ import contextlib
 import functools
 import types
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from interlock.core.state import Scope
 
+ChangeHandler = Callable[[Iterable[Scope]], None]
+
 
 class TaskScopes:
-    """It keeps no task alive."""
+    """It keeps no task alive.
 
-    def __init__(self) -> None:
+    handle_change(scopes) runs before the next step of a task that has stopped awaiting `scopes`.
+    """
+
+    def __init__(self, handle_change: ChangeHandler) -> None:
+        self._handle_change = handle_change
         self._scopes: weakref.WeakKeyDictionary[object, Scope] = weakref.WeakKeyDictionary()
 
     def get_current_scope(self) -> Scope:
-        task = asyncio.current_task()
+        return self._get_scope(asyncio.current_task())
+
+    def _get_scope(self, task: Any) -> Scope:
         if task not in self._scopes:
-            self._scopes[task] = Scope(functools.partial(
-                _list_outer_scopes, weakref.ref(self._scopes), weakref.ref(task)))
+            scope = self._scopes[task] = Scope(functools.partial(
+                _list_outer_scopes, weakref.ref(self._scopes), weakref.ref(task),
+                self._handle_change))
+            for future in _list_awaiting_futures(task):
+                if isinstance(future, asyncio.Task):
+                    task.add_done_callback(
+                        functools.partial(_transfer_members, scope, self._get_scope(future)))
+                    break
         return self._scopes[task]
 
 
-def _list_outer_scopes(scopes_reference: weakref.ref[Any],
-                       task_reference: weakref.ref[Any]) -> list[Scope]:
+def _transfer_members(scope: Scope, outer_scope: Scope, _task: object) -> None:
+    """A block that outlasts its task was entered for the awaiting task, as on an ExitStack."""
+    for member in list(scope.members):
+        member.enter_scope(outer_scope)
+
+
+class _FutureWatcher:
+    """A done callback of a future through which other tasks await `scopes`."""
+
+    def __init__(self, handle_change: ChangeHandler) -> None:
+        self.handle_change = handle_change
+        self.scopes: weakref.WeakSet[Scope] = weakref.WeakSet()
+
+    def __call__(self, _future: object) -> None:
+        self.handle_change(list(self.scopes))
+
+
+def _watch_future(future: asyncio.Future[Any], handle_change: ChangeHandler) -> _FutureWatcher:
+    callbacks = list(getattr(future, "_callbacks", None) or ())
+    for callback, _context in callbacks:
+        if isinstance(callback, _FutureWatcher) and callback.handle_change == handle_change:
+            return callback
+    watcher = _FutureWatcher(handle_change)
+    # The watcher must run first. The other callbacks keep their order.
+    for callback, _context in callbacks:
+        future.remove_done_callback(callback)
+    future.add_done_callback(watcher)
+    for callback, context in callbacks:
+        future.add_done_callback(callback, context=context)
+    return watcher
+
+
+def _list_outer_scopes(scopes_reference: weakref.ref[Any], task_reference: weakref.ref[Any],
+                       handle_change: ChangeHandler) -> list[Scope]:
     scopes = scopes_reference() or {}
-    futures: list[object] = [task_reference()]
-    visited_futures = set(futures)
+    task = task_reference()
+    futures = _list_awaiting_futures(task)
+    outer_scopes = [scopes[future] for future in futures
+                    if future in scopes and scopes[future].members]
+    for future in futures if outer_scopes else ():
+        if not isinstance(future, asyncio.Task):  # A task ends after the future that it awaits.
+            _watch_future(future, handle_change).scopes.add(scopes[task])
+    return outer_scopes
+
+
+def _list_awaiting_futures(task: Any) -> list[asyncio.Future[Any]]:
+    """Returns the tasks and other futures that await `task`, directly or not, the nearest first."""
+    futures = [task]
+    visited_futures = {task}
     for future in futures:
         for callback, _context in getattr(future, "_callbacks", None) or ():
             for dependent in _list_dependents(future, callback):
                 if dependent not in visited_futures:
                     visited_futures.add(dependent)
                     futures.append(dependent)
-    return [scopes[future] for future in futures[1:] if future in scopes]
+    return futures[1:]
 
 
 def _list_dependents(future: object, callback: object) -> Iterator[asyncio.Future[Any]]:

@@ -16,7 +16,7 @@ from interlock.core.client_calls import (
     send_bulk_release,
     send_release,
 )
-from interlock.core.grant_waits import await_grant, end_group, send_lock_command, ungroup_lock
+from interlock.core.grant_waits import await_grant, end_group
 from interlock.core.protocol import Protocol
 from interlock.core.request_order import (
     begin_request,
@@ -134,15 +134,9 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
             # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
             sent_options: list[Argument] = ["ASYNC"] if conversion.cannot_fail else options
-            if scope is not None and not conversion.lowers_mode and not lock.request.is_pending:
-                ungroup_lock(protocol, lock)
-            try:
-                yield from send_lock_command(protocol, lock.transaction,
-                                             ("CONVERT", lock.id, mode, *sent_options))
-            except InterlockError:
-                if not lock.request.is_pending:
-                    protocol.restore_groups(lock)
-                raise
+            if not conversion.lowers_mode and not lock.request.is_pending:
+                end_group(protocol, lock.group_wait)
+            yield ("CONVERT", lock.id, mode, *sent_options)
             begin_request(protocol, lock, call, mode)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
         finally:
@@ -204,11 +198,11 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
             return new_lock, prior_mode
 
         yield from check_active(transaction)
-        locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
+        locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait, scope)
         if any(lock.get_unreported_mode() for lock in locks):
             lease_call = check_lease()
             yield from lease_call.make_steps(protocol, lease_call)
-            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
+            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait, scope)
         yield from check_active(transaction)
         for lock in locks:
             # The node would report the PW that the lock is about to give up.
@@ -229,9 +223,6 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
 
 def wait_for_grant(lock: LockState, timeout: float | None, scope: Scope) -> Call[bool]:
     def make_steps(protocol: Protocol, call: Call[bool]) -> Steps[bool]:
-        # The request outlasts an abandoned wait, after which the caller can release its locks.
-        if call.timeout != 0:
-            call.undo = lambda: end_group(lock) if lock.request.has_group else None
         yield from await_grant(protocol, lock, scope if call.timeout != 0 else Scope())
         return True
 

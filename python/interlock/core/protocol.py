@@ -5,9 +5,9 @@ from collections import OrderedDict, deque
 from typing import Any
 
 from interlock.core.call import Call, Steps
-from interlock.core.group_table import GroupTable
 from interlock.core.resp import MessageParser, Push, encode_command
 from interlock.core.state import LockState, ScopeMember, TransactionState, Waiters
+from interlock.core.wait_table import WaitTable
 from interlock.errors import (
     CancelledError,
     ConnectionClosedError,
@@ -37,7 +37,7 @@ class Protocol:
     def __init__(self) -> None:
         self.output = bytearray()
         self.locks: dict[int, LockState] = {}
-        self.groups = GroupTable()
+        self.wait_table = WaitTable()
         self.transaction: TransactionState | None = None
         # Unread notices in arrival order. The keys bound them to one per held lock and mode.
         self.notices: OrderedDict[object, NoticeState] = OrderedDict()
@@ -129,28 +129,11 @@ class Protocol:
         if lock.transaction is not None:
             lock.transaction.get_resource(lock.name).locks.add(lock)
             lock.rollback_modes[lock.transaction.latest_savepoint] = None
-            self.groups.add_transaction_request(lock.request)
         return lock
 
     def remove_lock(self, lock: LockState) -> None:
         error = lock.request.error or CancelledError(f"lock {lock.id} was released")
         self._end_request(lock, None, error)
-
-    def retry_groups(self) -> None:
-        while self.groups.refused_locks:
-            self.repeat_group(self.groups.refused_locks.popitem(last=False)[0])
-
-    def repeat_group(self, lock: LockState) -> None:
-        """Makes the calls that wait for `lock` send LOCK.GROUP again."""
-        lock.request.group_end_count += 1
-        self.wake_waiters(lock.waiters)
-
-    def restore_groups(self, lock: LockState) -> None:
-        """Follows the end of a conversion of `lock`."""
-        if lock.is_ungrouped:
-            lock.is_ungrouped = False
-            for group_lock in list(lock.group_locks):
-                self.repeat_group(group_lock)
 
     def apply_rollback(self, lock_id: int, mode_name: bytes | None) -> None:
         if lock := self.locks.get(lock_id):
@@ -223,6 +206,7 @@ class Protocol:
                 self._end_request(lock, lock.mode, create_error(code.decode(), message))
             case (b"blocking", [lock_id, mode_name]) if lock_id in self.locks:
                 mode = Mode(mode_name.decode())
+                self.locks[lock_id].has_blocked = True
                 self._add_notice((lock_id, mode), (self.locks[lock_id], mode))
             case (b"rolled_back", [lock_id, mode_name]):
                 self.apply_rollback(lock_id, mode_name)
@@ -251,9 +235,7 @@ class Protocol:
             if self.notices:
                 for blocked_mode in Mode:
                     self.notices.pop((lock.id, blocked_mode), None)
-        self.restore_groups(lock)
         self.wake_waiters(lock.waiters)
-        self.retry_groups()
 
     def _lose_locks(self, error: InterlockError) -> None:
         """Keeps the entries, so that a later release reports the loss."""

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from interlock.core.call import Call, Result, Steps
-from interlock.core.grant_waits import await_grant, send_lock_command
+from interlock.core.grant_waits import await_grant, await_request_end
 from interlock.core.protocol import Protocol
 from interlock.core.resp import Argument, encode_command
 from interlock.core.state import (
@@ -34,7 +34,7 @@ def send_request(protocol: Protocol, transaction: TransactionState | None, name:
     resource = transaction.get_resource(name)
     resource.unanswered_count += 1
     try:
-        return record_reply((yield from send_lock_command(protocol, transaction, command)))
+        return record_reply((yield command))
     finally:
         resource.unanswered_count -= 1
         transaction.discard_unused_resource(name)
@@ -42,12 +42,12 @@ def send_request(protocol: Protocol, transaction: TransactionState | None, name:
 
 
 def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionState,
-                 name: str | bytes, no_wait: bool) -> Steps[set[LockState]]:
+                 name: str | bytes, no_wait: bool, scope: Scope) -> Steps[set[LockState]]:
     """Waits until each request of `transaction` for `name` is settled, and returns its locks.
 
     Raises for a queued one that no call awaits, since the caller may be the one to cancel it.
     """
-    def find_waiters() -> Waiters | None:
+    def find_obstacle() -> LockState | Waiters | None:
         resource = _find_resource(transaction, name)
         if resource.unanswered_count != 0:
             return resource.waiters
@@ -57,7 +57,9 @@ def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionSt
                     raise CommandError(f"lock {lock.id} already has a pending request")
                 if no_wait:
                     raise ConflictError(f"an earlier request for {name!r} is queued")
-            if lock.conversions or lock.request.is_pending:
+            if lock.request.is_pending:
+                return lock
+            if lock.conversions:
                 return lock.waiters
             delivery = lock.request.delivery
             delivery.is_awaited = True
@@ -68,8 +70,11 @@ def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionSt
                 return delivery.waiters
         return protocol.find_revert_waiters()
 
-    while (waiters := find_waiters()) is not None:
-        yield waiters
+    while (obstacle := find_obstacle()) is not None:
+        if isinstance(obstacle, LockState):
+            yield from await_request_end(protocol, obstacle, scope)
+        else:
+            yield obstacle
     return _find_resource(transaction, name).locks
 
 
@@ -104,8 +109,6 @@ def begin_request(protocol: Protocol, lock: LockState, call: Call[Any], mode: Mo
     """
     is_down_conversion = _is_above(lock.mode, mode)
     lock.request = RequestState(call.delivery, lock.mode, mode, is_down_conversion)
-    if lock.transaction is not None:
-        protocol.groups.add_transaction_request(lock.request)
     if is_down_conversion:
         lock.mode = mode
     else:

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 from typing import Any
 
 from interlock.core.resp import encode_command
-from interlock.errors import InterlockError
+from interlock.errors import CancelledError, InterlockError
 from interlock.modes import Mode, intersect_modes, is_exchange
 
 # The calls that wait for a change of some state, as keys in arrival order.
@@ -20,6 +20,8 @@ class ScopeMember:
 
     _scope: Scope | None = None
     initial_write_count = 0  # Protocol.write_count when it began.
+    dependency_count = 0  # The requests that have it among their dependents.
+    group_wait: QueuedWait | None = None  # The wait that has it among its grouped_locks.
 
     def enter_scope(self, scope: Scope) -> None:
         self.leave_scope()
@@ -38,6 +40,22 @@ class Scope:
         self.members: set[ScopeMember] = set()
         # Returns the scopes of the tasks that now await this one, directly or not.
         self.list_outer_scopes = list_outer_scopes
+
+    def list_dependents(self) -> set[ScopeMember]:
+        """Returns the members, with the transaction in place of each of its locks."""
+        return {member.transaction or member if isinstance(member, LockState) else member
+                for member in self.members.copy()}
+
+
+@dataclass(eq=False)
+class QueuedWait:
+    """A call that waits for `request`, which is queued."""
+
+    lock: LockState
+    request: RequestState
+    own_dependents: set[ScopeMember]
+    outer_dependents: set[ScopeMember] = field(default_factory=set)
+    grouped_locks: set[LockState] = field(default_factory=set)
 
 
 @dataclass(eq=False)
@@ -100,8 +118,9 @@ class RequestState:
     is_queued: bool = False
     is_reused: bool = False  # A later request may rely on its grant.
     error: InterlockError | None = None
-    has_group: bool = False  # LOCK.GROUP has been sent.
-    group_end_count: int = 0  # Each increment makes its waiters send LOCK.GROUP again.
+    cancel_reason: InterlockError | None = None  # Replaces CancelledError.
+    waits: list[QueuedWait] = field(default_factory=list)
+    dependents: Set[ScopeMember] = frozenset()  # As sent with LOCK.DEPEND.
 
 
 @dataclass(eq=False)
@@ -127,9 +146,7 @@ class LockState(ScopeMember):
     rollback_modes: dict[int, Mode | None] = field(default_factory=dict)
     is_release_sent: bool = False
     was_attached: bool = False  # It may count as the transaction's in deadlock detection.
-    # The locks of the other requests whose groups have it, except while is_ungrouped.
-    group_locks: set[LockState] = field(default_factory=set)
-    is_ungrouped: bool = False  # A call awaits its conversion, and those groups do not.
+    has_blocked: bool = False
     waiters: Waiters = field(default_factory=dict)
     # Returns the application's object for this lock, if it still exists.
     find_handle: Callable[[], Any] = lambda: None
@@ -163,4 +180,6 @@ class LockState(ScopeMember):
         return request.exchange_mode
 
     def end_request(self, mode: Mode | None, error: InterlockError | None) -> None:
+        if isinstance(error, CancelledError):
+            error = self.request.cancel_reason or error
         self.mode, self.request.is_pending, self.request.error = mode, False, error

@@ -9,6 +9,9 @@ void FakeWaitSource::add_lock(MonotonicTime now, LockId lock, const LockSpec& sp
     waits_.insert(lock);
     record_edge_change(spec);
   }
+  for (const std::uint64_t dependent : spec.dependents) {
+    dependencies_.emplace_back(lock, dependent);
+  }
 }
 
 void FakeWaitSource::add_blocking_notice(LockId lock) {
@@ -63,7 +66,8 @@ std::uint32_t FakeWaitSource::get_leaf_wait_count() const {
 }
 
 bool FakeWaitSource::is_leaf_wait(const LockSpec& spec) const {
-  return !spec.held_mode && transactions_.at(spec.transaction).edge_change_count == 1;
+  return spec.dependents.empty() && !spec.held_mode &&
+         transactions_.at(spec.transaction).edge_change_count == 1;
 }
 
 TransactionSummary FakeWaitSource::make_summary(const LockSpec& spec) const {
@@ -114,6 +118,21 @@ std::optional<HoldRecord> FakeWaitSource::find_hold(LockId lock) const {
   }
   const LockSpec& spec = found->second.spec;
   return HoldRecord{{lock, found->second.version}, make_summary(spec), spec.name, *spec.held_mode};
+}
+
+void FakeWaitSource::list_dependencies(std::vector<LockId>& numbers) const {
+  for (std::size_t index = 0; index < dependencies_.size(); ++index) {
+    numbers.push_back(make_lock_id(index));
+  }
+}
+
+std::optional<DependencyRecord> FakeWaitSource::find_dependency(LockId number) const {
+  const auto [lock, dependent] = dependencies_.at(get_scenario_index(number));
+  const std::optional<WaitRecord> wait = find_wait(lock);
+  if (!wait || !locks_.at(lock).spec.dependents.contains(dependent)) {
+    return std::nullopt;
+  }
+  return DependencyRecord{{number}, {{wait->transaction.id.origin, dependent}}, wait->name, lock};
 }
 
 bool FakeWaitSource::is_unchanged(LockVersion lock) const {

@@ -1,0 +1,75 @@
+"""The calls that wait for queued requests, and the locks that are kept until each has returned."""
+
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable
+
+from interlock.core.state import LockState, QueuedWait, Scope, ScopeMember
+
+# Seconds between two updates, and their increase for each queued wait.
+UPDATE_INTERVAL = 0.05
+UPDATE_INTERVAL_PER_WAIT = 0.0002
+# If an outer scope's members times its waits exceed this, a lock counts only once it is contended.
+MAX_UNFILTERED_DEPENDENCY_COUNT = 256
+# Further waits share the next update, since each would otherwise visit the same outer scopes.
+MAX_IMMEDIATE_WAIT_COUNT = 64
+
+
+class WaitTable:
+    """The waits of tasks, whose outer scopes can change at any time. Not thread-safe."""
+
+    def __init__(self) -> None:
+        self.waits: dict[Scope, QueuedWait] = {}
+        self._wait_counts: Counter[Scope] = Counter()  # By outer scope, at the latest full update.
+        self._update_time = math.inf
+
+    def add_wait(self, scope: Scope, wait: QueuedWait) -> None:
+        self.waits[scope] = wait
+        if len(self.waits) <= MAX_IMMEDIATE_WAIT_COUNT:
+            self.update_waits([scope])
+
+    def get_update_delay(self) -> float | None:
+        """Returns the seconds until update_all_waits() is due, or None if it has nothing to do."""
+        if not self.waits:
+            self._update_time = math.inf
+            self._wait_counts.clear()
+            return None
+        if self._update_time == math.inf:
+            self._update_time = (time.monotonic() + UPDATE_INTERVAL
+                                 + UPDATE_INTERVAL_PER_WAIT * len(self.waits))
+        return max(self._update_time - time.monotonic(), 0)
+
+    def update_all_waits(self) -> list[QueuedWait]:
+        """Returns the waits whose outer_dependents have changed."""
+        outer_scopes = self._find_outer_scopes(self.waits)
+        self._wait_counts = Counter(scope for scopes in outer_scopes.values() for scope in scopes)
+        self._update_time = math.inf
+        return self._assign_dependents(outer_scopes)
+
+    def update_waits(self, scopes: Iterable[Scope]) -> list[QueuedWait]:
+        """The same for the waits of `scopes` alone."""
+        return self._assign_dependents(self._find_outer_scopes(scopes))
+
+    def _find_outer_scopes(self, scopes: Iterable[Scope]) -> dict[QueuedWait, list[Scope]]:
+        return {self.waits[scope]: scope.list_outer_scopes() for scope in scopes
+                if scope in self.waits and scope.list_outer_scopes}
+
+    def _assign_dependents(self, outer_scopes: dict[QueuedWait, list[Scope]]) -> list[QueuedWait]:
+        dependents = {scope: self._select_dependents(scope)
+                      for scope in set().union(*outer_scopes.values())}
+        changed_waits = []
+        for wait, scopes in outer_scopes.items():
+            members = {member for scope in scopes for member in dependents[scope]}
+            if members != wait.outer_dependents:
+                wait.outer_dependents = members
+                changed_waits.append(wait)
+        return changed_waits
+
+    def _select_dependents(self, scope: Scope) -> set[ScopeMember]:
+        members = scope.list_dependents()
+        if len(members) * self._wait_counts.get(scope, len(self.waits)) <= (
+                MAX_UNFILTERED_DEPENDENCY_COUNT):
+            return members
+        return {member for member in members if not isinstance(member, LockState)
+                or member.has_blocked or member.was_attached or member.request.is_pending}
