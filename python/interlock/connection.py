@@ -20,6 +20,7 @@ from interlock.core.protocol import Protocol
 from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError, InterlockError
 from interlock.exit_commands import run_exit_command
+from interlock.exit_globals import FinalizerSupport
 from interlock.interrupts import protect_entry
 from interlock.io_thread import CLOSE_REASON, IoThread, Task
 
@@ -44,7 +45,7 @@ class _ThreadCloser:
         self._thread.request_close()
 
 
-class Connection:
+class Connection(FinalizerSupport):
     """Thread-safe and reentrant. It closes when it is garbage-collected."""
 
     def __init__(self, socket_file: str | os.PathLike[str], name: str) -> None:
@@ -65,6 +66,7 @@ class Connection:
         # Other finalizers of the same reference cycle may still release locks. An object that is
         # created now is not in that cycle, and is destroyed only after all of them have run.
         if hasattr(self, "_thread"):
+            self.restore_globals()
             self._closer = _ThreadCloser(self._thread)
 
     def get_scope(self) -> Scope:
@@ -111,6 +113,7 @@ class Connection:
         that does not answer may then hide that exception.
         """
         try:
+            self.restore_globals()
             call = make_call()
             if has_failed:
                 call.timeout = ANSWER_GRACE_PERIOD
@@ -131,6 +134,7 @@ class Connection:
 
     @protect_entry
     def close(self) -> None:
+        self.restore_globals()
         self._thread.request_close()
         if sys.is_finalizing():
             self._channel.shut_down()

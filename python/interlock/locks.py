@@ -95,6 +95,7 @@ class Lock(LockHandle[Connection]):
 
     def set_value(self, value: bytes) -> None:
         """Needs PW or EX. The value is written when the lock is released or converted down."""
+        self._connection.restore_globals()
         self._connection.run_finalizer_call(lock_calls.set_value(self._state, value))
 
     def _finish_exchange(self) -> None:

@@ -39,6 +39,12 @@ OWNERS = {
     "exit": "import sys\ndef run():\n booking = Booking()\n sys.exit(0)\nrun()",
     "excepthook": "import sys; booking = Booking(); sys.excepthook = lambda *_: None",
     "sys": "import sys; sys.booking = Booking()",
+    "threading": "import threading; threading.booking = Booking()",
+    "os": "import os; os.booking = Booking()",
+    "transaction": "import sys; sys.booking = booking = Booking(); booking.lock.release()\n"
+                   "transaction = booking.client.begin_transaction()\n"
+                   "booking.lock = transaction.acquire('transaction', 'EX', persistent=True)\n"
+                   "booking.lock.release = transaction.end",
     "write": "booking = Booking(); booking.client.write_disk(0, bytes(1 << 20))",
     "notice_thread": "import threading; booking = Booking()\n"
                      "threading.Thread(target=booking.client.wait_for_notice, daemon=True).start()",
