@@ -33,7 +33,8 @@ void DiskTransfer::finish_read() const {
 }
 
 void DiskTransfer::map_shared_buffer(Client& client) {
-  if (buffer_.size() <= kBlockSize) {
+  // A block never leaves the pool. Under RLIMIT_FSIZE, threads and queues may need all of them.
+  if (buffer_.size() <= kBlockSize && client.get_segment().get_block_count() == kMaxBlockCount) {
     block_slot_ = {client.get_disk_blocks().borrow_slot(), SlotReturner{&client}};
   }
   if (block_slot_) {
