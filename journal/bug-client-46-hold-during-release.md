@@ -6,8 +6,8 @@ Class 1. An independent model's test of the fix of [CLIENT-42](bug-client-42-rev
 
 **Cause.** The answer without a command did not follow the rule of `lock.mode`.
 
-**Fix.** It now needs `get_held_mode()` to be PW, and a valid lease. Otherwise the node answers. No test covers the lease.
+**Fix.** It now needs `get_held_mode()` to be PW, and a valid lease. Otherwise the node answers.
 
-**Test.** The `unanswered_*` scenarios of `tests/bugs/clients/undone_exchange_satisfies_hold.py`.
+**Test.** The `unanswered_*` scenarios of `tests/bugs/clients/undone_exchange_satisfies_hold.py`. `hold_without_lease.py` fails without the lease check.
 
 **Cost.** One `LEASE` command in that state. If the node answers, the lock can stay in PW.

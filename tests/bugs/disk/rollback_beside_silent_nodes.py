@@ -10,6 +10,7 @@ shared-host  The same, but node 3 can read their state files.
 """
 
 import contextlib
+import re
 import shutil
 import signal
 import subprocess
@@ -21,6 +22,8 @@ from harness import BINARY, Cluster, run_reproduction, wait_until
 CASE = sys.argv[1]
 DATA_OFFSET = 128 << 10
 SNAPSHOT_SIZE = DATA_OFFSET + 4096
+REFUSAL_PATTERN = re.compile(r"\bolder\b.*Provide the current image")
+REFUSAL_COUNT = 6  # They are 1 s apart, so they outlast the suspicion timeout and the lease.
 # Each heartbeat also carries the position, so a long interval makes the result repeatable.
 TIMING = """[timing]
 renewal_interval_ms = 500
@@ -50,19 +53,30 @@ def restart_disk(cluster, snapshot):
     assert wait_until((cluster.directory / "disk.pid").exists, 10), cluster.read_log("disk")
 
 
+def has_refused_image(cluster):
+    """Whether node 3 has exited with that refusal, or each of its latest joins has ended in it."""
+    has_exited = cluster.nodes[3].poll() is not None
+    log = cluster.read_log("node-3")
+    if has_exited:
+        assert REFUSAL_PATTERN.search(log), log
+        return True
+    reasons = re.findall("the join failed, and is retried: (.*)", log)[-REFUSAL_COUNT:]
+    return len(reasons) == REFUSAL_COUNT and all(map(REFUSAL_PATTERN.search, reasons))
+
+
 def read_through_node(cluster):
-    """Returns None if node 3 refuses the image."""
-    deadline = time.monotonic() + 20
-    while (cluster.nodes[3].poll() is None
-           and cluster.read_log("node-3").count("the join failed, and is retried") < 2):
+    """Returns None if node 3 refuses the image, and serves no read after that either."""
+    deadline, has_refused = time.monotonic() + 20, False
+    while not has_refused:
         assert time.monotonic() < deadline, cluster.read_log("node-3")
         if CASE == "shared-host" and "changes that the image lacks" in cluster.read_log("node-3"):
             return None
+        has_refused = has_refused_image(cluster)
         with contextlib.suppress(OSError), contextlib.closing(cluster.connect(3)) as client:
             if (reply := client.execute("DISK.READ", 0, 4)) in ("free", "sold"):
                 return reply
         time.sleep(0.05)
-    assert "older" in cluster.read_log("node-3"), cluster.read_log("node-3")
+    assert "--control" not in sys.argv, "node 3 refused the current image"
     return None
 
 
