@@ -174,7 +174,7 @@ def test_sibling_tasks_wait_for_each_other_without_a_victim(cluster, name):
 
 @pytest.mark.parametrize("is_transactional", [False, True])
 def test_dependency_has_one_direction(cluster, name, is_transactional):
-    """The dependent waits for the request, whose own transaction does not wait for the dependent."""
+    """The dependent waits for the request, which does not wait for the dependent."""
     client = cluster.connect(0, protocol=3)
     cluster.connect(1).acquire_lock(f"{name}/inner", "PR")
     inner_id = client.acquire_lock(f"{name}/inner", "PR", "NOTXN")
@@ -196,7 +196,8 @@ def test_ended_dependency_closes_no_cycle(cluster, name, ending):
     row_id = client.acquire_lock(f"{name}/row", "NL", "NOTXN")
     client.run_command("CONVERT", row_id, "EX", "ASYNC")
     assert client.run_command("LOCK.DEPEND", row_id, "TXN") == "OK"
-    client.run_command(ending, *{"LOCK.UNDEPEND": [row_id, "TXN"], "CANCEL": [row_id]}.get(ending, []))
+    arguments = {"LOCK.UNDEPEND": [row_id, "TXN"], "TXN.END": [], "CANCEL": [row_id]}
+    client.run_command(ending, *arguments[ending])
     if ending == "CANCEL":
         assert client.run_command("CONVERT", row_id, "EX", "ASYNC") == "OK"
     client.run_command("TXN.COST", 1)

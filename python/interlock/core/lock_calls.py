@@ -202,7 +202,8 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
         if any(lock.get_unreported_mode() for lock in locks):
             lease_call = check_lease()
             yield from lease_call.make_steps(protocol, lease_call)
-            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait, scope)
+            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait,
+                                            scope)
         yield from check_active(transaction)
         for lock in locks:
             # The node would report the PW that the lock is about to give up.

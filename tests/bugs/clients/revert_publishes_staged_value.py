@@ -38,7 +38,7 @@ async def read_values(cluster):
 def check_values():
     with harness.Cluster(2) as cluster:
         values = asyncio.run(read_values(cluster))
-    expected = [b"earlier", b"staged"]
+    expected = ["earlier", "staged"]
     return values != expected, f"before and after the release: expected {expected}, actual {values}"
 
 

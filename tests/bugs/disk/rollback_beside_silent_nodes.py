@@ -22,7 +22,8 @@ from harness import BINARY, Cluster, run_reproduction, wait_until
 CASE = sys.argv[1]
 DATA_OFFSET = 128 << 10
 SNAPSHOT_SIZE = DATA_OFFSET + 4096
-REFUSAL_PATTERN = re.compile(r"\bolder\b.*Provide the current image")
+REFUSAL_PATTERN = re.compile("changes that the image lacks" if CASE == "shared-host"
+                             else r"\bolder\b.*Provide the current image")
 REFUSAL_COUNT = 6  # They are 1 s apart, so they outlast the suspicion timeout and the lease.
 # Each heartbeat also carries the position, so a long interval makes the result repeatable.
 TIMING = """[timing]
