@@ -15,4 +15,4 @@ while it conflicts with another one.
 **Cost.** In that case the adoption is plain, and the persistent lock becomes an orphan in its own mode.
 
 **Review.** A model's test showed that a CR delegation then returned a stale value as valid. The master now recalls it and refuses
-the adoption (`higher_adoption_leaves_stale_value.py`). That refusal is the open bug REC-36: a deferred adoption is retried only when a rebuild advances.
+the adoption (`higher_adoption_leaves_stale_value.py`). That refusal was [REC-36](bug-rec-36-adoption-beside-delegation.md).

@@ -200,6 +200,19 @@ void Master::check_expired(MemberId owner) const {
                   get_node(owner), get_incarnation_number(owner));
 }
 
+bool Master::recall_for_adoption(PoolIndex resource_index, const AcquireMessage& message) {
+  Resource& resource = resources_[resource_index];
+  // In a higher mode, the adopter could overwrite a value that a delegation still hands out.
+  const bool is_new_writer = can_write_value(message.request.mode) &&
+                             (LockQueues::get_held_modes(resource.queues) & kWriterModes) == 0;
+  const ModeMask modes = is_new_writer ? kAllModesMask : get_conflict_mask(message.request.mode);
+  if (message.orphan == LockReference() || !queues_.has_revocable_lock(resource.queues, modes)) {
+    return false;
+  }
+  recall_locks(resource, modes);
+  return true;
+}
+
 void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message) {
   Resource& resource = resources_[resource_index];
   INTERLOCK_CHECK(resource.excluded_modes == 0, "resource={} has unreported locks", resource_index);
@@ -229,14 +242,7 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
        queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
   // A frozen resource may lack a retained lock, which only a recovery handler may ignore.
   const bool may_be_retained = resource.is_frozen && request.has_flag(kFailIfRetained);
-  // In a higher mode, the adopter could overwrite a value that a delegation still hands out.
-  const bool needs_recall = can_write_value(request.mode) && message.orphan != LockReference() &&
-                            (LockQueues::get_held_modes(resource.queues) & kWriterModes) == 0 &&
-                            queues_.has_revocable_lock(resource.queues, kAllModesMask);
-  if (needs_recall) {
-    recall_locks(resource, kAllModesMask);
-  }
-  if (is_ambiguous || may_be_retained || needs_recall ||
+  if (is_ambiguous || may_be_retained ||
       queues_.find_holder(resource.queues, conflicting_modes, blocks_adoption) != 0) {
     refuse_request(lock, request);
   } else {

@@ -42,9 +42,6 @@ def reproduce():
         lock_id = handler.run_commands(f"adopt_lock {NAME} {mode}")
         if "--idle-delegation" in sys.argv:
             return not lock_id.isdigit(), f"adopt_lock: {lock_id}"
-        if lock_id == "conflict":  # It has recalled the delegation.
-            time.sleep(1)
-            lock_id = handler.run_commands(f"adopt_lock {NAME} {mode}")
         handler.require_success(f"complete_recovery {incarnation}")
         if "--control" in sys.argv:
             handler.require_success(f"convert {lock_id} PW")

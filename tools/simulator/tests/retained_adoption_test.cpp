@@ -49,6 +49,15 @@ class RetainedAdoptionTest : public TakeoverTest {
   }
 };
 
+TEST_F(RetainedAdoptionTest, HigherModeWaitsForRecallOfIdleDelegation) {
+  const ClientTransaction& prepared = prepare_transaction(3, Mode::CW);
+  crash_node();
+  obtain_delegation(2, kName, Mode::CW);
+  injector_.pause_node(2, 400ms);
+  adopt_lock(Mode::EX, kName, client_.begin_transaction(0, &prepared));
+  EXPECT_EQ(cluster_.get_engine(2).get_statistics().delegation_count, 0U);
+}
+
 TEST_F(RetainedAdoptionTest, PlainLockMatchesBeforePersistentOne) {
   acquire_lock(3, kName, Mode::CW);
   const TransactionId prepared = prepare_transaction(2, Mode::CW).started.id;
