@@ -24,6 +24,24 @@ TEST_P(FailureDetectionTest, EvictsCrashedNodeWithFewSwaps) {
   EXPECT_GE(event.phases.until_lease_expired, 245ms);
 }
 
+// When node 1 resumes, the slot of node 2 still reports it as silent.
+TEST_P(FailureDetectionTest, PauseThatDiskOutageHidesIsNoPartition) {
+  cluster_.options.timing.lease_period = 60s;
+  form_cluster(0x07);
+  cluster_.run_for(1s);
+  cluster_.nodes_without_disk = 0x07;
+  cluster_.set_paused(0x02, true);
+  cluster_.set_links(0x02, 0x04, LinkState::blocked);
+  cluster_.run_for(900ms + cluster_.draw_duration(50ms));
+  cluster_.nodes_without_disk = 0;
+  cluster_.run_for(120ms);
+  cluster_.set_paused(0x02, false);
+  cluster_.run_for(60ms);
+  cluster_.set_links(0x02, 0x04, LinkState::open);
+  cluster_.run_for(3s);
+  EXPECT_EQ(cluster_.get_evictions().size(), 0);
+}
+
 TEST_P(FailureDetectionTest, LeaseWaitOverlapsDetection) {
   form_cluster();
   cluster_.set_paused(0x04, true);

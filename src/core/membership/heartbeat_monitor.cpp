@@ -60,6 +60,11 @@ void HeartbeatMonitor::record_read(MonotonicTime now, MonotonicTime send_time,
     // A stall of the disk that delayed this read may have delayed the other members' writes too.
     clock_ += gap <= 2 * timing_.renewal_interval ? gap : timing_.renewal_interval;
   }
+  if (gap > timing_.get_pause_threshold()) {
+    for (Entry& entry : entries_) {
+      entry.running_since_clock.reset();  // It may have paused meanwhile.
+    }
+  }
   has_read_ = true;
   last_send_time_ = send_time;
   last_reply_time_ = now;
