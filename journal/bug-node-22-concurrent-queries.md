@@ -15,3 +15,4 @@ next round, so no answer is older than its call. They receive their copies in sl
 
 **Review.** A model's test showed that one slow member limited a node to 16 names per round trip. Up to 128 answered rounds
 can now await their barrier (`slow_member_starves_queries.py`). With 512, another such test stalled the engine for up to 1.1 s.
+`AtMost128QueryRoundsAwaitBarrier` checks the bound.

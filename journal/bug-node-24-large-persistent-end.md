@@ -8,8 +8,8 @@
 
 **Fix.** At most 32 slices of persistent locks are in flight, and a barrier follows each. The first slice of each transaction does not wait.
 
-**Test.** `tests/bugs/recovery/large_persistent_end_evicts_node.py`, which CI does not run. In one run each on a contended host, it showed
-no eviction with or without the fix, and the end got `TRYAGAIN`. So the fix is unverified.
+**Test.** `EndOfPersistentLocksAwaitsEveryMember` counts the messages in flight. CI does not run `tests/bugs/recovery/large_persistent_end_evicts_node.py`.
+In one run each on a contended host, that showed no eviction with or without the fix, and the end got `TRYAGAIN`.
 
 **Cost.** After 32,768 persistent locks, a node's large ends wait for a silent member's answer or eviction.
 

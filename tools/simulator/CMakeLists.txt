@@ -37,6 +37,7 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp
                    tests/orphan_scale_test.cpp tests/registry_transfer_test.cpp
                    tests/retained_adoption_test.cpp tests/self_fence_test.cpp
+                   tests/work_bound_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(simulation SOURCES tests/simulation_test.cpp
                    LIBRARIES interlock_simulator Threads::Threads)
