@@ -136,6 +136,10 @@ Status IoDriver::receive_messages(MemberId sender, std::string_view bytes) {
                                                       : Status();
 }
 
+void IoDriver::handle_partial_input(MemberId sender) {
+  static_cast<void>(receive_messages(sender, {}));
+}
+
 void IoDriver::handle_connection_refused(MemberId peer) {
   if (get_node_state(engine_) == NodeState::member) {
     engine_.record_connection_refused(peer);

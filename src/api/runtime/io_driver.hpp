@@ -61,6 +61,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
  private:
   Status receive_messages(MemberId sender, std::string_view bytes) override;
   void post_agent_result(AgentResult result);
+  void handle_partial_input(MemberId sender) override;
   void handle_connection_refused(MemberId peer) override;
   void handle_probe_result(MemberId member, bool is_reachable) override;
   void adopt_operator_connection(posix::FileDescriptor socket) override {

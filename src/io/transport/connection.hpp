@@ -61,6 +61,10 @@ class Connection final : public PollHandler {
   // From now on, send_output() leaves its work to `queue` while that is open, and the input may be
   // read ahead. Needs is_authenticated().
   void open_channels(SendQueue& queue);
+  // See ReceiveChannel::take_partial_input_flag(). False before open_channels().
+  bool take_partial_input_flag() {
+    return receive_channel_ && receive_channel_->take_partial_input_flag();
+  }
   // Returns the next whole segment, which stays valid until the next read.
   std::optional<Segment> read_segment();
   // The same, but the next call returns that segment again.

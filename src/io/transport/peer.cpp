@@ -106,6 +106,7 @@ std::optional<MonotonicTime> Peer::estimate_next_arrival(MonotonicTime read_time
 
 void Peer::deliver_next_segment(MonotonicTime now) {
   const Segment segment = connection_->read_segment().value();
+  partial_input_time_.reset();
   Status status = session_.receive_segment(now, segment);
   if (status.is_ok() && !segment.payload.empty()) {
     status = environment_.listener.receive_messages(member_, segment.payload);
@@ -122,7 +123,20 @@ bool Peer::try_read_input() {
 
 void Peer::finish_input(MonotonicTime now) {
   if (std::exchange(has_progress_, false)) {
+    if (connection_ && connection_->take_partial_input_flag()) {
+      partial_input_time_ = partial_input_time_.value_or(now);
+      report_partial_input(now);
+    }
     send_segments(now);
+  }
+}
+
+// A segment can take several round trips, and the heartbeats wait behind it. A link that completes
+// none within handshake_timeout is unusable.
+void Peer::report_partial_input(MonotonicTime now) {
+  if (partial_input_time_ &&
+      now - *partial_input_time_ < environment_.config.timing.handshake_timeout) {
+    environment_.listener.handle_partial_input(member_);
   }
 }
 
@@ -178,6 +192,7 @@ void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset)
   retry_delay_ = kMinRetryDelay;
   next_attempt_time_ = now;
   logged_error_.clear();
+  report_partial_input(now);
   handle_progress(now, *connection_);
 }
 
@@ -220,6 +235,7 @@ void Peer::advance_attempt(MonotonicTime now, Connection& attempt) {
     }
     if (attempt.is_authenticated() && hello_attempt_ != &attempt) {
       send_client_hello(attempt);
+      report_partial_input(now);
     } else if (const std::optional<Segment> segment = attempt.read_segment()) {
       receive_server_hello(now, attempt, *segment);
       return;

@@ -60,6 +60,7 @@ class Peer final : public ConnectionOwner {
   bool is_client() const { return environment_.self > member_; }
 
   void handle_progress(MonotonicTime now, Connection& connection) override;
+  void report_partial_input(MonotonicTime now);
   void send_segments(MonotonicTime now);
   // Returns whether it has left output that could be sent now.
   bool write_segments(MonotonicTime now);
@@ -88,6 +89,7 @@ class Peer final : public ConnectionOwner {
   bool has_progress_ = false;  // Of connection_, since finish_input().
   bool is_blocked_ = false;
   bool has_ever_connected_ = false;
+  std::optional<MonotonicTime> partial_input_time_;  // When the incomplete segment began to arrive.
   bool has_ended_ = false;  // Bytes were lost or malformed, so the session can never resume.
 
   std::optional<Address> address_;

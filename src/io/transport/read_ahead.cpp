@@ -104,7 +104,8 @@ ReceiveChannel::ReceiveChannel(ReadAhead& read_ahead, PollHandler& handler, int 
       handler_(handler),
       descriptor_(descriptor),
       socket_mutex_(socket_mutex),
-      reader_(reader) {
+      reader_(reader),
+      has_partial_input_(reader.has_partial_record()) {
   read_ahead.add_channel(*this);
 }
 
@@ -142,7 +143,12 @@ Status ReceiveChannel::receive_plaintext(ByteQueue& plaintext) {
   }
   const Result<std::string_view> ciphertext = receive_bytes(descriptor_, buffer);
   lock.unlock();
-  return ciphertext.is_ok() ? reader_.read_data(*ciphertext, plaintext) : ciphertext.get_status();
+  if (!ciphertext.is_ok() || ciphertext->empty()) {
+    return ciphertext.get_status();
+  }
+  Status status = reader_.read_data(*ciphertext, plaintext);
+  has_partial_input_.store(reader_.has_partial_record(), std::memory_order_relaxed);
+  return status;
 }
 
 }  // namespace interlock::transport

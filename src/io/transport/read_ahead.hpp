@@ -66,6 +66,10 @@ class ReceiveChannel {
   // Appends what has been read ahead to `plaintext`, or else the result of one recv(). While the
   // other thread uses the socket it appends nothing, and the handler is called again.
   Status read_input(ByteQueue& plaintext);
+  // Returns whether bytes have arrived since the last call, and end inside a record.
+  bool take_partial_input_flag() {
+    return has_partial_input_.exchange(false, std::memory_order_relaxed);
+  }
 
  private:
   friend class ReadAhead;
@@ -84,6 +88,7 @@ class ReceiveChannel {
   alignas(64) std::mutex mutex_;  // Guards reader_, and the writes of the members below.
   // Leaves State::idle before bytes leave the socket. The owner does not sleep until it is back.
   std::atomic<State> state_ = State::idle;
+  std::atomic<bool> has_partial_input_;
   ByteQueue plaintext_;
   Status status_;
 };

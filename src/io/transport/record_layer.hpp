@@ -64,6 +64,7 @@ class RecordReader {
 
   // Consumes all of `ciphertext`, and appends the data of each whole record to `plaintext`.
   Status read_data(std::string_view ciphertext, ByteQueue& plaintext);
+  bool has_partial_record() const { return !partial_record_.is_empty(); }
 
  private:
   // Removes the whole records from the front of `bytes`.

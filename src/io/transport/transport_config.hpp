@@ -53,6 +53,8 @@ class TransportListener {
  public:
   // `bytes` holds whole messages. After an error nothing more arrives from `sender`.
   virtual Status receive_messages(MemberId sender, std::string_view bytes) = 0;
+  // `sender` is in the middle of a segment, and its link has made progress.
+  virtual void handle_partial_input(MemberId /*sender*/) {}
   // Repeated for as long as the port of the member `peer` refuses connections.
   virtual void handle_connection_refused(MemberId peer) = 0;
   // One attempt that Transport::start_probe() began has ended.

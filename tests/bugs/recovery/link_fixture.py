@@ -12,7 +12,7 @@ class SlowLinkCluster(Cluster):
 
     FIRST_GROUP_ID = 60000
 
-    def __init__(self, node_count):
+    def __init__(self, node_count, proxy_type=DelayProxy):
         super().__init__(node_count)
         self.proxies = {}
         rules = [
@@ -21,7 +21,7 @@ class SlowLinkCluster(Cluster):
             "add chain ip proxy out { type nat hook output priority 0; }",
         ]
         for source_id, target_id in itertools.permutations(range(node_count), 2):
-            proxy = self.proxies[source_id, target_id] = DelayProxy(self.node_ports[target_id])
+            proxy = self.proxies[source_id, target_id] = proxy_type(self.node_ports[target_id])
             rules.append(
                 f"add rule ip proxy out meta skgid {self.FIRST_GROUP_ID + source_id} "
                 f"tcp dport {proxy.target_port} dnat to 127.0.0.1:{proxy.port}"
