@@ -15,6 +15,10 @@ beside a joiner that had not received them yet, beside a failed member that was 
 
 **Limit.** The wait ends after 10 s, because the process may have died. That is a failure of all members.
 
+With a fence agent, a client process that outlives the wait keeps the node from rejoining, with the same result.
+
+**Review.** A model's test showed that the other member of two could evict the marked one and then leave. The last member now waits for that rejoin too.
+
 **Rejected.** A mark in the heartbeat slot is not ordered with a joiner's swap of the record.
 
 **Tests.** `tests/bugs/recovery/handler_death_loses_all_orphans.py --joiner`, and `SelfFenceTest` for the other cases.

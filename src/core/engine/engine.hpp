@@ -110,8 +110,9 @@ class Engine {
   void return_revocable_grants();
   // No other member's leave relies on this node from now on.
   void announce_leave();
-  // Whether a joiner still lacks persistent locks that this node knows, and no other member is
-  // known to remain with them. The driver calls announce_leave(), and delays leave() meanwhile.
+  // Whether a joiner or a rejoining node lacks persistent locks that this node knows, and no other
+  // member is known to remain with them. The driver calls announce_leave(), and delays leave()
+  // meanwhile.
   bool must_transfer_persistent_locks();
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();

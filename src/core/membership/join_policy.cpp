@@ -153,12 +153,16 @@ JoinDecision JoinPolicy::decide_version_change(MonotonicTime now,
   return {};
 }
 
+Duration JoinPolicy::get_restart_timeout(NodeId node) const {
+  return kRestartTimeout + config_.fence_agent_timeouts[node] +
+         std::max(timing_.suspicion_timeout, timing_.lease_period);
+}
+
 // A joiner without the replicated state could evict the only member that has it, and serve alone.
 JoinDecision JoinPolicy::decide_restart_wait(MonotonicTime now, const MembershipRecord& record) {
   for (const MemberEntry& member : record.members) {
     const NodeId node = get_node(member.id);
-    const Duration timeout = kRestartTimeout + config_.fence_agent_timeouts[node] +
-                             std::max(timing_.suspicion_timeout, timing_.lease_period);
+    const Duration timeout = get_restart_timeout(node);
     if (member.is_restarting && node != config_.node && !replaces_saved_incarnation_ &&
         !has_stopped(now, node, timeout)) {
       restart_wait_ = std::max(restart_wait_, timeout);

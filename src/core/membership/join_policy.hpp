@@ -46,6 +46,8 @@ class JoinPolicy {
   }
   // Whether MembershipConfig::saved_incarnation was a member at the latest decide_join().
   bool replaces_saved_incarnation() const { return replaces_saved_incarnation_; }
+  // How long other nodes wait for `node` to rejoin. See MemberEntry::is_restarting.
+  Duration get_restart_timeout(NodeId node) const;
   // At most one request for each member, and only after an eviction in a partition.
   std::vector<ProbeRequest> take_probe_requests() { return std::exchange(probe_requests_, {}); }
   void record_probe_result(MemberId member, bool is_reachable);

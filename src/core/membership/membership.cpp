@@ -471,6 +471,11 @@ void MembershipAgent::install_view(MonotonicTime now) {
   }
   fencer_.set_departures(now, get_record());
   host_fencer_.install_record(now, get_record(), self_);
+  for (const MemberEntry& entry : get_record().members) {
+    const NodeId node = get_node(entry.id);
+    restart_deadlines_[node] =
+        entry.is_restarting ? now + join_policy_.get_restart_timeout(node) : MonotonicTime();
+  }
   claimed_departures_.clear();
   std::erase_if(released_departures_, [&](MemberId member) {
     const auto departure = std::ranges::find(view_.departures, member, &Departure::member);

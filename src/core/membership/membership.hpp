@@ -163,6 +163,10 @@ class MembershipAgent {
   // The other members that lack MembershipListener::has_replicated_state(). None once the disk,
   // which would show a change, has been unreachable for as long as leave() waits for it.
   NodeMask get_peers_without_state(MonotonicTime now) const;
+  // The nodes that were evicted with MemberEntry::is_restarting, and are still expected to rejoin.
+  NodeMask get_rejoining_nodes(MonotonicTime now) const {
+    return select_nodes(~view_.nodes, [&](NodeId node) { return now < restart_deadlines_[node]; });
+  }
   // The running members that have that state, and had announced no leave at a read that followed
   // the write of this member's announcement. So no two members rely on each other.
   NodeMask get_remaining_peers_with_state() const;
@@ -253,6 +257,7 @@ class MembershipAgent {
   std::vector<MemberId> released_departures_;
   std::vector<MemberId> repaired_departures_;
   std::vector<MemberId> finished_departures_;
+  std::array<MonotonicTime, kMaxNodeCount> restart_deadlines_{};
   std::uint32_t obsolete_epoch_ = 0;
   MonotonicTime leave_announcement_time_ = kNever;
   MonotonicTime announcement_write_time_ = kNever;  // Of the first reply to a write that had it.

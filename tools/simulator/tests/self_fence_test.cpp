@@ -119,6 +119,23 @@ TEST_P(SelfFenceTest, AllMembersFenceThemselves) {
   verify_orphan_count(kLockCount);
 }
 
+TEST_P(SelfFenceTest, LastMemberDelaysLeaveUntilRejoin) {
+  fence_node(0);
+  run_for_delay();
+  cluster_.get_scheduler().schedule_after(3s, [this] { cluster_.start_node(0); });
+  cluster_.call_engine(1, [](Engine& engine) {
+    engine.announce_leave();
+    return true;
+  });
+  while (cluster_.call_engine(1, std::mem_fn(&Engine::must_transfer_persistent_locks))) {
+    run_for(1ms);
+  }
+  cluster_.leave_cluster(1);
+  run_for(100ms);
+  cluster_.start_node(2);
+  verify_orphan_count(kLockCount);
+}
+
 // Node 1 could have ended locks without node 0, and an ended orphan must not return.
 TEST_P(SelfFenceTest, EvictionInvalidatesSavedRegistry) {
   fence_node(0);
