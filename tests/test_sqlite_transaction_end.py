@@ -307,6 +307,23 @@ def test_failed_constructor_keeps_no_uncommitted_local_schema(create_cluster, op
     assert_intact(other)
 
 
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_failed_constructor_keeps_no_dropped_temporary_trigger(create_cluster, open_uri,
+                                                               is_attached):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    uri = get_uri(cluster, 1, "db")
+    connection = open_uri(":memory:", shared=uri) if is_attached else open_uri(uri)
+    create_counters(connection, "a", "b")
+    connection.executescript("CREATE TEMP TRIGGER t UPDATE ON a BEGIN UPDATE b SET n = 1; END;"
+                             "BEGIN; DROP TRIGGER t")
+    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
+        connection.execute("SELECT * FROM f")
+    connection.rollback()
+    connection.execute("UPDATE a SET n = 1")
+    assert query_value(connection, "SELECT n FROM b") == 1
+
+
 def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, open_uri):
     uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
     other, writer = open_uri(uri), open_uri(uri)

@@ -255,6 +255,7 @@ bool Connection::is_checking_fts3_content() const {
 bool Connection::is_discarding_errors() const {
   // ALTER TABLE resolves each view and trigger, and reports any failure as SQLITE_ERROR.
   const bool is_resolving_schema =
+      list_running_statements().size() > 1 &&
       std::ranges::any_of(list_statements(*handle_), is_being_prepared) &&
       is_executing_sql("%alter%table%", /*is_read_only=*/false);
   // From version 3.44, an integrity check opens each virtual table, and may repeat a failed

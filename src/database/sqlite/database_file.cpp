@@ -258,6 +258,7 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
       pending_failure_code_ = error.code;
       return kDeferredFailureCode;
     }
+    record_rollback_of_all_files();
     roll_back_in_schema_load();  // The statement can be ATTACH.
     return report_error(
         error.code, options_.name,
@@ -329,16 +330,24 @@ int DatabaseFile::replace_discarded_code(int code) {
 // A rollback inside a constructor keeps the uncommitted schemas, and only a shared file can change
 // its cookie. Nothing shows whether a file without a journal has changed.
 bool DatabaseFile::would_keep_local_schema() const {
-  return !connection_.is_in_autocommit_mode() && connection_.may_be_opening_virtual_table() &&
-         std::ranges::any_of(
-             connection_.list_other_databases(*this),
-             [](const OpenDatabase& other) { return other.is_local_file() && other.is_writing(); });
+  if (connection_.is_in_autocommit_mode() || !connection_.may_be_opening_virtual_table()) {
+    return false;
+  }
+  // A statement does not check the cookie of `temp` for a trigger that is missing there.
+  const bool may_lack_trigger =
+      sqlite3_txn_state(connection_.get_handle(), "temp") == SQLITE_TXN_WRITE;
+  return std::ranges::any_of(connection_.list_other_databases(*this),
+                             [=](const OpenDatabase& other) {
+                               return (other.is_local_file() && other.is_writing()) ||
+                                      (may_lack_trigger && find_file(other.handle) == nullptr &&
+                                       std::string_view(other.schema) != "temp");
+                             });
 }
 
 // Call it before a failure that makes SQLite roll back at once.
 void DatabaseFile::record_rollback() {
-  has_unusable_table_ |=
-      lock_level_ >= SQLITE_LOCK_RESERVED && connection_.is_using_virtual_table();
+  has_unusable_table_ |= sqlite3_txn_state(connection_.get_handle(), nullptr) == SQLITE_TXN_WRITE &&
+                         connection_.is_using_virtual_table();
 }
 
 void DatabaseFile::record_rollback_of_all_files() {
