@@ -9,5 +9,6 @@
 **Tests.** `deadlock/starved_node_exceeds_bound.py --no-demotion`, `EndsWaitOnlyWhileUndemotedMembersStayStarved`.
 
 **Cost.** Once such delays have recurred for 7.5 s, less than 2 s apart, a wait for a healthy holder also ends after 8.5 s.
+They also count toward a failure that follows, so the requests that its rebuild blocks can get `retryable` sooner.
 
 [WAIT-10](bug-wait-10-short-delays.md) is what remains.
