@@ -9,9 +9,11 @@
 **Fix.** A node's file counts only if its address is on this host. Any file counts only if its image is the accepted one or a running node's, or is linked to one of them by replacements in place.
 
 **Test.** `tests/bugs/operator/staging_state_repeats_tokens.py`, also with `--remote` and `--service-file`. One test of `test_disk_images.py` restored over an empty replacement
-with half of the nodes' files lost, and now passes the token.
+with half of the nodes' files lost, and relied on that image's `disk.state`, which is this bug. It now expects the refusal, and then passes the token.
 
 **Cost.** With stopped nodes, the token is also needed for an image that predates a move, or a restore whose image is gone. Their state files then look like a drill's.
 
-**Limit.** A node that is started on a drill's state file reports it as its own, so the manual says to delete those files. An independent model's review showed the same for
-`accept-image --format` while all nodes are local and stopped. Its inputs are then exactly those of the drill's own cluster after the loss of its image, which needs no token.
+**Limit.** A node that is started on a drill's state file reports it as its own, so the manual says to delete those files.
+
+**Mistake.** The first fix trusted every file for an empty image, which has no history to compare. An independent model's review found that (`--format`).
+Each acceptance adds 10,000 to the sequence, so only files below that, which no drill can leave, now count there.

@@ -387,6 +387,8 @@ def test_node_without_state_waits_only_after_the_restore_of_a_foreign_backup(sta
         cluster.start_disk()
         wait_until((cluster.directory / "disk.state").exists, "the image is formatted")
         stop_processes(cluster.disk)
+        result = run_interlock("restore", backup_file, "--config", cluster.config_file)
+        assert result.returncode == 2 and "of another image" in result.stderr
     run_successfully("restore", backup_file, "--config", cluster.config_file,
                      *(("--highest-token", 0) if is_new_host else ()))
     cluster.start_disk()

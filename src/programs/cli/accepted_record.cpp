@@ -39,14 +39,16 @@ bool is_current_image(const AcceptanceSurvey& survey, const disk::ImageMetadata&
 }
 
 // Returns whether the image `image_id` is known to be of the cluster that has written `accepted`,
-// or of the running one, and so not of a staging cluster. An empty image has no history to compare.
+// or of the running one, and so not of a staging cluster. An empty image has no history to compare,
+// so the state files then count only if their sequences exclude an earlier acceptance.
 bool is_own_image(const AcceptanceSurvey& survey, const disk::ImageMetadata& previous,
                   const disk::ImageMetadata& accepted, std::uint64_t image_id) {
   const auto is_related = [&](std::uint64_t other_id) {
     return other_id == image_id ||
            (continues_image(previous, image_id) && continues_image(previous, other_id));
   };
-  return (accepted.record.revision == 0 && !survey.has_reported_position) ||
+  return (accepted.record.revision == 0 && !survey.has_reported_position &&
+          survey.highest_sequence < kUnrecordedUpdateCount) ||
          continues_image(accepted, image_id) || is_related(accepted.image_id) ||
          std::ranges::any_of(survey.reported_image_ids,
                              [&](const auto& entry) { return is_related(entry.second); });

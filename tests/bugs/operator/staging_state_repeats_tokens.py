@@ -3,6 +3,7 @@
 Production is stopped and its files are lost. The standby host has the files of an earlier drill.
 --remote: production's nodes have the addresses of other hosts, and the backup is the drill's own.
 --service-file: only the drill's disk.state is left, and the nodes run without state files.
+--format: `accept-image --format` replaces the restore.
 --control: the drill's files are deleted.
 """
 
@@ -59,10 +60,14 @@ def restore_on_standby():
             assert wait_until(
                 lambda: "joining" in standby.run_operator_command("status").stdout, 10)
         edit_configs(standby, local_address, address)
-        result = standby.run_operator_command("restore", backup_file)
+        command = ("restore", backup_file)
+        if "--format" in sys.argv:
+            delete_state(standby, ["disk.img"])
+            command = ("accept-image", "--format")
+        result = standby.run_operator_command(*command)
         if result.returncode != 0:
             assert "--highest-token" in result.stderr, result.stderr
-            run_checked_command(standby, "restore", backup_file, "--highest-token", issued_token)
+            run_checked_command(standby, *command, "--highest-token", issued_token)
         edit_configs(standby, address, local_address)
         token = get_first_token(standby)
         return token <= issued_token, (
