@@ -17,3 +17,4 @@ with half of the nodes' files lost, and relied on that image's `disk.state`, whi
 
 **Mistake.** The first fix trusted every file for an empty image, which has no history to compare. An independent model's review found that (`--format`).
 Each acceptance adds 10,000 to the sequence, so only files below that, which no drill can leave, now count there.
+So a stopped cluster that was accepted before needs the token for `--format`, and the test of its interruptions now passes it.

@@ -87,7 +87,8 @@ def test_interrupted_restore_leaves_the_previous_or_the_restored_image(cluster, 
 @pytest.mark.parametrize("image_kind", ["current", "copied", "missing"])
 def test_interrupted_acceptance_serves_the_image_or_can_be_repeated(cluster, image_kind,
                                                                     system_call):
-    arguments = ["accept-image", *(["--format"] if image_kind == "missing" else [])]
+    arguments = ["accept-image",
+                 *(["--format", "--highest-token", "0"] if image_kind == "missing" else [])]
     for call_number in itertools.count(1):
         value = b"%4d" % call_number
         write_and_stop(cluster, value)

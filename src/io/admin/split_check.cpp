@@ -96,9 +96,11 @@ class RunVerifier {
     if (inspector_.disk_positions.get_agreed_run_id() != get_run_id()) {
       return {StatusCode::retryable, "this node's state file is being written"};
     }
-    query_nodes(undecided_nodes_ | (is_run_in_use_ ? 0 : requesting_nodes_), 0);
+    query_nodes(undecided_nodes_ | unadmitted_members_ | (is_run_in_use_ ? 0 : requesting_nodes_),
+                0);
     INTERLOCK_RETURN_IF_ERROR(verify_reports());
     INTERLOCK_RETURN_IF_ERROR(verify_required_answers());
+    INTERLOCK_RETURN_IF_ERROR(verify_member_admissions());
     // These nodes have no lease, and must not get one from their run without finding this node.
     NodeMask reporting_nodes = 0;
     for (const auto& [node, report] : reports_) {
@@ -165,7 +167,11 @@ class RunVerifier {
   // Only a request for this run is agreement. Any other node may yet start on another image.
   void record_answer(NodeId node, NodeReport report) {
     is_run_in_use_ |= report.disk_run_id == get_run_id();
+    unadmitted_members_ &= ~get_node_bit(node);
     if (report.requested_disk_run_id == get_run_id()) {
+      if (report.is_member() && report.disk_run_id != get_run_id()) {
+        unadmitted_members_ |= get_node_bit(node);
+      }
       requesting_nodes_ |= get_node_bit(node);
       undecided_nodes_ &= ~get_node_bit(node);
       return;
@@ -248,6 +254,21 @@ class RunVerifier {
       answer_timeout_ = kRequiredAnswerTimeout;
     }
     return verdict;
+  }
+
+  // A member writes no heartbeat until its own check ends, which a required answer can delay. A
+  // joining node would evict it meanwhile, so it lets the members go first.
+  Status verify_member_admissions() {
+    if (unadmitted_members_ == 0 || is_image_unchanged() ||
+        inspector_.disk_positions.get_connected_run_id() != 0) {
+      return {};
+    }
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    member_deadline_ =
+        std::min(member_deadline_, now + 2 * kRequiredAnswerTimeout + kReconnectionTime);
+    return now < member_deadline_ ? Status(StatusCode::retryable,
+                                           "the members are still checking this run of the service")
+                                  : Status();
   }
 
   // The state file of a silent node on this host can prove that the image was reverted.
@@ -380,6 +401,8 @@ class RunVerifier {
   std::map<NodeId, NodeReport> reports_;  // The latest answers that name another run.
   bool is_run_in_use_ = false;            // Another node has passed this check for the run.
   MonotonicTime lease_start_time_ = kNever;  // Since when every attempt has found another lease.
+  NodeMask unadmitted_members_ = 0;  // They request the same run, and have not connected to it.
+  MonotonicTime member_deadline_ = kNever;
   // The latest results of is_position_continued(), with their arguments.
   std::map<NodeId, std::pair<disk::ImagePosition, bool>> local_verdicts_;
 };

@@ -1,6 +1,6 @@
 """`status` shows a running node as down while it refuses a reverted image.
 
-With --poll, it runs for 10 s, and so also between two incarnations.
+With --poll, it runs for 30 s, and so also between two incarnations.
 With --control, the image is not reverted.
 """
 
@@ -25,9 +25,11 @@ def reproduce_fault():
             assert wait_until(lambda: "the join failed" in log_path.read_text(), 20)
             time.sleep(0.3)  # Between two attempts.
         output = cluster.run_operator_command("status").stdout
-        deadline = time.monotonic() + (10 if "--poll" in sys.argv else 0)
-        while "down" not in output.split() and time.monotonic() < deadline:
+        deadline = time.monotonic() + (30 if "--poll" in sys.argv else 0)
+        while time.monotonic() < deadline:
             output = cluster.run_operator_command("status").stdout
+            if "did not answer" in output:
+                return True, output
         assert cluster.nodes[0].poll() is None
         return "down" in output.split(), output
 
