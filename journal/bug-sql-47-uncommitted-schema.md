@@ -14,3 +14,7 @@ may have dropped a trigger of a database that is not shared, which the review fo
 `test_failed_constructor_keeps_no_dropped_temporary_trigger`.
 
 **Cost.** That connection's `schema_version` shows the addition. Beside a local file, the result code changes.
+
+**Open.** An independent model's review found that a statement on only local tables checks no shared cookie. After a rolled-back `DROP TABLE`, an unqualified name then
+resolves to a later database's table. `SQLITE_ABORT` beside any other database would prevent it, and change the result code for more programs. That has not been
+attempted. `test_failed_constructor_keeps_no_dropped_table` is expected to fail.

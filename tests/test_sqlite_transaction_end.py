@@ -324,6 +324,21 @@ def test_failed_constructor_keeps_no_dropped_temporary_trigger(create_cluster, o
     assert query_value(connection, "SELECT n FROM b") == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="SQL-47: a statement on a local table checks no shared cookie")
+def test_failed_constructor_keeps_no_dropped_table(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(get_uri(cluster, 1, "db"), other=":memory:")
+    create_counters(connection, "main.a", "other.a")
+    connection.executescript("BEGIN; DROP TABLE main.a")
+    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
+        connection.execute("SELECT * FROM f")
+    connection.rollback()
+    connection.execute("UPDATE a SET n = 1")
+    assert query_value(connection, "SELECT n FROM other.a") == 0
+
+
 def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, open_uri):
     uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
     other, writer = open_uri(uri), open_uri(uri)
