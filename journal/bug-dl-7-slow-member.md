@@ -9,7 +9,8 @@ owner of a queued request asked for a round, which took another.
 queued a remote request asks for a round itself if a peer has not answered for 100 ms (`SlowOwnerMonitor`). That needs the response
 times, which are measured only with demotion enabled.
 
-**Tests.** `MeetsTheBoundInItsFirstSlowRound`, `EndsTwoRoundTripsAfterTheQueuedEvents`.
+**Tests.** `MeetsTheBoundInItsFirstSlowRound`. `EndsTwoRoundTripsAfterTheQueuedEvents` also passes without `SlowOwnerMonitor`,
+whose effect only the script below shows.
 
 **Cost.** More rounds while a member is slow.
 
