@@ -82,6 +82,8 @@ def test_keep_out_evicts_stopped_members_of_an_incompatible_version(create_clust
     (cluster.directory / "disk.img").write_bytes(
         gzip.decompress((REPOSITORY / "tests/fixtures/format-1/disk.img.gz").read_bytes()))
     cluster.start_disk()
+    assert run_interlock("evict", 9, "--keep-out", "--config", cluster.config_file).returncode != 0
+    assert get_report(cluster, "status", status=1)["members"] == [0, 3]
     assert get_report(cluster, "evict", 3, "--keep-out")["is_kept_out"]
     report = get_report(cluster, "status", status=1)
     assert (report["members"], report["kept_out_nodes"]) == ([], [3, 4])

@@ -42,7 +42,8 @@ Status fence_departures(RecordClient& disk, const MembershipRecord& record, Node
 int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
   const NodeId node = options.node.value_or(0);
   RecordClient disk(config, options.get_timeout());
-  if (options.excludes) {  // After an upgrade, the first join may wait for this command.
+  // After an upgrade, the first join may wait for this command.
+  if (options.excludes && config.find_node(node) != nullptr) {
     if (const Status status = disk.evict_stopped_incompatible_members(
             std::bind_front(has_answering_member, std::cref(config)));
         !status.is_ok()) {
