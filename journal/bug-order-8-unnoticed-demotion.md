@@ -15,3 +15,6 @@ in flight to the former master. The order check accepts a grant or a queued posi
   event could lose its guaranteed position.
 - Confirm the epoch before each such answer. That is a round trip for every `@N/` and assigned name, whose purpose is to need none. The earlier
   request would still be overtaken in a partition without a demotion, since it has not reached its master.
+
+**A simulator schedule.** A change for [NODE-33](bug-node-33-probes-saturate-link.md) acknowledged each link probe. With it, seed 1397 failed the order check:
+the only master, unaware of its demotion, reserved a position for its own request, which later passed a provisional one. That change is withheld.

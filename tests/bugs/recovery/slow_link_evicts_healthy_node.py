@@ -1,7 +1,7 @@
 """A slow link with a small congestion window gets a node evicted, although bytes keep arriving.
 
 The delay starts the link probes. One takes seven round trips, and the heartbeats wait behind it.
---control leaves the window large.
+--control leaves the window large. --backlog instead measures a request behind repeated probes.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from harness import DelayProxy, run_reproduction
 from link_fixture import SlowLinkCluster
 from packet_filter import enter_private_namespace
 
-ROUND_TRIP_S = 0.25
+ROUND_TRIP_S = 0.4 if "--backlog" in sys.argv else 0.25
 WINDOW_SIZE = 1 << 16 if "--control" in sys.argv else 1400
 
 
@@ -39,5 +39,17 @@ def reproduce():
         return eviction_count != 0, f"evictions: expected 0, actual {eviction_count}"
 
 
+def reproduce_backlog():
+    with SlowLinkCluster(3, WindowProxy) as cluster:
+        client = cluster.connect(0)
+        cluster.delay_links({0}, ROUND_TRIP_S)
+        time.sleep(8)
+        try:
+            reply = client.execute("LOCK", "@1/row", "EX", "TIMEOUT", 4000)
+        except ConnectionError as error:
+            reply = error
+        return not isinstance(reply, int), f"expected: a grant; actual: {reply}"
+
+
 enter_private_namespace()
-run_reproduction(reproduce)
+run_reproduction(reproduce_backlog if "--backlog" in sys.argv else reproduce)
