@@ -7,8 +7,11 @@
 **Cause.** The observation clock skips an outage, and only one longer than the lease restarted the observation. So node 1 counted as
 running throughout, and the outdated report of node 2 about it counted as a broken link.
 
-**Fix.** After a gap between two reads that exceeds the pause threshold, no member counts as having run.
+**Fix.** After a gap between two reads that exceeds half the suspicion timeout, no member counts as having run.
+
+**Review.** With a limit of 250 ms, repeated disk stalls of 0.28 s delayed the decision of a partition from 2.0 to 5.4 s in a model's test.
 
 **Test.** `PauseThatDiskOutageHidesIsNoPartition`. Without the fix, 14 of its 20 seeds fail.
 
 **Cost.** After such a gap, a partition is decided up to half a suspicion timeout later, as it already was with the default lease.
+Repeated gaps can delay it by seconds.

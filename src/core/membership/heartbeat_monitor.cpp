@@ -60,7 +60,8 @@ void HeartbeatMonitor::record_read(MonotonicTime now, MonotonicTime send_time,
     // A stall of the disk that delayed this read may have delayed the other members' writes too.
     clock_ += gap <= 2 * timing_.renewal_interval ? gap : timing_.renewal_interval;
   }
-  if (gap > timing_.get_pause_threshold()) {
+  // A shorter gap cannot hide a pause that makes a link time out.
+  if (gap > std::max(timing_.get_pause_threshold(), timing_.suspicion_timeout / 2)) {
     for (Entry& entry : entries_) {
       entry.running_since_clock.reset();  // It may have paused meanwhile.
     }

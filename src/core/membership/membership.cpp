@@ -254,6 +254,7 @@ NodeMask MembershipAgent::get_remaining_peers_with_state() const {
   const auto keeps_state = [this](NodeId node) {
     const HeartbeatSlot& slot = heartbeats_.get_slot(node);
     return node != config_.node && slot.has_replicated_state && !slot.has_announced_leave &&
+           restart_deadlines_[node] == MonotonicTime() &&
            heartbeats_.get_running_duration(node).has_value();
   };
   return has_read_after_announcement_ ? select_nodes(view_.nodes, keeps_state) : 0;

@@ -163,9 +163,10 @@ class MembershipAgent {
   // The other members that lack MembershipListener::has_replicated_state(). None once the disk,
   // which would show a change, has been unreachable for as long as leave() waits for it.
   NodeMask get_peers_without_state(MonotonicTime now) const;
-  // The nodes that were evicted with MemberEntry::is_restarting, and are still expected to rejoin.
+  // The other nodes that are expected to rejoin, evicted or not. See MemberEntry::is_restarting.
   NodeMask get_rejoining_nodes(MonotonicTime now) const {
-    return select_nodes(~view_.nodes, [&](NodeId node) { return now < restart_deadlines_[node]; });
+    return select_nodes(~get_node_bit(config_.node),
+                        [&](NodeId node) { return now < restart_deadlines_[node]; });
   }
   // The running members that have that state, and had announced no leave at a read that followed
   // the write of this member's announcement. So no two members rely on each other.

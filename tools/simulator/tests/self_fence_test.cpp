@@ -136,6 +136,18 @@ TEST_P(SelfFenceTest, LastMemberDelaysLeaveUntilRejoin) {
   verify_orphan_count(kLockCount);
 }
 
+// The swap that evicts node 0 may be in flight.
+TEST_P(SelfFenceTest, LeaveDoesNotRelyOnRestartingMember) {
+  prepare_restart(0);
+  for (int count = 0; count < 3; ++count) {
+    run_for(200ms);
+    EXPECT_TRUE(cluster_.call_engine(1, [](Engine& engine) {
+      engine.announce_leave();
+      return engine.must_transfer_persistent_locks();
+    }));
+  }
+}
+
 // Node 1 could have ended locks without node 0, and an ended orphan must not return.
 TEST_P(SelfFenceTest, EvictionInvalidatesSavedRegistry) {
   fence_node(0);
