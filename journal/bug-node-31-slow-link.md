@@ -7,13 +7,17 @@
 **Cause.** Spurious retransmission timeouts left congestion windows of 1 to 5 packets. The delay also started a link probe of 9 KiB every 250 ms.
 Each took several round trips, the heartbeats waited behind it, and only a whole segment counted as activity.
 
-**Fix.** Part of a segment counts as activity, and so do the steps of a reconnection that interrupts it. That lasts for five suspicion timeouts,
-so a link that completes no segment is still broken.
+**Fix.** Part of a segment counts as activity. That lasts for five suspicion timeouts of backlog,
+so a link that never drains is judged as before. A slow handshake does not replace a connection that has delivered bytes meanwhile.
 
 **Failed attempt.** Counting only reads that completed no segment left a gap of three round trips around a reconnection. One run of 11 failed.
 
-**Limit.** A reconnection that begins between two segments can still silence a link for two round trips.
+**Review.** The first fix counted the steps of a reconnection inside a segment as activity. Models' tests showed that this hid a host that
+drops large packets, and that a reconnection between two segments still evicted at a round trip of 0.6 s.
 
 **Tests.** `tests/bugs/recovery/slow_link_evicts_healthy_node.py`.
 
-**Cost.** A link that delivers less than 16 KiB/s is evicted later, or only demoted.
+**Still open.** With the final change, 12 trials on real TCP at 0.5 to 0.7 s evicted nobody. That script still failed in one of three runs on a
+contended host, perhaps through [NODE-33](bug-node-33-probes-saturate-link.md). So it is expected to fail.
+
+**Cost.** A link that delivers less than 16 KiB/s is evicted up to 5 s later.

@@ -106,7 +106,8 @@ std::optional<MonotonicTime> Peer::estimate_next_arrival(MonotonicTime read_time
 
 void Peer::deliver_next_segment(MonotonicTime now) {
   const Segment segment = connection_->read_segment().value();
-  partial_input_time_.reset();
+  last_input_time_ = now;
+  has_delivered_segment_ = true;
   Status status = session_.receive_segment(now, segment);
   if (status.is_ok() && !segment.payload.empty()) {
     status = environment_.listener.receive_messages(member_, segment.payload);
@@ -124,18 +125,21 @@ bool Peer::try_read_input() {
 void Peer::finish_input(MonotonicTime now) {
   if (std::exchange(has_progress_, false)) {
     if (connection_ && connection_->take_partial_input_flag()) {
-      partial_input_time_ = partial_input_time_.value_or(now);
       report_partial_input(now);
+    } else if (has_delivered_segment_) {
+      partial_input_time_.reset();
     }
+    has_delivered_segment_ = false;
     send_segments(now);
   }
 }
 
-// A segment can take several round trips, and the heartbeats wait behind it. A link that completes
-// none within handshake_timeout is unusable.
+// A segment can take several round trips, and the heartbeats wait behind it. If the backlog lasts
+// for handshake_timeout, only whole segments count, so that an unusable link times out.
 void Peer::report_partial_input(MonotonicTime now) {
-  if (partial_input_time_ &&
-      now - *partial_input_time_ < environment_.config.timing.handshake_timeout) {
+  last_input_time_ = now;
+  partial_input_time_ = partial_input_time_.value_or(now);
+  if (now - *partial_input_time_ < environment_.config.timing.handshake_timeout) {
     environment_.listener.handle_partial_input(member_);
   }
 }
@@ -192,7 +196,6 @@ void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset)
   retry_delay_ = kMinRetryDelay;
   next_attempt_time_ = now;
   logged_error_.clear();
-  report_partial_input(now);
   handle_progress(now, *connection_);
 }
 
@@ -233,9 +236,13 @@ void Peer::advance_attempt(MonotonicTime now, Connection& attempt) {
     if (!attempt.has_tls()) {
       attempt.start_tls(environment_.tls);
     }
+    if (attempt.is_authenticated() && must_keep_connection(now, attempt)) {
+      schedule_retry(now, "", false);
+      remove_attempt(attempt);
+      return;
+    }
     if (attempt.is_authenticated() && hello_attempt_ != &attempt) {
       send_client_hello(attempt);
-      report_partial_input(now);
     } else if (const std::optional<Segment> segment = attempt.read_segment()) {
       receive_server_hello(now, attempt, *segment);
       return;
@@ -247,6 +254,13 @@ void Peer::advance_attempt(MonotonicTime now, Connection& attempt) {
                    record_attempt_result(address_indexes_.at(&attempt), attempt.is_refused()));
     remove_attempt(attempt);
   }
+}
+
+// A replacement silences the link for a round trip, which on a slow link can cause an eviction.
+bool Peer::must_keep_connection(MonotonicTime now, const Connection& attempt) const {
+  const Duration handshake_duration = now - attempt.get_start_time();
+  return connection_ && last_input_time_ > attempt.get_start_time() &&
+         handshake_duration >= environment_.config.timing.stall_timeout;
 }
 
 void Peer::send_client_hello(Connection& attempt) {

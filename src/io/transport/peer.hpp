@@ -69,6 +69,7 @@ class Peer final : public ConnectionOwner {
 
   void start_attempt(MonotonicTime now);
   void advance_attempt(MonotonicTime now, Connection& attempt);
+  bool must_keep_connection(MonotonicTime now, const Connection& attempt) const;
   void send_client_hello(Connection& attempt);
   void receive_server_hello(MonotonicTime now, Connection& attempt, const Segment& segment);
   // Schedules the next attempt after a failure. An empty `error` is a probe that connected.
@@ -86,10 +87,12 @@ class Peer final : public ConnectionOwner {
   SendPacer pacer_;
   std::uint32_t send_count_ = 0;
   ArrivalEstimator arrivals_;
-  bool has_progress_ = false;  // Of connection_, since finish_input().
+  bool has_progress_ = false;           // Of connection_, since finish_input().
+  bool has_delivered_segment_ = false;  // Also since then.
   bool is_blocked_ = false;
   bool has_ever_connected_ = false;
-  std::optional<MonotonicTime> partial_input_time_;  // When the incomplete segment began to arrive.
+  MonotonicTime last_input_time_;
+  std::optional<MonotonicTime> partial_input_time_;  // Since when input has ended inside records.
   bool has_ended_ = false;  // Bytes were lost or malformed, so the session can never resume.
 
   std::optional<Address> address_;
