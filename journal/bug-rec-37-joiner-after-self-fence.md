@@ -18,6 +18,7 @@ beside a joiner that had not received them yet, beside a failed member that was 
 With a fence agent, a client process that outlives the wait keeps the node from rejoining, with the same result.
 
 **Review.** A model's test showed that the other member of two could evict the marked one and then leave. The last member now waits for that rejoin too.
+Another began the leave while that eviction was in flight, so the wait now starts with the mark (`LeaveDoesNotRelyOnRestartingMember`).
 
 **Rejected.** A mark in the heartbeat slot is not ordered with a joiner's swap of the record.
 
