@@ -15,7 +15,7 @@ name has a second holder, or is unconfirmed ([REC-24](bug-rec-24-release-of-unre
 entries, or leaves one orphan.
 
 **Test:** `RefusesReleaseOfUnannouncedAdoption` and `AdoptionEndsBothHoldersOfUnannouncedAdoption` have the state of that seed. They
-replace a test in which a release for each of the two holders ended the lock. The simulator refuses a `conflict` on a name that had no adoption.
+replace a test in which a release for each of the two holders ended the lock. The simulator refuses a `conflict` unless an adopter of the name has failed, or a handler has orphaned its adoption, before the cluster was stable again.
 
 **Cost:** Handlers must expect `conflict`. A name that is refused waits for the end of the recovery, and then for a purge.
 

@@ -372,11 +372,7 @@ void History::record_retained_release(MemberId owner, std::string_view name) {
 }
 
 void History::check_refused_release(std::string_view name) {
-  const Resource& resource = get_resource(name);
-  if (resource.persistent_holds.empty() || resource.adopters.empty()) {
-    throw Violation("orphan", "release_retained_lock refused name={}, which had no adoption",
-                    escape_bytes(name));
-  }
+  orphans_.check_refused_release(get_resource(name));
 }
 
 OrphanQuery& History::record_orphan_query(MemberId caller, OrphanQuery query) {

@@ -49,6 +49,7 @@ PersistentHold& OrphanModel::create_hold(Lock& lock) {
 void OrphanModel::record_request(Lock& lock, const Request& request) {
   if (request.kind == RequestKind::adoption) {
     lock.resource->adopters.insert(lock.owner);
+    unsettled_adoptions_.push_back({&lock, !request.options.adopt_orphan});
     // A recovery handler can fail after it has published a higher mode.
     for (PersistentHold* hold : lock.resource->persistent_holds) {
       if (!request.options.adopt_orphan && hold->may_be_orphan() && may_be_retained(*hold)) {
@@ -148,6 +149,18 @@ void OrphanModel::check_conflict(const Lock& lock, const Request& request) const
   }
 }
 
+void OrphanModel::check_refused_release(const Resource& resource) const {
+  const bool was_interrupted = std::ranges::any_of(unsettled_adoptions_, [&](const auto& entry) {
+    return entry.lock->resource == &resource &&
+           (entry.is_abandoned || !entry.lock->owner->is_live());
+  });
+  if (resource.persistent_holds.empty() || !was_interrupted) {
+    throw Violation("orphan",
+                    "release_retained_lock refused name={}, which had no interrupted adoption",
+                    escape_bytes(resource.name));
+  }
+}
+
 void OrphanModel::record_release(const Lock& lock) {
   if (PersistentHold* const hold = find_hold(lock)) {
     hold->mode = Mode::NL;
@@ -156,6 +169,9 @@ void OrphanModel::record_release(const Lock& lock) {
 }
 
 void OrphanModel::record_orphaning(const Lock& lock) {
+  for (Adoption& adoption : unsettled_adoptions_) {
+    adoption.is_abandoned |= adoption.lock == &lock && adoption.is_by_handler;
+  }
   if (PersistentHold* const hold = find_hold(lock)) {
     hold->is_orphaned = true;
     hold->change_time = model_.now.time;
@@ -272,6 +288,14 @@ void OrphanModel::record_stability() {
   if (!model_.has_propagated({}, model_.now.time)) {
     return;
   }
+  unsettled_adoptions_.remove_if([this](auto& entry) {
+    auto& [lock, is_by_handler, is_abandoned, end_time] = entry;
+    if (!end_time && !(lock->request && lock->request->kind == RequestKind::adoption)) {
+      end_time = model_.now.time;
+    }
+    return !lock->owner->is_live() ||
+           (end_time && model_.has_propagated(*end_time, model_.now.time));
+  });
   queries_.remove_if([this](const OrphanQuery& query) {
     const bool is_over = query.has_failed || query.caller->has_exited;
     for (PersistentHold& hold : holds_) {

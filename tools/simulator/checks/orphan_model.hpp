@@ -39,6 +39,7 @@ class OrphanModel {
   void record_adoption(Lock& lock, const Request& request, TransactionNumber transaction);
   void record_grant(Lock& lock, const Request& request);
   void check_conflict(const Lock& lock, const Request& request) const;
+  void check_refused_release(const Resource& resource) const;
   void record_release(const Lock& lock);
   void record_orphaning(const Lock& lock);
   void record_acknowledgement(const Lock& lock);
@@ -53,6 +54,13 @@ class OrphanModel {
   }
 
  private:
+  struct Adoption {
+    const Lock* lock = nullptr;
+    bool is_by_handler = false;
+    bool is_abandoned = false;         // The handler has left an orphan, as its failure does.
+    std::optional<TrueTime> end_time;  // Its request had ended by then.
+  };
+
   PersistentHold& create_hold(Lock& lock);
   bool is_being_purged(const PersistentHold& hold) const;
   bool has_survivor(const PersistentHold& hold) const;
@@ -65,7 +73,8 @@ class OrphanModel {
 
   Model& model_;
   std::list<PersistentHold> holds_;
-  std::list<OrphanQuery> queries_;  // Those that may still have an effect or an answer.
+  std::list<Adoption> unsettled_adoptions_;  // Some member may lack their outcome.
+  std::list<OrphanQuery> queries_;           // Those that may still have an effect or an answer.
 };
 
 }  // namespace interlock::simulator
