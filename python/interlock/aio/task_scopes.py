@@ -13,8 +13,12 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from interlock.core.state import Scope
+from interlock.core.wait_table import MAX_IMMEDIATE_WAIT_COUNT
 
 ChangeHandler = Callable[[Iterable[Scope]], None]
+
+# The iterations of the event loop within which a task that polls awaits its children again.
+REPEAT_COUNT = 6
 
 
 class TaskScopes:
@@ -30,23 +34,47 @@ class TaskScopes:
     def get_current_scope(self) -> Scope:
         return self._get_scope(asyncio.current_task())
 
+    def transfer_members(self, task: object, outer_task: object) -> None:
+        for member in list(self._scopes[task].members):
+            member.enter_scope(self._get_scope(outer_task))
+
     def _get_scope(self, task: Any) -> Scope:
         if task not in self._scopes:
-            scope = self._scopes[task] = Scope(functools.partial(
+            self._scopes[task] = Scope(functools.partial(
                 _list_outer_scopes, weakref.ref(self._scopes), weakref.ref(task),
                 self._handle_change))
-            for future in _list_awaiting_futures(task):
-                if isinstance(future, asyncio.Task):
-                    task.add_done_callback(
-                        functools.partial(_transfer_members, scope, self._get_scope(future)))
-                    break
+            if transfer := _find_block_transfer(task):
+                transfer.clients.add(self)
         return self._scopes[task]
 
 
-def _transfer_members(scope: Scope, outer_scope: Scope, _task: object) -> None:
-    """A block that outlasts its task was entered for the awaiting task, as on an ExitStack."""
-    for member in list(scope.members):
-        member.enter_scope(outer_scope)
+class _BlockTransfer:
+    """A done callback that passes the open blocks of a task to the caller of its wait_for().
+
+    Since Python 3.12, wait_for() runs a coroutine in the caller's task, with the same effect.
+    """
+
+    def __init__(self, outer_task: object) -> None:
+        self.clients: weakref.WeakSet[TaskScopes] = weakref.WeakSet()
+        self._outer_task = outer_task
+
+    def __call__(self, task: object) -> None:
+        for scopes in list(self.clients):
+            scopes.transfer_members(task, self._outer_task)
+
+
+def _find_block_transfer(task: Any) -> _BlockTransfer | None:
+    """Adds one unless `task` has one. Returns None unless wait_for() awaits `task`."""
+    callbacks = [callback for callback, _context in getattr(task, "_callbacks", None) or ()]
+    for callback in callbacks:
+        if isinstance(callback, _BlockTransfer):
+            return callback
+    if len(callbacks) == 1 and isinstance(callbacks[0], functools.partial):
+        for future in _list_awaiting_futures(task):
+            if isinstance(future, asyncio.Task):
+                task.add_done_callback(transfer := _BlockTransfer(future))
+                return transfer
+    return None
 
 
 class _FutureWatcher:
@@ -57,7 +85,12 @@ class _FutureWatcher:
         self.scopes: weakref.WeakSet[Scope] = weakref.WeakSet()
 
     def __call__(self, _future: object) -> None:
+        self._report_change(REPEAT_COUNT if len(self.scopes) <= MAX_IMMEDIATE_WAIT_COUNT else 0)
+
+    def _report_change(self, repeat_count: int) -> None:
         self.handle_change(list(self.scopes))
+        if repeat_count:
+            asyncio.get_running_loop().call_soon(self._report_change, repeat_count - 1)
 
 
 def _watch_future(future: asyncio.Future[Any], handle_change: ChangeHandler) -> _FutureWatcher:

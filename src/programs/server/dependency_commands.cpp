@@ -12,8 +12,7 @@ struct DependencyArguments {
   std::vector<LockId> dependents;  // LockId::none stands for the transaction.
 };
 
-// Omits the locks that are not the connection's, since they may have ended after the client listed
-// them. Omits every dependent unless the request is pending.
+// Omits every dependent unless the request is pending.
 Result<DependencyArguments> parse_dependencies(ClientSession& session, Arguments arguments) {
   const Result<LockId> request_lock = parse_lock_id(arguments[0]);
   INTERLOCK_RETURN_IF_ERROR(request_lock.get_status());
@@ -25,7 +24,7 @@ Result<DependencyArguments> parse_dependencies(ClientSession& session, Arguments
     }
     const Result<LockId> lock = parse_lock_id(argument);
     INTERLOCK_RETURN_IF_ERROR(lock.get_status());
-    if (session.get_locks().find_lock(*lock) != nullptr) {
+    if (*lock != LockId::none) {
       result.dependents.push_back(*lock);
     }
   }
@@ -39,7 +38,10 @@ Status add_dependencies(ClientSession& session, const DependencyArguments& argum
   Node& node = session.get_service().node;
   for (const LockId dependent : arguments.dependents) {
     if (dependent != LockId::none) {
-      INTERLOCK_RETURN_IF_ERROR(add_dependency(node, arguments.request_lock, dependent));
+      // The lock may have ended since the client listed it.
+      if (session.get_locks().find_lock(dependent) != nullptr) {
+        INTERLOCK_RETURN_IF_ERROR(add_dependency(node, arguments.request_lock, dependent));
+      }
       continue;
     }
     const Result<Transaction*> transaction = session.get_transaction();
