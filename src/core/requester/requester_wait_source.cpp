@@ -151,8 +151,9 @@ std::optional<TransactionSummary> RequesterWaitSource::summarize_dependent(
     return std::nullopt;
   }
   const TransactionRecord& record = table_.get_transactions()[part];
+  // first_request_time is kNever until the transaction has made a request.
   return TransactionSummary{record.id,         record.victim_cost,
-                            record.lock_count, record.first_request_time,
+                            record.lock_count, std::min(record.first_request_time, context_.now),
                             record.label,      part};
 }
 
