@@ -18,14 +18,14 @@ def measure_timeouts(cluster, max_duration_s):
     while True:
         start_time = time.monotonic()
         reply = client.execute("LOCK", "busy", "EX", "TIMEOUT", 100, timeout_s=100)
-        assert reply.startswith("TIMEOUT")
+        assert reply.get_code() == "TIMEOUT", reply
         max_duration_s.value = max(max_duration_s.value, time.monotonic() - start_time)
 
 
 def reproduce_fault():
     with Cluster(3) as cluster:
-        holder = cluster.connect(1)
-        cluster.connect(2).acquire_lock("busy", "EX")
+        holder, blocker = cluster.connect(1), cluster.connect(2)
+        blocker.acquire_lock("busy", "EX")
         for _ in range(HOLDER_COUNT):
             holder.acquire_lock("bookings", "CW")
         clients = [cluster.connect(0) for _ in range(QUERY_COUNT)]
