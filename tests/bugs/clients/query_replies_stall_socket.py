@@ -44,9 +44,10 @@ def reproduce_fault():
                 assert chunk, "the node closed the connection"
                 data = data[-7:] + chunk
         time.sleep(0.5)
-        assert observer.is_alive()
+        has_other_outcome = not observer.is_alive()
         observer.kill()
-    return max_duration_s.value > 1, (
+    return max_duration_s.value > 1 or has_other_outcome, (
+        f"an outcome other than TIMEOUT: {has_other_outcome}; "
         f"longest unrelated TIMEOUT 100: expected below 1 s, actual {max_duration_s.value:.2f} s")
 
 
