@@ -6,5 +6,6 @@ Class 1. **Found by** an independent model's test of the fix of REC-37, in 2 of 
 repeated on the new record without that check.
 
 **No fix was attempted.** The invariant is that a leave commits only on the record for which that check passed.
+`Engine::leave` stops the engine before the swap, so a postponed leave could no longer send a snapshot.
 
 **Test.** `tests/bugs/recovery/joiner_races_last_leave.py`, expected to fail.
