@@ -240,6 +240,7 @@ def test_many_blocks_around_many_children_stay_below_the_dependency_limit(cluste
     assert {type(result) for result in asyncio.run(run_test())} == {interlock.DeadlockError}
 
 
+@pytest.mark.release_only
 def test_request_beyond_the_dependency_limit_is_refused(cluster, name):
     other = cluster.connect(0, protocol=3)
     cluster.connect(1).acquire_lock(name, "EX")

@@ -24,10 +24,14 @@ bool LeaveSequence::run_steps() {
     if (now >= phase_end_time_ || !has_client_locks()) {
       context_.disk.suspend_new_operations();
       begin_phase(Phase::draining_disk, now + kDrainTimeout);
+      // This round first publishes the outcome of the last release, which a stop would replace.
+      next_count_time_ = now;
+      return true;
     }
   }
   // The members wait for no lease after a graceful departure, so no write may be in flight.
   if (phase_ == Phase::draining_disk) {
+    next_count_time_ = kNever;
     if (!context_.disk.is_empty()) {
       return now < phase_end_time_;
     }
