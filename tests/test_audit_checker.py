@@ -220,6 +220,14 @@ def test_hold_of_fenced_node_lasts_until_its_last_lease(tmp_path, lease_time, is
     assert ("exclusion" in violations) == is_violation
 
 
+@pytest.mark.parametrize("lease_time, is_violation", [(8, False), (11, True)])
+def test_grant_of_fenced_node_can_precede_holds_after_its_last_lease(tmp_path, lease_time,
+                                                                     is_violation):
+    """A paused client receives its grant at 60. HOLDER's lock lasts from 10 to 50."""
+    fenced = [f"lease {lease_time}", format_request(60, 1, "EX", 3, queued=4), "fenced 90"]
+    assert ("order" in check_histories(tmp_path, [HOLDER, CONVERTER, fenced])) == is_violation
+
+
 @pytest.mark.parametrize("ending, fault_start, killed, evictable, is_violation", [
     ("fenced", 49, [], [0], False),
     ("fenced", 49, [], [1], True),

@@ -89,7 +89,9 @@ def is_overtaking(granted: Request, waiter: Request, holds_by_end: list[Hold]) -
     # An earlier new request overtakes a conversion if it was still blocked when that was queued.
     first, last = (bisect.bisect_right(holds_by_end, time, key=lambda hold: hold.end)
                    for time in (waiter.queued, granted.end))
-    return any(hold.mode in CONFLICTS[granted.mode] and hold.start < granted.end
+    # A hold that starts after `valid_until` can follow both the grant and its owner's fence.
+    latest_start = min(granted.end, granted.owner.valid_until)
+    return any(hold.mode in CONFLICTS[granted.mode] and hold.start < latest_start
                for hold in holds_by_end[first:last])
 
 
