@@ -43,8 +43,7 @@ bool LeaveSequence::run_steps() {
     begin_phase(Phase::transferring_persistent_locks, kNever);
   }
   // Each reply of the disk runs this again.
-  if (phase_ == Phase::transferring_persistent_locks &&
-      !context_.engine.must_transfer_persistent_locks()) {
+  if (phase_ == Phase::transferring_persistent_locks && context_.engine.try_prepare_leave()) {
     begin_phase(Phase::departing, kNever);
     context_.engine.leave();
   }

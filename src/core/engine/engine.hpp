@@ -111,9 +111,11 @@ class Engine {
   // No other member's leave relies on this node from now on.
   void announce_leave();
   // Whether a joiner or a rejoining node lacks persistent locks that this node knows, and no other
-  // member is known to remain with them. The driver calls announce_leave(), and delays leave()
-  // meanwhile.
+  // member is known to remain with them.
   bool must_transfer_persistent_locks();
+  // Returns true once that is false, and no join can change it. The driver calls announce_leave(),
+  // repeats this call until then, and calls leave() before any further input.
+  bool try_prepare_leave();
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();
 
@@ -208,6 +210,9 @@ class Engine {
 
  private:
   class Components;
+
+  bool knows_persistent_locks() const;
+
   std::unique_ptr<Components> components_;
 };
 

@@ -59,6 +59,9 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
       decision.action != JoinAction::join) {
     return decision;
   }
+  if (JoinDecision decision = decide_leave_wait(now, record); decision.action != JoinAction::join) {
+    return decision;
+  }
   if (count_unestablished_members(record) >= kMaxUnestablishedCount) {
     record_heartbeat_wait();
     return {JoinAction::wait, "waiting for the nodes that joined last to reach the other members"};
@@ -169,6 +172,18 @@ JoinDecision JoinPolicy::decide_restart_wait(MonotonicTime now, const Membership
       return {JoinAction::wait,
               fmt::format("waiting up to {} ms for node {} to rejoin with the persistent locks",
                           timeout / std::chrono::milliseconds(1), node)};
+    }
+  }
+  return {};
+}
+
+JoinDecision JoinPolicy::decide_leave_wait(MonotonicTime now, const MembershipRecord& record) {
+  for (const MemberEntry& member : record.members) {
+    const NodeId node = get_node(member.id);
+    if (member.blocks_joins && node != config_.node &&
+        !has_stopped(now, node, timing_.get_leave_timeout())) {
+      heartbeat_wait_ = std::max(heartbeat_wait_, timing_.get_leave_timeout());
+      return {JoinAction::wait, fmt::format("waiting for node {} to complete its leave", node)};
     }
   }
   return {};

@@ -63,6 +63,7 @@ class JoinPolicy {
   JoinDecision decide_version_change(MonotonicTime now, const MembershipRecord& record) const;
   JoinDecision decide_replacement(MonotonicTime now, const MemberEntry& previous) const;
   JoinDecision decide_restart_wait(MonotonicTime now, const MembershipRecord& record);
+  JoinDecision decide_leave_wait(MonotonicTime now, const MembershipRecord& record);
   bool is_running(NodeId node) const;
   bool has_stopped(MonotonicTime now, NodeId node, Duration required_age) const;
   int count_unestablished_members(const MembershipRecord& record) const;

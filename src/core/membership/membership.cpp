@@ -12,7 +12,6 @@
 namespace interlock {
 namespace {
 
-constexpr int kLeaveTimeoutCount = 3;
 // The delay between two proposers, and the first poll after a refusal, divide renewal_interval.
 constexpr int kProposersPerInterval = 10;
 constexpr int kFirstPollDivisor = 25;
@@ -176,8 +175,28 @@ void MembershipAgent::leave(MonotonicTime now, bool needs_recovery) {
   observe_time(now);
   state_ = MemberState::leaving;
   leave_needs_recovery_ = needs_recovery;
-  leave_deadline_ = now + kLeaveTimeoutCount * config_.timing.suspicion_timeout;
+  leave_deadline_ = now + config_.timing.get_leave_timeout();
   run_pending_work(now);
+}
+
+// After unblock_joins(), a swap that clears the flag may be in flight until the record shows it.
+bool MembershipAgent::try_block_joins(MonotonicTime now) {
+  leave_deadline_ = std::min(leave_deadline_, now + config_.timing.get_leave_timeout());
+  if (!blocks_joins_ && !is_join_block_recorded()) {
+    blocks_joins_ = true;
+    next_deadline_ = std::min(next_deadline_, now);
+  }
+  return blocks_joins_ && is_join_block_recorded();
+}
+
+void MembershipAgent::unblock_joins() {
+  blocks_joins_ = false;
+  leave_deadline_ = kNever;
+}
+
+bool MembershipAgent::is_join_block_recorded() const {
+  const MemberEntry* const entry = get_record().find_member(config_.node);
+  return entry != nullptr && entry->id == self_ && entry->blocks_joins;
 }
 
 void MembershipAgent::announce_restart(MonotonicTime now) {
@@ -245,7 +264,7 @@ bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
 
 NodeMask MembershipAgent::get_peers_without_state(MonotonicTime now) const {
   const auto lacks_state = [this](NodeId node) { return lacks_replicated_state(node); };
-  return now < lease_.get_expiry() + kLeaveTimeoutCount * config_.timing.suspicion_timeout
+  return now < lease_.get_expiry() + config_.timing.get_leave_timeout()
              ? select_nodes(view_.nodes, lacks_state)
              : 0;
 }
@@ -571,8 +590,9 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
       is_provisional_ && needs_lease_ && has_room_for_departure(get_record());
   const bool records_restart = has_announced_restart_ && !is_restart_recorded();
   if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state && !records_restart &&
-      released_departures_.empty() && !is_eviction_due && !is_role_change_due &&
-      finished_departures_.empty() && repaired_departures_.empty() && claimed_departures_.empty()) {
+      blocks_joins_ == is_join_block_recorded() && released_departures_.empty() &&
+      !is_eviction_due && !is_role_change_due && finished_departures_.empty() &&
+      repaired_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
@@ -587,6 +607,7 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   for (MemberEntry& entry : proposal.members) {
     entry.is_provisional &= !(ends_provisional_state && entry.id == self_);
     entry.is_restarting |= records_restart && entry.id == self_;
+    entry.blocks_joins = entry.id == self_ ? blocks_joins_ : entry.blocks_joins;
   }
   for (const MemberId member : finished_departures_) {
     remove_departure(proposal, member, self_, fencer_.get_phases(now, member));

@@ -109,6 +109,11 @@ class MembershipAgent {
 
   // Tells the other members, through the heartbeat slot, not to rely on this one's state.
   void announce_leave(MonotonicTime now) { leave_announcement_time_ = now; }
+  // Sets MemberEntry::blocks_joins, and returns whether the record shows it. The caller repeats the
+  // call until then. It has the timeout of leave().
+  bool try_block_joins(MonotonicTime now);
+  // Reverts that, from the next tick on. Must not follow leave().
+  void unblock_joins();
   // Sets MemberEntry::is_restarting, retrying until the record shows it.
   void announce_restart(MonotonicTime now);
   // Whether the record shows that, and every other member has the replicated state.
@@ -195,6 +200,7 @@ class MembershipAgent {
   bool is_stopped() const { return state_ >= MemberState::left; }
   bool has_joined() const { return self_ != MemberId::none; }
   bool is_restart_recorded() const;
+  bool is_join_block_recorded() const;
   bool lacks_replicated_state(NodeId peer) const {
     return peer != config_.node && !heartbeats_.get_slot(peer).has_replicated_state;
   }
@@ -263,6 +269,7 @@ class MembershipAgent {
   MonotonicTime leave_announcement_time_ = kNever;
   MonotonicTime announcement_write_time_ = kNever;  // Of the first reply to a write that had it.
   bool has_read_after_announcement_ = false;
+  bool blocks_joins_ = false;
   bool leave_needs_recovery_ = false;
   MonotonicTime leave_deadline_ = kNever;
 

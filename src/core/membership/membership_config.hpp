@@ -34,6 +34,8 @@ struct MembershipTiming {
   Duration get_outage_threshold() const {
     return std::min(lease_period, std::max(suspicion_timeout * 3 / 10, 2 * renewal_interval));
   }
+  // A leaving member waits this long for each of its swaps.
+  Duration get_leave_timeout() const { return 3 * suspicion_timeout; }
   // A member that refuses connections has crashed if its disk heartbeat is this old.
   Duration get_crash_threshold() const { return renewal_interval * 5 / 2; }
 };

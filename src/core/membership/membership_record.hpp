@@ -48,6 +48,8 @@ struct MemberEntry {
   DemotionCause demotion_cause = DemotionCause::none;
   // It is about to fence itself, and its next incarnation will have its replicated state.
   bool is_restarting = false;
+  // It is about to leave, and will send its replicated state to no further node.
+  bool blocks_joins = false;
   UnknownFields unknown_fields;
 
   bool is_demoted() const { return demotion_cause != DemotionCause::none; }

@@ -1,4 +1,4 @@
-// The persistent locks survive when the last members that have them fence themselves.
+// The persistent locks survive when the last members that have them fence themselves or leave.
 #include <gtest/gtest.h>
 
 #include "simulator/cluster/simulated_cluster.hpp"
@@ -45,6 +45,17 @@ class SelfFenceTest : public testing::TestWithParam<int> {
     prepare_restart(node);
     saved_registries_[node] = cluster_.call_engine(node, std::mem_fn(&Engine::take_registry));
     cluster_.crash_node(node, /*refuses_connections=*/true);
+  }
+  void prepare_leave(NodeId node) {
+    cluster_.call_engine(node, [](Engine& engine) {
+      engine.announce_leave();
+      return true;
+    });
+    for (int count = 0; !cluster_.call_engine(node, std::mem_fn(&Engine::try_prepare_leave));
+         ++count) {
+      ASSERT_LT(count, 12000);
+      run_for(1ms);
+    }
   }
   void verify_orphan_count(std::uint64_t expected_count) {
     run_for(15s);
@@ -165,6 +176,39 @@ TEST_P(SelfFenceTest, JoinerStartsAloneIfMemberNeverReturns) {
   run_for_delay();
   cluster_.start_node(2);
   verify_orphan_count(0);
+}
+
+TEST_P(SelfFenceTest, JoinPrecedesTransferOrFollowsLeave) {
+  remove_node(1);
+  cluster_.start_node(2);
+  run_for(std::chrono::microseconds(GetParam()) * 100);
+  prepare_leave(0);
+  const bool has_joined = cluster_.get_engine(0).get_membership().get_view().nodes == 0b101;
+  run_for(1s);
+  EXPECT_EQ(cluster_.is_active_member(2), has_joined);
+  cluster_.leave_cluster(0);
+  verify_orphan_count(has_joined ? kLockCount : 0);
+}
+
+TEST_P(SelfFenceTest, JoinerStartsAloneIfLeavingMemberCrashes) {
+  remove_node(1);
+  prepare_leave(0);
+  cluster_.start_node(2);
+  run_for_delay();
+  cluster_.crash_node(0, /*refuses_connections=*/true);
+  verify_orphan_count(0);
+}
+
+TEST_P(SelfFenceTest, PreparedLeaveAdmitsRestartingMember) {
+  prepare_leave(1);
+  fence_node(0);
+  cluster_.start_node(0);
+  run_for(100ms);
+  run_for_delay();
+  prepare_leave(1);
+  cluster_.leave_cluster(1);
+  cluster_.start_node(2);
+  verify_orphan_count(kLockCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, SelfFenceTest, testing::Values(0, 1, 2, 5, 20, 60, 350, 1200));
