@@ -3,6 +3,18 @@
 import time
 
 CHAINED_COUNT = 40
+# A request that times out is no victim, and a detection may take up to 2 s.
+VICTIM_TIMEOUTS_MS = (200, 400, 800, 2000, 2000)
+
+
+def repeat_deadlock_until_thrashing(cluster, victim):
+    for timeout_ms in VICTIM_TIMEOUTS_MS:
+        end_time = time.monotonic() + 1.5
+        while time.monotonic() < end_time:
+            victim.execute("LOCK", "root", "EX", "TIMEOUT", timeout_ms)
+        if "thrashing" in cluster.run_operator_command("status").stdout:
+            return
+    raise AssertionError("no thrashing period has begun")
 
 
 def begin_thrashing_period(cluster):
@@ -17,11 +29,6 @@ def begin_thrashing_period(cluster):
         client.acquire_lock(f"chained/{index}", "EX")
         blocked.acquire_lock(f"chained/{index}", "EX", "ASYNC", "NOTXN")
         client.acquire_lock("hot", "EX", "ASYNC")
-    end_time = time.monotonic() + 1.5
-    while time.monotonic() < end_time:
-        victim.execute("LOCK", "root", "EX", "TIMEOUT", 200)
-    assert (
-        "thrashing" in cluster.run_operator_command("status").stdout
-    ), "no thrashing period has begun"
+    repeat_deadlock_until_thrashing(cluster, victim)
     for client in (root, victim, blocked, *clients):
         client.close()

@@ -27,10 +27,14 @@ class BusySessions:
             client = cluster.connect(0)
             descriptor = client.socket.fileno()
             self.clients[descriptor], self.names[descriptor] = client, f"row/{index}"
-            client.acquire_lock(self.names[descriptor], "EX")
             self.poller.register(descriptor, select.POLLIN)
-            client.send("TXN.ID")
+        # A session is idle from its grant on, so the requests are concurrent and their time counts.
         self.round_start_time = time.monotonic()
+        for descriptor, client in self.clients.items():
+            client.send("LOCK", self.names[descriptor], "EX")
+        for client in self.clients.values():
+            assert isinstance(client.read_reply(), int), "a LOCK command has failed"
+            client.send("TXN.ID")
 
     def run_round(self):
         # Each reply that this round reads arrived after the start of the previous round.

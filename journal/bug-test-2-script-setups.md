@@ -1,0 +1,12 @@
+# TEST-2: bug scripts whose setup raced a slow host
+
+**Found by** CI, and by a run of the scripts beside real-time loops that took 35% of each CPU.
+
+- **`thrashing.py`** (NODE-9, DL-11, DL-12) gave each victim a timeout of 200 ms, although a detection may take 2 s. On a
+  slow host the requests timed out, and no thrashing period began: 6 setup errors in 7 runs. The first series is
+  unchanged. If no period has begun, further series follow with longer timeouts. A first attempt used 2 s from the
+  start. That hid NODE-9 at 0102b31, whose stall then ended within the setup.
+- **`idle_timeout_after_node_pause.py`** (CLIENT-10) acquired 50 locks in turn. The first sessions were then really idle
+  for 500 ms, which the script did not measure. The requests are now concurrent, and their time is measured.
+
+No check of a result has changed.
