@@ -248,6 +248,14 @@ def create_fault(kind, start, end, evictable=()):
     return {"kind": kind, "start": start, "end": end, "killed": [], "evictable": evictable}
 
 
+@pytest.mark.parametrize("fault_start, is_violation", [(9, False), (49, True)])
+def test_stall_after_a_fence_does_not_change_its_time(tmp_path, fault_start, is_violation):
+    fault = create_fault("pause", fault_start, fault_start + 2, [0])
+    history = ["fenced 10000000", "stall 50000000 49800000"]
+    violations = check_histories(tmp_path, [history], faults=[fault])
+    assert ("no_unexplained_exit" in violations) == is_violation
+
+
 @pytest.mark.parametrize("stalls, is_violation", [([], True), (["stall 2400000 900000"], False)])
 def test_only_a_stall_of_the_victim_excuses_a_late_deadlock_error(tmp_path, stalls, is_violation):
     histories = [[*stalls, format_ring_member(0, 2_500_000, "deadlock")],

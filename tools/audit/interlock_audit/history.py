@@ -170,6 +170,9 @@ class HistoryReader:
 
     def read_record(self, record_type: str, time: int, fields: list[str]) -> None:
         owner = self.owner
+        # A process also records stalls between two incarnations.
+        if owner.ending == "crashed" and record_type not in ("origin", "joined"):
+            owner.end = max(owner.end, time)
         if record_type == "request":
             self.read_request(time, fields)
         elif record_type == "release":
@@ -192,7 +195,6 @@ class HistoryReader:
                 owner.valid_until = max(owner.valid_until, int(fields[1]))
             if self.run.shard_index == 0:
                 self.run.records[record_type].append(Record(time, owner, fields))
-        self.owner.end = max(self.owner.end, time) if record_type != "origin" else 0
 
     def read_request(self, time: int, fields: list[str]) -> None:
         lock, name, kind, mode, role, submit, queued, timeout, cancel, outcome = fields
