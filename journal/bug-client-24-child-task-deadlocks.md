@@ -19,7 +19,7 @@ that request. And an update took quadratic time.
 
 **Tests.** `tests/bugs/clients/child_task_deadlock_undetected.py` and `tests/test_python_deadlocks.py`, which also checks for false victims,
 as do `first_completed_wait_causes_false_deadlock.py` and `sibling_task_causes_false_deadlock.py`.
-`queued_child_tasks_stall_event_loop.py` bounds an update.
+`queued_child_tasks_stall_event_loop.py` bounds an update, and later showed [CLIENT-52](bug-client-52-event-loop-stall.md).
 
 **Cost.** A timer of 50 ms while an asyncio request is queued. For that long after a task stops awaiting its child, the old
 group still counts. The client reads private attributes of asyncio; if they change, it misses these deadlocks again.

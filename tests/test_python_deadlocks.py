@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import gc
 import threading
 import time
 
@@ -10,6 +11,8 @@ import pytest
 
 import interlock
 from interlock import aio
+from interlock.core.state import QueuedWait, Scope, TransactionState
+from interlock.core.wait_table import WaitTable
 from support.resp import get_error_code
 from support.waiting import TIMEOUT
 
@@ -238,6 +241,36 @@ def test_many_blocks_around_many_children_stay_below_the_dependency_limit(cluste
     rival.run_command("TXN.COST", 1)
     rival.acquire_lock(name, "EX")
     assert {type(result) for result in asyncio.run(run_test())} == {interlock.DeadlockError}
+
+
+def test_update_of_many_waits_runs_in_slices():
+    table, outer_scope, transaction = WaitTable(), Scope(), TransactionState()
+    waits = [QueuedWait(None, None) for _ in range(5000)]
+    for wait in waits:
+        table.add_wait(Scope(lambda: [outer_scope]), wait)
+    transaction.enter_scope(outer_scope)
+    changed_counts = [len(table.update_next_slice()) for _ in range(100)]
+    assert max(changed_counts) <= 200
+    assert all(wait.outer_dependents == {transaction} for wait in waits)
+
+
+def test_queued_task_adds_few_objects_to_a_garbage_collection(cluster, name):
+    def count_objects():
+        gc.collect()
+        return len(gc.get_objects())
+
+    async def run_test():
+        async with asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client:
+            lock = await client.acquire(name, "EX")
+            initial_count = count_objects()
+            tasks = [asyncio.create_task(client.acquire(name, "PR")) for _ in range(200)]
+            while len(client._connection._channel.protocol.wait_table.waits) < len(tasks):
+                await asyncio.sleep(0.01)
+            added_count = count_objects() - initial_count
+            await asyncio.gather(lock.release(), *tasks)
+            return added_count / len(tasks)
+
+    assert asyncio.run(run_test()) < 45
 
 
 @pytest.mark.release_only

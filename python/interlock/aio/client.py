@@ -56,7 +56,8 @@ class Client:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         call = lock_calls.request_lock(name, request, None,
                                        self._connection.get_scope())
-        return Lock._get_handle(self._connection, await self._connection.run_call(call))
+        lock = await self._connection.run_call(call)
+        return Lock._get_handle(self._connection, lock)
 
     @allow_async_with
     async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:

@@ -16,6 +16,14 @@ from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError
 
 
+class _Completion(asyncio.Future[None]):
+    """A Call's notify_caller."""
+
+    def __call__(self) -> None:
+        if not self.done():  # The cancellation of the caller also cancels this.
+            self.set_result(None)
+
+
 class _ChannelWatcher:
     """Registers a Channel with the running loop until its connection ends."""
 
@@ -75,17 +83,18 @@ class Connection:
     async def run_call(self, call: Call[Result]) -> Result:
         """Starts `call` before it suspends. Cancellation reverts the call."""
         self._channel.check_owner()
-        loop, completion = self._watcher.loop, asyncio.Event()
+        loop = self._watcher.loop
         if asyncio.get_running_loop() is not loop:
             raise RuntimeError("the client belongs to another event loop")
-        call.notify_caller = completion.set
+        call.notify_caller = completion = _Completion(loop=loop)
+        call.fast_path = None  # Unused here, and each garbage collection would visit it.
         self._channel.protocol.start_call(call)
         self._watcher.flush_output()
         timer = None
         if call.timeout is not None:
             timer = loop.call_later(call.timeout, self._expire_call, call)
         try:
-            await completion.wait()
+            await completion
         except BaseException:
             self._channel.protocol.abandon_call(call)
             self._watcher.flush_output()

@@ -6,12 +6,20 @@ then they share all their edges. So a lock is grouped only while it waits for th
 """
 
 import copy
-from collections.abc import Callable, Iterable
+import functools
+from collections.abc import Iterable
 
-from interlock.core.call import Call, Steps
-from interlock.core.protocol import Protocol
+from interlock.core.call import Steps
+from interlock.core.protocol import ErrorHandler, Protocol
 from interlock.core.resp import Argument
-from interlock.core.state import LockState, QueuedWait, Scope, ScopeMember, TransactionState
+from interlock.core.state import (
+    LockState,
+    QueuedWait,
+    Scope,
+    ScopeMember,
+    TransactionState,
+    merge_members,
+)
 from interlock.errors import InterlockError
 
 # The lock IDs of one command, which has at most 256 arguments.
@@ -31,7 +39,9 @@ def await_request_end(protocol: Protocol, lock: LockState, scope: Scope) -> Step
     while request.is_pending and not request.is_queued:
         yield lock.waiters
     if request.is_pending:
-        wait = QueuedWait(lock, request, scope.list_dependents())
+        wait = QueuedWait(lock, request)
+        if scope.members:
+            wait.own_dependents = scope.list_dependents()
         request.waits.append(wait)
         if scope.list_outer_scopes:
             protocol.wait_table.add_wait(scope, wait)
@@ -50,7 +60,7 @@ def await_request_end(protocol: Protocol, lock: LockState, scope: Scope) -> Step
 def update_dependents(protocol: Protocol, scopes: Iterable[Scope] | None = None) -> None:
     """Follows a change of the tasks that await `scopes`, or else WaitTable.get_update_delay()."""
     table = protocol.wait_table
-    for wait in table.update_all_waits() if scopes is None else table.update_waits(scopes):
+    for wait in table.update_next_slice() if scopes is None else table.update_waits(scopes):
         _send_dependents(protocol, wait)
 
 
@@ -58,10 +68,11 @@ def end_group(protocol: Protocol, wait: QueuedWait | None) -> None:
     """Replaces the group of `wait` with dependencies."""
     if wait is None or not wait.grouped_locks:
         return
-    while wait.grouped_locks:
-        wait.grouped_locks.pop().group_wait = None
+    for lock in wait.grouped_locks:
+        lock.group_wait = None
+    wait.grouped_locks = frozenset()
     if wait.request.is_pending:
-        _start_command(protocol, ("LOCK.UNGROUP", wait.lock.id))
+        protocol.send_command(("LOCK.UNGROUP", wait.lock.id))
         _send_dependents(protocol, wait)
 
 
@@ -82,17 +93,13 @@ def _begin_group(protocol: Protocol, wait: QueuedWait) -> None:
 def _send_dependents(protocol: Protocol, wait: QueuedWait) -> None:
     """Sends the difference between the node's dependents of the request and those of its waits."""
     lock, request = wait.lock, wait.request
-
-    def cancel_request(error: InterlockError) -> None:
-        if request.is_pending and request.cancel_reason is None:
-            request.cancel_reason = copy.copy(error)
-            _start_command(protocol, ("CANCEL", lock.id))
-
-    members: set[ScopeMember] = set()
-    for other_wait in request.waits if request.is_pending else ():
-        members |= other_wait.own_dependents - other_wait.grouped_locks
-        members |= other_wait.outer_dependents
-    members.discard(lock.transaction or lock)
+    waits = request.waits if request.is_pending else []
+    members = merge_members([*(other.own_dependents - other.grouped_locks for other in waits),
+                             *(other.outer_dependents for other in waits)])
+    if (owner := lock.transaction or lock) in members:
+        members = members - {owner}
+    if members == request.dependents:
+        return
     added_members, removed_members = members - request.dependents, request.dependents - members
     request.dependents = members
     for member in added_members | removed_members:
@@ -101,25 +108,21 @@ def _send_dependents(protocol: Protocol, wait: QueuedWait) -> None:
         _send_members(protocol, "LOCK.UNDEPEND", wait, removed_members)
         for member in added_members:
             end_group(protocol, member.group_wait)
-        _send_members(protocol, "LOCK.DEPEND", wait, added_members, cancel_request)
+        _send_members(protocol, "LOCK.DEPEND", wait, added_members,
+                      functools.partial(_cancel_request, protocol, wait))
+
+
+def _cancel_request(protocol: Protocol, wait: QueuedWait, error: InterlockError) -> None:
+    if wait.request.is_pending and wait.request.cancel_reason is None:
+        wait.request.cancel_reason = copy.copy(error)
+        protocol.send_command(("CANCEL", wait.lock.id))
 
 
 def _send_members(protocol: Protocol, name: str, wait: QueuedWait, members: Iterable[ScopeMember],
-                  handle_error: Callable[[InterlockError], None] = lambda error: None) -> None:
+                  handle_error: ErrorHandler = lambda error: None) -> None:
     arguments: list[Argument] = [
         member.id if isinstance(member, LockState) else "TXN" for member in members
         if not (isinstance(member, TransactionState) and member.has_ended)]
     for start in range(0, len(arguments), MAX_LOCK_ID_COUNT):
-        _start_command(protocol, (name, wait.lock.id, *arguments[start:start + MAX_LOCK_ID_COUNT]),
-                       handle_error)
-
-
-def _start_command(protocol: Protocol, command: tuple[Argument, ...],
-                   handle_error: Callable[[InterlockError], None] = lambda error: None) -> None:
-    def make_steps(_protocol: Protocol, _call: Call[None]) -> Steps[None]:
-        try:
-            yield command
-        except InterlockError as error:
-            handle_error(error)
-
-    protocol.start_call(Call(make_steps, is_deferrable=False))
+        protocol.send_command((name, wait.lock.id, *arguments[start:start + MAX_LOCK_ID_COUNT]),
+                              handle_error)

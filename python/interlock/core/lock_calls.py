@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import math
 import re
 from typing import NamedTuple, NoReturn
@@ -27,7 +28,14 @@ from interlock.core.request_order import (
     wait_to_hold,
 )
 from interlock.core.resp import Argument
-from interlock.core.state import Conversion, LockState, RequestState, Scope, TransactionState
+from interlock.core.state import (
+    Conversion,
+    Delivery,
+    LockState,
+    RequestState,
+    Scope,
+    TransactionState,
+)
 from interlock.errors import CommandError, InterlockError, LockTimeoutError, UnacknowledgedError
 from interlock.modes import Mode, intersect_modes, is_at_least, is_exchange, parse_optional_mode
 
@@ -80,44 +88,63 @@ class Request(NamedTuple):
         raise LockTimeoutError(f"the node did not answer within timeout={self.timeout} s")
 
 
-def request_lock(name: str | bytes, request: Request, transaction: TransactionState | None,
-                 scope: Scope | None = None) -> Call[LockState]:
-    """With the caller's `scope`, also waits for the grant."""
-    command = ("LOCK", name, *request.encode_arguments(), *([] if transaction else ["NOTXN"]))
+class _LockAcquisition:
+    """The state of request_lock(). Closures would add 20 objects to each garbage collection."""
 
-    def make_steps(protocol: Protocol, call: Call[LockState]) -> Steps[LockState]:
-        def add_requested_lock(lock_id: int) -> LockState:
-            lock = LockState(lock_id, name, transaction, RequestState(call.delivery))
-            add_lock(protocol, call, lock)
-            if transaction and request.adopt_orphan:
-                transaction.adoptions[call.delivery] = lock
-            return lock
+    delivery: Delivery  # Of the call, a reference to which would be cyclic.
 
+    def __init__(self, name: str | bytes, request: Request, transaction: TransactionState | None,
+                 scope: Scope | None) -> None:
+        self._name, self._transaction, self._scope = name, transaction, scope
+        self._is_adoption = request.adopt_orphan
+        self._command = ("LOCK", name, *request.encode_arguments(),
+                         *([] if transaction else ["NOTXN"]))
+
+    def make_steps(self, protocol: Protocol, call: Call[LockState]) -> Steps[LockState]:
+        transaction = self._transaction
         yield from check_active(transaction)
-        if transaction and request.adopt_orphan:
+        if transaction and self._is_adoption:
             if not transaction.has_undelivered_adoption():
                 transaction.adoptions.clear()
             transaction.adoptions[call.delivery] = None
-        lock = yield from send_request(protocol, transaction, name, command, add_requested_lock)
-        if scope is not None:
-            yield from await_grant(protocol, lock, scope)
+        lock = yield from send_request(protocol, transaction, self._name, self._command,
+                                       functools.partial(self._add_requested_lock, protocol, call))
+        if self._scope is not None:
+            yield from await_grant(protocol, lock, self._scope)
         return lock
 
-    def make_granted_lock(reply: tuple[bytes, ...]) -> LockState:
-        return LockState(int(reply[0]), name, transaction,
-                         RequestState(delivery, is_pending=False), Mode(reply[1].decode()))
+    def prepare_command(self) -> tuple[Argument, ...] | None:
+        return None if self._transaction and self._transaction.has_ended else self._command
 
-    def add_lock(protocol: Protocol, call: Call[LockState], lock: LockState) -> None:
+    def make_granted_lock(self, reply: tuple[bytes, ...]) -> LockState:
+        return LockState(int(reply[0]), self._name, self._transaction,
+                         RequestState(self.delivery, is_pending=False), Mode(reply[1].decode()))
+
+    def add_lock(self, protocol: Protocol, call: Call[LockState], lock: LockState) -> None:
         protocol.add_lock(lock)
-        call.undo = prepare_undo(lock, lambda: release_lock(lock, orphan=request.adopt_orphan))
+        call.undo = (prepare_undo(lock, functools.partial(release_lock, orphan=True))
+                     if self._is_adoption else prepare_undo(lock, release_lock))
 
+    def _add_requested_lock(self, protocol: Protocol, call: Call[LockState],
+                            lock_id: int) -> LockState:
+        lock = LockState(lock_id, self._name, self._transaction, RequestState(call.delivery))
+        self.add_lock(protocol, call, lock)
+        if self._transaction and self._is_adoption:
+            self._transaction.adoptions[call.delivery] = lock
+        return lock
+
+
+def request_lock(name: str | bytes, request: Request, transaction: TransactionState | None,
+                 scope: Scope | None = None) -> Call[LockState]:
+    """With the caller's `scope`, also waits for the grant."""
+    acquisition = _LockAcquisition(name, request, transaction, scope)
     fast_path = None if scope is None or request.adopt_orphan else FastPath(
-        lambda: None if transaction and transaction.has_ended else command,
-        GRANT_PATTERN, make_granted_lock, add_lock)
-    lock_call = Call(make_steps, timeout=request.get_call_timeout(),
-                     get_timeout_result=request.raise_timeout, fast_path=fast_path)
-    delivery = lock_call.delivery
-    return lock_call
+        acquisition.prepare_command, GRANT_PATTERN, acquisition.make_granted_lock,
+        acquisition.add_lock)
+    call = Call(acquisition.make_steps, timeout=request.get_call_timeout(),
+                get_timeout_result=request.raise_timeout, fast_path=fast_path)
+    acquisition.delivery = call.delivery
+    return call
 
 
 def request_conversion(lock: LockState, request: Request, scope: Scope | None = None) -> Call[None]:
@@ -194,7 +221,7 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
                 return lock, prior_mode
             new_lock = protocol.add_lock(
                 LockState(lock_id, name, transaction, RequestState(call.delivery)))
-            call.undo = prepare_undo(new_lock, lambda: release_lock(new_lock))
+            call.undo = prepare_undo(new_lock, release_lock)
             return new_lock, prior_mode
 
         yield from check_active(transaction)

@@ -2,10 +2,11 @@
 
 import time
 from collections import OrderedDict, deque
+from collections.abc import Callable
 from typing import Any
 
 from interlock.core.call import Call, Steps
-from interlock.core.resp import MessageParser, Push, encode_command
+from interlock.core.resp import Argument, MessageParser, Push, encode_command
 from interlock.core.state import LockState, ScopeMember, TransactionState, Waiters
 from interlock.core.wait_table import WaitTable
 from interlock.errors import (
@@ -20,6 +21,7 @@ from interlock.notices import AbortNotice, FencedNotice
 
 # The tuple is a lock and the mode that it blocks.
 NoticeState = tuple[LockState, Mode] | AbortNotice | FencedNotice
+ErrorHandler = Callable[[InterlockError], None]
 
 
 def read_lease_clock() -> float:
@@ -47,7 +49,7 @@ class Protocol:
         self.close_reason: str | None = None
         self._running_call_count = 0
         self._parser = MessageParser()
-        self._calls_awaiting_replies: deque[Call[Any]] = deque()
+        self._calls_awaiting_replies: deque[Call[Any] | ErrorHandler] = deque()
         self._reverting_calls: set[Call[Any]] = set()
         self._deferred_calls: Waiters = {}
 
@@ -67,6 +69,14 @@ class Protocol:
         if not call.is_abandoned:
             self._run_call(call, self._make_deferrable_steps(call) if call.is_deferrable
                            else call.make_steps(self, call))
+
+    def send_command(self, command: tuple[Argument, ...],
+                     handle_error: ErrorHandler = lambda error: None) -> None:
+        """For a command that nothing awaits. Thousands of Calls would start a full collection."""
+        if self.close_reason is None:
+            self._running_call_count += 1
+            self.output += encode_command(*command)
+            self._calls_awaiting_replies.append(handle_error)
 
     def find_revert_waiters(self) -> Waiters | None:
         """Returns the Waiters to wait among while an abandoned call is being reverted."""
@@ -109,7 +119,7 @@ class Protocol:
             if isinstance(message, Push):
                 self._handle_push(message)
             elif self._calls_awaiting_replies:
-                self._resume_call(self._calls_awaiting_replies.popleft(), message)
+                self._dispatch_reply(message)
             else:
                 raise ValueError(f"the node sent a reply to no command: {message}")
 
@@ -120,7 +130,7 @@ class Protocol:
             error = ConnectionClosedError(self.close_reason)
             self._lose_locks(error)
             while self._calls_awaiting_replies:
-                self._resume_call(self._calls_awaiting_replies.popleft(), error)
+                self._dispatch_reply(error)
             self.wake_waiters(self.notice_waiters)
 
     def add_lock(self, lock: LockState) -> LockState:
@@ -149,6 +159,15 @@ class Protocol:
         call.steps = steps
         self._running_call_count += 1
         self._resume_call(call, None)
+
+    def _dispatch_reply(self, reply: Any) -> None:
+        receiver = self._calls_awaiting_replies.popleft()
+        if isinstance(receiver, Call):
+            self._resume_call(receiver, reply)
+            return
+        if isinstance(reply, InterlockError):
+            receiver(reply)
+        self._running_call_count -= 1
 
     def _resume_call(self, call: Call[Any], reply: Any) -> None:
         steps, call.waiters = call.steps, None

@@ -6,6 +6,7 @@ reverted. No other request for that lock is sent meanwhile, so none depends on a
 
 import contextlib
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 
 from interlock.core.call import Call, Result, Steps
@@ -112,17 +113,25 @@ def begin_request(protocol: Protocol, lock: LockState, call: Call[Any], mode: Mo
     if is_down_conversion:
         lock.mode = mode
     else:
-        call.undo = prepare_undo(lock, lambda: _restore_mode(lock))
+        call.undo = prepare_undo(lock, _restore_mode)
 
 
-def prepare_undo(lock: LockState,
-                 make_undo_call: Callable[[], Call[None]]) -> Callable[[], Call[None] | None]:
+@dataclass
+class _Undo:
+    lock: LockState
+    request: RequestState
+    make_call: Callable[[LockState], Call[None]]
+
+    def __call__(self) -> Call[None] | None:
+        return None if self.request.is_reused else self.make_call(self.lock)
+
+
+def prepare_undo(lock: LockState, make_undo_call: Callable[[LockState], Call[None]]) -> _Undo:
     """The result reverts the lock's latest request, unless another call relies on its grant.
 
     Only a signal handler can reuse a grant and then interrupt its call.
     """
-    request = lock.request
-    return lambda: None if request.is_reused else make_undo_call()
+    return _Undo(lock, lock.request, make_undo_call)
 
 
 def _is_above(mode: Mode | None, other: Mode) -> bool:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -33,6 +33,14 @@ class ScopeMember:
             self._scope.members.discard(self)
 
 
+def merge_members(member_sets: Iterable[Set[ScopeMember]]) -> Set[ScopeMember]:
+    """Returns the union. A sole non-empty set is not copied, so that many waits can share it."""
+    union: Set[ScopeMember] = frozenset()
+    for members in filter(None, member_sets):
+        union = union | members if union else members
+    return union
+
+
 class Scope:
     """What the open `with` blocks of one thread or task own. It keeps them while it waits."""
 
@@ -53,9 +61,9 @@ class QueuedWait:
 
     lock: LockState
     request: RequestState
-    own_dependents: set[ScopeMember]
-    outer_dependents: set[ScopeMember] = field(default_factory=set)
-    grouped_locks: set[LockState] = field(default_factory=set)
+    own_dependents: Set[ScopeMember] = frozenset()
+    outer_dependents: Set[ScopeMember] = frozenset()
+    grouped_locks: Set[LockState] = frozenset()
 
 
 @dataclass(eq=False)

@@ -4,8 +4,9 @@ import math
 import time
 from collections import Counter
 from collections.abc import Iterable
+from itertools import chain
 
-from interlock.core.state import LockState, QueuedWait, Scope, ScopeMember
+from interlock.core.state import LockState, QueuedWait, Scope, ScopeMember, merge_members
 
 # Seconds between two updates, and their increase for each queued wait.
 UPDATE_INTERVAL = 0.05
@@ -14,6 +15,8 @@ UPDATE_INTERVAL_PER_WAIT = 0.0002
 MAX_UNFILTERED_DEPENDENCY_COUNT = 256
 # Further waits share the next update, since each would otherwise visit the same outer scopes.
 MAX_IMMEDIATE_WAIT_COUNT = 64
+# The waits that an update visits in one iteration of the event loop.
+UPDATE_SLICE_SIZE = 128
 
 
 class WaitTable:
@@ -23,6 +26,9 @@ class WaitTable:
         self.waits: dict[Scope, QueuedWait] = {}
         self._wait_counts: Counter[Scope] = Counter()  # By outer scope, at the latest full update.
         self._update_time = math.inf
+        # Of the update in progress.
+        self._unvisited_scopes: list[Scope] = []
+        self._partial_wait_counts: Counter[Scope] = Counter()
 
     def add_wait(self, scope: Scope, wait: QueuedWait) -> None:
         self.waits[scope] = wait
@@ -30,21 +36,28 @@ class WaitTable:
             self.update_waits([scope])
 
     def get_update_delay(self) -> float | None:
-        """Returns the seconds until update_all_waits() is due, or None if it has nothing to do."""
+        """Returns the seconds until update_next_slice() is due, or None if there is no wait."""
         if not self.waits:
             self._update_time = math.inf
             self._wait_counts.clear()
+            self._unvisited_scopes.clear()
+            self._partial_wait_counts.clear()
             return None
         if self._update_time == math.inf:
             self._update_time = (time.monotonic() + UPDATE_INTERVAL
                                  + UPDATE_INTERVAL_PER_WAIT * len(self.waits))
         return max(self._update_time - time.monotonic(), 0)
 
-    def update_all_waits(self) -> list[QueuedWait]:
-        """Returns the waits whose outer_dependents have changed."""
-        outer_scopes = self._find_outer_scopes(self.waits)
-        self._wait_counts = Counter(scope for scopes in outer_scopes.values() for scope in scopes)
-        self._update_time = math.inf
+    def update_next_slice(self) -> list[QueuedWait]:
+        """Begins or continues an update. Returns the waits whose outer_dependents have changed."""
+        if not self._unvisited_scopes:
+            self._unvisited_scopes = list(self.waits)
+        outer_scopes = self._find_outer_scopes(self._unvisited_scopes[-UPDATE_SLICE_SIZE:])
+        del self._unvisited_scopes[-UPDATE_SLICE_SIZE:]
+        self._partial_wait_counts.update(chain.from_iterable(outer_scopes.values()))
+        if not self._unvisited_scopes:
+            self._wait_counts, self._partial_wait_counts = self._partial_wait_counts, Counter()
+            self._update_time = math.inf
         return self._assign_dependents(outer_scopes)
 
     def update_waits(self, scopes: Iterable[Scope]) -> list[QueuedWait]:
@@ -60,7 +73,7 @@ class WaitTable:
                       for scope in set().union(*outer_scopes.values())}
         changed_waits = []
         for wait, scopes in outer_scopes.items():
-            members = {member for scope in scopes for member in dependents[scope]}
+            members = merge_members(dependents[scope] for scope in scopes)
             if members != wait.outer_dependents:
                 wait.outer_dependents = members
                 changed_waits.append(wait)
@@ -68,8 +81,9 @@ class WaitTable:
 
     def _select_dependents(self, scope: Scope) -> set[ScopeMember]:
         members = scope.list_dependents()
-        if len(members) * self._wait_counts.get(scope, len(self.waits)) <= (
-                MAX_UNFILTERED_DEPENDENCY_COUNT):
+        wait_count = max(self._wait_counts.get(scope, len(self.waits)),
+                         self._partial_wait_counts[scope])
+        if len(members) * wait_count <= MAX_UNFILTERED_DEPENDENCY_COUNT:
             return members
         return {member for member in members if not isinstance(member, LockState)
                 or member.has_blocked or member.was_attached or member.request.is_pending}
