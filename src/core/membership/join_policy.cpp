@@ -55,8 +55,7 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
   }
   const MemberEntry* const own_entry = record.find_member(config_.node);
   replaces_saved_incarnation_ = own_entry != nullptr && own_entry->id == config_.saved_incarnation;
-  if (JoinDecision decision = decide_restart_wait(now, record);
-      decision.action != JoinAction::join) {
+  if (JoinDecision decision = decide_restart_wait(record); decision.action != JoinAction::join) {
     return decision;
   }
   if (JoinDecision decision = decide_leave_wait(now, record); decision.action != JoinAction::join) {
@@ -162,16 +161,18 @@ Duration JoinPolicy::get_restart_timeout(NodeId node) const {
 }
 
 // A joiner without the replicated state could evict the only member that has it, and serve alone.
-JoinDecision JoinPolicy::decide_restart_wait(MonotonicTime now, const MembershipRecord& record) {
+// No timeout proves that its process has ended; only a new start of that node or an operator does.
+JoinDecision JoinPolicy::decide_restart_wait(const MembershipRecord& record) {
+  const MemberEntry* const own_entry = record.find_member(config_.node);
+  const bool is_restarting = own_entry != nullptr && own_entry->is_restarting;
   for (const MemberEntry& member : record.members) {
     const NodeId node = get_node(member.id);
-    const Duration timeout = get_restart_timeout(node);
-    if (member.is_restarting && node != config_.node && !replaces_saved_incarnation_ &&
-        !has_stopped(now, node, timeout)) {
-      restart_wait_ = std::max(restart_wait_, timeout);
-      return {JoinAction::wait,
-              fmt::format("waiting up to {} ms for node {} to rejoin with the persistent locks",
-                          timeout / std::chrono::milliseconds(1), node)};
+    if (member.is_restarting && node != config_.node && !replaces_saved_incarnation_) {
+      restart_wait_ = std::max(restart_wait_, get_restart_timeout(node));
+      return {is_restarting ? JoinAction::cancel_restart : JoinAction::wait,
+              fmt::format("waiting for node {0} to rejoin with the persistent locks; if its "
+                          "process has ended, start it or run `interlock evict {0}`",
+                          node)};
     }
   }
   return {};

@@ -13,7 +13,12 @@
 
 namespace interlock {
 
-enum class JoinAction : std::uint8_t { join, wait, fail };
+enum class JoinAction : std::uint8_t {
+  join,
+  wait,
+  cancel_restart,  // Wait, and clear MemberEntry::is_restarting of the previous incarnation.
+  fail,
+};
 
 struct JoinDecision {
   JoinAction action = JoinAction::join;
@@ -46,7 +51,7 @@ class JoinPolicy {
   }
   // Whether MembershipConfig::saved_incarnation was a member at the latest decide_join().
   bool replaces_saved_incarnation() const { return replaces_saved_incarnation_; }
-  // How long other nodes wait for `node` to rejoin. See MemberEntry::is_restarting.
+  // How long a leave waits for `node` to rejoin. See MemberEntry::is_restarting.
   Duration get_restart_timeout(NodeId node) const;
   // At most one request for each member, and only after an eviction in a partition.
   std::vector<ProbeRequest> take_probe_requests() { return std::exchange(probe_requests_, {}); }
@@ -62,7 +67,7 @@ class JoinPolicy {
   JoinDecision decide_disk_check(MonotonicTime now, Duration delay) const;
   JoinDecision decide_version_change(MonotonicTime now, const MembershipRecord& record) const;
   JoinDecision decide_replacement(MonotonicTime now, const MemberEntry& previous) const;
-  JoinDecision decide_restart_wait(MonotonicTime now, const MembershipRecord& record);
+  JoinDecision decide_restart_wait(const MembershipRecord& record);
   JoinDecision decide_leave_wait(MonotonicTime now, const MembershipRecord& record);
   bool is_running(NodeId node) const;
   bool has_stopped(MonotonicTime now, NodeId node, Duration required_age) const;

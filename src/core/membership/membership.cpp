@@ -491,11 +491,7 @@ void MembershipAgent::install_view(MonotonicTime now) {
   }
   fencer_.set_departures(now, get_record());
   host_fencer_.install_record(now, get_record(), self_);
-  for (const MemberEntry& entry : get_record().members) {
-    const NodeId node = get_node(entry.id);
-    restart_deadlines_[node] =
-        entry.is_restarting ? now + join_policy_.get_restart_timeout(node) : MonotonicTime();
-  }
+  update_restart_deadlines(now);
   claimed_departures_.clear();
   std::erase_if(released_departures_, [&](MemberId member) {
     const auto departure = std::ranges::find(view_.departures, member, &Departure::member);
@@ -516,6 +512,21 @@ void MembershipAgent::install_view(MonotonicTime now) {
       !std::ranges::equal(view_.departures, previous_view.departures, {}, &Departure::is_repaired,
                           &Departure::is_repaired)) {
     listener_.handle_view_change(previous_view);
+  }
+}
+
+void MembershipAgent::update_restart_deadlines(MonotonicTime now) {
+  for (const MemberEntry& entry : get_record().members) {
+    const NodeId node = get_node(entry.id);
+    restart_deadlines_[node] =
+        entry.is_restarting ? now + join_policy_.get_restart_timeout(node) : MonotonicTime();
+  }
+  for (const NodeHistory& history : get_record().node_histories) {
+    const NodeId node = history.node;
+    if (history.was_restarting && view_.members[node] == MemberId::none &&
+        restart_deadlines_[node] == MonotonicTime()) {
+      restart_deadlines_[node] = now + join_policy_.get_restart_timeout(node);
+    }
   }
 }
 
@@ -569,10 +580,17 @@ std::optional<MembershipRecord> MembershipAgent::propose_join(MonotonicTime now)
     state_reason_ = std::move(decision.reason);
     return std::nullopt;
   }
+  MembershipRecord proposal = get_record();
+  if (decision.action == JoinAction::cancel_restart) {
+    state_reason_ = std::move(decision.reason);
+    for (MemberEntry& entry : proposal.members) {
+      entry.is_restarting &= get_node(entry.id) != config_.node;
+    }
+    return proposal;
+  }
   state_reason_ =
       "waiting for the disk service to commit the join; if this lasts, check the path's MTU";
   has_proposed_join_ = true;
-  MembershipRecord proposal = get_record();
   add_member(proposal, config_, heartbeats_.get_age(config_.node), get_wall_time(now));
   return proposal;
 }

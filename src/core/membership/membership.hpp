@@ -221,6 +221,7 @@ class MembershipAgent {
   void stop(MemberState state, std::string reason);
   void apply_record(MonotonicTime now);
   void install_view(MonotonicTime now);
+  void update_restart_deadlines(MonotonicTime now);
   void stop_after_removal();
   void propose_change(MonotonicTime now);
   std::optional<MembershipRecord> propose_join(MonotonicTime now);

@@ -57,12 +57,15 @@ struct MemberEntry {
 
 // See node_history.hpp.
 struct NodeHistory {
+  static constexpr std::size_t kRequiredFieldCount = 6;
+
   NodeId node = 0;
   std::uint8_t rejoin_level = 0;
   bool has_lost_disk = false;  // Its path to the disk caused its last eviction.
   std::optional<WallTime> eviction_time;
   std::uint8_t promotion_level = 0;
   std::optional<WallTime> promotion_time;  // Absent if a demotion has followed.
+  bool was_restarting = false;             // MemberEntry::is_restarting at its last eviction.
   UnknownFields unknown_fields;
 };
 

@@ -15,6 +15,7 @@ bool has_failed_recently(const MembershipRecord& record, NodeId node, WallTime t
 // How long the demoted `node` must be healthy before its promotion.
 Duration get_promotion_delay(const MembershipRecord& record, NodeId node);
 
+// Must precede the removal of the entry of `node`.
 void record_eviction(MembershipRecord& record, NodeId node, const EvictionEvidence& evidence,
                      WallTime time);
 // Both are for automatic changes only.

@@ -120,8 +120,8 @@ void move_to_departures(MembershipRecord& record, MemberId id, bool is_graceful,
 void remove_evicted_members(MembershipRecord& record, std::span<const Eviction> evictions,
                             WallTime time) {
   for (const Eviction& eviction : evictions) {
-    move_to_departures(record, eviction.member, /*is_graceful=*/false, /*needs_recovery=*/true);
     record_eviction(record, get_node(eviction.member), eviction.evidence, time);
+    move_to_departures(record, eviction.member, /*is_graceful=*/false, /*needs_recovery=*/true);
   }
 }
 

@@ -1,7 +1,9 @@
-"""All persistent locks end if a joiner's wait for a self-fenced member expires.
+"""All persistent locks end if another node stops waiting for a self-fenced member.
 
-With fence agents, node 0 rejoins only after its clients have exited. One exits after node 1 has
-joined. With --control, it exits before the self-fence.
+With fence agents, node 0 rejoins only after its clients have exited. One exits 13 s after node 2
+has started. With --control, it exits before the self-fence.
+--evict kills node 0 instead. Node 2 must then join without the locks after `interlock evict 0`.
+--leave makes node 2 a member before the self-fence, and stops it before the client exits.
 """
 
 import contextlib
@@ -12,7 +14,7 @@ import sys
 from harness import Cluster, run_reproduction, wait_until
 from recovery_fixture import HANDLER_CONFIG, RecoveryHandler
 
-AGENT_CONFIG = 'fence_agent = "./agent"\nfence_options_file = "options"\nfence_timeout_ms = 3000\n'
+AGENT_CONFIG = 'fence_agent = "./agent"\nfence_options_file = "options"\nfence_timeout_ms = 1000\n'
 
 
 def configure_agents(cluster):
@@ -36,11 +38,16 @@ def wait_for_log(cluster, node_id, text):
     assert wait_until(lambda: text in cluster.read_log(f"node-{node_id}"), 60), text
 
 
-def wait_for_joins(cluster, join_count):
-    def has_joined():
-        return cluster.run_operator_command("events").stdout.count(") joined") >= join_count
+def count_orphans(cluster, node_id):
+    def list_orphans():
+        nonlocal orphans
+        with contextlib.suppress(OSError), contextlib.closing(cluster.connect(node_id)) as client:
+            orphans = client.execute("ORPHAN.LIST")
+        return isinstance(orphans, list)
 
-    assert wait_until(has_joined, 60), cluster.read_log("node-0")
+    orphans = None
+    assert wait_until(list_orphans, 60), cluster.read_log(f"node-{node_id}")
+    return len(orphans)
 
 
 def reproduce():
@@ -63,17 +70,27 @@ def reproduce():
         handler.require_success(f"adopt_lock row EX;complete_recovery {incarnation}")
         if "--control" in sys.argv:
             client_stack.close()
+        has_joined = (cluster.directory / "node-2.sock").exists
+        if "--leave" in sys.argv:
+            cluster.start_node(2)
+            assert wait_until(has_joined, 20)
         handler.process.kill()
         handler.process.wait()
         wait_for_log(cluster, 0, "adopted write locks")
-        cluster.start_node(2)
-        wait_for_joins(cluster, 4)
+        if "--leave" in sys.argv:
+            cluster.stop_node(2, signal.SIGTERM)
+        elif "--evict" in sys.argv:
+            cluster.stop_node(0)
+            cluster.start_node(2)
+            cluster.run_operator_command("evict", 0)
+            return not wait_until(has_joined, 30), f"node 2 has joined: {has_joined()}"
+        else:
+            cluster.start_node(2)
+            wait_until(has_joined, 13)
         client_stack.close()
-        wait_for_joins(cluster, 5)
-        assert wait_until((cluster.directory / "node-2.sock").exists, 20)
-        orphans = cluster.connect(2).execute("ORPHAN.LIST")
-        assert isinstance(orphans, list), orphans
-        return not orphans, f"orphans: expected 1, actual {len(orphans)}"
+        orphan_count = count_orphans(cluster, 0)
+        assert "--leave" in sys.argv or count_orphans(cluster, 2) == orphan_count
+        return orphan_count != 1, f"orphans: expected 1, actual {orphan_count}"
 
 
 run_reproduction(reproduce)

@@ -170,12 +170,56 @@ TEST_P(SelfFenceTest, EvictionInvalidatesSavedRegistry) {
   verify_orphan_count(0);
 }
 
-TEST_P(SelfFenceTest, JoinerStartsAloneIfMemberNeverReturns) {
+TEST_P(SelfFenceTest, JoinerWaitsForLateRejoin) {
   remove_node(1);
   fence_node(0);
   run_for_delay();
   cluster_.start_node(2);
+  run_for(12s);
+  EXPECT_FALSE(cluster_.is_active_member(2));
+  cluster_.start_node(0);
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, RestartedProcessesDoNotWaitForEachOther) {
+  prepare_restart(0);
+  fence_node(1);
+  fence_node(0);
+  saved_registries_ = {};
+  cluster_.start_node(2);
+  cluster_.start_node(1);
+  run_for_delay();
+  cluster_.start_node(0);
   verify_orphan_count(0);
+}
+
+TEST_P(SelfFenceTest, RestartedProcessWaitsForSavedRegistry) {
+  prepare_restart(0);
+  fence_node(1);
+  fence_node(0);
+  saved_registries_[1] = nullptr;
+  cluster_.start_node(1);
+  run_for(12s);
+  cluster_.start_node(0);
+  run_for_delay();
+  cluster_.start_node(2);
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, LaterJoinerDelaysLeaveUntilRejoin) {
+  fence_node(0);
+  run_for(1s);
+  cluster_.start_node(2);
+  run_for(1s);
+  prepare_leave(1);
+  cluster_.leave_cluster(1);
+  run_for_delay();
+  cluster_.get_scheduler().schedule_after(3s, [this] { cluster_.start_node(0); });
+  prepare_leave(2);
+  cluster_.leave_cluster(2);
+  run_for(1s);
+  cluster_.start_node(2);
+  verify_orphan_count(kLockCount);
 }
 
 TEST_P(SelfFenceTest, JoinPrecedesTransferOrFollowsLeave) {
