@@ -31,10 +31,10 @@ class EvictionDecider {
     if (crashed_nodes != 0) {
       return plan_victims(crashed_nodes, EvictionCause::connection_refused);
     }
-    if (const NodeMask stale_nodes = find_stale_nodes(); stale_nodes != 0) {
+    if (const NodeMask stale_nodes = filter_victims(find_stale_nodes()); stale_nodes != 0) {
       return plan_victims(stale_nodes, EvictionCause::heartbeat_stale);
     }
-    if (const NodeMask lapsed_nodes = find_lapsed_nodes(); lapsed_nodes != 0) {
+    if (const NodeMask lapsed_nodes = filter_victims(find_lapsed_nodes()); lapsed_nodes != 0) {
       return plan_victims(lapsed_nodes, EvictionCause::lease_lapsed);
     }
     if (!has_timed_out_link_ || !is_link_graph_reliable()) {
@@ -44,14 +44,27 @@ class EvictionDecider {
     if (std::popcount(nodes_) == 2 && established_nodes_ == nodes_ && winners != nodes_) {
       return plan_two_member_partition(winners);
     }
-    return (winners & own_bit_) != 0 ? plan_victims(nodes_ & ~winners, EvictionCause::partition)
-                                     : EvictionPlan{};
+    return (winners & own_bit_) != 0
+               ? plan_victims(filter_victims(nodes_ & ~winners), EvictionCause::partition)
+               : EvictionPlan{};
   }
 
  private:
   template <typename Predicate>
   NodeMask select_peers(Predicate&& predicate) const {
     return select_nodes(nodes_ & ~own_bit_, predicate);
+  }
+
+  // A leaving member does not evict the last members that can keep the replicated state.
+  NodeMask filter_victims(NodeMask victims) const {
+    if (!input_.is_leaving_with_state) {
+      return victims;
+    }
+    const NodeMask remaining_nodes = select_peers([&](NodeId node) {
+      const HeartbeatSlot& slot = input_.heartbeats.get_slot(node);
+      return slot.has_replicated_state && !slot.has_announced_leave;
+    });
+    return (remaining_nodes & ~victims) != 0 ? victims : victims & ~remaining_nodes;
   }
 
   void add_report(NodeId reporter, const HeartbeatSlot& slot) {
@@ -181,8 +194,8 @@ class EvictionDecider {
         undecided_duration < kMaxDecisionTimeoutCount * input_.timing.suspicion_timeout) {
       return {};
     }
-    EvictionPlan plan = plan_victims(nodes_ & ~own_bit_, EvictionCause::partition);
-    plan.needs_path_check = winner == own_node_;
+    EvictionPlan plan = plan_victims(filter_victims(nodes_ & ~own_bit_), EvictionCause::partition);
+    plan.needs_path_check = winner == own_node_ && !plan.evictions.empty();
     return plan;
   }
 

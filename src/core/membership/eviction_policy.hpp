@@ -17,6 +17,8 @@ struct EvictionInput {
   const HeartbeatMonitor& heartbeats;
   const PeerMonitor& peers;
   Duration renewal_latency;  // Of this node.
+  // This node has announced its leave, and its replicated state is not empty.
+  bool is_leaving_with_state = false;
 };
 
 struct EvictionPlan {

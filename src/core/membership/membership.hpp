@@ -52,6 +52,8 @@ class MembershipListener {
   // Whether this node has received the state that it must keep if it outlives the other members.
   // It never becomes false again.
   virtual bool has_replicated_state() const { return true; }
+  // Whether that state is not empty.
+  virtual bool has_replicated_entries() const { return false; }
   virtual bool is_recovery_handler_running() const { return true; }
 };
 

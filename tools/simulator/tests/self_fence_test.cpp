@@ -46,11 +46,12 @@ class SelfFenceTest : public testing::TestWithParam<int> {
     saved_registries_[node] = cluster_.call_engine(node, std::mem_fn(&Engine::take_registry));
     cluster_.crash_node(node, /*refuses_connections=*/true);
   }
-  void prepare_leave(NodeId node) {
+  void prepare_leave(NodeId node, Duration grace_period = {}) {
     cluster_.call_engine(node, [](Engine& engine) {
       engine.announce_leave();
       return true;
     });
+    run_for(grace_period);
     for (int count = 0; !cluster_.call_engine(node, std::mem_fn(&Engine::try_prepare_leave));
          ++count) {
       ASSERT_LT(count, 12000);
@@ -252,6 +253,27 @@ TEST_P(SelfFenceTest, PreparedLeaveAdmitsRestartingMember) {
   prepare_leave(1);
   cluster_.leave_cluster(1);
   cluster_.start_node(2);
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, LeavingMemberKeepsLastPausedPeer) {
+  cluster_.pause_node(1);
+  prepare_leave(0, 1500ms + std::chrono::milliseconds(GetParam()));
+  cluster_.leave_cluster(0);
+  run_for(20s);
+  cluster_.resume_node(1);
+  cluster_.start_node(2);
+  cluster_.get_scheduler().schedule_after(3s, [this] { cluster_.leave_cluster(1); });
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, LeavingMemberKeepsLastUnreachablePeer) {
+  cluster_.get_network().hold_link(0, 1);
+  cluster_.get_network().hold_link(1, 0);
+  prepare_leave(0, 1500ms + std::chrono::milliseconds(GetParam()));
+  cluster_.leave_cluster(0);
+  cluster_.start_node(2);
+  cluster_.get_scheduler().schedule_after(3s, [this] { cluster_.leave_cluster(1); });
   verify_orphan_count(kLockCount);
 }
 
