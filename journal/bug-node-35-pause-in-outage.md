@@ -1,9 +1,14 @@
-# NODE-35: a node that pauses during a disk outage is evicted (open)
+# NODE-35: a node that pauses during a disk outage is evicted
 
 Class 2. **Found by** an independent model's test of the fix of NODE-32, in 4 of 6 runs with `lease_period_ms = 5000`. 0.3.1 has it too.
 
 **Symptom.** The node is evicted for a partition within 0.15 s of the disk's return.
 
-**Probable cause,** by reading. The demotion's `install_view` plans evictions before the next read of the heartbeats. **No fix was attempted.**
+**Cause.** The fix of NODE-32 acted only at the first read after the outage. A demotion's `install_view` could plan evictions before that read,
+from slots that were younger than the lease but showed the paused node as running.
 
-**Test.** `tests/bugs/recovery/paused_node_evicted_after_outage.py`, expected to fail.
+**Fix.** No partition is decided while the time since the newest read can hide a pause.
+
+**Test.** `tests/bugs/recovery/paused_node_evicted_after_outage.py`.
+
+**Cost.** None with the default lease, which is shorter than that time.

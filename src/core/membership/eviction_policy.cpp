@@ -37,7 +37,8 @@ class EvictionDecider {
     if (const NodeMask lapsed_nodes = filter_victims(find_lapsed_nodes()); lapsed_nodes != 0) {
       return plan_victims(lapsed_nodes, EvictionCause::lease_lapsed);
     }
-    if (!has_timed_out_link_ || !is_link_graph_reliable()) {
+    if (!has_timed_out_link_ || input_.heartbeats.has_read_gap(input_.now) ||
+        !is_link_graph_reliable()) {
       return {};
     }
     const NodeMask winners = find_winning_group();

@@ -60,8 +60,7 @@ void HeartbeatMonitor::record_read(MonotonicTime now, MonotonicTime send_time,
     // A stall of the disk that delayed this read may have delayed the other members' writes too.
     clock_ += gap <= 2 * timing_.renewal_interval ? gap : timing_.renewal_interval;
   }
-  // A shorter gap cannot hide a pause that makes a link time out.
-  if (gap > std::max(timing_.get_pause_threshold(), timing_.suspicion_timeout / 2)) {
+  if (has_read_gap(now)) {
     for (Entry& entry : entries_) {
       entry.running_since_clock.reset();  // It may have paused meanwhile.
     }
@@ -112,6 +111,11 @@ void HeartbeatMonitor::record_slot(Entry& entry, const HeartbeatSlot& slot) cons
 
 bool HeartbeatMonitor::is_current(MonotonicTime now) const {
   return has_read_ && now - last_send_time_ <= timing_.lease_period;
+}
+
+bool HeartbeatMonitor::has_read_gap(MonotonicTime now) const {
+  return now - last_reply_time_ >
+         std::max(timing_.get_pause_threshold(), timing_.suspicion_timeout / 2);
 }
 
 Duration HeartbeatMonitor::get_age(NodeId node) const {

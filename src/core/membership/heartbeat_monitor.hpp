@@ -41,6 +41,8 @@ class HeartbeatMonitor {
 
   // Whether the newest read is recent enough to justify an eviction.
   bool is_current(MonotonicTime now) const;
+  // Whether the time since the newest read can hide a pause that makes a link time out.
+  bool has_read_gap(MonotonicTime now) const;
   // A lower bound on the time for which the member had not renewed when the newest read ran.
   Duration get_age(NodeId node) const;
   // How long the member has been seen renewing with no pause. Nothing if it may be paused now.
