@@ -6,7 +6,7 @@ out of autocommit mode, and statements on a local file did not end that transact
 **Cause.** The fix of [SQL-8](bug-sql-8-failed-release.md) fails the next statement on a shared file, and sees no other.
 
 **Fix.** SQLite calls `xGetLastError` after it has left autocommit mode, and before the step returns. If the connection has a local file,
-`ReleaseRollback` runs `ROLLBACK` there.
+`LastErrorHook` runs `ROLLBACK` there.
 
 **Tests.** `test_failed_release_beside_a_local_file_ends_the_transaction`, `test_refused_release_ends_the_transaction`.
 

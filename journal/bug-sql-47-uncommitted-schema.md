@@ -6,15 +6,23 @@ A later insert then left out the index.
 **Cause.** A rollback inside a virtual table's constructor does not reset the schema. SQLite notices that only by the cookie, which another connection's
 DDL can raise to the uncommitted value. So did the first fix of SQL-46, which added 1.
 
-**Fix.** After any failure that rolls a write back inside a virtual table, each shared file adds 1,000,000 to the cookie that its connection sees.
-A local file cannot do that. So if one is in the write transaction, the constructor gets `SQLITE_ABORT`, and the rollback comes later. So it does if `temp`
-may have dropped a trigger of a database that is not shared, which the review found next.
+**Failed attempt.** Adding 1,000,000 to a shared cookie helps only statements that check it. An independent model's reviews found a missing temporary trigger, and a
+dropped name that resolved to an attached local table. A repeated `ALTER TABLE ADD COLUMN` also reported a duplicate column.
 
-**Tests.** `test_failed_constructor_keeps_no_uncommitted_schema`, `test_failed_constructor_keeps_no_uncommitted_local_schema`,
-`test_failed_constructor_keeps_no_dropped_temporary_trigger`.
+**Fix.** No failure causes a rollback after which SQLite would keep an uncommitted schema. `sqlite3_vtab_config` succeeds only inside a constructor, of any module.
+A shared schema has changed if its cookie has. Any other database in the write transaction counts as changed.
 
-**Cost.** That connection's `schema_version` shows the addition. Beside a local file, the result code changes.
+| Failure | Result |
+|---|---|
+| Of a shared file, its journal or a guarded local file, or a pending one | `SQLITE_ABORT`. The program's rollback or failed commit then resets the schemas. |
+| In an [R*Tree's read of its statistics](bug-sql-43-rtree-statistics.md), with extended result codes | Those are off until the file's next failure or unlock, so that the table opens whole. |
+| Under a [reader's `table_list`](bug-sql-42-discarded-statistics-error.md) | `SQLITE_CANTOPEN`, which causes no rollback but a call of `xGetLastError` after the constructor. A simulated allocation failure there fails the pragma. |
+| A cache spill inside a schema load | All schemas are reset, as in [SQL-35](bug-sql-35-failed-schema-load.md). |
 
-**Open.** An independent model's review found that a statement on only local tables checks no shared cookie. After a rolled-back `DROP TABLE`, an unqualified name then
-resolves to a later database's table. `SQLITE_ABORT` beside any other database would prevent it, and change the result code for more programs. That has not been
-attempted. `test_failed_constructor_keeps_no_dropped_table` is expected to fail.
+**Tests.** `test_failed_constructor_*` and `test_*_keeps_no_uncommitted_table` in `tests/test_sqlite_transaction_end.py`.
+
+**Cost.** In those transactions the code is `SQLITE_ABORT` instead of `SQLITE_IOERR`. Any other I/O failure in a write transaction adds a line about misuse to SQLite's error log.
+
+**Open.** No call reveals `xBestIndex`, in which SQLite's own modules run no query. The row for `table_list` needs a module that passes the code on, and a VFS of `main` that forwards
+`xGetLastError`. Otherwise the pragma would list no columns, so it still gets `SQLITE_IOERR_NOMEM`. With such third-party code, the schema stays as after an I/O error in stock SQLite.
+`test_table_list_with_a_custom_vfs_keeps_no_uncommitted_table` is expected to fail.

@@ -1,12 +1,15 @@
 """After SQLITE_IOERR, no transaction stays open without the program's knowledge."""
 
 import contextlib
+import ctypes
 import itertools
 import signal
 import sqlite3
 
 import pytest
 
+from sqlite_checks.io_faults import Vfs
+from support.cluster import TOLERANT_TIMING
 from support.sqlite import (SQLITE_LIBRARY, connect_with_handle, get_mode_parameter, get_uri,
                             query_value)
 from support.sqlite_fixtures import (  # noqa: F401
@@ -17,9 +20,22 @@ from support.sqlite_fixtures import (  # noqa: F401
 pytestmark = pytest.mark.release_only
 
 # Each opens the virtual table of a view, and ignores or replaces the result code.
-ERROR_DISCARDING_STATEMENTS = [
-    "PRAGMA table_list", "SELECT * FROM pragma_table_list", "ALTER TABLE b RENAME TO c",
-    "ALTER TABLE b DROP COLUMN m", "PRAGMA writable_schema=ON; ALTER TABLE b RENAME m TO k"]
+ERROR_DISCARDING_STATEMENTS = {
+    "PRAGMA table_list": sqlite3.SQLITE_OK,
+    "SELECT * FROM pragma_table_list": sqlite3.SQLITE_OK,
+    "ALTER TABLE b RENAME TO c": sqlite3.SQLITE_ERROR,
+    "ALTER TABLE b DROP COLUMN m": sqlite3.SQLITE_ERROR,
+    "PRAGMA writable_schema=ON; ALTER TABLE b RENAME m TO k": sqlite3.SQLITE_ABORT}
+
+
+def expect_failure(code):
+    return pytest.raises(MemoryError) if code == sqlite3.SQLITE_NOMEM else expect_code(code)
+
+
+def has_cached_table(handle, name):
+    """Checks no schema cookie."""
+    return SQLITE_LIBRARY.sqlite3_table_column_metadata(
+        handle, None, name.encode(), *[None] * 6) == sqlite3.SQLITE_OK
 
 
 @contextlib.contextmanager
@@ -166,18 +182,15 @@ def test_discarded_error_of_a_virtual_table_fails_the_commit(create_cluster, ope
                               "CREATE VIEW v AS SELECT * FROM f")
         uri = get_uri(cluster, 1, len(cases)) + get_mode_parameter(mode, 0)
         connection = open_uri(":memory:", shared=uri) if is_attached else open_uri(uri)
-        connection.executescript("BEGIN; UPDATE a SET n = 1")
-        cases.append((connection, sql))
+        pragma, _, statement = sql.rpartition(";")
+        connection.executescript(f"BEGIN; UPDATE a SET n = 1; {pragma}")
+        cases.append((connection, statement, ERROR_DISCARDING_STATEMENTS[sql]))
     with keep_second_node_stopped(cluster):
-        assert all(connection.in_transaction for connection, _ in cases)
-    for connection, sql in cases:
+        assert all(connection.in_transaction for connection, *_ in cases)
+    for connection, statement, code in cases:
+        with contextlib.nullcontext() if code == sqlite3.SQLITE_OK else expect_code(code):
+            connection.execute(statement).fetchall()
         with expect_code(sqlite3.SQLITE_IOERR):
-            try:
-                for statement in sql.split(";"):
-                    connection.execute(statement).fetchall()
-            except sqlite3.OperationalError as error:
-                if error.sqlite_errorname not in ("SQLITE_ERROR", "SQLITE_ABORT"):
-                    raise
             connection.commit()
         assert query_value(connection, "SELECT n FROM a") == 0
 
@@ -195,9 +208,10 @@ def test_failed_content_scan_of_fts4_is_not_reported_as_damage(create_cluster, o
     connection.execute("INSERT INTO f(f) VALUES ('integrity-check')")
 
 
-@pytest.mark.parametrize("sql, error", [("PRAGMA table_list(f)", sqlite3.OperationalError),
-                                        ("SELECT * FROM pragma_table_list('f')", MemoryError)])
-def test_reading_transaction_lists_no_table_without_columns(create_cluster, open_uri, sql, error):
+@pytest.mark.parametrize("sql, code", [
+    ("PRAGMA table_list(f)", sqlite3.SQLITE_IOERR),
+    ("SELECT * FROM pragma_table_list('f')", sqlite3.SQLITE_NOMEM)])
+def test_reading_transaction_lists_no_table_without_columns(create_cluster, open_uri, sql, code):
     cluster = create_cluster(2).start()
     creator = open_uri(get_uri(cluster, 0, "db"))
     create_counters(creator, "a")
@@ -206,7 +220,7 @@ def test_reading_transaction_lists_no_table_without_columns(create_cluster, open
     connection.executescript("BEGIN; SELECT * FROM a")
     with keep_second_node_stopped(cluster):
         assert connection.in_transaction
-    with pytest.raises(error):
+    with expect_failure(code):
         connection.execute(sql).fetchall()
     assert not connection.in_transaction
     assert connection.execute(sql).fetchall() == creator.execute(sql).fetchall()
@@ -230,11 +244,11 @@ def test_rtree_is_usable_after_a_failed_read_of_its_statistics(create_cluster, o
     assert query_value(observer, "SELECT count(*) FROM r") == 2
 
 
-@pytest.mark.parametrize("column, has_extended_codes, error", [
-    ("", True, sqlite3.DatabaseError), (", +label", False, sqlite3.OperationalError),
-    (", +label", True, MemoryError)])
+@pytest.mark.parametrize("column, has_extended_codes, code", [
+    ("", False, sqlite3.SQLITE_BUSY), ("", True, sqlite3.SQLITE_BUSY_SNAPSHOT),
+    (", +label", False, sqlite3.SQLITE_BUSY), (", +label", True, sqlite3.SQLITE_NOMEM)])
 def test_rtree_stores_a_repeated_insert_after_a_conflict(create_cluster, open_uri, column,
-                                                         has_extended_codes, error):
+                                                         has_extended_codes, code):
     uri = get_uri(create_cluster(1).start(), 0, "db") + "&concurrent=1"
     other = open_uri(uri)
     writer, handle = connect_with_handle(lambda: open_uri(uri))
@@ -244,7 +258,7 @@ def test_rtree_stores_a_repeated_insert_after_a_conflict(create_cluster, open_ur
     writer.executescript("BEGIN; UPDATE a SET n = 1")
     other.executescript("INSERT INTO b VALUES (zeroblob(20000)); ANALYZE b")
     insert = "INSERT INTO r(id, x, y) VALUES (1, 0, 1)"
-    with pytest.raises(error):
+    with expect_failure(code):
         writer.execute(insert)
     writer.rollback()
     writer.execute(insert)
@@ -282,25 +296,31 @@ def test_failed_constructor_keeps_no_uncommitted_schema(create_cluster, open_uri
         cases.append((other, writer, cursor, ddl_count))
     with keep_second_node_stopped(cluster):
         for _, writer, cursor, _ in cases:
-            with expect_code(sqlite3.SQLITE_IOERR):
+            with expect_code(sqlite3.SQLITE_ABORT):
                 writer.execute("SELECT * FROM f")
             cursor.close()
+            with expect_code(sqlite3.SQLITE_IOERR):
+                writer.commit()
+            assert not writer.in_transaction
     for other, writer, _, ddl_count in cases:
         create_counters(other, *"bc"[:ddl_count])
         writer.execute("INSERT INTO a VALUES (1)")
         assert_intact(other)
 
 
-def test_failed_constructor_keeps_no_uncommitted_local_schema(create_cluster, open_uri, tmp_path):
+@pytest.mark.parametrize("earlier_sql, failing_sql", [
+    ("SELECT * FROM f_idx", "SELECT * FROM f"), ("INSERT INTO f VALUES ('word')", "DELETE FROM r")])
+def test_failed_constructor_keeps_no_uncommitted_local_schema(create_cluster, open_uri, tmp_path,
+                                                              earlier_sql, failing_sql):
     cluster = create_cluster(2).start()
     other, writer = (open_uri(f"file:{tmp_path}/local.db", shared=get_uri(cluster, node_id, "db"))
                      for node_id in (0, 1))
     other.executescript("CREATE TABLE a(n); CREATE INDEX i ON a(n);"
                         "CREATE VIRTUAL TABLE shared.f USING fts5(body);"
                         "CREATE VIRTUAL TABLE shared.r USING rtree(id, x, y)")
-    writer.executescript("SELECT * FROM a, f; BEGIN; DROP INDEX i; INSERT INTO f VALUES ('word')")
-    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
-        writer.execute("DELETE FROM r")
+    writer.executescript(f"BEGIN; DROP INDEX i; {earlier_sql}")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_ABORT):
+        writer.execute(failing_sql)
     writer.rollback()
     create_counters(other, "b")
     writer.execute("INSERT INTO a VALUES (1)")
@@ -317,26 +337,141 @@ def test_failed_constructor_keeps_no_dropped_temporary_trigger(create_cluster, o
     create_counters(connection, "a", "b")
     connection.executescript("CREATE TEMP TRIGGER t UPDATE ON a BEGIN UPDATE b SET n = 1; END;"
                              "BEGIN; DROP TRIGGER t")
-    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_ABORT):
         connection.execute("SELECT * FROM f")
     connection.rollback()
     connection.execute("UPDATE a SET n = 1")
     assert query_value(connection, "SELECT n FROM b") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="SQL-47: a statement on a local table checks no shared cookie")
 def test_failed_constructor_keeps_no_dropped_table(create_cluster, open_uri):
     cluster = create_cluster(2).start()
     open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
     connection = open_uri(get_uri(cluster, 1, "db"), other=":memory:")
     create_counters(connection, "main.a", "other.a")
     connection.executescript("BEGIN; DROP TABLE main.a")
-    with keep_second_node_stopped(cluster), pytest.raises(sqlite3.OperationalError):
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_ABORT):
         connection.execute("SELECT * FROM f")
     connection.rollback()
     connection.execute("UPDATE a SET n = 1")
     assert query_value(connection, "SELECT n FROM other.a") == 0
+
+
+@both_modes
+def test_failed_constructor_rolls_back_only_without_ddl(create_cluster, open_uri, mode):
+    cluster = create_cluster(2).start()
+    connections = []
+    for name in ("updated", "altered"):
+        open_uri(get_uri(cluster, 0, name)).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+        connections.append(open_uri(get_uri(cluster, 1, name) + get_mode_parameter(mode, 0)))
+        create_counters(connections[-1], "a")
+    updater, migrator = connections
+    migration = "BEGIN; ALTER TABLE a ADD COLUMN m; CREATE INDEX i ON a(m)"
+    updater.executescript("BEGIN; UPDATE a SET n = 1")
+    migrator.executescript(migration)
+    with keep_second_node_stopped(cluster):
+        for connection, code in (updater, sqlite3.SQLITE_IOERR), (migrator, sqlite3.SQLITE_ABORT):
+            with expect_code(code):
+                connection.execute("INSERT INTO f VALUES ('word')")
+    assert not updater.in_transaction
+    migrator.rollback()
+    migrator.executescript(f"{migration}; COMMIT")
+
+
+@pytest.mark.parametrize("sql, code", [
+    ("SELECT * FROM f", sqlite3.SQLITE_ABORT),
+    ("SELECT * FROM pragma_table_info('f')", sqlite3.SQLITE_ABORT),
+    ("PRAGMA table_list", sqlite3.SQLITE_NOMEM),
+    ("SELECT * FROM pragma_table_list", sqlite3.SQLITE_NOMEM)])
+def test_failed_constructor_keeps_no_table_of_another_database(create_cluster, open_uri, tmp_path,
+                                                               sql, code):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    cases = [connect_with_handle(lambda: open_uri(uri, shared=get_uri(cluster, 1, "db")))
+             for uri in ("", ":memory:", f"file:{tmp_path}/local.db", get_uri(cluster, 1, "main"))]
+    for connection, handle in cases:
+        connection.executescript("BEGIN; SELECT * FROM f_idx; CREATE TABLE a(n)")
+        assert has_cached_table(handle, "a")
+    with keep_second_node_stopped(cluster):
+        for connection, _ in cases:
+            with expect_failure(code):
+                connection.execute(sql)
+            connection.rollback()
+    assert not any(has_cached_table(handle, "a") for _, handle in cases)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="SQL-47: table_list needs xGetLastError to fail without a rollback")
+def test_table_list_with_a_custom_vfs_keeps_no_uncommitted_table(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection, handle = connect_with_handle(
+        lambda: open_uri("file::memory:?vfs=unix-none", shared=get_uri(cluster, 1, "db")))
+    connection.executescript("BEGIN; SELECT * FROM f_idx; CREATE TABLE a(n)")
+    find_vfs = SQLITE_LIBRARY["sqlite3_vfs_find"]
+    find_vfs.restype = ctypes.POINTER(Vfs)
+    pointers, last_error_index = find_vfs(b"unix-none").contents.pointers, 14
+    with contextlib.ExitStack() as stack, keep_second_node_stopped(cluster):
+        stack.callback(pointers.__setitem__, last_error_index, pointers[last_error_index])
+        pointers[last_error_index] = None
+        with expect_failure(sqlite3.SQLITE_NOMEM):
+            connection.execute("PRAGMA table_list")
+    connection.rollback()
+    assert not has_cached_table(handle, "a")
+
+
+def test_rtree_with_extended_codes_keeps_no_uncommitted_table(create_cluster, open_uri):
+    uri = get_uri(create_cluster(1, TOLERANT_TIMING).start(), 0, "db") + "&concurrent=1"
+    other = open_uri(uri)
+    writer, handle = connect_with_handle(lambda: open_uri(uri))
+    SQLITE_LIBRARY.sqlite3_extended_result_codes(handle, True)
+    create_counters(other, "a", "b")
+    other.executescript("CREATE VIRTUAL TABLE r USING rtree(id, x, y, +label); ANALYZE")
+    writer.executescript("BEGIN; UPDATE a SET n = 1; CREATE TEMP TABLE c(n)")
+    other.executescript("INSERT INTO b VALUES (zeroblob(20000)); ANALYZE b")
+    with expect_code(sqlite3.SQLITE_BUSY_SNAPSHOT):
+        writer.execute("INSERT INTO r(id, x, y) VALUES (1, 0, 1)")
+    writer.rollback()
+    assert not has_cached_table(handle, "c")
+    assert SQLITE_LIBRARY.sqlite3_exec(handle, b"INSERT INTO a(rowid) VALUES (1)", None, None,
+                                       None) == sqlite3.SQLITE_CONSTRAINT_ROWID
+
+
+def test_pending_failure_in_a_constructor_keeps_no_uncommitted_table(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection, handle = connect_with_handle(lambda: open_uri(get_uri(cluster, 1, "db")))
+    create_counters(connection, "a")
+    connection.executescript("SAVEPOINT s; UPDATE a SET n = 1")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("RELEASE s")
+    connection.rollback()
+    transaction = "BEGIN; CREATE TEMP TABLE b(n); SELECT * FROM f; COMMIT"
+    with expect_code(sqlite3.SQLITE_ABORT):
+        connection.executescript(transaction)
+    connection.rollback()
+    assert not has_cached_table(handle, "b")
+    connection.executescript(transaction)
+
+
+@pytest.mark.parametrize("sql, code", [("SELECT * FROM f", sqlite3.SQLITE_ABORT),
+                                       ("ROLLBACK TO s; SELECT * FROM b", sqlite3.SQLITE_IOERR)])
+def test_journal_error_keeps_no_uncommitted_table(create_cluster, open_uri, sql, code):
+    """The cache spill is in a constructor, or in the schema load that follows ROLLBACK TO."""
+    uri = get_uri(create_cluster(1, TOLERANT_TIMING).start(), 0, "db")
+    open_uri(uri).executescript("CREATE VIRTUAL TABLE f USING fts5(body);"
+                                f"CREATE TABLE c(n DEFAULT '{'x' * 10000}')")
+    connection, handle = connect_with_handle(lambda: open_uri(":memory:", shared=uri))
+    insert_rows(connection, "shared.b", row_count=2200, size=3000)
+    connection.executescript("PRAGMA shared.cache_size=10000; BEGIN; CREATE TABLE a(n);"
+                             "UPDATE b SET value = zeroblob(3000); PRAGMA shared.cache_size=1;"
+                             "SAVEPOINT s")
+    with limit_file_size(0), expect_code(code):
+        for statement in sql.split(";"):
+            connection.execute(statement)
+    connection.rollback()
+    assert not has_cached_table(handle, "a")
+    assert query_value(connection, "SELECT count(*) FROM b WHERE value = zeroblob(3000)") == 0
 
 
 def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, open_uri):
@@ -352,20 +487,33 @@ def test_conflict_in_an_fts5_commit_keeps_the_schema_version(create_cluster, ope
 
 
 @pytest.mark.parametrize("schema", ["main", "temp"])
-def test_failed_integrity_check_after_an_fts5_write_ends_the_transaction(create_cluster, open_uri,
-                                                                         schema):
+def test_integrity_check_after_an_fts5_write_does_not_block_rollback(create_cluster, open_uri,
+                                                                     schema):
     cluster = create_cluster(2).start()
     insert_rows(open_uri(get_uri(cluster, 0, "db")), "padding", row_count=300, size=3000)
     connection = open_uri(get_uri(cluster, 1, "db"))
     connection.executescript(f"CREATE VIRTUAL TABLE {schema}.f USING fts5(body);"
                              "BEGIN; INSERT INTO f VALUES ('word')")
-    with contextlib.ExitStack() as stack, contextlib.suppress(sqlite3.OperationalError):
+    with contextlib.ExitStack() as stack:
         stops = [keep_second_node_stopped(cluster)]
         # The handler's first call follows the statement's locks.
         connection.set_progress_handler(lambda: stops and stack.enter_context(stops.pop()), 1)
         assert_intact(connection)
     assert not stops
     connection.rollback()
+    assert query_value(connection, "SELECT count(*) FROM f") == 0
+
+
+def test_failed_integrity_check_after_an_fts5_write_ends_the_transaction(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    creator = open_uri(get_uri(cluster, 0, "db"))
+    creator.execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    insert_rows(creator, "padding", row_count=300, size=3000)
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    connection.executescript("BEGIN; INSERT INTO f VALUES ('word')")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        assert_intact(connection)
+    assert not connection.in_transaction
     assert query_value(connection, "SELECT count(*) FROM f") == 0
 
 
@@ -395,9 +543,9 @@ def test_discarded_journal_error_fails_the_commit(create_cluster, open_uri):
     with limit_file_size(0):
         connection.execute("PRAGMA table_list").fetchall()
     assert connection.in_transaction
-    with pytest.raises(sqlite3.OperationalError):
+    with expect_code(sqlite3.SQLITE_IOERR):
         connection.commit()
-    connection.rollback()
+    assert not connection.in_transaction
     assert query_value(connection, "SELECT n FROM a") == 0
     assert query_value(connection, "SELECT count(*) FROM b WHERE value = zeroblob(3000)") == 0
 

@@ -213,10 +213,35 @@ bool Connection::is_checking_integrity() const {
   });
 }
 
-bool Connection::is_listing_tables() const {
-  return std::ranges::any_of(list_statements(*handle_), [](sqlite3_stmt* statement) {
-    return is_being_prepared(statement) && has_column_name(statement, 3, "ncol");
-  });
+sqlite3_stmt* Connection::find_table_list_statement() const {
+  for (sqlite3_stmt* const statement : list_statements(*handle_)) {
+    if (is_being_prepared(statement) && has_column_name(statement, 3, "ncol")) {
+      return statement;
+    }
+  }
+  return nullptr;
+}
+
+// SQLite lists the newest statement first.
+bool Connection::has_returned_to_table_list() const {
+  const std::vector<sqlite3_stmt*> statements = list_statements(*handle_);
+  const auto innermost = std::ranges::find_if(statements, is_being_prepared);
+  return innermost != statements.end() && *innermost == find_table_list_statement();
+}
+
+// SQLite treats a program above that limit as a failed allocation. VACUUM asks no authorizer.
+void Connection::fail_outer_prepares() const {
+  const int limit = sqlite3_limit(*handle_, SQLITE_LIMIT_VDBE_OP, 0);
+  prepare_internal_statement(*handle_, "VACUUM");
+  sqlite3_limit(*handle_, SQLITE_LIMIT_VDBE_OP, limit);
+}
+
+void Connection::query_last_error() const {
+  sqlite3_vfs* vfs = nullptr;
+  sqlite3_file_control(*handle_, nullptr, SQLITE_FCNTL_VFS_POINTER, &vfs);
+  if (vfs != nullptr && vfs->xGetLastError != nullptr) {
+    vfs->xGetLastError(vfs, 0, nullptr);
+  }
 }
 
 bool Connection::is_opening_rtree() const {
@@ -277,15 +302,23 @@ bool Connection::is_using_virtual_table() const {
           (statements.size() > 1 || sqlite3_data_count(statements.front()) == 0));
 }
 
-// Any other method runs inside a statement of the program, and nothing is then being prepared.
-bool Connection::may_be_opening_virtual_table() const {
-  const auto is_outer_statement = [](sqlite3_stmt* statement) {
-    return sqlite3_sql(statement) != nullptr && sqlite3_data_count(statement) == 0 &&
-           !is_module_statement(statement);
-  };
-  return is_using_virtual_table() &&
-         (std::ranges::any_of(list_statements(*handle_), is_being_prepared) ||
-          std::ranges::none_of(list_running_statements(), is_outer_statement));
+// sqlite3_vtab_config() fails outside xConnect and xCreate.
+bool Connection::is_opening_virtual_table() const {
+  const bool is_creating = is_executing_sql("%create%virtual%table%", /*is_read_only=*/false) &&
+                           std::ranges::none_of(list_statements(*handle_), is_being_prepared);
+  return !is_creating &&
+         sqlite3_vtab_config(*handle_, SQLITE_VTAB_CONSTRAINT_SUPPORT, 0) == SQLITE_OK;
+}
+
+bool Connection::is_reading_schema_table() const {
+  return std::ranges::any_of(list_running_statements(), [](sqlite3_stmt* statement) {
+    return sqlite3_sql(statement) == nullptr && has_column_name(statement, 3, "*rootpage");
+  });
+}
+
+std::optional<std::uint32_t> Connection::query_schema_cookie(const char* schema) const {
+  const std::string text = query_setting(*handle_, format_pragma(schema, "schema_version").c_str());
+  return text.empty() ? std::nullopt : std::optional(static_cast<std::uint32_t>(std::stoi(text)));
 }
 
 // SQLite has no getter for that setting, so this causes SQLITE_ERROR_MISSING_COLLSEQ.

@@ -70,7 +70,14 @@ class Connection {
   void protect_temporary_rollbacks() const;
   bool is_checking_integrity() const;
   // Whether SQLite is preparing PRAGMA table_list, which opens each view and virtual table.
-  bool is_listing_tables() const;
+  bool is_listing_tables() const { return find_table_list_statement() != nullptr; }
+  sqlite3_stmt* find_table_list_statement() const;
+  // Whether that pragma's nested statement, which opens a table, has ended.
+  bool has_returned_to_table_list() const;
+  // Fails each statement that is being prepared with SQLITE_NOMEM, from version 3.39.3.
+  void fail_outer_prepares() const;
+  // Calls xGetLastError of the VFS of `main`.
+  void query_last_error() const;
   // After a failure of this query, an R*Tree with auxiliary columns opens without its statements.
   // It then finds no row by its ID, and stores none.
   bool is_opening_rtree() const;
@@ -80,10 +87,14 @@ class Connection {
   // SQLITE_IOERR or SQLITE_FULL would then end the transaction without the program's knowledge.
   bool is_discarding_errors() const;
   // Whether the call may serve a method of a virtual table. After SQLITE_IOERR, that method
-  // continues although SQLite has already called its xRollback. A rollback inside a constructor
-  // also keeps the uncommitted schema.
+  // continues although SQLite has already called its xRollback.
   bool is_using_virtual_table() const;
-  bool may_be_opening_virtual_table() const;
+  // Whether the call serves xConnect. If so, it must fail: the table loses its constraint support.
+  bool is_opening_virtual_table() const;
+  // Whether the query of a schema load is running. Unlike is_loading_schema(), it locks no cache.
+  bool is_reading_schema_table() const;
+  // Call it inside a transaction on `schema`. Returns nothing if an authorizer denies the query.
+  std::optional<std::uint32_t> query_schema_cookie(const char* schema) const;
   // False after sqlite3_extended_result_codes(), or if that cannot be determined.
   bool returns_primary_codes() const;
   bool has_blob_handle() const;

@@ -197,6 +197,7 @@ void DatabaseFile::lower_lock(int level) {
     return;
   }
   lock_level_ = level;
+  restore_extended_codes();
   has_uncommitted_writes_ = has_commit_header_ = was_exclusive_refused_ = false;
   if (local_guard_ && local_guard_->take_failure()) {
     if (sqlite3_stmt* const commit = connection_.find_commit_statement(/*needs_write=*/false);
@@ -251,12 +252,18 @@ int DatabaseFile::control_file(int operation, void* argument) {
 }
 
 int DatabaseFile::handle_exception(int io_code) noexcept try {
+  restore_extended_codes();
   try {
     throw;
   } catch (const PendingFailureError& error) {
     if (connection_.is_discarding_errors()) {
       pending_failure_code_ = error.code;
       return kDeferredFailureCode;
+    }
+    if (would_keep_uncommitted_schema()) {
+      return report_error(kDeferredFailureCode, options_.name,
+                          "the transaction of an earlier failure may still be open; roll back, "
+                          "and run the transaction again");
     }
     record_rollback_of_all_files();
     roll_back_in_schema_load();  // The statement can be ATTACH.
@@ -278,7 +285,7 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
     }
     if (connection_.is_discarding_errors()) {
       code = replace_discarded_code(code);
-    } else if (!was_lock_busy_ && would_keep_local_schema()) {
+    } else if (!was_lock_busy_ && would_keep_uncommitted_schema()) {
       code = kDeferredFailureCode;
     } else if ((code & 0xFF) == SQLITE_IOERR) {
       record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
@@ -301,6 +308,13 @@ int DatabaseFile::replace_discarded_code(int code) {
   if (is_opening_rtree && code != SQLITE_BUSY && connection_.returns_primary_codes()) {
     return kIgnoredFailureCode;  // The table only lacks its estimate, and its next read fails.
   }
+  if (is_opening_rtree && code != SQLITE_BUSY && connection_.has_transaction_on(*this) &&
+      may_have_changed_schema()) {
+    // SQLITE_IOERR_NOMEM would roll back inside the constructor.
+    sqlite3_extended_result_codes(connection_.get_handle(), 0);
+    are_extended_codes_suspended_ = true;
+    return kIgnoredFailureCode;
+  }
   has_unusable_table_ |= is_opening_rtree;
   const int deferred_code = was_lock_busy_ ? code : kDeferredFailureCode;
   const bool is_only_statement = connection_.list_running_statements().size() == 1;
@@ -322,32 +336,68 @@ int DatabaseFile::replace_discarded_code(int code) {
     unreported_rollback_code_ = was_lock_busy_ ? kCommitConflictCode : SQLITE_IOERR_LOCK;
     return unreported_rollback_code_;
   }
-  // SQLite passes only this code on to the outer statement.
-  return sqlite3_libversion_number() >= kMinVersionForNestedNomem ? SQLITE_IOERR_NOMEM
-                                                                  : deferred_code;
+  if (sqlite3_libversion_number() < kMinVersionForNestedNomem) {
+    return deferred_code;
+  }
+  if (is_reading_table_list && connection_.is_using_virtual_table() &&
+      would_keep_uncommitted_schema() && schedule_table_list_failure()) {
+    return SQLITE_CANTOPEN;  // It causes no rollback, and SQLite's own modules pass it on.
+  }
+  return SQLITE_IOERR_NOMEM;  // SQLite passes only this code on to the outer statement.
 }
 
-// A rollback inside a constructor keeps the uncommitted schemas, and only a shared file can change
-// its cookie. Nothing shows whether a file without a journal has changed.
-bool DatabaseFile::would_keep_local_schema() const {
-  if (connection_.is_in_autocommit_mode() || !connection_.may_be_opening_virtual_table()) {
-    return false;
+void DatabaseFile::restore_extended_codes() {
+  if (std::exchange(are_extended_codes_suspended_, false)) {
+    sqlite3_extended_result_codes(connection_.get_handle(), 1);
   }
-  // A statement does not check the cookie of `temp` for a trigger that is missing there.
-  const bool may_lack_trigger =
-      sqlite3_txn_state(connection_.get_handle(), "temp") == SQLITE_TXN_WRITE;
-  return std::ranges::any_of(connection_.list_other_databases(*this),
-                             [=](const OpenDatabase& other) {
-                               return (other.is_local_file() && other.is_writing()) ||
-                                      (may_lack_trigger && find_file(other.handle) == nullptr &&
-                                       std::string_view(other.schema) != "temp");
-                             });
+}
+
+// Returns false if the VFS of `main` does not forward xGetLastError.
+bool DatabaseFile::schedule_table_list_failure() {
+  sqlite3_stmt* const pragma = connection_.find_table_list_statement();
+  bool was_called = false;
+  last_error_hook_.emplace(pragma, [&] { was_called = true; });
+  connection_.query_last_error();
+  last_error_hook_.emplace(pragma, [this] { fail_table_list(); });
+  return was_called;
+}
+
+void DatabaseFile::fail_table_list() {
+  if (connection_.has_returned_to_table_list()) {
+    connection_.fail_outer_prepares();
+  } else if (sqlite3_stmt* const pragma = connection_.find_table_list_statement()) {
+    last_error_hook_.emplace(pragma, [this] { fail_table_list(); });
+  }
+}
+
+// Only a shared file knows its committed cookie.
+bool DatabaseFile::may_have_changed_schema() const {
+  const auto may_have_changed = [this](const OpenDatabase& database) {
+    const auto* const file = static_cast<DatabaseFile*>(find_file(database.handle));
+    return database.is_writing() &&
+           (file == nullptr || connection_.query_schema_cookie(database.schema) !=
+                                   file->schema_cookie_.get_committed_value());
+  };
+  return std::ranges::any_of(list_open_databases(connection_.get_handle()), may_have_changed);
+}
+
+// A rollback inside a virtual table's constructor resets no schema. A higher cookie is no remedy,
+// since not every statement that depends on a schema checks its cookie.
+bool DatabaseFile::would_keep_uncommitted_schema() const {
+  return sqlite3_txn_state(connection_.get_handle(), nullptr) == SQLITE_TXN_WRITE &&
+         connection_.find_commit_statement() == nullptr && connection_.is_opening_virtual_table() &&
+         may_have_changed_schema();
 }
 
 // Call it before a failure that makes SQLite roll back at once.
 void DatabaseFile::record_rollback() {
-  has_unusable_table_ |= sqlite3_txn_state(connection_.get_handle(), nullptr) == SQLITE_TXN_WRITE &&
-                         connection_.is_using_virtual_table();
+  if (sqlite3_txn_state(connection_.get_handle(), nullptr) != SQLITE_TXN_WRITE) {
+    return;
+  }
+  has_unusable_table_ |= connection_.is_using_virtual_table();
+  if (connection_.is_reading_schema_table()) {
+    reset_schemas();
+  }
 }
 
 void DatabaseFile::record_rollback_of_all_files() {
@@ -359,7 +409,7 @@ void DatabaseFile::record_rollback_of_all_files() {
 
 // SQLite continues with the incomplete journal after kDeferredFailureCode.
 int DatabaseFile::handle_journal_exception(int io_code) noexcept try {
-  if (!connection_.is_discarding_errors()) {
+  if (!connection_.is_discarding_errors() && !would_keep_uncommitted_schema()) {
     record_rollback_of_all_files();
     return report_current_exception(io_code, options_.name);
   }
@@ -500,18 +550,18 @@ void DatabaseFile::begin_transaction() {
   is_cache_stale_ = false;
   are_page_versions_known_ = true;
   has_released_locks_ = false;
-  local_guard_.emplace(
-      connection_.get_handle(), options_.name,
-      LocalFileGuard::Callbacks{.verify_locks = [this] { verify_locks(); },
-
-                                .update_change_state = [this] { update_change_state(); },
-                                .prepare_rollback =
-                                    [this] {
-                                      record_rollback();
-                                      if (connection_.is_in_autocommit_mode()) {
-                                        connection_.protect_temporary_rollbacks();
-                                      }
-                                    }});
+  local_guard_.emplace(connection_.get_handle(), options_.name,
+                       LocalFileGuard::Callbacks{
+                           .verify_locks = [this] { verify_locks(); },
+                           .update_change_state = [this] { update_change_state(); },
+                           .would_keep_schema = [this] { return would_keep_uncommitted_schema(); },
+                           .prepare_rollback =
+                               [this] {
+                                 record_rollback();
+                                 if (connection_.is_in_autocommit_mode()) {
+                                   connection_.protect_temporary_rollbacks();
+                                 }
+                               }});
   for (const OpenDatabase& other : connection_.list_other_databases(*this)) {
     if (other.has_local_handle()) {
       local_guard_->add_database(other);
@@ -553,18 +603,22 @@ bool DatabaseFile::roll_back_in_schema_load() {
   if (!connection_.has_transaction_on(*this)) {  // Otherwise the load's own statement rolls back.
     connection_.roll_back_transaction();
   }
-  // Neither rollback removes the uncommitted tables from the cached schemas.
+  reset_schemas();
+  return true;
+}
+
+// A rollback inside a schema load does not remove the uncommitted tables from the cached schemas.
+void DatabaseFile::reset_schemas() const {
   is_resetting_schemas = true;
   connection_.reset_schemas();
   is_resetting_schemas = false;
-  return true;
 }
 
 // Without a local file, the program keeps its savepoints, as in stock SQLite.
 void DatabaseFile::record_failed_release(sqlite3_stmt* release, int code) {
   pending_failure_code_ = code;
   if (std::ranges::any_of(connection_.list_other_databases(*this), &OpenDatabase::is_local_file)) {
-    release_rollback_.emplace(release, [this] {
+    last_error_hook_.emplace(release, [this] {
       connection_.roll_back_transaction();
       if (connection_.is_in_autocommit_mode()) {
         take_pending_failure();

@@ -8,8 +8,8 @@
 #include "sqlite/database_image.hpp"
 #include "sqlite/file_methods.hpp"
 #include "sqlite/file_names.hpp"
+#include "sqlite/last_error_hook.hpp"
 #include "sqlite/local_file_guard.hpp"
-#include "sqlite/release_rollback.hpp"
 
 namespace interlock::sqlite {
 
@@ -36,6 +36,7 @@ struct DatabaseOptions {
 //   6. After SQLITE_IOERR, no statement on a shared file succeeds in the same SQL transaction.
 //   7. A failure that SQLite discards ends no SQL transaction, unless the outer statement fails
 //   too.
+//   8. No failure causes a rollback after which SQLite would keep an uncommitted schema.
 class DatabaseFile : public File {
  public:
   // `path` is the argument of xOpen.
@@ -79,15 +80,20 @@ class DatabaseFile : public File {
   void verify_locks() const;
   void verify_other_files();
   bool roll_back_in_schema_load();
+  void reset_schemas() const;
   void record_io_error(int code);
   void record_failed_release(sqlite3_stmt* release, int code);
   int take_pending_failure();
   void end_failed_transaction(const Connection::Activity& activity);
   int report_failure(int io_code);
-  bool would_keep_local_schema() const;
+  bool may_have_changed_schema() const;
+  bool would_keep_uncommitted_schema() const;
   void record_rollback();
   void record_rollback_of_all_files();
   int replace_discarded_code(int code);
+  void restore_extended_codes();
+  bool schedule_table_list_failure();
+  void fail_table_list();
 
   // database_commit.cpp
   void record_header_write(std::span<const std::byte> header);
@@ -133,7 +139,8 @@ class DatabaseFile : public File {
   // The result of a failure whose SQL transaction may still be open.
   int pending_failure_code_ = SQLITE_OK;
   int unreported_rollback_code_ = SQLITE_OK;  // That transaction has changed no persistent file.
-  std::optional<ReleaseRollback> release_rollback_;
+  std::optional<LastErrorHook> last_error_hook_;
+  bool are_extended_codes_suspended_ = false;  // Only in an aborted transaction.
   bool was_lock_busy_ = false;  // SQLite may be repeating the call under its busy handler.
   // The statement that was refused RESERVED in the previous transaction.
   std::optional<std::string> refused_sql_;

@@ -40,7 +40,7 @@ struct LocalFileGuard::State {
     call_with_connection([&] {
       Connection caller;
       caller.set_handle(static_cast<void*>(&connection));
-      if (caller.is_discarding_errors()) {
+      if (caller.is_discarding_errors() || callbacks.would_keep_schema()) {
         code = kDeferredFailureCode;
       } else {
         callbacks.prepare_rollback();

@@ -36,6 +36,8 @@ class LocalFileGuard {
     std::function<void()> verify_locks;
     // Calls set_change_state() if the shared file has changed before its phase one.
     std::function<void()> update_change_state;
+    // Whether SQLite would keep an uncommitted schema if it rolled back now.
+    std::function<bool()> would_keep_schema;
     // Called when the guard fails a call, after which SQLite rolls back.
     std::function<void()> prepare_rollback;
   };

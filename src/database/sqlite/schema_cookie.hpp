@@ -23,6 +23,8 @@ class SchemaCookie {
     visible_value_ += kIncrement;
   }
 
+  std::uint32_t get_committed_value() const { return visible_value_; }
+
   std::uint32_t translate_read(std::uint32_t stored_value, std::uint64_t schema_id) {
     if (std::exchange(is_unverified_, false) && schema_id != schema_id_ &&
         stored_value + offset_ <= visible_value_) {

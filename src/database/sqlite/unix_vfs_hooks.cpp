@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <set>
 
+#include "sqlite/last_error_hook.hpp"
 #include "sqlite/local_file_guard.hpp"
-#include "sqlite/release_rollback.hpp"
 #include "sqlite/super_journal.hpp"
 
 namespace interlock::sqlite {
@@ -40,7 +40,7 @@ int delete_unix_file(sqlite3_vfs* vfs, const char* path, int must_sync) {
 
 int get_last_unix_error(sqlite3_vfs* vfs, int capacity, char* message) {
   const int error_number = original_vfs.xGetLastError(vfs, capacity, message);
-  ReleaseRollback::run_if_due();
+  LastErrorHook::run_if_due();
   return error_number;
 }
 

@@ -7,7 +7,7 @@ namespace interlock::sqlite {
 
 // Replaces xOpen, xDelete and xGetLastError of `unix` and its variants, for the life of the
 // process. So LocalFileGuard finds a file that is attached inside a transaction, a commit can be
-// stored at the deletion of a local super-journal, and a ReleaseRollback runs. Call it once.
+// stored at the deletion of a local super-journal, and a LastErrorHook runs. Call it once.
 void install_unix_vfs_hooks();
 
 // Shows LocalFileGuard the files of `loader`, and the shared caches that predate the hooks. ATTACH

@@ -1,4 +1,4 @@
-#include "sqlite/release_rollback.hpp"
+#include "sqlite/last_error_hook.hpp"
 
 #include <mutex>
 #include <utility>
@@ -15,55 +15,56 @@ std::pair<int, int> get_step_counters(sqlite3_stmt* statement) {
           sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, 0)};
 }
 
-thread_local std::weak_ptr<ReleaseRollback::State> scheduled_rollback;
+thread_local std::weak_ptr<LastErrorHook::State> scheduled_hook;
 
 }  // namespace
 
-struct ReleaseRollback::State {
+struct LastErrorHook::State {
   std::mutex mutex;
   sqlite3* connection = nullptr;
-  sqlite3_stmt* release = nullptr;  // It may have been finalized.
+  sqlite3_stmt* outer_statement = nullptr;  // It may have been finalized.
   std::pair<int, int> step_counters;
-  std::function<void()> roll_back;  // Empty once it has run, or `connection` may be closed.
+  std::function<void()> callback;  // Empty once it has run, or `connection` may be closed.
 
   // A virtual table can replace the result code, and the next call then concerns another failure.
   bool is_in_failed_step() const {
     sqlite3_stmt* statement = sqlite3_next_stmt(connection, nullptr);
-    while (statement != nullptr && statement != release) {
+    while (statement != nullptr && statement != outer_statement) {
       statement = sqlite3_next_stmt(connection, statement);
     }
-    return statement != nullptr && get_step_counters(release) == step_counters;
+    return statement != nullptr && get_step_counters(outer_statement) == step_counters;
   }
 };
 
-ReleaseRollback::ReleaseRollback(sqlite3_stmt* release, std::function<void()> roll_back)
+LastErrorHook::LastErrorHook(sqlite3_stmt* outer_statement, std::function<void()> callback)
     : state_(std::make_shared<State>()) {
-  state_->connection = sqlite3_db_handle(release);
-  state_->release = release;
-  state_->step_counters = get_step_counters(release);
-  state_->roll_back = std::move(roll_back);
-  scheduled_rollback = state_;
+  state_->connection = sqlite3_db_handle(outer_statement);
+  state_->outer_statement = outer_statement;
+  state_->step_counters = get_step_counters(outer_statement);
+  state_->callback = std::move(callback);
+  scheduled_hook = state_;
 }
 
-ReleaseRollback::~ReleaseRollback() {
+LastErrorHook::~LastErrorHook() {
   const std::lock_guard lock(state_->mutex);
-  state_->roll_back = nullptr;
+  state_->callback = nullptr;
 }
 
-void ReleaseRollback::run_if_due() noexcept try {
-  const std::shared_ptr<State> state = scheduled_rollback.lock();
+void LastErrorHook::run_if_due() noexcept try {
+  const std::shared_ptr<State> state = scheduled_hook.lock();
   if (!state) {
     return;
   }
   std::unique_lock lock(state->mutex);
-  if (!state->roll_back) {
+  if (!state->callback) {
     return;
   }
   const std::optional connection_lock = try_lock_connection(state->connection);
-  if (connection_lock && state->is_in_failed_step() && sqlite3_stmt_busy(state->release) == 0) {
-    const std::function<void()> roll_back = std::exchange(state->roll_back, nullptr);
+  if (connection_lock && state->is_in_failed_step() &&
+      sqlite3_stmt_busy(state->outer_statement) == 0) {
+    const std::function<void()> callback = std::exchange(state->callback, nullptr);
     lock.unlock();
-    roll_back();
+    callback();
   }
 } catch (const std::exception&) {
   report_current_exception(SQLITE_IOERR, "main");
