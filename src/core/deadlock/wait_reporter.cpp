@@ -18,6 +18,7 @@ constexpr std::uint32_t kCancelBatchSize = 16;
 constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
 // The leaf waits, and the blocking locks, that one of WaitQuery::unfiltered_nodes reports.
 constexpr std::uint32_t kMaxUnfilteredLockCount = 8192;
+constexpr std::uint32_t kMaxEarlyCheckCount = 2 * kMaxUnfilteredLockCount;
 
 std::size_t count_elements(const WaitReport& report) {
   return report.entries.size() + report.holds.size() + report.dependencies.size();
@@ -188,7 +189,7 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   co_await append_dependencies(runner, report, checks);
   // Each overlapping round would repeat the confirmation of a large report.
   if (query.is_final && omitted_count == 0 && has_all_holds &&
-      checks.size() <= 2 * kMaxUnfilteredLockCount) {
+      checks.size() <= kMaxEarlyCheckCount) {
     co_await send_early_confirmations(runner, round, checks);
   }
   report.has_all_holds = has_all_holds;
@@ -211,11 +212,15 @@ Task WaitReporter::append_holds(SliceRunner& runner, std::span<const LockId> loc
 
 Task WaitReporter::append_dependencies(SliceRunner& runner, WaitReport& report,
                                        std::vector<LockCheck>& checks) {
-  std::vector<LockId> numbers;
-  context_.source.list_dependencies(numbers);
-  for (const LockId number : numbers) {
+  // A later dependency is left to the round that it causes.
+  const LockId last_number = context_.source.find_last_dependency();
+  for (LockId number = context_.source.find_next_dependency(LockId::none);
+       number != LockId::none && number <= last_number;
+       number = context_.source.find_next_dependency(number)) {
     if (const std::optional<DependencyRecord> record = context_.source.find_dependency(number)) {
-      checks.push_back({.lock = record->number, .is_dependency = true});
+      if (checks.size() <= kMaxEarlyCheckCount) {
+        checks.push_back({.lock = record->number, .is_dependency = true});
+      }
       report.dependencies.push_back(
           {record->number, make_entry(record->transaction), record->request_lock});
       send_chunk(report, false);

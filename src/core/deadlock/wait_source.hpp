@@ -105,7 +105,9 @@ class WaitSource {
   // The same, with the strongest mode that the lock has held without interruption, and in one
   // transaction, since it had `lock.version`.
   virtual std::optional<HoldRecord> find_hold_since(LockVersion lock) const = 0;
-  virtual void list_dependencies(std::vector<LockId>& numbers) const = 0;
+  // The highest number of a dependency, and the lowest above `number`, or else LockId::none.
+  virtual LockId find_last_dependency() const = 0;
+  virtual LockId find_next_dependency(LockId number) const = 0;
   // Empty if the dependency, its request or its dependent has ended.
   virtual std::optional<DependencyRecord> find_dependency(LockId number) const = 0;
 

@@ -117,10 +117,15 @@ std::optional<HoldRecord> RequesterWaitSource::find_hold_since(LockVersion lock)
   return hold;
 }
 
-void RequesterWaitSource::list_dependencies(std::vector<LockId>& numbers) const {
-  for (const auto& [number, dependency] : index_.get_dependencies().get_entries()) {
-    numbers.push_back(static_cast<LockId>(number));
-  }
+LockId RequesterWaitSource::find_last_dependency() const {
+  const auto& entries = index_.get_dependencies().get_entries();
+  return entries.empty() ? LockId::none : static_cast<LockId>(entries.rbegin()->first);
+}
+
+LockId RequesterWaitSource::find_next_dependency(LockId number) const {
+  const auto& entries = index_.get_dependencies().get_entries();
+  const auto entry = entries.upper_bound(static_cast<std::uint64_t>(number));
+  return entry == entries.end() ? LockId::none : static_cast<LockId>(entry->first);
 }
 
 std::optional<DependencyRecord> RequesterWaitSource::find_dependency(LockId number) const {

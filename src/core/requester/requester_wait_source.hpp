@@ -27,7 +27,8 @@ class RequesterWaitSource final : public WaitSource {
                                    std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId id) const override;
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override;
-  void list_dependencies(std::vector<LockId>& numbers) const override;
+  LockId find_last_dependency() const override;
+  LockId find_next_dependency(LockId number) const override;
   std::optional<DependencyRecord> find_dependency(LockId number) const override;
   bool cancel_victim(LockVersion lock) override;
   void handle_thrashing_notice(deadlock::ThrashingNotice notice) override {

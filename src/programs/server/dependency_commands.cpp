@@ -51,6 +51,17 @@ Status add_dependencies(ClientSession& session, const DependencyArguments& argum
   return {};
 }
 
+// Each call would otherwise wait for one slice of the detection round that the previous one caused.
+Status add_dependencies_in_batch(ClientSession& session, const DependencyArguments& arguments) {
+  Status status;
+  const auto run_batch = [&](const OperationRunner&) {
+    status = add_dependencies(session, arguments);
+  };
+  const bool has_run = arguments.dependents.size() > 1 &&
+                       run_on_engine_thread(session.get_service().node, run_batch);
+  return has_run ? status : add_dependencies(session, arguments);
+}
+
 Status remove_dependencies(ClientSession& session, Arguments arguments) {
   const Result<DependencyArguments> parsed = parse_dependencies(session, arguments);
   INTERLOCK_RETURN_IF_ERROR(parsed.get_status());
@@ -64,7 +75,7 @@ Status remove_dependencies(ClientSession& session, Arguments arguments) {
 
 Progress run_lock_depend(ClientSession& session, Arguments arguments) {
   const Result<DependencyArguments> parsed = parse_dependencies(session, arguments);
-  return session.reply_with_status(parsed.is_ok() ? add_dependencies(session, *parsed)
+  return session.reply_with_status(parsed.is_ok() ? add_dependencies_in_batch(session, *parsed)
                                                   : parsed.get_status());
 }
 

@@ -120,10 +120,13 @@ std::optional<HoldRecord> FakeWaitSource::find_hold(LockId lock) const {
   return HoldRecord{{lock, found->second.version}, make_summary(spec), spec.name, *spec.held_mode};
 }
 
-void FakeWaitSource::list_dependencies(std::vector<LockId>& numbers) const {
-  for (std::size_t index = 0; index < dependencies_.size(); ++index) {
-    numbers.push_back(make_lock_id(index));
-  }
+LockId FakeWaitSource::find_last_dependency() const {
+  return dependencies_.empty() ? LockId::none : make_lock_id(dependencies_.size() - 1);
+}
+
+LockId FakeWaitSource::find_next_dependency(LockId number) const {
+  return number < find_last_dependency() ? make_lock_id(static_cast<std::size_t>(number))
+                                         : LockId::none;
 }
 
 std::optional<DependencyRecord> FakeWaitSource::find_dependency(LockId number) const {

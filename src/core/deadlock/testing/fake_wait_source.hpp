@@ -42,7 +42,8 @@ class FakeWaitSource final : public WaitSource {
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override {
     return is_unchanged(lock) ? find_hold(lock.lock) : std::nullopt;
   }
-  void list_dependencies(std::vector<LockId>& numbers) const override;
+  LockId find_last_dependency() const override;
+  LockId find_next_dependency(LockId number) const override;
   std::optional<DependencyRecord> find_dependency(LockId number) const override;
   bool is_unchanged(LockVersion lock) const;
   void handle_thrashing_notice(ThrashingNotice /*notice*/) override {}
