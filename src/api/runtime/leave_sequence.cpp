@@ -58,7 +58,8 @@ void LeaveSequence::begin_phase(Phase phase, MonotonicTime end_time) {
 
 bool LeaveSequence::has_client_locks() const {
   const Statistics statistics = context_.engine.get_statistics();
-  return statistics.lock_count > statistics.orphan_count;
+  return statistics.lock_count > statistics.orphan_count ||
+         context_.engine.has_pending_acknowledgement();
 }
 
 void LeaveSequence::stop_clients() {

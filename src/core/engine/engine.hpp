@@ -105,6 +105,8 @@ class Engine {
   Status complete_recovery(MemberId member);
   // Whether a recovery_requested awaits complete_recovery(). That counts as a write lock.
   bool has_running_recovery() const;
+  // Whether an acknowledged release is incomplete. It can outlast its lock.
+  bool has_pending_acknowledgement() const;
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();

@@ -50,6 +50,7 @@ class Acknowledgements {
     });
   }
 
+  bool is_empty() const { return records_.get_size() == 0; }
   void trim_memory(TrimBudget& budget) { records_.trim_memory(budget); }
 
  private:

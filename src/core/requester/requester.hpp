@@ -53,6 +53,7 @@ class Requester {
   // Fails every request and acknowledgement as fenced. Nothing may be called afterwards.
   void stop_requests();
   bool holds_write_lock() const;
+  bool has_pending_acknowledgement() const { return !acknowledgements_.is_empty(); }
   void trim_memory(TrimBudget& budget);
 
   TransactionOperations& get_transactions() { return transactions_; }
