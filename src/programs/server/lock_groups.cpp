@@ -22,21 +22,28 @@ Status LockGroups::extend_group(LockId request_lock, std::span<const LockId> loc
   }
   if (const auto entry = groups_.find(request_lock);
       entry == groups_.end() || (is_part && !entry->second.is_part)) {
-    Result<Transaction> transaction = begin_transaction(is_part, ++transaction_count_);
-    INTERLOCK_RETURN_IF_ERROR(transaction.get_status());
-    Group& group = groups_[request_lock];
-    group.transaction = std::move(*transaction);
-    group.number = transaction_count_;
-    group.is_part = is_part;
-    for (const LockId lock : group.locks) {
-      attach_to_group(lock);
-    }
+    INTERLOCK_RETURN_IF_ERROR(replace_transaction(request_lock, is_part, begin_transaction));
   }
   for (const LockId lock : locks) {
     if (request_locks_.emplace(lock, request_lock).second) {
       groups_.at(request_lock).locks.insert(lock);
       attach_to_group(lock);
     }
+  }
+  return {};
+}
+
+Status LockGroups::replace_transaction(LockId request_lock, bool is_part,
+                                       const TransactionFactory& begin_transaction) {
+  Result<Transaction> transaction = begin_transaction(is_part, ++transaction_count_);
+  INTERLOCK_RETURN_IF_ERROR(transaction.get_status());
+  Group& group = groups_[request_lock];
+  group.transaction = std::move(*transaction);
+  group.begin_transaction = begin_transaction;
+  group.number = transaction_count_;
+  group.is_part = is_part;
+  for (const LockId lock : group.locks) {
+    attach_to_group(lock);
   }
   return {};
 }
@@ -86,8 +93,12 @@ Status LockGroups::detach_lock(Transaction& transaction, LockId lock) {
 }
 
 void LockGroups::record_transaction_end() {
-  for (auto& [request_lock, group] : groups_) {
-    group.is_part = false;
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    auto& [request_lock, group] = *entry++;
+    if (group.is_part &&
+        !replace_transaction(request_lock, /*is_part=*/false, group.begin_transaction).is_ok()) {
+      end_group(request_lock);
+    }
   }
   for (const LockId lock : std::exchange(attached_locks_, {})) {
     attach_to_group(lock);

@@ -22,6 +22,7 @@ class LockGroups {
   using TransactionFactory = std::function<Result<Transaction>(bool is_part, std::uint64_t number)>;
 
   // Adds the NOTXN locks `locks` to the group of the pending request of `request_lock`.
+  // `begin_transaction` must stay valid as long as the group.
   Status extend_group(LockId request_lock, std::span<const LockId> locks, bool is_part,
                       const TransactionFactory& begin_transaction);
   // Removes those of `locks` that are in that group, which keeps its transaction ID.
@@ -34,18 +35,23 @@ class LockGroups {
   // `transaction` is the connection's.
   Status attach_lock(Transaction& transaction, LockId lock);
   Status detach_lock(Transaction& transaction, LockId lock);
-  // The connection's transaction has ended, which has detached its locks.
+  // The connection's transaction has ended, which has detached its locks. Each group that was a
+  // part of it gets a transaction of its own, or ends if the node refuses one.
   void record_transaction_end();
   void remove_lock(LockId lock) { attached_locks_.erase(lock); }
 
  private:
   struct Group {
     Transaction transaction;
+    TransactionFactory begin_transaction;
     std::uint64_t number = 0;
     bool is_part = false;
     std::set<LockId> locks;
   };
 
+  // Also creates the group. An error changes nothing.
+  Status replace_transaction(LockId request_lock, bool is_part,
+                             const TransactionFactory& begin_transaction);
   void attach_to_group(LockId lock);
 
   std::map<LockId, Group> groups_;          // By the lock of the request.
