@@ -60,6 +60,12 @@ class Connection {
     wrong_thread
   };
 
+  // The commands at the start of input_ that a look-ahead has seen.
+  struct InputCursor {
+    std::size_t command_count = 0;
+    std::size_t size = 0;
+  };
+
   bool should_read() const;
   // Stops before a command for which is_wrong_thread(arguments). Calls end_command() after each.
   Pause run_commands(auto&& is_wrong_thread, auto&& end_command);
@@ -75,9 +81,8 @@ class Connection {
   ClientSocket socket_;
   ClientSession session_;
   ByteQueue input_;
-  // The commands at the start of input_ that prefetch_commands() has seen.
-  std::size_t prefetched_count_ = 0;
-  std::size_t prefetched_size_ = 0;
+  InputCursor prefetch_cursor_;
+  InputCursor queued_cursor_;  // Replaces it while the current command is queued.
   Pause pause_ = Pause::input_needed;
 };
 
