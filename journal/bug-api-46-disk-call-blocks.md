@@ -7,7 +7,7 @@ Class 3. An independent model's test of the clients found it.
 **Cause.** Threads, queues and disk calls take blocks from one segment, and up to 64 blocks stay reserved for disk calls.
 
 **Fix.** If the limit has shortened the segment, each disk call passes a buffer of its own, as a large one always does.
-A full segment still lends up to 64 of its 65,531 blocks, which the manual now says.
+A full segment still lends up to 64 of its 65,531 blocks, which is [API-54](bug-api-54-disk-buffers-in-thread-limit.md).
 
 **Rejected.** Taking idle blocks back from the pool: that fails while the calls are in flight.
 

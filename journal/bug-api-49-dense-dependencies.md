@@ -10,6 +10,3 @@ Class 2, open. A model's review of the fix of [CLIENT-33](bug-client-33-many-chi
 without it two clients suffice for a missed or false deadlock.
 
 **Test.** `tests/bugs/clients/dense_dependencies.py`, which is expected to fail.
-
-**A related failure.** With ThreadSanitizer, `test_request_beyond_the_dependency_limit_is_refused` ran for 15 s, and one of its queued requests got `retryable`.
-Probably its 100,000 dependencies made the node run late, which counts as a failure since the fix of WAIT-4. The test now runs only on the optimized build.

@@ -60,6 +60,22 @@ async def false_pipeline(client, _peer):
     return outcome != "granted", f"expected granted, actual {outcome}"
 
 
+async def await_entry_late(*clients):
+    """The parent awaits the entry after that task's first step, or in the control by wait_for()."""
+    barrier = asyncio.Barrier(2)
+
+    async def run_side(client, own_name, peer_name):
+        async with contextlib.AsyncExitStack() as stack:
+            entry = asyncio.create_task(stack.enter_async_context(client.acquire(own_name, "EX")))
+            await (asyncio.wait_for(entry, 30) if IS_CONTROL else asyncio.sleep(0))
+            await entry
+            await barrier.wait()
+            return await try_acquire(client, peer_name)
+
+    outcomes = await asyncio.gather(*map(run_side, clients, "xy", "yx"))
+    return sorted(outcomes) != ["DeadlockError", "granted"], f"expected one victim: {outcomes}"
+
+
 async def run_variant(cluster):
     clients = [await interlock.aio.connect(cluster.directory / f"node-{index}.sock")
                for index in range(2)]
