@@ -56,8 +56,15 @@ class EvictionDecider {
     return select_nodes(nodes_ & ~own_bit_, predicate);
   }
 
-  // A leaving member does not evict the last members that can keep the replicated state.
+  // A leaving member does not evict the last members that can keep the replicated state. A joiner
+  // without it gives even a silent member all of kSharedOutageTimeout.
   NodeMask filter_victims(NodeMask victims) const {
+    if (!input_.own_slot.has_replicated_state) {
+      return select_nodes(victims, [&](NodeId node) {
+        return !is_outage_tolerated(node, std::max(input_.heartbeats.get_age(node),
+                                                   input_.heartbeats.get_lapse_score(node)));
+      });
+    }
     if (!input_.is_leaving_with_state) {
       return victims;
     }

@@ -28,6 +28,13 @@ void HeartbeatMonitor::restart_observation() {
   }
 }
 
+void HeartbeatMonitor::record_own_join() {
+  restart_observation();  // Ages from before the join rest on no renewals.
+  for (Entry& entry : entries_) {
+    entry.awaits_renewal = true;
+  }
+}
+
 void HeartbeatMonitor::record_own_lapse() {
   for (Entry& entry : entries_) {
     entry.lapse_score = {};
@@ -46,6 +53,10 @@ void HeartbeatMonitor::detect_shared_outage(MonotonicTime now, NodeMask nodes,
   if (std::popcount(lapsed_nodes) > 1) {
     visit_nodes(lapsed_nodes, [&](NodeId node) { entries_[node].is_in_shared_outage = true; });
   }
+  visit_nodes(nodes, [&](NodeId node) {
+    entries_[node].is_in_shared_outage |=
+        entries_[node].awaits_renewal && get_age(node) > timing_.get_outage_threshold();
+  });
 }
 
 void HeartbeatMonitor::record_read(MonotonicTime now, MonotonicTime send_time,
@@ -105,6 +116,7 @@ void HeartbeatMonitor::record_slot(Entry& entry, const HeartbeatSlot& slot) cons
     entry.recovered_nodes = nodes;
     entry.recovery_clock = clock_;
   }
+  entry.awaits_renewal &= entry.slot.sequence == 0;  // The first slot that is read may be old.
   entry.slot = slot;
   entry.change_clock = clock_;
 }

@@ -30,11 +30,13 @@ class HeartbeatMonitor {
   void track_member(NodeId node, MemberId member);
   // Sets every age to zero, and treats every member as not yet seen running.
   void restart_observation();
+  // This node has joined, and cannot know whether a shared outage preceded that.
+  void record_own_join();
   // This node has regained the disk. Sets every lapse score to zero, and puts every member into a
   // shared outage.
   void record_own_lapse();
   // Puts the members among `nodes` that run without the disk into a shared outage, if there are at
-  // least two.
+  // least two, and those that have not renewed since record_own_join().
   void detect_shared_outage(MonotonicTime now, NodeMask nodes, const PeerMonitor& peers);
   // Takes the reply to a read_heartbeats request. Ignores one that a later request has overtaken.
   void record_read(MonotonicTime now, MonotonicTime send_time, std::span<const std::string> slots);
@@ -72,6 +74,7 @@ class HeartbeatMonitor {
     Duration lapse_score{};
     Duration lapse_clock{};  // When it was last known, or assumed, to have no lease.
     bool is_in_shared_outage = false;
+    bool awaits_renewal = false;  // None was seen since record_own_join().
   };
 
   void record_slot(Entry& entry, const HeartbeatSlot& slot) const;

@@ -75,6 +75,16 @@ TEST_P(JoinLeaveTest, ColdStartEvictsEveryOldIncarnation) {
   EXPECT_THAT(cluster_.get_record().departures, testing::IsEmpty());
 }
 
+TEST_P(JoinLeaveTest, JoinerToleratesOutageThatPrecededIt) {
+  form_cluster(0x01);
+  cluster_.nodes_without_disk = 0x01;
+  cluster_.run_for(2s);
+  cluster_.start_nodes(0x02);
+  cluster_.run_for(6500ms);
+  cluster_.nodes_without_disk = 0;
+  expect_stable_members(0x03, 0);
+}
+
 TEST_P(JoinLeaveTest, LeaveEndsLeaseAtOnceAndNeedsNoLeaseWait) {
   form_cluster();
   cluster_.leave_nodes(0x01);

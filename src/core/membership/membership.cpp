@@ -487,7 +487,7 @@ void MembershipAgent::install_view(MonotonicTime now) {
     state_ = state_ == MemberState::joining ? MemberState::member : state_;
     state_reason_.clear();
     is_established_ = view_.nodes == get_node_bit(config_.node);
-    heartbeats_.restart_observation();  // Ages from before the join rest on no renewals.
+    heartbeats_.record_own_join();
     exchange_disk_heartbeats(now);
   }
   fencer_.set_departures(now, get_record());

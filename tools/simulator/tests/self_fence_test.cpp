@@ -277,6 +277,26 @@ TEST_P(SelfFenceTest, LeavingMemberKeepsLastUnreachablePeer) {
   verify_orphan_count(kLockCount);
 }
 
+TEST_P(SelfFenceTest, JoinerToleratesSilentOnlyMember) {
+  remove_node(1);
+  cluster_.pause_node(0);
+  run_for_delay();
+  cluster_.start_node(2);
+  run_for(6500ms);
+  cluster_.resume_node(0);
+  cluster_.get_scheduler().schedule_after(8s, [this] { cluster_.leave_cluster(0); });
+  verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, JoinerEvictsSilentOnlyMemberAfterOutageTimeout) {
+  remove_node(1);
+  cluster_.crash_node(0, /*refuses_connections=*/false);
+  cluster_.start_node(2);
+  run_for(7500ms);
+  EXPECT_EQ(cluster_.get_engine(2).get_membership().get_view().nodes, 0b100);
+  verify_orphan_count(0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, SelfFenceTest, testing::Values(0, 1, 2, 5, 20, 60, 350, 1200));
 
 }  // namespace
