@@ -57,14 +57,15 @@ def reproduce_bug():
             seller.execute("COMMIT")
 
         result_code = "SQLITE_OK"
+        expected_codes = ("SQLITE_OK", "SQLITE_BUSY_SNAPSHOT")
         try:
             editor.execute("DELETE FROM notes")
+            expected_codes = ("SQLITE_OK", "SQLITE_IOERR_BLOCKED")
             editor.execute("COMMIT")
         except sqlite3.Error as error:
             result_code = error.sqlite_errorname
             editor.rollback()
         integrity = query_value(cleaner, "PRAGMA integrity_check")
-    expected_codes = ("SQLITE_OK", "SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_BLOCKED")
     return (
         result_code not in expected_codes or integrity != "ok",
         (

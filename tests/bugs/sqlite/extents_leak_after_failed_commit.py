@@ -37,7 +37,7 @@ def end_import_beside_reader(backend, sql):
     try:
         writer.execute(sql)
     except sqlite3.OperationalError as error:
-        assert error.sqlite_errorname.startswith(("SQLITE_BUSY", "SQLITE_IOERR_BLOCKED")), error
+        assert (sql, error.sqlite_errorname) == ("COMMIT", "SQLITE_IOERR_BLOCKED"), error
     reader.close()
     writer.close()
 
