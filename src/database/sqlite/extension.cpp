@@ -136,7 +136,21 @@ int sleep_thread(sqlite3_vfs* vfs, int duration_us) {
              : get_local_vfs(vfs)->xSleep(get_local_vfs(vfs), duration_us);
 }
 
-// The other methods of the default VFS, such as its clock, do not depend on their first argument.
+template <auto kMethod, typename Result, typename... Arguments>
+Result call_local_method(sqlite3_vfs* vfs, Arguments... arguments) {
+  return (get_local_vfs(vfs)->*kMethod)(get_local_vfs(vfs), arguments...);
+}
+
+// The default VFS can be a shim whose methods read their own pAppData. A null method stays null.
+template <auto... kMethods>
+void forward_methods(sqlite3_vfs& vfs) {
+  ((vfs.*kMethods =
+        vfs.*kMethods == nullptr
+            ? nullptr
+            : std::remove_reference_t<decltype(vfs.*kMethods)>{call_local_method<kMethods>}),
+   ...);
+}
+
 sqlite3_vfs make_vfs() {
   install_unix_vfs_hooks();
   sqlite3_vfs* const local_vfs = sqlite3_vfs_find(nullptr);
@@ -149,6 +163,11 @@ sqlite3_vfs make_vfs() {
   vfs.xAccess = check_access;
   vfs.xFullPathname = get_full_path;
   vfs.xSleep = sleep_thread;
+  forward_methods<&sqlite3_vfs::xDlOpen, &sqlite3_vfs::xDlError, &sqlite3_vfs::xDlSym,
+                  &sqlite3_vfs::xDlClose, &sqlite3_vfs::xRandomness, &sqlite3_vfs::xCurrentTime,
+                  &sqlite3_vfs::xGetLastError, &sqlite3_vfs::xCurrentTimeInt64,
+                  &sqlite3_vfs::xSetSystemCall, &sqlite3_vfs::xGetSystemCall,
+                  &sqlite3_vfs::xNextSystemCall>(vfs);
   return vfs;
 }
 
