@@ -168,13 +168,14 @@ void MembershipAgent::record_agent_result(MonotonicTime now, const AgentResult& 
   next_deadline_ = std::min(next_deadline_, now);
 }
 
-void MembershipAgent::leave(MonotonicTime now, bool needs_recovery) {
+void MembershipAgent::leave(MonotonicTime now, bool needs_recovery, bool may_still_write) {
   if (is_stopped() || state_ == MemberState::leaving) {
     return;
   }
   observe_time(now);
   state_ = MemberState::leaving;
   leave_needs_recovery_ = needs_recovery;
+  may_write_after_leave_ = may_still_write;
   leave_deadline_ = now + config_.timing.get_leave_timeout();
   run_pending_work(now);
 }
@@ -632,7 +633,8 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
     remove_departure(proposal, member, self_, fencer_.get_phases(now, member));
   }
   if (is_leaving) {
-    remove_leaving_member(proposal, self_, leave_needs_recovery_, get_wall_time(now));
+    remove_leaving_member(proposal, self_, leave_needs_recovery_, may_write_after_leave_,
+                          get_wall_time(now));
   } else if (is_eviction_due) {
     evict_members(proposal, eviction_plan_.evictions, self_, get_wall_time(now));
   } else if (is_role_change_due && demotion) {

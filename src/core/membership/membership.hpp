@@ -124,7 +124,8 @@ class MembershipAgent {
   bool has_replaced_saved_incarnation() const { return join_policy_.replaces_saved_incarnation(); }
   // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
   // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.
-  void leave(MonotonicTime now, bool needs_recovery);
+  // With `may_still_write`, which requires `needs_recovery`, a member runs the fence agent.
+  void leave(MonotonicTime now, bool needs_recovery, bool may_still_write);
   // Enters the state `failed` at once. The other members evict this one.
   void fail(std::string reason);
   // Removes the departure of `member` from the record, retrying until it is gone. Idempotent.
@@ -274,6 +275,7 @@ class MembershipAgent {
   bool has_read_after_announcement_ = false;
   bool blocks_joins_ = false;
   bool leave_needs_recovery_ = false;
+  bool may_write_after_leave_ = false;
   MonotonicTime leave_deadline_ = kNever;
 
   std::uint64_t demotion_count_ = 0;

@@ -99,7 +99,7 @@ bool is_recovery_backlog_full(const MembershipRecord& record) {
 }
 
 void move_to_departures(MembershipRecord& record, MemberId id, bool is_graceful,
-                        bool needs_recovery) {
+                        bool needs_recovery, bool may_still_write) {
   const MemberEntry* member = record.find_member(get_node(id));
   INTERLOCK_CHECK(member != nullptr && member->id == id, "node={} incarnation={} is not a member",
                   get_node(id), get_incarnation_number(id));
@@ -113,7 +113,7 @@ void move_to_departures(MembershipRecord& record, MemberId id, bool is_graceful,
                                .needs_recovery = needs_recovery && !member->is_provisional,
                                .had_recovery_handler = member->has_recovery_handler,
                                .lease_period = member->timing.lease_period});
-  update_host_fences(record, id, /*may_still_write=*/needs_recovery);
+  update_host_fences(record, id, may_still_write);
   std::erase_if(record.members, [id](const MemberEntry& entry) { return entry.id == id; });
 }
 
@@ -121,7 +121,8 @@ void remove_evicted_members(MembershipRecord& record, std::span<const Eviction> 
                             WallTime time) {
   for (const Eviction& eviction : evictions) {
     record_eviction(record, get_node(eviction.member), eviction.evidence, time);
-    move_to_departures(record, eviction.member, /*is_graceful=*/false, /*needs_recovery=*/true);
+    move_to_departures(record, eviction.member, /*is_graceful=*/false, /*needs_recovery=*/true,
+                       /*may_still_write=*/true);
   }
 }
 
@@ -233,8 +234,8 @@ void evict_members(MembershipRecord& record, std::span<const Eviction> evictions
 }
 
 void remove_leaving_member(MembershipRecord& record, MemberId member, bool needs_recovery,
-                           WallTime time) {
-  move_to_departures(record, member, /*is_graceful=*/true, needs_recovery);
+                           bool may_still_write, WallTime time) {
+  move_to_departures(record, member, /*is_graceful=*/true, needs_recovery, may_still_write);
   erase_node_history(record, get_node(member));
   start_epoch(record);
   log_event(record,

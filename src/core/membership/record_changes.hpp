@@ -34,7 +34,7 @@ void add_member(MembershipRecord& record, const MembershipConfig& config,
 void evict_members(MembershipRecord& record, std::span<const Eviction> evictions, MemberId decider,
                    WallTime time);
 void remove_leaving_member(MembershipRecord& record, MemberId member, bool needs_recovery,
-                           WallTime time);
+                           bool may_still_write, WallTime time);
 // Does nothing unless `member` is a departure.
 void remove_departure(MembershipRecord& record, MemberId member, MemberId finisher,
                       const DeparturePhases& phases);

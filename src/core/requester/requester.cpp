@@ -590,6 +590,15 @@ bool Requester::holds_write_lock() const {
   return has_write_lock;
 }
 
+bool Requester::has_writing_client() const {
+  bool has_writer = false;
+  table_.get_locks().visit_all([&](PoolIndex lock) {
+    has_writer = has_writer || (is_at_least(table_[lock].held_mode.value_or(Mode::NL), Mode::CW) &&
+                                table_.is_owned(lock) && !link_.get_publisher().is_orphan(lock));
+  });
+  return has_writer;
+}
+
 void Requester::trim_memory(TrimBudget& budget) {
   table_.trim_memory(budget);
   acknowledgements_.trim_memory(budget);

@@ -52,7 +52,10 @@ class Requester {
   void begin_rebuild();
   // Fails every request and acknowledgement as fenced. Nothing may be called afterwards.
   void stop_requests();
+  // Whether a lock must outlast this node: a write lock, or a persistent one.
   bool holds_write_lock() const;
+  // Whether a client holds CW, PW or EX. Nobody writes under an orphan.
+  bool has_writing_client() const;
   bool has_pending_acknowledgement() const { return !acknowledgements_.is_empty(); }
   void trim_memory(TrimBudget& budget);
 

@@ -66,7 +66,8 @@ void TestCluster::set_paused(NodeMask nodes, bool is_paused) {
 void TestCluster::leave_nodes(NodeMask nodes) {
   visit_nodes(nodes, [&](NodeId node) {
     TestProcess& process = get_process(node);
-    deliver_input(process, [&process](MonotonicTime now) { process.agent.leave(now, false); });
+    deliver_input(process,
+                  [&process](MonotonicTime now) { process.agent.leave(now, false, false); });
   });
 }
 
