@@ -1,11 +1,5 @@
-# REC-46: the leave of an orphan's keeper runs its fence agent (open)
+# REC-46: the leave of an orphan's keeper ran its fence agent
 
-Class 2. **Found by** an independent model's test of the core.
+**Found by** an independent model's test of the core. It has the symptom, the cause and the fix of [REC-52](bug-rec-52-orphan-fences-leaving-node.md).
 
-**Symptom.** `SIGTERM` of a node that never had a client reboots its host, because it has inherited a PR orphan.
-
-**Cause,** by reading. Any persistent lock makes a departure need recovery, and `move_to_departures` takes that for `may_still_write`.
-
-**No fix was attempted.** It would omit a fence, so it must first prove that no stopped client can still write under a lock that became an orphan during the leave.
-
-**Test.** `tests/bugs/recovery/inherited_orphan_reboots_leaving_host.py`, expected to fail.
+**Test.** `tests/bugs/recovery/inherited_orphan_reboots_leaving_host.py`.
