@@ -7,9 +7,12 @@ and its agent succeeds. --control lets the agent of node 0 succeed.
 from harness import run_reproduction, wait_until
 from operator_fixture import IS_CONTROL, FenceAgentCluster
 
+# Node 1 must remain a master, also on a slow host.
+CONFIG = "[timing]\nsuspicion_timeout_ms = 5000\n[policy]\nis_demotion_enabled = false\n"
+
 
 def kill_two_nodes():
-    with FenceAgentCluster(4) as cluster:
+    with FenceAgentCluster(4, extra_config=CONFIG) as cluster:
         unfenced_holder, client, fenced_holder = map(cluster.connect, (0, 1, 3))
         unfenced_holder.acquire_lock("@1/unfenced", "EX")
         fenced_holder.acquire_lock("@1/fenced", "EX")

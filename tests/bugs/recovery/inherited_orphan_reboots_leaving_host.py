@@ -10,9 +10,12 @@ import time
 
 from harness import Cluster, run_reproduction, wait_until
 
+# Node 0 must remain the recoverer, also on a slow host.
+CONFIG = "[timing]\nsuspicion_timeout_ms = 5000\n[policy]\nis_demotion_enabled = false\n"
+
 
 def reproduce():
-    cluster = Cluster(3)
+    cluster = Cluster(3, extra_config=CONFIG)
     agent_path, log_path = cluster.directory / "agent", cluster.directory / "agent.log"
     agent_path.write_text(f"#!/bin/sh\necho $(cat) >> {log_path}\n")
     agent_path.chmod(0o755)
