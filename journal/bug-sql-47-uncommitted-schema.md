@@ -19,6 +19,10 @@ A shared schema has changed if its cookie has. Any other database in the write t
 | Under a [reader's `table_list`](bug-sql-42-discarded-statistics-error.md) | `SQLITE_CANTOPEN`, which causes no rollback but a call of `xGetLastError` after the constructor. A simulated allocation failure there fails the pragma. |
 | A cache spill inside a schema load | All schemas are reset, as in [SQL-35](bug-sql-35-failed-schema-load.md). |
 
+An independent model's review then omitted the rollback after `SQLITE_ABORT`. That code had consumed the pending failure of a `RELEASE`, so later writes were never committed. The next write
+now fails (`test_write_ends_the_transaction_after_a_pending_failure_in_a_constructor`). And `COMMIT` stored the first rows of the failed `INSERT` in another shared database, so the
+failure now aborts each locked shared file. Where no such file guards the commit, as in `temp`, only the documented rollback removes those rows.
+
 **Tests.** `test_failed_constructor_*` and `test_*_keeps_no_uncommitted_table` in `tests/test_sqlite_transaction_end.py`.
 
 **Cost.** In those transactions the code is `SQLITE_ABORT` instead of `SQLITE_IOERR`. Any other I/O failure in a write transaction adds a line about misuse to SQLite's error log.

@@ -454,6 +454,37 @@ def test_pending_failure_in_a_constructor_keeps_no_uncommitted_table(create_clus
     connection.executescript(transaction)
 
 
+def test_write_ends_the_transaction_after_a_pending_failure_in_a_constructor(create_cluster,
+                                                                             open_uri):
+    cluster = create_cluster(2).start()
+    observer, connection = (open_uri(get_uri(cluster, node_id, "db")) for node_id in (0, 1))
+    observer.executescript("CREATE VIRTUAL TABLE f USING fts5(body); CREATE TABLE a(n)")
+    connection.executescript("SAVEPOINT s; INSERT INTO a VALUES (1)")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("RELEASE s")
+    connection.execute("CREATE TEMP TABLE b(n)")
+    with expect_code(sqlite3.SQLITE_ABORT):
+        connection.execute("SELECT * FROM f")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("INSERT INTO a VALUES (2)")
+    connection.execute("INSERT INTO a VALUES (3)")
+    assert query_value(observer, "SELECT n FROM a") == 3
+
+
+def test_failed_constructor_commits_no_partial_statement(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "other")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(get_uri(cluster, 0, "db"), other=get_uri(cluster, 1, "other"))
+    connection.executescript("CREATE TABLE a(name); BEGIN; CREATE TABLE b(name, schema_name);"
+                             "INSERT INTO b VALUES ('a', 'main'), ('f', 'other')")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_ABORT):
+        connection.execute(
+            "INSERT INTO a SELECT c.name FROM b, pragma_table_info(b.name, schema_name) AS c")
+    with expect_code(sqlite3.SQLITE_IOERR):
+        connection.commit()
+    assert query_value(connection, "SELECT count(*) FROM a") == 0
+
+
 @pytest.mark.parametrize("sql, code", [("SELECT * FROM f", sqlite3.SQLITE_ABORT),
                                        ("ROLLBACK TO s; SELECT * FROM b", sqlite3.SQLITE_IOERR)])
 def test_journal_error_keeps_no_uncommitted_table(create_cluster, open_uri, sql, code):

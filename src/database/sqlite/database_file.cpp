@@ -261,6 +261,8 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
       return kDeferredFailureCode;
     }
     if (would_keep_uncommitted_schema()) {
+      pending_write_failure_code_ = error.code;
+      prevent_partial_commit();
       return report_error(kDeferredFailureCode, options_.name,
                           "the transaction of an earlier failure may still be open; roll back, "
                           "and run the transaction again");
@@ -286,6 +288,7 @@ int DatabaseFile::handle_exception(int io_code) noexcept try {
     if (connection_.is_discarding_errors()) {
       code = replace_discarded_code(code);
     } else if (!was_lock_busy_ && would_keep_uncommitted_schema()) {
+      prevent_partial_commit();
       code = kDeferredFailureCode;
     } else if ((code & 0xFF) == SQLITE_IOERR) {
       record_io_error(code == kCommitConflictCode ? code : SQLITE_IOERR_LOCK);
@@ -387,6 +390,19 @@ bool DatabaseFile::would_keep_uncommitted_schema() const {
   return sqlite3_txn_state(connection_.get_handle(), nullptr) == SQLITE_TXN_WRITE &&
          connection_.find_commit_statement() == nullptr && connection_.is_opening_virtual_table() &&
          may_have_changed_schema();
+}
+
+// After kDeferredFailureCode, SQLite may keep the rows that the outer statement has changed.
+void DatabaseFile::prevent_partial_commit() {
+  if (!connection_.has_partial_write_elsewhere(*this)) {
+    return;
+  }
+  for (File* const file : connection_.list_other_shared_files(*this)) {
+    if (auto& other = static_cast<DatabaseFile&>(*file); other.lock_level_ != SQLITE_LOCK_NONE) {
+      other.abort_transaction(std::make_exception_ptr(Error(
+          ErrorKind::io, fmt::format("a statement has failed in database {:?}", options_.name))));
+    }
+  }
 }
 
 // Call it before a failure that makes SQLite roll back at once.
@@ -628,11 +644,10 @@ void DatabaseFile::record_failed_release(sqlite3_stmt* release, int code) {
 }
 
 // Covers all of the connection's shared files.
-int DatabaseFile::take_pending_failure() {
-  int code = std::exchange(pending_failure_code_, SQLITE_OK);
+int DatabaseFile::take_pending_failure(int DatabaseFile::*member) {
+  int code = std::exchange(this->*member, SQLITE_OK);
   for (File* const file : connection_.list_other_shared_files(*this)) {
-    code = std::max(
-        code, std::exchange(static_cast<DatabaseFile*>(file)->pending_failure_code_, SQLITE_OK));
+    code = std::max(code, std::exchange(static_cast<DatabaseFile*>(file)->*member, SQLITE_OK));
   }
   return code;
 }
@@ -644,6 +659,9 @@ void DatabaseFile::end_failed_transaction(const Connection::Activity& activity) 
   }
   if (unreported_rollback_code_ != SQLITE_OK && !connection_.is_discarding_errors()) {
     throw PendingFailureError(std::exchange(unreported_rollback_code_, SQLITE_OK));
+  }
+  if (connection_.is_in_autocommit_mode()) {
+    pending_write_failure_code_ = SQLITE_OK;
   }
   if (const int code = take_pending_failure();
       code != SQLITE_OK && !connection_.is_in_autocommit_mode()) {
@@ -673,6 +691,12 @@ void DatabaseFile::verify_other_files() {
 // As in stock SQLite, this fails at once. SQLite then releases SHARED if it can, and starts again.
 void DatabaseFile::lock_writer() {
   Connection::Activity activity = connection_.get_activity(*this);
+  if (activity.has_statement) {
+    if (const int code = take_pending_failure(&DatabaseFile::pending_write_failure_code_);
+        code != SQLITE_OK && !connection_.is_in_autocommit_mode()) {
+      throw PendingFailureError(code);
+    }
+  }
   const bool is_serial = !options_.is_concurrent || activity.needs_serial_locks;
   storage::FileLocks& locks = get_file().get_file_locks();
   if (!locks.lock_writer(is_serial ? Mode::EX : Mode::CW, /*may_wait=*/false)) {

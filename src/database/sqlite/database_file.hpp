@@ -83,11 +83,12 @@ class DatabaseFile : public File {
   void reset_schemas() const;
   void record_io_error(int code);
   void record_failed_release(sqlite3_stmt* release, int code);
-  int take_pending_failure();
+  int take_pending_failure(int DatabaseFile::*member = &DatabaseFile::pending_failure_code_);
   void end_failed_transaction(const Connection::Activity& activity);
   int report_failure(int io_code);
   bool may_have_changed_schema() const;
   bool would_keep_uncommitted_schema() const;
+  void prevent_partial_commit();
   void record_rollback();
   void record_rollback_of_all_files();
   int replace_discarded_code(int code);
@@ -138,6 +139,8 @@ class DatabaseFile : public File {
   bool are_page_versions_known_ = false;  // To the SharedFile, for all of those copies.
   // The result of a failure whose SQL transaction may still be open.
   int pending_failure_code_ = SQLITE_OK;
+  // The same after a constructor has reported it. Failing each read would fail each retry too.
+  int pending_write_failure_code_ = SQLITE_OK;
   int unreported_rollback_code_ = SQLITE_OK;  // That transaction has changed no persistent file.
   std::optional<LastErrorHook> last_error_hook_;
   bool are_extended_codes_suspended_ = false;  // Only in an aborted transaction.
