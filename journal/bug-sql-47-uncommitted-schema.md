@@ -21,7 +21,8 @@ A shared schema has changed if its cookie has. Any other database in the write t
 
 An independent model's review then omitted the rollback after `SQLITE_ABORT`. That code had consumed the pending failure of a `RELEASE`, so later writes were never committed. The next write
 now fails (`test_write_ends_the_transaction_after_a_pending_failure_in_a_constructor`). And `COMMIT` stored the first rows of the failed `INSERT` in another shared database, so the
-failure now aborts each locked shared file. Where no such file guards the commit, as in `temp`, only the documented rollback removes those rows.
+failure now aborts each locked shared file. Where no such file guards the commit, as in `temp`, only the documented rollback removes those rows
+(`test_failed_constructor_commits_no_partial_statement`, whose local case is expected to fail).
 
 **Tests.** `test_failed_constructor_*` and `test_*_keeps_no_uncommitted_table` in `tests/test_sqlite_transaction_end.py`.
 

@@ -226,6 +226,17 @@ def test_reading_transaction_lists_no_table_without_columns(create_cluster, open
     assert connection.execute(sql).fetchall() == creator.execute(sql).fetchall()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="SQL-49: the pragma discards the failure, and never locks the file")
+def test_temporary_view_is_not_listed_without_columns(create_cluster, open_uri):
+    cluster = create_cluster(2).start()
+    open_uri(get_uri(cluster, 0, "db")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    connection.execute("CREATE TEMP VIEW v AS SELECT * FROM f")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("PRAGMA temp.table_list(v)").fetchall()
+
+
 def test_rtree_is_usable_after_a_failed_read_of_its_statistics(create_cluster, open_uri):
     cluster = create_cluster(2).start()
     observer = open_uri(get_uri(cluster, 0, "db"))
@@ -471,10 +482,14 @@ def test_write_ends_the_transaction_after_a_pending_failure_in_a_constructor(cre
     assert query_value(observer, "SELECT n FROM a") == 3
 
 
-def test_failed_constructor_commits_no_partial_statement(create_cluster, open_uri):
+@pytest.mark.parametrize("is_local", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception,
+    reason="SQL-47: no locked shared file can fail the commit"))])
+def test_failed_constructor_commits_no_partial_statement(create_cluster, open_uri, is_local):
     cluster = create_cluster(2).start()
     open_uri(get_uri(cluster, 0, "other")).execute("CREATE VIRTUAL TABLE f USING fts5(body)")
-    connection = open_uri(get_uri(cluster, 0, "db"), other=get_uri(cluster, 1, "other"))
+    connection = open_uri(":memory:" if is_local else get_uri(cluster, 0, "db"),
+                          other=get_uri(cluster, 1, "other"))
     connection.executescript("CREATE TABLE a(name); BEGIN; CREATE TABLE b(name, schema_name);"
                              "INSERT INTO b VALUES ('a', 'main'), ('f', 'other')")
     with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_ABORT):
