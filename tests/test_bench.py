@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,31 @@ def test_ticketing_reports_every_figure_on_each_backend(tmp_path):
         assert each["checked_request_count"] >= each["request_count"]
     assert limit["violation_count"] is None
     subprocess.run([BINARY, "check", tmp_path], check=True, timeout=TIMEOUT_S)
+
+
+def test_usage_samples_include_a_worker_that_runs_late():
+    process = start_bench(
+        f"--workload ticketing {SMALL_LOAD} --duration 1 --backend valkey --json")
+
+    def find_worker_pid():
+        pids = []
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if b"\nPPid:\t%d\n" % process.pid in (path / "status").read_bytes():
+                    pids.append(int(path.name))
+        return len(pids) == 3 and pids[0]
+
+    descriptor = os.pidfd_open(wait_until(find_worker_pid, "the workers have started"))
+    with open(descriptor), contextlib.suppress(ProcessLookupError):
+        while process.poll() is None:
+            signal.pidfd_send_signal(descriptor, signal.SIGSTOP)
+            time.sleep(0.2)
+            signal.pidfd_send_signal(descriptor, signal.SIGCONT)
+            time.sleep(0.2)
+    samples = json.loads(finish_bench(process))["memory_timeline"]
+    # Each worker has a third of these bytes, nearly all of which are allocated before the load.
+    sizes = [sample["generator_bytes"] for sample in samples]
+    assert len(sizes) == 21 and min(sizes) > 0.8 * max(sizes)
 
 
 @pytest.mark.parametrize("backend", ["interlock", "valkey"])

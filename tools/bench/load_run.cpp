@@ -25,6 +25,7 @@ LoadRun::LoadRun(const SourceContext& context, RunState& state, Node* node, Back
       history_(create_history()),
       runner_(make_runner(context, backend, pool)),
       sampler_(plan_, context.window, backend, *runner_, state.results.at(node_id_).front()) {
+  sampler_.skip_samples_before(context.start_time);
   if (plan_.has_network_fault() && !plan_.has_session_processes()) {
     network_faults_.emplace(*node, control_);
   }
@@ -151,6 +152,7 @@ void LoadRun::apply_cluster_state() {
                            control_.resume_time, state_.is_recovering,
                            recovery_end_time == MonotonicTime() ? kNever : recovery_end_time};
   runner_->update_cluster_state(state);
+  sampler_.skip_samples_before(state.resume_time);
 }
 
 // The coordinator sets its flag and then reads this worker's, so one of them sees the other's

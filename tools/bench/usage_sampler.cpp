@@ -69,14 +69,20 @@ void UsageSampler::take_sample(MonotonicTime now) {
   if (now < next_sample_time_) {
     return;
   }
-  while (next_sample_time_ <= now) {
-    next_sample_time_ = window_.start + get_sample_offset(plan_, ++next_index_);
+  const std::size_t first_index = next_index_;
+  skip_samples_before(now + 1ns);
+  if (const std::size_t end_index = std::min(next_index_, get_sample_count(plan_));
+      first_index < end_index) {
+    const UsageSample sample{read_resident_size(::getpid()) + usage.server_resident_size,
+                             runner_.get_status().memory_size + history::WriterOptions{}.ring_size,
+                             usage.statistics.live_resource_count, usage.statistics.lock_count};
+    std::fill(results_.samples.begin() + first_index, results_.samples.begin() + end_index, sample);
   }
-  if (next_index_ <= get_sample_count(plan_)) {
-    results_.samples.at(next_index_ - 1) = {
-        read_resident_size(::getpid()) + usage.server_resident_size,
-        runner_.get_status().memory_size + history::WriterOptions{}.ring_size,
-        usage.statistics.live_resource_count, usage.statistics.lock_count};
+}
+
+void UsageSampler::skip_samples_before(MonotonicTime time) {
+  while (next_sample_time_ < time) {
+    next_sample_time_ = window_.start + get_sample_offset(plan_, ++next_index_);
   }
 }
 

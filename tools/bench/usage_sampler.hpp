@@ -19,7 +19,10 @@ class UsageSampler {
                Results& results);
 
   MonotonicTime get_next_sample_time() const { return next_sample_time_; }
+  // Stores every sample that is due at `now`, because the report sums each one over all nodes.
   void take_sample(MonotonicTime now);
+  // The node was no part of the run until `time`.
+  void skip_samples_before(MonotonicTime time);
 
  private:
   struct Counters {

@@ -1,5 +1,7 @@
 #include "bench/workloads/arrivals.hpp"
 
+#include <utility>
+
 #include "bench/clock.hpp"
 
 namespace interlock::bench {
@@ -45,7 +47,8 @@ class OpenLoop final : public Source {
         generate_(std::move(generate)) {}
 
   MonotonicTime get_next_start() const override {
-    return sessions_.has_free_session() && next_start_ < context_.end_time ? next_start_ : kNever;
+    const MonotonicTime end_time = std::min(context_.end_time, departure_time_);
+    return sessions_.has_free_session() && next_start_ < end_time ? next_start_ : kNever;
   }
 
   bool fill_script(Script& script, MonotonicTime /*now*/) override {
@@ -61,13 +64,17 @@ class OpenLoop final : public Source {
   }
 
   void update_cluster_state(const ClusterState& state, MonotonicTime now) override {
-    sessions_.divide_sessions(state.active_nodes);
-    share_count_ = std::popcount(state.active_nodes) * context_.plan.worker_count;
     if ((state.active_nodes & get_node_bit(context_.node)) == 0) {
-      next_start_ = kNever;
-    } else if (next_start_ == kNever) {
-      draw_next_start(has_started_ ? now : context_.start_time);
-    } else if (next_start_ < state.resume_time) {
+      // A leaving node keeps its sessions for the transactions that have already arrived.
+      departure_time_ = std::min(departure_time_, now);
+    } else {
+      sessions_.divide_sessions(state.active_nodes);
+      share_count_ = std::popcount(state.active_nodes) * context_.plan.worker_count;
+      if (std::exchange(departure_time_, kNever) != kNever || !has_started_) {
+        draw_next_start(has_started_ ? now : context_.start_time);
+      }
+    }
+    if (next_start_ < state.resume_time) {
       draw_next_start(state.resume_time);
     }
     has_started_ = true;
@@ -95,6 +102,7 @@ class OpenLoop final : public Source {
   Random time_random_ = context_.make_random(arrival_times);
   std::uint32_t share_count_ = 0;
   MonotonicTime next_start_ = kNever;
+  MonotonicTime departure_time_ = kNever;  // kNever while the node is active.
   bool has_started_ = false;
 };
 

@@ -190,6 +190,20 @@ TEST(OpenLoopTest, KeepsTheIntendedStartWhileNoSessionIsFree) {
   EXPECT_LT(script.start_time, kOrigin + 1s);
 }
 
+TEST(OpenLoopTest, LeavingNodeStartsTransactionsThatHaveArrived) {
+  const Plan plan = make_test_plan(WorkloadKind::ticketing);
+  const SourceList sources = make_load_sources(make_context(plan, 0));
+  sources.front()->update_cluster_state({.active_nodes = kFourNodes}, kOrigin);
+  sources.front()->update_cluster_state({.active_nodes = 0b1110}, kOrigin + 2s);
+  std::size_t started_count = 0;
+  for (Script script; sources.front()->get_next_start() != kNever; script.clear_steps()) {
+    ASSERT_TRUE(sources.front()->fill_script(script, kOrigin + 2s));
+    sources.front()->end_script(script, true);
+    ++started_count;
+  }
+  EXPECT_EQ(started_count, collect_main_scripts(plan, 0, kFourNodes).size());
+}
+
 TEST(OpenLoopTest, FollowsTheRateOfEachPhase) {
   Plan plan = make_test_plan(WorkloadKind::ticketing);
   plan.phases = {{0s, 500ms, plan.offered_rate}, {500ms, 1s, 1}, {1s, 2s, 600'000}};
