@@ -62,7 +62,7 @@ def flood_nodes(cluster, command):
     assert min(sender.result() for sender in senders) > 0
 
 
-def throttle_master(cluster, counters, refusal_count):
+def throttle_master(cluster, resource, counters, refusal_count):
     """Lets the master run a tenth of the time, until `counters` have risen by `refusal_count`."""
     def get_refusal_count():
         return sum(info[counter] for info in map(cluster.get_info, FLOODED_IDS)
@@ -73,6 +73,7 @@ def throttle_master(cluster, counters, refusal_count):
         time.sleep(0.09)
         current_count = get_refusal_count()
         cluster.resume_node(MASTER_ID)
+        resource.remove_expired_requests()
         return current_count >= expected_count
 
     expected_count = get_refusal_count() + refusal_count
@@ -94,16 +95,16 @@ def test_excess_requests_are_refused_in_bounded_memory_and_nobody_is_evicted(
         resource = create_queued_resources(cluster, MASTER_ID, FLOODED_IDS)[-1]
         blocker = acquire_lock(cluster, MASTER_ID, NAME, "EX")
         with flood_nodes(cluster, ["LOCK", NAME, "EX", "ASYNC", *options]):
-            throttle_master(cluster, counters, REFUSAL_COUNT // 4)
+            throttle_master(cluster, resource, counters, REFUSAL_COUNT // 4)
             sizes = {process: get_resident_size(process) for process in cluster.nodes.values()}
-            throttle_master(cluster, counters, REFUSAL_COUNT)
+            throttle_master(cluster, resource, counters, REFUSAL_COUNT)
             for process, size in sizes.items():
                 assert get_resident_size(process) - size < max_growth
 
         assert blocker.client.run_command("UNLOCKALL") == 1
         prober = cluster.connect(MASTER_ID)
         wait_until(lambda: prober.can_lock(NAME), "the requests of the flood are gone")
-        resource.verify()
+        resource.verify_after_lasting_failure()
         with CounterLoad(cluster) as load:
             load.verify(cluster.node_ids)
         assert cluster.get_incarnations(cluster.node_ids) == incarnations

@@ -246,18 +246,27 @@ def test_hostile_names_and_labels_stay_text(cluster):
     assert f"PR on {HOSTILE_TEXT}" in labels
 
 
+def take_top_sample(cluster, client, commands, min_request_count):
+    """Repeats `commands`, and returns a sample whose interval has `min_request_count` requests."""
+    for interval_s in (1, 4, 16):
+        arguments = [BINARY, "top", "--config", cluster.config_file, "--json", "--count", "2",
+                     "--limit", "2", "--timeout", "60000", "--interval", str(1000 * interval_s)]
+        with subprocess.Popen(arguments, stdout=subprocess.PIPE) as top:
+            while top.poll() is None:
+                client.run_pipeline(commands)
+            _, sample = map(json.loads, top.stdout)
+        assert top.returncode == 0
+        if sample["total"]["requests_per_s"] * interval_s >= min_request_count:
+            return sample
+    raise AssertionError(f"fewer than {min_request_count} requests in {interval_s} s: {sample}")
+
+
 def test_top_reports_rates_latency_and_the_hottest_resources(cluster):
     cluster.connect(0).acquire_lock("contended", "EX")
     cluster.connect(2, 3).queue_lock("contended", "EX")
-    client = cluster.connect(1)
-    arguments = [BINARY, "top", "--config", cluster.config_file, "--json", "--count", "2",
-                 "--limit", "2", "--timeout", "60000"]
-    with subprocess.Popen(arguments, stdout=subprocess.PIPE) as top:
-        while top.poll() is None:
-            client.run_pipeline([("LOCK", name, "CR") for name in ["hot"] * 8 + ["warm"] * 2]
-                                + [("UNLOCKALL",)])
-        _, sample = map(json.loads, top.stdout)
-    assert top.returncode == 0
+    commands = [("LOCK", name, "CR") for name in ["hot"] * 8 + ["warm"] * 2] + [("UNLOCKALL",)]
+    # One in 512 fast grants is sampled, and 70 samples misrank these names once in a million runs.
+    sample = take_top_sample(cluster, cluster.connect(1), commands * 20, 70 * 512)
     assert list_fields(sample["resources"], "name", "waiting_count") == [
         ("hot", 0), ("warm", 0), ("contended", 1)]
     assert [node["requests_per_s"] > 0 for node in sample["nodes"]] == [False, True, False]

@@ -12,6 +12,11 @@ from support.operator_commands import get_report
 from support.resp import RespClient
 from support.waiting import wait_until
 
+# Seconds. During a lasting failure, a request of this age gets the retryable error.
+MAX_WAIT_IN_FAILURE = 8.5
+# Seconds without a delay, after which a failure has ended.
+MIN_HEALTHY_TIME = 2.0
+
 
 def take_outcomes(client):
     """Returns the pushes that the node has sent so far, without the blocking notices."""
@@ -58,6 +63,7 @@ class QueuedResource:
                                          ("CONVERT", self.holder.lock_id, "PR")])
         converters = [acquire_lock(cluster, node_id, name, "NL")
                       for node_id in generator.choices(survivor_ids, k=2)][::-1]
+        self._earliest_expiry_time = time.monotonic() + MAX_WAIT_IN_FAILURE
         waiters = [queue_lock(cluster, node_id, name, "EX")
                    for node_id in generator.choices(survivor_ids, k=3)]
         for converter in converters:
@@ -66,9 +72,26 @@ class QueuedResource:
         self.is_on_master = self._prober.run_command("LOCATE", name) == [master_id, master_id]
         assert self.is_on_master or may_move
 
+    def remove_expired_requests(self):
+        """Call this often in a failure that may last. Fails at any early or other outcome."""
+        for lock in self.queue.copy():
+            if lock.client.has_input() and (outcomes := take_outcomes(lock.client)):
+                assert time.monotonic() >= self._earliest_expiry_time, f"early {outcomes}"
+                assert outcomes == [("failed", lock.lock_id, "TRYAGAIN")]
+                assert isinstance(lock.client.run_command("UNLOCKALL"), int)
+                self.queue.remove(lock)
+
+    def verify_after_lasting_failure(self):
+        """Like verify(), for the requests that the ended failure has not made expire."""
+        if time.monotonic() + MIN_HEALTHY_TIME >= self._earliest_expiry_time:
+            time.sleep(MIN_HEALTHY_TIME)
+            self.remove_expired_requests()
+        self.verify()
+
     def verify(self):
         """Checks that the holder still excludes, then serves the queue and checks its order."""
-        assert not self._prober.can_lock(self._name, "CR"), f"{self._name} lost its queue"
+        probe_mode = "CR" if self.queue else "EX"
+        assert not self._prober.can_lock(self._name, probe_mode), f"{self._name} lost its queue"
         assert take_outcomes(self.holder.client) == [], f"{self._name} lost its holder"
         assert self._take_queue_outcomes(0) == {}, f"{self._name} lost its holder"
         previous = self.holder
