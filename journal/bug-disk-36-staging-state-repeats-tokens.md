@@ -13,7 +13,7 @@ with half of the nodes' files lost, and relied on that image's `disk.state`, whi
 
 **Cost.** With stopped nodes, the token is also needed for an image that predates a move, or a restore whose image is gone. Their state files then look like a drill's.
 
-**Limit.** A node that is started on a drill's state file reports it as its own, so the manual says to delete those files.
+A node that is started on a drill's state file is [DISK-48](bug-disk-48-node-on-staging-state.md).
 
 **Mistake.** The first fix trusted every file for an empty image, which has no history to compare. An independent model's review found that (`--format`).
 Each acceptance adds 10,000 to the sequence, so only files below that, which no drill can leave, now count there.

@@ -9,4 +9,20 @@ the manual lets outlast a client, and no assertion changed.
 It is nearly always the deadlock's handoff that is missing. That request counts only if it is made within 2 s, so a stall of 1 s would explain it,
 and such stalls occurred. This is unconfirmed: 32 runs on the same CPUs without other load all passed, and 32 at once starved the disk services.
 
-No test is marked as expected to fail, because the failure needs a saturated host.
+## Failures with 30 to 58% CPU steal
+
+Two were bugs of `bench`: [OPS-28](bug-ops-28-partial-usage-samples.md) and [OPS-29](bug-ops-29-leave-drops-arrivals.md). Two tests were wrong:
+
+- **`test_top_reports_rates_latency_and_the_hottest_resources`** ranked two names from one second of load, although one in 512 fast grants is sampled.
+  It now pipelines more commands, and lengthens the interval until the nodes' exact counters show enough requests. Its assertions are the same.
+- **`test_excess_requests_are_refused_in_bounded_memory_and_nobody_is_evicted`** ("lost its queue") throttles a master until 1.25 million requests are refused,
+  which took 10 to 25 s on such a host. Its queued requests then get `retryable` at an age of 8.5 s, as the guarantees say. The test now watches them in each
+  cycle, and accepts only that outcome, and only from that age. The holder and the order of the others are checked as before.
+
+**What remains.** The tests of `bench` inject faults at fixed times, with the default timing.
+
+- A gap of one lease period between two reads of the heartbeats restarts the observation. So recurring stalls can prevent the eviction that
+  `test_failed_node_is_recovered_and_rejoins` expects within 3.5 s. That CI run kept no log, so this cause is inferred. Keeping the ages across a gap would count a disk's stalls
+  against healthy nodes. `tests/bugs/operator/recurring_stalls_postpone_eviction.py` is an expected failure.
+- A worker whose completion queue is behind for 500 ms gets `retryable` (`queue_overload`), which `test_workload_keeps_every_promise` forbids.
+  With 40% of four CPUs taken away, `deadlocks` had 727 and 816 of them.

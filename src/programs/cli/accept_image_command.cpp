@@ -82,6 +82,7 @@ Status run_acceptance(const AcceptanceOptions& options) {
   const Result<AcceptanceSurvey> survey =
       survey_before_acceptance(*config, options.highest_token.has_value());
   INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  INTERLOCK_RETURN_IF_ERROR(verify_service_stopped(*config));
   const disk::ImageOptions image = disk::make_image_options(*config, options.config_file);
   const FileOwner owner = find_service_owner(*config, image);
   const auto edit_metadata = [&](const disk::PreviousImage& previous,

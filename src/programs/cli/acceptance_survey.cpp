@@ -121,6 +121,9 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
       survey.newest_record = {report.record_revision, report.record};
       survey.record_image_id = report.disk_position.image_id;
     }
+    if (report.record_revision != 0 && report.disk_position.image_id != 0) {
+      survey.used_image_ids.push_back(report.disk_position.image_id);
+    }
     survey.has_reported_position |= report.disk_position.image_id != 0;
     if (const disk::ImagePosition position = select_node_position(report, stored);
         position.image_id != 0) {
@@ -158,7 +161,7 @@ Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey
     const bool has_file = stored != survey.stored_image_ids.end() && admin::is_local_node(node);
     if (has_file && is_own_image(stored->second)) {
       local_nodes |= find_nodes_on_host(config, node.address.host);
-    } else if (!has_answered || reported->second == 0) {
+    } else if (!has_answered || reported->second == 0 || !is_own_image(reported->second)) {
       stateless_nodes |= bit;
       unrelated_nodes |= has_file ? bit : 0;
     }
@@ -183,6 +186,22 @@ Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey
                     admin::format_nodes(stateless_nodes)));
   }
   return {};
+}
+
+Status verify_service_stopped(const ClusterConfig& config) {
+  // RecordClient would repeat a refused connection until its timeout.
+  const auto answers =
+      request_node_reports(config, {{.address = config.disk.address}}, kPositionTimeout);
+  INTERLOCK_RETURN_IF_ERROR(answers.get_status());
+  if (answers->front().get_status().get_code() == admin::kConnectionRefusedCode ||
+      !admin::RecordClient(config, kNodeTimeout).read_record().is_ok()) {
+    return {};
+  }
+  return {
+      StatusCode::conflict,
+      fmt::format("cannot replace the cluster's image: another disk service is using it, at {}. "
+                  "Stop that service, and run this command on its host",
+                  format_address(config.disk.address))};
 }
 
 Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config) {

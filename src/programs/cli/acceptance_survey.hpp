@@ -20,6 +20,8 @@ struct AcceptanceSurvey {
   std::uint64_t record_image_id = 0;          // The image from which newest_record was read, or 0.
   // The image of each node that has answered, or 0 if it has no position.
   std::map<NodeId, std::uint64_t> reported_image_ids;
+  // Those that the node's process has read. Any other comes from a state file, maybe a drill's.
+  std::vector<std::uint64_t> used_image_ids;
   std::map<NodeId, std::uint64_t> stored_image_ids;  // Of this host's state files of nodes.
 };
 
@@ -37,6 +39,10 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
 // ID satisfies `is_own_image`.
 Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey& survey,
                              const std::function<bool(std::uint64_t)>& is_own_image);
+
+// Fails if a disk service answers at `disk.address`. The image's file lock does not show one that
+// runs on another host, or on a renamed image.
+Status verify_service_stopped(const ClusterConfig& config);
 
 // Returns the position of each node that has one: its answer, or else its state file on this host.
 Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config);

@@ -47,11 +47,10 @@ bool is_own_image(const AcceptanceSurvey& survey, const disk::ImageMetadata& pre
     return other_id == image_id ||
            (continues_image(previous, image_id) && continues_image(previous, other_id));
   };
-  return (accepted.record.revision == 0 && !survey.has_reported_position &&
+  return (accepted.record.revision == 0 && survey.used_image_ids.empty() &&
           survey.highest_sequence < kUnrecordedUpdateCount) ||
          continues_image(accepted, image_id) || is_related(accepted.image_id) ||
-         std::ranges::any_of(survey.reported_image_ids,
-                             [&](const auto& entry) { return is_related(entry.second); });
+         std::ranges::any_of(survey.used_image_ids, is_related);
 }
 
 MembershipRecord select_newest_record(const ClusterConfig& config, const AcceptanceSurvey& survey,

@@ -3,6 +3,7 @@
 The nodes are paused for 0.4 s from the start of the command, which widens the interval until they
 read the record. The service and its files are lost when the command returns.
 admit, drain: the same for `admit`, and for `drain --no-wait`.
+--silent: the nodes stay paused until the loss (DISK-47).
 --control: the loss follows 1 s later.
 """
 
@@ -18,6 +19,7 @@ COMMAND, STATUS_FIELD, EXPECTED_NODES = {
     "evict": (("evict", 2, "--keep-out"), "kept_out_nodes", [2]),
     "admit": (("admit", 2), "kept_out_nodes", []),
     "drain": (("drain", 2, "--no-wait"), "drained_nodes", [2])}[sys.argv[1]]
+IS_SILENT = "--silent" in sys.argv and not IS_CONTROL
 
 
 def lose_image_after_command():
@@ -28,13 +30,17 @@ def lose_image_after_command():
             time.sleep(2)
         for node_id in range(3):
             cluster.pause_node(node_id)
-            threading.Timer(0.4, cluster.resume_node, [node_id]).start()
+            if not IS_SILENT:
+                threading.Timer(0.4, cluster.resume_node, [node_id]).start()
         run_checked_command(cluster, *COMMAND)
         time.sleep(1 if IS_CONTROL else 0)
         cluster.disk.kill()
         cluster.disk.wait()
         for name in ("disk.img", "disk.state"):
             (cluster.directory / name).unlink()
+        if IS_SILENT:
+            for node_id in range(3):
+                cluster.resume_node(node_id)
         time.sleep(1)
         run_checked_command(cluster, "restore", cluster.directory / "backup")
         start_disk(cluster)

@@ -3,6 +3,7 @@
 Production is stopped and its files are lost. The standby host has the files of an earlier drill.
 --remote: production's nodes have the addresses of other hosts, and the backup is the drill's own.
 --service-file: only the drill's disk.state is left, and the nodes run without state files.
+--started: production's node is started on the drill's state file.
 --format: `accept-image --format` replaces the restore.
 --control: the drill's files are deleted.
 """
@@ -56,9 +57,10 @@ def restore_on_standby():
             backup_file, address = standby.directory / "backup", "192.0.2.1:7000"
         if "--service-file" in sys.argv:
             delete_state(standby, ["node-0.state"])
+        if "--service-file" in sys.argv or "--started" in sys.argv:
             standby.start_node(0)
             assert wait_until(
-                lambda: "joining" in standby.run_operator_command("status").stdout, 10)
+                lambda: "joining" in standby.run_operator_command("status").stdout, 60)
         edit_configs(standby, local_address, address)
         command = ("restore", backup_file)
         if "--format" in sys.argv:

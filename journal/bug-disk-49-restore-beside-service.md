@@ -1,0 +1,15 @@
+# DISK-49: `restore` succeeded beside a running service
+
+**Found by.** An independent model's test of the operator's tools.
+
+**Symptom.** On another host, or after a rename of the served image, `restore` said that every incarnation was fenced. The members kept running, and
+after the rename a later durable write was lost at the service's next start.
+
+**Cause.** Only the lock of the file at `disk.image_file` showed a running service.
+
+**Fix.** Before they change anything, `restore` and `accept-image` fail if a service at `disk.address` returns the record. An accepted connection
+does not suffice, since a proxy may outlive the service. A check under the file's lock came too late: `--format` had already created an empty image.
+
+**Test.** `tests/bugs/operator/restore_beside_running_service.py`.
+
+**Cost.** 4 s if the address neither refuses nor answers. A service that is silent so long is taken for stopped, as in DISK-31.
