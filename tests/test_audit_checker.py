@@ -349,6 +349,21 @@ def test_commit_rate_recovers_within_two_seconds(tmp_path, counts_after_fault, i
     assert ("commit_recovery" in violations) == is_violation
 
 
+@pytest.mark.parametrize("counts_after_fault, evictable, is_violation", [
+    ([0] * 10 + [100] * 5 + [0] * 30, [0], False),
+    ([0] * 10 + [100] * 5 + [0] * 30, [1], True),
+    ([85] * 45, [0], True),
+    ([0] * 55, [0], True),
+])
+def test_stall_in_later_fault_of_a_survivor_is_no_recovery_time(tmp_path, counts_after_fault,
+                                                                evictable, is_violation):
+    counts = [100] * 200 + [0] * 10 + counts_after_fault + [100] * 100  # One for each 100 ms.
+    history = [f"commits {index * 100_000 + 50_000} {count}" for index, count in enumerate(counts)]
+    faults = [create_fault("crash", 20, 21), create_fault("even_partition", 22.5, 25.5, evictable)]
+    violations = check_histories(tmp_path, [history], faults=faults)
+    assert ("commit_recovery" in violations) == is_violation
+
+
 def test_no_helper_method_is_taken_for_a_fault_kind():
     for kind in FAULT_KINDS:
         method = getattr(FaultInjector, f"inject_{kind}")

@@ -79,6 +79,11 @@ def check_commit_recovery(report: Report) -> None:
         if survivors:
             timeline = build_timeline(survivors)
             seconds = timeline.measure_recovery(fault)
+            recovery_end = fault.end + seconds
+            # A stall in a later fault that affects a survivor belongs to that fault.
+            seconds -= sum(timeline.measure_stall(later.start, min(later.end, recovery_end))
+                           for later in report.run.faults if later.start >= fault.end
+                           and survivors.intersection(later.evictable))
             report.verify("commit_recovery", seconds <= limit, f"{seconds} s after", fault)
             report.record_worst("recovery", fault.kind, seconds)
             report.record_worst("stall", fault.kind,
