@@ -11,6 +11,8 @@ locks and is not leaving, unless they have crashed. It leaves instead, so the fa
 
 **Rejected.** A wait for the evicted node's rejoin covers only short faults, and delays the stop of a cluster.
 
+**Review.** It caused [NODE-38](bug-node-38-leaving-winner.md). Since that fix, it loses such a partition.
+
 **Limit.** A leave that begins after the eviction was decided is the stop of the last member.
 
 **Tests.** `tests/bugs/recovery/leaving_node_evicts_last_peer.py`, `LeavingMemberKeepsLastPausedPeer` and `LeavingMemberKeepsLastUnreachablePeer`.

@@ -65,20 +65,17 @@ class EvictionDecider {
                                                    input_.heartbeats.get_lapse_score(node)));
       });
     }
-    if (!input_.is_leaving_with_state) {
+    if (!input_.own_slot.has_announced_leave || !input_.has_replicated_entries) {
       return victims;
     }
-    const NodeMask remaining_nodes = select_peers([&](NodeId node) {
-      const HeartbeatSlot& slot = input_.heartbeats.get_slot(node);
-      return slot.has_replicated_state && !slot.has_announced_leave;
-    });
-    return (remaining_nodes & ~victims) != 0 ? victims : victims & ~remaining_nodes;
+    return (remaining_nodes_ & ~victims) != 0 ? victims : victims & ~remaining_nodes_;
   }
 
   void add_report(NodeId reporter, const HeartbeatSlot& slot) {
     const NodeMask reporter_bit = get_node_bit(reporter);
     established_nodes_ |= slot.is_established ? reporter_bit : 0;
     nodes_with_state_ |= slot.has_replicated_state ? reporter_bit : 0;
+    remaining_nodes_ |= slot.has_replicated_state && !slot.has_announced_leave ? reporter_bit : 0;
     const bool is_running =
         reporter == own_node_ || input_.heartbeats.get_running_duration(reporter).has_value();
     const NodeMask reported_nodes = slot.silent_nodes | slot.refusing_nodes;
@@ -181,10 +178,15 @@ class EvictionDecider {
   }
 
   // The established members decide among themselves, so no number of others displaces one. Without
-  // one, those with the replicated state decide.
+  // one, those with the replicated state decide. A group of leaving members does not win where
+  // filter_victims() would keep it from evicting.
   NodeMask find_winning_group() const {
-    const NodeMask candidates = established_nodes_ != 0 ? established_nodes_ : nodes_with_state_;
-    const NodeMask core = find_largest_connected_group(broken_links_, candidates);
+    NodeMask candidates = established_nodes_ != 0 ? established_nodes_ : nodes_with_state_;
+    NodeMask core = find_largest_connected_group(broken_links_, candidates);
+    if (input_.has_replicated_entries && remaining_nodes_ != 0 && (core & remaining_nodes_) == 0) {
+      candidates = remaining_nodes_;
+      core = find_largest_connected_group(broken_links_, candidates);
+    }
     NodeMask unestablished_nodes = nodes_ & ~candidates;
     visit_nodes(core, [&](NodeId node) { unestablished_nodes &= ~broken_links_[node]; });
     return core | find_largest_connected_group(broken_links_, unestablished_nodes);
@@ -232,6 +234,7 @@ class EvictionDecider {
   const NodeMask nodes_;
   NodeMask established_nodes_ = 0;
   NodeMask nodes_with_state_ = 0;
+  NodeMask remaining_nodes_ = 0;  // Those of nodes_with_state_ that have announced no leave.
   BrokenLinks broken_links_{};
   std::array<NodeMask, kMaxNodeCount> refused_nodes_{};  // Element i: those that node i refused.
   bool has_timed_out_link_ = false;

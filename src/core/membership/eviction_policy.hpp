@@ -16,9 +16,8 @@ struct EvictionInput {
   const HeartbeatSlot& own_slot;  // As this node would write it at `now`.
   const HeartbeatMonitor& heartbeats;
   const PeerMonitor& peers;
-  Duration renewal_latency;  // Of this node.
-  // This node has announced its leave, and its replicated state is not empty.
-  bool is_leaving_with_state = false;
+  Duration renewal_latency;             // Of this node.
+  bool has_replicated_entries = false;  // See MembershipListener.
 };
 
 struct EvictionPlan {

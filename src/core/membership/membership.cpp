@@ -412,9 +412,9 @@ bool MembershipAgent::has_contacted_older_members() const {
 }
 
 void MembershipAgent::plan_evictions(MonotonicTime now) {
-  eviction_plan_ = decide_evictions(
-      {now, timing_, view_, make_own_slot(now), heartbeats_, peers_, lease_.get_renewal_latency(),
-       leave_announcement_time_ != kNever && listener_.has_replicated_entries()});
+  eviction_plan_ =
+      decide_evictions({now, timing_, view_, make_own_slot(now), heartbeats_, peers_,
+                        lease_.get_renewal_latency(), listener_.has_replicated_entries()});
   if (eviction_plan_.evictions.empty()) {
     eviction_time_ = kNever;
     return;

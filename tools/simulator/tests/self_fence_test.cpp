@@ -46,11 +46,14 @@ class SelfFenceTest : public testing::TestWithParam<int> {
     saved_registries_[node] = cluster_.call_engine(node, std::mem_fn(&Engine::take_registry));
     cluster_.crash_node(node, /*refuses_connections=*/true);
   }
-  void prepare_leave(NodeId node, Duration grace_period = {}) {
+  void announce_leave(NodeId node) {
     cluster_.call_engine(node, [](Engine& engine) {
       engine.announce_leave();
       return true;
     });
+  }
+  void prepare_leave(NodeId node, Duration grace_period = {}) {
+    announce_leave(node);
     run_for(grace_period);
     for (int count = 0; !cluster_.call_engine(node, std::mem_fn(&Engine::try_prepare_leave));
          ++count) {
@@ -270,11 +273,27 @@ TEST_P(SelfFenceTest, LeavingMemberKeepsLastPausedPeer) {
 TEST_P(SelfFenceTest, LeavingMemberKeepsLastUnreachablePeer) {
   cluster_.get_network().hold_link(0, 1);
   cluster_.get_network().hold_link(1, 0);
-  prepare_leave(0, 1500ms + std::chrono::milliseconds(GetParam()));
-  cluster_.leave_cluster(0);
+  announce_leave(0);
+  run_for(1500ms);
+  ASSERT_TRUE(cluster_.is_active_member(1));
+  EXPECT_EQ(cluster_.get_engine(1).get_membership().get_view().nodes, 0b010);
   cluster_.start_node(2);
   cluster_.get_scheduler().schedule_after(3s, [this] { cluster_.leave_cluster(1); });
   verify_orphan_count(kLockCount);
+}
+
+TEST_P(SelfFenceTest, LeavingMemberDelaysNoPartitionDecision) {
+  cluster_.start_node(2);
+  run_for(2s);
+  announce_leave(0);
+  run_for_delay();
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster_.get_network().hold_link(node, (node + 1) % 3);
+    cluster_.get_network().hold_link(node, (node + 2) % 3);
+  }
+  run_for(1500ms);
+  ASSERT_TRUE(cluster_.is_active_member(1));
+  EXPECT_EQ(cluster_.get_engine(1).get_membership().get_view().nodes, 0b010);
 }
 
 TEST_P(SelfFenceTest, JoinerToleratesSilentOnlyMember) {
