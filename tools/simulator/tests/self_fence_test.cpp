@@ -316,6 +316,19 @@ TEST_P(SelfFenceTest, JoinerEvictsSilentOnlyMemberAfterOutageTimeout) {
   verify_orphan_count(0);
 }
 
+TEST_P(SelfFenceTest, PausesOfJoinerDoNotRestartOutageTimeout) {
+  remove_node(1);
+  cluster_.crash_node(0, /*refuses_connections=*/false);
+  cluster_.start_node(2);
+  for (int count = 0; count < 3; ++count) {
+    run_for(3s);
+    cluster_.pause_node(2);
+    run_for(500ms);
+    cluster_.resume_node(2);
+  }
+  EXPECT_EQ(cluster_.get_engine(2).get_membership().get_view().nodes, 0b100);
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, SelfFenceTest, testing::Values(0, 1, 2, 5, 20, 60, 350, 1200));
 
 }  // namespace
