@@ -70,6 +70,12 @@ class EvictionDecider {
     return (remaining_nodes_ & ~victims) != 0 ? victims : victims & ~remaining_nodes_;
   }
 
+  // Whether all of `group` is leaving, while another member could keep the replicated state.
+  bool would_lose_state(NodeMask group) const {
+    return input_.has_replicated_entries && remaining_nodes_ != 0 &&
+           (group & remaining_nodes_) == 0;
+  }
+
   void add_report(NodeId reporter, const HeartbeatSlot& slot) {
     const NodeMask reporter_bit = get_node_bit(reporter);
     established_nodes_ |= slot.is_established ? reporter_bit : 0;
@@ -111,8 +117,9 @@ class EvictionDecider {
     const NodeMask voters = established_nodes_ | (input_.own_slot.contacted_nodes & nodes_);
     const NodeMask group = own_bit_ | input_.peers.get_nodes_active_since_refusal(
                                           node, nodes_ & ~input_.own_slot.refusing_nodes);
-    return 2 * std::popcount(refused_nodes_[node] & established_nodes_ & group) >
-           std::popcount(voters);
+    const NodeMask refused_nodes = refused_nodes_[node] & established_nodes_ & group;
+    return 2 * std::popcount(refused_nodes) > std::popcount(voters) &&
+           !would_lose_state(refused_nodes);
   }
 
   // Whether `node`, which has had no lease for `duration`, is within kSharedOutageTimeout.
@@ -186,7 +193,7 @@ class EvictionDecider {
   NodeMask find_winning_group() const {
     NodeMask candidates = established_nodes_ != 0 ? established_nodes_ : nodes_with_state_;
     NodeMask core = find_largest_connected_group(broken_links_, candidates);
-    if (input_.has_replicated_entries && remaining_nodes_ != 0 && (core & remaining_nodes_) == 0) {
+    if (would_lose_state(core)) {
       candidates = remaining_nodes_;
       core = find_largest_connected_group(broken_links_, candidates);
     }
