@@ -164,12 +164,15 @@ Duration JoinPolicy::get_restart_timeout(NodeId node) const {
 // No timeout proves that its process has ended; only a new start of that node or an operator does.
 JoinDecision JoinPolicy::decide_restart_wait(const MembershipRecord& record) {
   const MemberEntry* const own_entry = record.find_member(config_.node);
-  const bool is_restarting = own_entry != nullptr && own_entry->is_restarting;
+  if (own_entry != nullptr && own_entry->is_restarting && !replaces_saved_incarnation_) {
+    return {JoinAction::cancel_restart,
+            "waiting for the disk service to record that this process has no persistent locks"};
+  }
   for (const MemberEntry& member : record.members) {
     const NodeId node = get_node(member.id);
     if (member.is_restarting && node != config_.node && !replaces_saved_incarnation_) {
       restart_wait_ = std::max(restart_wait_, get_restart_timeout(node));
-      return {is_restarting ? JoinAction::cancel_restart : JoinAction::wait,
+      return {JoinAction::wait,
               fmt::format("waiting for node {0} to rejoin with the persistent locks; if its "
                           "process has ended, start it or run `interlock evict {0}`",
                           node)};

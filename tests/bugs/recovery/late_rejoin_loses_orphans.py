@@ -3,6 +3,7 @@
 With fence agents, node 0 rejoins only after its clients have exited. One exits 13 s after node 2
 has started. With --control, it exits before the self-fence.
 --evict kills node 0 instead. Node 2 must then join without the locks after `interlock evict 0`.
+--restart starts a new process of node 0 in place of that command.
 --leave makes node 2 a member before the self-fence, and stops it before the client exits.
 """
 
@@ -79,10 +80,13 @@ def reproduce():
         wait_for_log(cluster, 0, "adopted write locks")
         if "--leave" in sys.argv:
             cluster.stop_node(2, signal.SIGTERM)
-        elif "--evict" in sys.argv:
+        elif "--evict" in sys.argv or "--restart" in sys.argv:
             cluster.stop_node(0)
             cluster.start_node(2)
-            cluster.run_operator_command("evict", 0)
+            if "--evict" in sys.argv:
+                cluster.run_operator_command("evict", 0)
+            else:
+                cluster.start_node(0)
             return not wait_until(has_joined, 30), f"node 2 has joined: {has_joined()}"
         else:
             cluster.start_node(2)
