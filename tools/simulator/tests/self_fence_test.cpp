@@ -329,6 +329,25 @@ TEST_P(SelfFenceTest, PausesOfJoinerDoNotRestartOutageTimeout) {
   EXPECT_EQ(cluster_.get_engine(2).get_membership().get_view().nodes, 0b100);
 }
 
+TEST_P(SelfFenceTest, LeavingMajorityKeepsRefusingPeer) {
+  cluster_.start_node(2);
+  run_for(2s);
+  const MemberId member = cluster_.get_engine(2).get_membership().get_self();
+  for (NodeId node = 0; node < 2; ++node) {
+    announce_leave(node);
+    cluster_.get_network().hold_link(node, 2);
+    cluster_.get_network().hold_link(2, node);
+  }
+  run_for(100ms);
+  for (NodeId node = 0; node < 2; ++node) {
+    cluster_.call_engine(node, [member](Engine& engine) {
+      engine.record_connection_refused(member);
+      return true;
+    });
+  }
+  verify_orphan_count(kLockCount);
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, SelfFenceTest, testing::Values(0, 1, 2, 5, 20, 60, 350, 1200));
 
 }  // namespace
