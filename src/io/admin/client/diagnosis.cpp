@@ -119,6 +119,15 @@ class Diagnoser {
                   fmt::format("this command cannot query the version that runs on {}; use that "
                               "version's command, or stop and upgrade every process together",
                               format_nodes(incompatible_nodes)));
+    } else if (const auto entry =
+                   std::ranges::find(record_.members, true, &MemberEntry::is_restarting);
+               members_.empty() && entry != record_.members.end()) {
+      add_problem(
+          "no_members", 0,
+          fmt::format(
+              "no member answers; node {0} has fenced itself, and the others wait for its "
+              "persistent locks. If its process has ended, start it or run `interlock evict {0}`",
+              get_node(entry->id)));
     } else if (members_.empty()) {
       const NodeMask listed_nodes = record_.get_member_nodes();
       add_problem("no_members", 0,
