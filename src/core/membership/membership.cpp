@@ -494,6 +494,9 @@ void MembershipAgent::install_view(MonotonicTime now) {
   fencer_.set_departures(now, get_record());
   host_fencer_.install_record(now, get_record(), self_);
   update_restart_deadlines(now);
+  if (blocks_joins_) {  // The disk answers, but other leaving members may keep winning the swap.
+    leave_deadline_ = now + config_.timing.get_leave_timeout();
+  }
   claimed_departures_.clear();
   std::erase_if(released_departures_, [&](MemberId member) {
     const auto departure = std::ranges::find(view_.departures, member, &Departure::member);

@@ -348,6 +348,16 @@ TEST_P(SelfFenceTest, LeavingMajorityKeepsRefusingPeer) {
   verify_orphan_count(kLockCount);
 }
 
+TEST_P(SelfFenceTest, NewRecordRestartsTimeoutOfJoinBlock) {
+  prepare_leave(0);
+  run_for(2s);
+  prepare_leave(1);
+  run_for(2s);
+  EXPECT_TRUE(cluster_.is_active_member(0));
+  run_for(2s);
+  EXPECT_FALSE(cluster_.is_active_member(0));
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, SelfFenceTest, testing::Values(0, 1, 2, 5, 20, 60, 350, 1200));
 
 }  // namespace
