@@ -16,10 +16,13 @@ started a full garbage collection. That visited 70 objects per queued task.
 | Also no `Call` | 0.04 to 1.2 s, like 0.3.1, depending on when the last collection ran |
 | Also fewer objects | 0.04 to 0.13 s, and up to 0.34 s beside a busy loop on each CPU |
 
+**Failed attempt.** With one slice per iteration, a model's review found cycles of 3 s beside 50 ms of other work in each iteration.
+A late update now continues for as long as it was delayed, up to 50 ms: `test_update_takes_few_iterations_of_a_busy_loop`.
+
 **Tests.** `tests/bugs/clients/queued_child_tasks_stall_event_loop.py`, `test_update_of_many_waits_runs_in_slices` and
 `test_queued_task_adds_few_objects_to_a_garbage_collection`.
 
-**Cost.** An update of 5,000 waits takes 40 iterations of the loop.
+**Cost.** An update of 5,000 waits takes up to 40 iterations of the loop.
 
 **Limits.** A full collection still grows with the tasks. So does the step in which a parent stops awaiting queued children, by about 20 µs for each:
 [CLIENT-44](bug-client-44-stale-group.md) needs every `LOCK.UNDEPEND` before the parent resumes.

@@ -254,6 +254,28 @@ def test_update_of_many_waits_runs_in_slices():
     assert all(wait.outer_dependents == {transaction} for wait in waits)
 
 
+def test_update_takes_few_iterations_of_a_busy_loop(cluster, monkeypatch):
+    """The loop's clock advances only between iterations, by 1 s."""
+    async def run_test():
+        async with aio.connect(cluster.get_socket_file(0)) as client:
+            table, visits = client._connection._channel.protocol.wait_table, []
+            for _ in range(5000):
+                table.add_wait(Scope(lambda: visits.append(None) or []), QueuedWait(None, None))
+            table.get_update_delay()
+            table._update_time = 0
+            loop = asyncio.get_running_loop()
+            now = loop.time()
+            with monkeypatch.context() as patch:
+                patch.setattr(loop, "time", lambda: now)
+                client._connection._watcher.flush_output()
+                for _ in range(3):
+                    now += 1
+                    await asyncio.sleep(0)
+            return len(visits)
+
+    assert asyncio.run(run_test()) >= 5000
+
+
 def test_queued_task_adds_few_objects_to_a_garbage_collection(cluster, name):
     def count_objects():
         gc.collect()

@@ -15,6 +15,9 @@ from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
 from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError
 
+# Seconds for which an update of the waits may continue in one iteration of a busy loop.
+MAX_UPDATE_DURATION = 0.05
+
 
 class _Completion(asyncio.Future[None]):
     """A Call's notify_caller."""
@@ -55,13 +58,20 @@ class _ChannelWatcher:
             channel.shut_down()
             channel.socket.close()
 
-    def update_scopes(self, scopes: Iterable[Scope] | None) -> None:
+    def update_scopes(self, scopes: Iterable[Scope]) -> None:
         update_dependents(self._channel.protocol, scopes)
         self.flush_output()
 
     def _run_update_timer(self) -> None:
+        """Continues for as long as other work has delayed it, so it gets half of a busy loop."""
+        assert self._update_timer is not None
+        now, protocol = self.loop.time(), self._channel.protocol
+        deadline = now + min(now - self._update_timer.when(), MAX_UPDATE_DURATION)
         self._update_timer = None
-        self.update_scopes(None)
+        update_dependents(protocol)
+        while protocol.wait_table.get_update_delay() == 0 and self.loop.time() < deadline:
+            update_dependents(protocol)
+        self.flush_output()
 
     def _read_input(self) -> None:
         self._channel.read_input()

@@ -15,7 +15,7 @@ UPDATE_INTERVAL_PER_WAIT = 0.0002
 MAX_UNFILTERED_DEPENDENCY_COUNT = 256
 # Further waits share the next update, since each would otherwise visit the same outer scopes.
 MAX_IMMEDIATE_WAIT_COUNT = 64
-# The waits that an update visits in one iteration of the event loop.
+# The waits that an update visits before the event loop can run again.
 UPDATE_SLICE_SIZE = 128
 
 
