@@ -10,4 +10,4 @@ Class 2. A model's test gave the lead, and a script then reproduced it.
 
 **Test.** `tests/bugs/clients/group_outlasts_transaction.py`.
 
-**Cost.** If the node refuses that transaction, as in a leave or at `max_transaction_count`, the group ends, and its locks count as cached.
+**Cost.** Each such group attaches its locks again. [API-55](bug-api-55-group-in-leave.md) remains.

@@ -10,4 +10,5 @@ Class 3. A model's review of the fix of [CLIENT-44](bug-client-44-stale-group.md
 
 **Test.** `tests/bugs/clients/undepend_behind_queued_lock.py`.
 
-**Cost.** For each queued request of a pipeline, the node parses up to 256 commands once more.
+**Cost.** For each queued request of a pipeline, the node parses up to 256 commands once more. A later `LOCK.DEPEND` still runs in order,
+so a renewed edge is missing until then. If it overtook a `TXN.END`, it would add a false one.

@@ -93,11 +93,10 @@ Status LockGroups::detach_lock(Transaction& transaction, LockId lock) {
 }
 
 void LockGroups::record_transaction_end() {
-  for (auto entry = groups_.begin(); entry != groups_.end();) {
-    auto& [request_lock, group] = *entry++;
-    if (group.is_part &&
-        !replace_transaction(request_lock, /*is_part=*/false, group.begin_transaction).is_ok()) {
-      end_group(request_lock);
+  for (auto& [request_lock, group] : groups_) {
+    if (std::exchange(group.is_part, false)) {
+      static_cast<void>(
+          replace_transaction(request_lock, /*is_part=*/false, group.begin_transaction));
     }
   }
   for (const LockId lock : std::exchange(attached_locks_, {})) {

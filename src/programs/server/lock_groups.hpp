@@ -36,7 +36,7 @@ class LockGroups {
   Status attach_lock(Transaction& transaction, LockId lock);
   Status detach_lock(Transaction& transaction, LockId lock);
   // The connection's transaction has ended, which has detached its locks. Each group that was a
-  // part of it gets a transaction of its own, or ends if the node refuses one.
+  // part of it gets a transaction of its own, or keeps its ID if the node refuses one.
   void record_transaction_end();
   void remove_lock(LockId lock) { attached_locks_.erase(lock); }
 
