@@ -7,9 +7,11 @@ after the rename a later durable write was lost at the service's next start.
 
 **Cause.** Only the lock of the file at `disk.image_file` showed a running service.
 
-**Fix.** Before they change anything, `restore` and `accept-image` fail if a service at `disk.address` returns the record. An accepted connection
-does not suffice, since a proxy may outlive the service. A check under the file's lock came too late: `--format` had already created an empty image.
+**Fix.** Before they change anything, `restore` and `accept-image` fail if `disk.address` accepts a connection and does not close it without a byte,
+as a proxy without its service does. A check under the file's lock came too late: `--format` had already created an empty image.
 
 **Test.** `tests/bugs/operator/restore_beside_running_service.py`.
 
-**Cost.** 4 s if the address neither refuses nor answers. A service that is silent so long is taken for stopped, as in DISK-31.
+**Cost.** 3 s if the address is unreachable. Its service is then taken for stopped, as in DISK-31.
+
+**Mistake.** The first fix needed an answer, so it missed a paused service. An independent model's review found that (`--paused`).

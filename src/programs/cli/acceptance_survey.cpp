@@ -9,6 +9,7 @@
 #include "admin/node_exchange.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
+#include "disk/tcp_connector.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -82,6 +83,25 @@ bool lists_configured_node(const ClusterConfig& config, const admin::NodeReport&
              return other.key == own.key && other.value == own.value;
            });
   });
+}
+
+// A paused service accepts a connection and stays silent. A proxy without its service closes it.
+bool has_listening_service(const SocketAddress& address) {
+  constexpr int kTimeoutMs = kNodeTimeout / std::chrono::milliseconds(1);
+  disk::TcpConnector connector(address, 2 * kNodeTimeout);
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  Result<posix::FileDescriptor> connection = connector.poll_connection(start_time);
+  if (connection.is_ok() && !connection->is_open()) {
+    pollfd request = connector.get_poll_request();
+    ::poll(&request, 1, kTimeoutMs);
+    connection = connector.poll_connection(start_time);
+  }
+  if (!connection.is_ok() || !connection->is_open()) {
+    return false;
+  }
+  pollfd request{connection->get(), POLLIN};
+  char byte = 0;
+  return ::poll(&request, 1, kTimeoutMs) <= 0 || ::recv(request.fd, &byte, 1, 0) > 0;
 }
 
 }  // namespace
@@ -189,12 +209,8 @@ Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey
 }
 
 Status verify_service_stopped(const ClusterConfig& config) {
-  // RecordClient would repeat a refused connection until its timeout.
-  const auto answers =
-      request_node_reports(config, {{.address = config.disk.address}}, kPositionTimeout);
-  INTERLOCK_RETURN_IF_ERROR(answers.get_status());
-  if (answers->front().get_status().get_code() == admin::kConnectionRefusedCode ||
-      !admin::RecordClient(config, kNodeTimeout).read_record().is_ok()) {
+  const Resolution addresses = wait_for_resolution(config.disk.address);
+  if (!addresses.is_ok() || std::ranges::none_of(*addresses, has_listening_service)) {
     return {};
   }
   return {

@@ -40,7 +40,7 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
 Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey& survey,
                              const std::function<bool(std::uint64_t)>& is_own_image);
 
-// Fails if a disk service answers at `disk.address`. The image's file lock does not show one that
+// Fails if a disk service listens at `disk.address`. The image's file lock does not show one that
 // runs on another host, or on a renamed image.
 Status verify_service_stopped(const ClusterConfig& config);
 
