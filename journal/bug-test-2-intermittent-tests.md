@@ -26,3 +26,5 @@ Two were bugs of `bench`: [OPS-28](bug-ops-28-partial-usage-samples.md) and [OPS
   against healthy nodes. `tests/bugs/operator/recurring_stalls_postpone_eviction.py` is an expected failure.
 - A worker whose completion queue is behind for 500 ms gets `retryable` (`queue_overload`), which `test_workload_keeps_every_promise` forbids.
   With 40% of four CPUs taken away, `deadlocks` had 727 and 816 of them.
+- `test_request_beyond_the_dependency_limit_is_refused` fails if its queued requests reach 8.5 s while the node runs late, as under ThreadSanitizer, which skips it.
+  With 45% steal it took 12 and 19 s. It now adds the same dependencies in one pipeline, and took 5 to 14 s in ten runs.

@@ -300,13 +300,14 @@ def test_request_beyond_the_dependency_limit_is_refused(cluster, name):
     other = cluster.connect(0, protocol=3)
     cluster.connect(1).acquire_lock(name, "EX")
     lock_ids = [other.acquire_lock(name, "NL", "NOTXN") for _ in range(250)]
-    for _ in range(400):
-        request_id = other.queue_lock(name, "PR")
-        assert other.run_command("LOCK.DEPEND", request_id, *lock_ids) == "OK"
+    request_ids = [other.queue_lock(name, "PR") for _ in range(400)]
+    # One pipeline, because each round trip can wait for a deadlock search over the dependencies.
+    commands = [("LOCK.DEPEND", request_id, *lock_ids) for request_id in request_ids]
+    assert other.run_pipeline(commands) == ["OK"] * len(commands)
     with interlock.Client(cluster.get_socket_file(0)) as client, client.begin_transaction():
         with pytest.raises(interlock.TryAgainError):
             client.acquire(name, "PR", timeout=TIMEOUT)
         other.run_command("UNLOCK", lock_ids[0])
-        other.run_command("LOCK.UNDEPEND", request_id, lock_ids[0])
+        other.run_command("LOCK.UNDEPEND", request_ids[-1], lock_ids[0])
         with pytest.raises(interlock.LockTimeoutError):
             client.acquire(name, "PR", timeout=0.3)
