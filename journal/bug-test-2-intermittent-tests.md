@@ -19,6 +19,9 @@ Two were bugs of `bench`: [OPS-28](bug-ops-28-partial-usage-samples.md) and [OPS
   which took 10 to 25 s on such a host. Its queued requests then get `retryable` at an age of 8.5 s, as the guarantees say. The test now watches them in each
   cycle, and accepts only that outcome, and only from that age. The holder and the order of the others are checked as before.
 
+`waits_misses_long_waits.py` once found its report truncated at 20 rows. Rows are per resource and holder, so one sample without holders would make 22.
+It now requests 100.
+
 **What remains.** The tests of `bench` inject faults at fixed times, with the default timing.
 
 - A gap of one lease period between two reads of the heartbeats restarts the observation. So recurring stalls can prevent the eviction that

@@ -31,7 +31,8 @@ def reproduce_fault():
         for client in row_waiters:
             assert client.read_reply().get_code() == "TIMEOUT"
         time.sleep(1.5)
-        report = json.loads(cluster.run_operator_command("waits", "--json").stdout)
+        # A resource has a second row if one of its samples has no holder.
+        report = json.loads(cluster.run_operator_command("waits", "--json", "--limit", 100).stdout)
         assert not report["is_partial"] and not report["is_truncated"], report
         listed_count = len({wait["name"] for wait in report["waits"]} & set(ROW_NAMES))
         logged_count = sum(f'name="{name}"' in cluster.read_log("node-0") for name in ROW_NAMES)
