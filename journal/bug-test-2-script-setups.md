@@ -8,5 +8,8 @@
   start. That hid NODE-9 at 0102b31, whose stall then ended within the setup.
 - **`idle_timeout_after_node_pause.py`** (CLIENT-10) acquired 50 locks in turn. The first sessions were then really idle
   for 500 ms, which the script did not measure. The requests are now concurrent, and their time is measured.
+- **`join_wait_exceeds_join_timeout.py`** (NODE-2) waited 40 s for the eviction that precedes its measurement. That takes 24 s,
+  and a host stall that lets another member's lease lapse restarts it. The setup now waits 180 s. The rejoin still has 70 s.
+- **The short audit** compares commit rates before and after a fault, so other tests' load could fail it. It is now a stage of its own.
 
 No check of a result has changed.

@@ -13,6 +13,8 @@ import time
 from harness import Cluster, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
+# The eviction takes 24 s, and each lapse of another member's lease restarts that time.
+EVICTION_TIMEOUT_S = 180
 
 
 def count_events(cluster, text):
@@ -46,7 +48,7 @@ def reproduce_after_eviction():
         time.sleep(1)
         cluster.disk_proxy.round_trip_s = 0.5
         assert wait_until(
-            lambda: count_events(cluster, " evicted ") != 0, 40
+            lambda: count_events(cluster, " evicted ") != 0, EVICTION_TIMEOUT_S
         ), "node 2 was not evicted"
         cluster.disk_proxy.round_trip_s = 0
         return wait_for_join(cluster, 70)
