@@ -14,7 +14,7 @@ The limit, the thresholds and the test's schedule are unchanged. So is every ver
 
 **Test.** `test_stall_in_later_fault_of_a_survivor_is_no_recovery_time`.
 
-**Cost.** A stall of the first fault that continues through the later one's stall cannot be told from it, and is not counted there.
+**Review.** An independent model showed that the first form also excused a stall that never ended before the later fault. Commits must now have resumed in between.
 
 **What remains** of TEST-2: the normal rate comes from the first seconds of the run. One run failed when the rate fell to a tenth for the rest of the run,
 beside a compiler on the same CPUs of an overloaded host.

@@ -353,6 +353,7 @@ def test_commit_rate_recovers_within_two_seconds(tmp_path, counts_after_fault, i
     ([0] * 10 + [100] * 5 + [0] * 30, [0], False),
     ([0] * 10 + [100] * 5 + [0] * 30, [1], True),
     ([85] * 45, [0], True),
+    ([0] * 45, [0], True),
     ([0] * 55, [0], True),
 ])
 def test_stall_in_later_fault_of_a_survivor_is_no_recovery_time(tmp_path, counts_after_fault,

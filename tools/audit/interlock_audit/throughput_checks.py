@@ -40,6 +40,12 @@ class CommitTimeline:
                 return (index - first_index) / BINS_PER_SECOND
         return float("inf")
 
+    def has_resumed(self, start: float, end: float) -> bool:
+        """Returns whether the rate reaches STALLED_SHARE between two Unix times."""
+        bin_count = min(RECOVERY_WINDOW_BIN_COUNTS)
+        return any(self.get_share(index, bin_count) >= STALLED_SHARE
+                   for index in range(get_bin_index(start), get_bin_index(end) - bin_count + 1))
+
     def measure_stall(self, start: float, end: float) -> float:
         """Returns the longest period between two Unix times with less than STALLED_SHARE."""
         runs = groupby(self.get_share(index, 1) < STALLED_SHARE
@@ -80,10 +86,11 @@ def check_commit_recovery(report: Report) -> None:
             timeline = build_timeline(survivors)
             seconds = timeline.measure_recovery(fault)
             recovery_end = fault.end + seconds
-            # A stall in a later fault that affects a survivor belongs to that fault.
+            # A new stall in a later fault that affects a survivor belongs to that fault.
             seconds -= sum(timeline.measure_stall(later.start, min(later.end, recovery_end))
                            for later in report.run.faults if later.start >= fault.end
-                           and survivors.intersection(later.evictable))
+                           and survivors.intersection(later.evictable)
+                           and timeline.has_resumed(fault.end, later.start))
             report.verify("commit_recovery", seconds <= limit, f"{seconds} s after", fault)
             report.record_worst("recovery", fault.kind, seconds)
             report.record_worst("stall", fault.kind,
