@@ -8,3 +8,5 @@ Class 2. **Found by** an independent model's test of the fix of [NODE-38](bug-no
 each side can take the other for the winner.
 
 **No fix was attempted.** The heartbeat slot would have to carry that flag.
+
+**Test.** `tests/bugs/recovery/registry_disagreement_blocks_decision.py`, expected to fail.
