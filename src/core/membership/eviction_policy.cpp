@@ -61,7 +61,8 @@ class EvictionDecider {
   NodeMask filter_victims(NodeMask victims) const {
     if (!input_.own_slot.has_replicated_state) {
       return select_nodes(victims, [&](NodeId node) {
-        return !is_outage_tolerated(node, input_.heartbeats.get_lapse_score(node));
+        return !is_outage_tolerated(node, std::max(input_.heartbeats.get_age(node),
+                                                   input_.heartbeats.get_lapse_score(node)));
       });
     }
     if (!input_.own_slot.has_announced_leave || !input_.has_replicated_entries) {
@@ -124,10 +125,6 @@ class EvictionDecider {
 
   // Whether `node`, which has had no lease for `duration`, is within kSharedOutageTimeout.
   bool is_outage_tolerated(NodeId node, Duration duration) const {
-    // Otherwise repeated stalls of the disk could postpone a cold start forever.
-    if (!input_.own_slot.is_established) {
-      duration = std::max(duration, input_.heartbeats.get_total_age(node));
-    }
     return input_.heartbeats.is_in_shared_outage(node) && duration < kSharedOutageTimeout;
   }
 

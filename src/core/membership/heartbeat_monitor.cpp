@@ -14,8 +14,7 @@ void HeartbeatMonitor::track_member(NodeId node, MemberId member) {
   if (entries_[node].slot.member != member) {
     // The next read may come one interval after the previous one, but just after this call.
     entries_[node] = {.slot = {.member = member},
-                      .change_clock = clock_ + timing_.renewal_interval,
-                      .renewal_clock = clock_};
+                      .change_clock = clock_ + timing_.renewal_interval};
   }
 }
 
@@ -33,7 +32,6 @@ void HeartbeatMonitor::record_own_join() {
   restart_observation();  // Ages from before the join rest on no renewals.
   for (Entry& entry : entries_) {
     entry.awaits_renewal = true;
-    entry.renewal_clock = clock_;
   }
 }
 
@@ -120,7 +118,6 @@ void HeartbeatMonitor::record_slot(Entry& entry, const HeartbeatSlot& slot) cons
   }
   entry.awaits_renewal &= entry.slot.sequence == 0;  // The first slot that is read may be old.
   entry.slot = slot;
-  entry.renewal_clock = clock_;
   entry.change_clock = clock_;
 }
 

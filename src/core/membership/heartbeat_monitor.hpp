@@ -47,8 +47,6 @@ class HeartbeatMonitor {
   bool has_read_gap(MonotonicTime now) const;
   // A lower bound on the time for which the member had not renewed when the newest read ran.
   Duration get_age(NodeId node) const;
-  // The observed time since its last renewal or this node's join. restart_observation() keeps it.
-  Duration get_total_age(NodeId node) const { return clock_ - entries_[node].renewal_clock; }
   // How long the member has been seen renewing with no pause. Nothing if it may be paused now.
   std::optional<Duration> get_running_duration(NodeId node) const;
   // For how long the member has been seen reporting some timed-out link.
@@ -69,7 +67,6 @@ class HeartbeatMonitor {
   struct Entry {
     HeartbeatSlot slot;
     Duration change_clock{};
-    Duration renewal_clock{};
     std::optional<Duration> running_since_clock;
     Duration link_failure_clock{};
     NodeMask recovered_nodes = 0;

@@ -316,17 +316,18 @@ TEST_P(SelfFenceTest, JoinerEvictsSilentOnlyMemberAfterOutageTimeout) {
   verify_orphan_count(0);
 }
 
-TEST_P(SelfFenceTest, PausesOfJoinerDoNotRestartOutageTimeout) {
+TEST_P(SelfFenceTest, JoinerRestartsOutageTimeoutAfterItsOwnLapse) {
   remove_node(1);
-  cluster_.crash_node(0, /*refuses_connections=*/false);
+  cluster_.pause_node(0);
   cluster_.start_node(2);
-  for (int count = 0; count < 3; ++count) {
-    run_for(3s);
-    cluster_.pause_node(2);
-    run_for(500ms);
-    cluster_.resume_node(2);
-  }
-  EXPECT_EQ(cluster_.get_engine(2).get_membership().get_view().nodes, 0b100);
+  run_for(5s);
+  cluster_.pause_node(2);
+  run_for(2s);
+  cluster_.resume_node(2);
+  run_for(5s);
+  cluster_.resume_node(0);
+  cluster_.get_scheduler().schedule_after(8s, [this] { cluster_.leave_cluster(0); });
+  verify_orphan_count(kLockCount);
 }
 
 TEST_P(SelfFenceTest, LeavingMajorityKeepsRefusingPeer) {
