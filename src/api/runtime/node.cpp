@@ -349,6 +349,11 @@ void set_blocked_peers(Node& node, NodeMask peers) {
       [peers](detail::EngineLoop& loop) { loop.get_driver().set_blocked_nodes(peers); });
 }
 
+void set_send_delay(Node& node, Duration delay) {
+  HandleAccess::get_runtime(node).run_on_engine_thread(
+      [delay](detail::EngineLoop& loop) { loop.get_driver().set_send_delay(delay); });
+}
+
 void begin_leave(Node& node) { HandleAccess::get_runtime(node).begin_leave(); }
 
 bool run_on_engine_thread(Node& node, const std::function<void(const OperationRunner&)>& function) {

@@ -1,5 +1,7 @@
 #include "transport/transport.hpp"
 
+#include "posix/clock.hpp"
+
 namespace interlock::transport {
 
 Transport::Transport(TransportConfig config, posix::FileDescriptor listening_socket, Poller& poller,
@@ -26,14 +28,30 @@ void Transport::set_view(MonotonicTime now, MemberId self, const View& view) {
       members_[node]->set_address(now, view.addresses[node]);
     }
   }
+  std::erase_if(delay_lines_, [&view](const auto& entry) { return !view.contains(entry.first); });
   std::erase_if(peers_, [&view](const auto& entry) {
     return !view.contains(entry.first) && get_incarnation_number(entry.first) <= view.epoch;
   });
 }
 
 void Transport::send_messages(MonotonicTime now, NodeId node, std::string_view bytes) {
-  if (members_[node] != nullptr) {
-    members_[node]->send_messages(now, bytes);
+  if (members_[node] == nullptr) {
+    return;
+  }
+  if (send_delay_ == Duration()) [[likely]] {
+    return members_[node]->send_messages(now, bytes);
+  }
+  const MonotonicTime due_time = posix::read_boot_clock() + send_delay_;
+  delay_lines_[members_[node]->get_member()].append_bytes(due_time, bytes);
+  delay_deadline_ = std::min(delay_deadline_, due_time);
+}
+
+void Transport::send_delayed_messages(MonotonicTime now) {
+  delay_deadline_ = kNever;
+  for (auto& [member, line] : delay_lines_) {
+    Peer& peer = *members_[get_node(member)];
+    line.send_due_bytes(now, [&](std::string_view bytes) { peer.send_messages(now, bytes); });
+    delay_deadline_ = std::min(delay_deadline_, line.get_next_deadline());
   }
 }
 
@@ -44,6 +62,9 @@ void Transport::start_probe(MemberId member, const std::string& address) {
 }
 
 void Transport::run_timers(MonotonicTime now) {
+  if (now >= delay_deadline_) [[unlikely]] {
+    send_delayed_messages(now);
+  }
   if (now < std::min(environment_.next_deadline, next_tick_time_)) {
     return;
   }

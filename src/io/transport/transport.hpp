@@ -6,6 +6,7 @@
 
 #include "protocol/view.hpp"
 #include "transport/acceptor.hpp"
+#include "transport/delay_line.hpp"
 #include "transport/input_merger.hpp"
 #include "transport/prober.hpp"
 
@@ -33,10 +34,14 @@ class Transport {
   void start_probe(MemberId member, const std::string& address);
 
   void run_timers(MonotonicTime now);
-  MonotonicTime get_next_deadline() const { return environment_.next_deadline; }
+  MonotonicTime get_next_deadline() const {
+    return std::min(environment_.next_deadline, delay_deadline_);
+  }
 
   // Fault injection: exchanges nothing with `nodes`, but keeps the port open.
   void set_blocked_nodes(NodeMask nodes);
+  // For benchmarks: send_messages() holds its bytes for `delay`, which must not decrease.
+  void set_send_delay(Duration delay) { send_delay_ = delay; }
   // Returns the bytes that the peers have not acknowledged.
   std::size_t get_retained_size() const;
   // Returns the number of batches written to members. TCP may split or join them.
@@ -48,6 +53,7 @@ class Transport {
   // The view's members, and incarnations that have connected ahead of their record.
   static constexpr std::size_t kMaxPeerCount = 2 * kMaxNodeCount;
 
+  void send_delayed_messages(MonotonicTime now);
   Peer& find_or_add_peer(MemberId member);
   Status receive_hello(MonotonicTime now, std::unique_ptr<Connection>& connection,
                        const Hello& hello, std::uint64_t peer_received_offset);
@@ -60,6 +66,9 @@ class Transport {
   std::uint32_t epoch_ = 0;
   MonotonicTime next_tick_time_;
   NodeMask blocked_nodes_ = 0;
+  Duration send_delay_{};
+  std::map<MemberId, DelayLine> delay_lines_;  // Of members in the view.
+  MonotonicTime delay_deadline_ = kNever;
   Acceptor acceptor_;  // Destroyed first, so that a peer's first probe finds the port closed.
 };
 
