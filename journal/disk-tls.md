@@ -29,7 +29,7 @@ A test checks the negotiated cipher. Reads of 1 MiB on four socket connections r
 ## The client's keys
 
 libnbd takes only a path, and reads it in mid-handshake. The client first wrote the one selected key to a `memfd`, and
-now [runs TLS itself](bug-node-30-blocking-handshake.md). The last good keys belong to the process and not to a node, because a rejoin creates a new
+now [runs TLS itself](bugs/node-30-blocking-handshake.md). The last good keys belong to the process and not to a node, because a rejoin creates a new
 node. A refused key is final only for a node that has never connected.
 
 ## Addresses

@@ -10,10 +10,7 @@ pytest.register_assert_rewrite("support")
 from support.cluster import TOLERANT_TIMING, Cluster  # noqa: E402
 from support.waiting import wait_until  # noqa: E402
 
-
-def pytest_addoption(parser):
-    parser.addoption("--bug-controls", action="store_true",
-                     help="also run each script of tests/bugs without its trigger")
+pytest_plugins = ["support.known_issues", "support.regression_scripts"]
 
 
 def pytest_configure():

@@ -1,18 +1,18 @@
-"""Tests of bugs that have no script in bugs/."""
+"""Tests of bugs that have no script in regression/."""
 
 import re
 import subprocess
 
 import pytest
 from support.cluster import BINARY, REPOSITORY
-from support.known_issues import BugReproducedError, mark_known_issue
+from support.known_issues import BugReproducedError
 from support.waiting import TIMEOUT
 
 pytestmark = pytest.mark.release_only
 
 
 @pytest.mark.parametrize("seed, check_name", [
-    pytest.param(817164, "notice", marks=mark_known_issue("ORDER-6", is_deterministic=False)),
+    pytest.param(817164, "notice", marks=pytest.mark.bug("ORDER-6", is_deterministic=False)),
     (763158, "deadlock"),
 ])
 def test_simulator_seed_passes(seed, check_name):

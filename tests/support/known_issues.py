@@ -1,4 +1,4 @@
-"""Marks the tests of open bugs as expected failures. README.md is the only list of those bugs."""
+"""The marker `bug`. A test is expected to fail while docs/known-issues.md lists its bug."""
 
 import re
 
@@ -6,19 +6,35 @@ import pytest
 
 from support.cluster import REPOSITORY
 
+BUG_ID_PATTERN = r"[A-Z]+-\d+"
+
 
 class BugReproducedError(AssertionError):
     """The bug's own assertion failed. No other error counts as an expected failure."""
 
 
-def parse_open_bug_ids(readme_text):
-    section = readme_text.partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return set(re.findall(r"^- \*\*([A-Z]+-\d+)\*\*", section, re.MULTILINE))
+def parse_known_issue_ids(page_text):
+    """Omits the entries that are marked "in part", whose tests pass."""
+    return set(re.findall(rf"^- \*\*({BUG_ID_PATTERN})\*\*", page_text, re.MULTILINE))
 
 
-OPEN_BUG_IDS = parse_open_bug_ids((REPOSITORY / "README.md").read_text())
+KNOWN_ISSUE_IDS = parse_known_issue_ids((REPOSITORY / "docs/known-issues.md").read_text())
 
 
-def mark_known_issue(bug_id, is_deterministic=True):
-    return pytest.mark.xfail(bug_id in OPEN_BUG_IDS, reason=f"README.md lists {bug_id}",
-                             raises=BugReproducedError, strict=is_deterministic)
+def apply_bug_marker(item, bug_id, is_deterministic=True, is_control=False):
+    if bug_id in KNOWN_ISSUE_IDS and not is_control:
+        item.add_marker(pytest.mark.xfail(reason=f"docs/known-issues.md lists {bug_id}",
+                                          raises=BugReproducedError, strict=is_deterministic))
+
+
+def pytest_addoption(parser):
+    parser.addoption("--bug", action="append", metavar="ID", help="select the tests of this bug")
+
+
+def pytest_collection_modifyitems(config, items):
+    for item in items:
+        for marker in item.iter_markers("bug"):
+            apply_bug_marker(item, *marker.args, **marker.kwargs)
+    if selected_ids := config.getoption("--bug"):
+        items[:] = [item for item in items
+                    if any(marker.args[0] in selected_ids for marker in item.iter_markers("bug"))]

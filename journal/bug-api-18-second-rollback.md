@@ -1,13 +1,0 @@
-# API-18: a second rollback left the mode raised
-
-**Found by** an independent model's test of earlier leads.
-
-**Symptom.** In a disk outage it returned `ok`, and the lock stayed in CW.
-
-**Cause.** The dispatcher refused a conversion while an earlier one waited for writes.
-
-**Fix.** [The conversion waits behind the earlier one](bug-api-4-lost-down-conversion.md).
-
-**Test.** `tests/bugs/leads_locks/rollback_keeps_raised_mode.py`.
-
-**Cost.** None.

@@ -1,13 +1,0 @@
-# API-28: `exit` with an open node crashed
-
-**Found by** an independent model's test of host conditions.
-
-**Symptom.** About 1 run of 100 ended with SIGSEGV in `gnutls_handshake`.
-
-**Cause.** The destructor of GnuTLS freed its global state while the disk thread used it.
-
-**Fix.** The disk client takes a reference to that state, and never releases it.
-
-**Test.** `tests/bugs/field/exit-with-open-node.py`.
-
-**Cost.** None.

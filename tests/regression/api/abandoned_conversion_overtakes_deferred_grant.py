@@ -1,0 +1,142 @@
+# case: API-5 @race
+"""The grants of one lock arrive out of order, and the last one reports a mode that is gone.
+
+An attached process has an unpolled grant of EX when node 0 is paused for 550 ms. A poll defers that
+grant for the lease. The process converts the lock to NL with a timeout, and keeps polling. If its
+last event is a grant of EX, node 1 must not get EX.
+
+--control leaves the pause out.
+"""
+
+import select
+import subprocess
+import sys
+import time
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+int main() {
+  Node node = require_value(Node::attach("node-0.sock"));
+  CompletionQueue queue = require_value(node.create_queue());
+  Lock lock = require_value(node.acquire("page", Mode::PR));
+  require_ok(queue.request_conversion(lock.get_id(), Mode::EX, {}, nullptr));
+  std::this_thread::sleep_for(100ms);
+  report_step("requested");
+
+  std::string granted_modes = "PR";
+  const auto poll_for = [&](std::chrono::milliseconds duration) {
+    const auto deadline = std::chrono::steady_clock::now() + duration;
+    for (Event event; std::chrono::steady_clock::now() < deadline;) {
+      if (queue.poll({&event, 1}, 10ms) == 1 && event.type == EventType::granted) {
+        granted_modes += " " + std::string(get_mode_name(event.mode));
+      }
+    }
+  };
+  std::this_thread::sleep_for(320ms);
+  poll_for(10ms);
+  static_cast<void>(queue.request_conversion(lock.get_id(), Mode::NL, {.timeout = 50ms}, nullptr));
+  poll_for(1500ms);
+  report_step(granted_modes);
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_event_order():
+    with harness.Cluster(2) as cluster:
+        client = LibraryClient(cluster)
+        client.read_step()
+        if not IS_CONTROL:
+            cluster.pause_node(0)
+        client.start_next_step()
+        time.sleep(0.55)
+        cluster.resume_node(0)
+        granted_modes = client.read_step()
+        reply = cluster.connect(1).execute("LOCK", "page", "EX", "TIMEOUT", 1000)
+        is_granted = isinstance(reply, int)
+        return (
+            granted_modes.endswith("EX") and is_granted,
+            (
+                f"expected: grants PR EX NL; actual: grants {granted_modes}, "
+                f"EX on node 1 {'granted' if is_granted else reply.get_code()}"
+            ),
+        )
+
+
+harness.run_reproduction(check_event_order)

@@ -1,0 +1,136 @@
+# case: API-4 @race
+"""A down-conversion returns `ok` in an attached process, and never takes effect.
+
+Node 0 is paused for 450 ms, which evicts nobody. Meanwhile a process converts its lock from EX to
+PR and from PR to NL, each with a timeout of 100 ms. If both return `ok`, node 1 must get EX.
+
+--control leaves the pause out.
+"""
+
+import select
+import subprocess
+import sys
+import time
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+int main() {
+  Node node = require_value(Node::attach("node-0.sock"));
+  Lock lock = require_value(node.acquire("page", Mode::EX));
+  report_step("holds_EX");
+
+  std::string outcomes;
+  for (const Mode mode : {Mode::PR, Mode::NL}) {
+    const Status status = node.convert(lock.get_id(), mode, {.timeout = 100ms});
+    outcomes += std::string(get_status_code_name(status.get_code())) + " ";
+  }
+  report_step(outcomes);
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_down_conversions():
+    with harness.Cluster(2) as cluster:
+        client = LibraryClient(cluster)
+        client.read_step()
+        writer = cluster.connect(1)
+        if not IS_CONTROL:
+            cluster.pause_node(0)
+        client.start_next_step()
+        time.sleep(0.45)
+        cluster.resume_node(0)
+        outcomes = client.read_step()
+        time.sleep(1)
+        holders = [
+            dict(zip(fields[::2], fields[1::2])) for fields in writer.execute("LOCK.QUERY", "page")
+        ]
+        reply = writer.execute("LOCK", "page", "EX", "TIMEOUT", 5000)
+        is_granted = isinstance(reply, int)
+        return (
+            outcomes != "ok ok" or not is_granted,
+            (
+                "expected: conversions 'ok ok', held mode NL, EX on node 1 granted; actual:"
+                f" {outcomes!r}, held mode {' '.join(holder['held_mode'] for holder in holders)},"
+                f" EX on node 1 {'granted' if is_granted else reply.get_code()}"
+            ),
+        )
+
+
+harness.run_reproduction(check_down_conversions)

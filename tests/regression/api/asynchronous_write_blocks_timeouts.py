@@ -1,0 +1,140 @@
+# case: API-31 @race
+"""While the node hangs, a queue's write_disk() blocks its queue, and a timeout is 8 s late.
+
+An attached process has a queued request with a timeout of 1 s. Its node is paused. Another thread
+submits 1,000 asynchronous writes of 512 bytes to the same queue, as a checkpoint would.
+
+--control submits 50 writes.
+"""
+
+import select
+import subprocess
+import sys
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+// Returns the next `granted` or `failed` event of `queue`.
+Event wait_for_outcome(CompletionQueue& queue) {
+  for (Event event;;) {
+    if (queue.poll({&event, 1}, 1s) == 1 &&
+        (event.type == EventType::granted || event.type == EventType::failed)) {
+      return event;
+    }
+  }
+}
+
+int main(int, char** arguments) {
+  const int write_count = std::stoi(arguments[1]);
+  Node node = require_value(Node::attach("node-0.sock"));
+  CompletionQueue queue = require_value(node.create_queue());
+  Lock holder = require_value(node.acquire("row", Mode::EX));
+  const auto start_time = std::chrono::steady_clock::now();
+  require_value(queue.request_lock(nullptr, "row", Mode::EX, {.timeout = 1s}, nullptr));
+  report_step("requested");
+
+  std::thread writer([&] {
+    static const std::byte page[512] = {};
+    for (int index = 0; index < write_count; ++index) {
+      if (!queue.write_disk(index * sizeof(page), page, false, nullptr).is_ok()) {
+        break;
+      }
+    }
+  });
+  const Event outcome = wait_for_outcome(queue);
+  report_step(std::to_string((std::chrono::steady_clock::now() - start_time) / 1ms) + " " +
+              std::string(get_status_code_name(outcome.status)));
+  std::_Exit(0);
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_timeout():
+    with harness.Cluster(1) as cluster:
+        client = LibraryClient(cluster, 50 if IS_CONTROL else 1000)
+        client.read_step()
+        cluster.pause_node(0)
+        elapsed_ms, outcome = client.run_next_step().split()
+        return (
+            int(elapsed_ms) > 3000,
+            f"expected: timeout after 1000 ms; actual: {outcome} after {elapsed_ms} ms",
+        )
+
+
+harness.run_reproduction(check_timeout)

@@ -1,0 +1,153 @@
+# case: API-15 @race
+"""After release() races with end(), later locks of that thread cannot be released.
+
+A transaction has CW on a hot table. One thread ends the transaction while another releases that
+lock; either order is valid. After each trial, the first thread takes and releases an unrelated CW
+lock on the table, alone. That release must succeed, and node 1 must finally get EX. There is no
+fault.
+
+--control lets release() return before end() starts.
+"""
+
+import select
+import subprocess
+import sys
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <random>
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+template <typename Predicate>
+void spin_until(Predicate is_ready) {
+  for (int count = 0; !is_ready(); ++count) {
+    if (count > 20000) {
+      std::this_thread::yield();
+    }
+  }
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::attach("node-0.sock"));
+  std::atomic<LockId> shared_lock = LockId::none;
+  std::thread([&] {
+    while (true) {
+      spin_until([&] { return shared_lock != LockId::none; });
+      static_cast<void>(node.release(shared_lock));
+      shared_lock = LockId::none;
+    }
+  }).detach();
+
+  std::minstd_rand random;
+  Status status;
+  int trial_count = 0;
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;
+       status.is_ok() && std::chrono::steady_clock::now() < deadline; ++trial_count) {
+    Transaction transaction = require_value(node.begin_transaction());
+    shared_lock = require_value(transaction.acquire("@1/table", Mode::CW));
+    for (std::atomic<int> delay = random() % 200; delay-- > 0;) {
+    }
+    spin_until([&] { return !is_control || shared_lock == LockId::none; });
+    require_ok(transaction.end());
+    spin_until([&] { return shared_lock == LockId::none; });
+    status = require_value(node.acquire("@1/table", Mode::CW)).release();
+  }
+  report_step(std::to_string(trial_count) + " " +
+              std::string(get_status_code_name(status.get_code())));
+  std::_Exit(0);
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_release():
+    with harness.Cluster(2) as cluster:
+        trial_count, status = LibraryClient(cluster, IS_CONTROL).read_step().split()
+        reply = cluster.connect(1).execute("LOCK", "@1/table", "EX", "TIMEOUT", 5000)
+        is_granted = isinstance(reply, int)
+        return (
+            status != "ok" or not is_granted,
+            (
+                "expected: Lock::release() ok, EX on node 1 granted; actual after"
+                f" {trial_count} trials: {status}, EX on node 1"
+                f" {'granted' if is_granted else reply.get_code()}"
+            ),
+        )
+
+
+harness.run_reproduction(check_release)

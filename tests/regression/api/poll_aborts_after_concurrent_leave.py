@@ -1,0 +1,159 @@
+# case: API-14 @race
+"""poll() aborts an attached process after leave() has overlapped request_at_least().
+
+A worker thread runs transactions on its queue until a call returns `fenced`. The main thread calls
+leave(), joins the worker, and polls the queue for its final events. The process repeats this up to
+2,000 times. There is no fault.
+
+--control stops the worker before leave().
+"""
+
+import select
+import signal
+import subprocess
+import sys
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <sys/resource.h>
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+// Returns the next `granted` or `failed` event of `queue`.
+Event wait_for_outcome(CompletionQueue& queue) {
+  for (Event event;;) {
+    if (queue.poll({&event, 1}, 1s) == 1 &&
+        (event.type == EventType::granted || event.type == EventType::failed)) {
+      return event;
+    }
+  }
+}
+
+// Returns false once a call has failed.
+bool run_transaction(Node& node, CompletionQueue& queue) {
+  Result<Transaction> transaction = node.begin_transaction();
+  for (const Mode mode : {Mode::PR, Mode::EX}) {
+    if (!transaction.is_ok() ||
+        !queue.request_at_least(*transaction, "row", mode, {}, nullptr).is_ok() ||
+        wait_for_outcome(queue).type != EventType::granted) {
+      return false;
+    }
+  }
+  return transaction->end().is_ok();
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  const rlimit core_limit{};
+  setrlimit(RLIMIT_CORE, &core_limit);
+  for (int trial = 1; trial <= 2000; ++trial) {
+    std::cout << trial << std::endl;
+    Node node = require_value(Node::attach("node-0.sock"));
+    CompletionQueue queue = require_value(node.create_queue());
+    std::jthread worker([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested() && run_transaction(node, queue)) {
+      }
+    });
+    std::this_thread::sleep_for(2ms);
+    if (is_control) {
+      worker = {};
+    }
+    require_ok(node.leave());
+    worker = {};
+    for (Event event; queue.poll({&event, 1}, 0s) == 1;) {
+    }
+  }
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_leave():
+    with harness.Cluster(1) as cluster:
+        process = LibraryClient(cluster, IS_CONTROL).process
+        last_line = process.communicate(timeout=90)[0].decode().splitlines()[-1]
+        assert process.returncode <= 0, f"the client failed: {last_line}"
+        print(cluster.read_log("client"), end="")
+        outcome = (
+            signal.Signals(-process.returncode).name if process.returncode < 0 else "exit status 0"
+        )
+        return (
+            process.returncode < 0,
+            f"expected: exit status 0; actual: {outcome} in trial {last_line}",
+        )
+
+
+harness.run_reproduction(check_leave)

@@ -1,0 +1,143 @@
+# case: API-12 @race
+"""A poll gives up CW while the end of its transaction still waits for a write.
+
+A transaction holds CW and has requested PR. Before it has received that grant, and so still under
+CW, it submits an asynchronous write and ends on the same queue. It then polls for the write. Node 0
+has a disk round trip of 60 ms. Node 1 waits for PR, and must read the same byte twice under that
+lock.
+
+--control releases the lock before it ends the transaction.
+"""
+
+import select
+import subprocess
+import sys
+import time
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::attach("node-0.sock"));
+  CompletionQueue queue = require_value(node.create_queue());
+  Transaction transaction = require_value(node.begin_transaction());
+  const LockId lock = require_value(transaction.acquire("table", Mode::CW));
+  require_ok(queue.request_conversion(lock, Mode::PR, {}, nullptr));
+  report_step("requested");
+
+  const std::byte row{1};
+  require_ok(queue.write_disk(0, {&row, 1}, true, nullptr));
+  if (is_control) {
+    require_ok(queue.release(lock, {}, nullptr));
+  }
+  require_ok(queue.end_transaction(transaction, {}, nullptr));
+  Event event;
+  while (queue.poll({&event, 1}, 1s) == 0 || event.type != EventType::disk_completed) {
+  }
+  report_step(get_status_code_name(event.status));
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_write_order():
+    with harness.Cluster(2, proxied_ids=(0,)) as cluster:
+        cluster.disk_proxy.round_trip_s = 0.06
+        client = LibraryClient(cluster, IS_CONTROL)
+        client.read_step()
+        reader = cluster.connect(1)
+        reader.send("LOCK", "table", "PR")
+        time.sleep(0.1)
+        client.start_next_step()
+        reply = reader.read_reply()
+        assert isinstance(reply, int), f"LOCK on node 1: {reply}"
+        first_byte = ord(reader.execute("DISK.READ", 0, 1))
+        status = client.read_step()
+        assert status == "ok", f"write_disk on node 0: {status}"
+        second_byte = ord(reader.execute("DISK.READ", 0, 1))
+        return (first_byte, second_byte) != (
+            1,
+            1,
+        ), (
+            "expected: two reads under one PR lock give 1 and 1;"
+            f" actual: {first_byte} and {second_byte}"
+        )
+
+
+harness.run_reproduction(check_write_order)

@@ -1,0 +1,148 @@
+# case: API-10
+"""A rollback converts a lock below the mode that it had at the savepoint.
+
+After a first savepoint, a transaction converts its lock to CR, raises it to PR with
+hold_at_least(), and requests EX, which queues. It rolls back, which leaves that conversion and PR
+alone, and cancels. It confirms that it holds PR, creates a second savepoint, raises the lock to PW,
+and rolls back to the second savepoint. It must hold PR, so node 1 must not get PW. There is no
+fault, and only one thread.
+
+--control leaves the conversion to CR out.
+"""
+
+import select
+import subprocess
+import sys
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+// Returns the next `granted` or `failed` event of `queue`.
+Event wait_for_outcome(CompletionQueue& queue) {
+  for (Event event;;) {
+    if (queue.poll({&event, 1}, 1s) == 1 &&
+        (event.type == EventType::granted || event.type == EventType::failed)) {
+      return event;
+    }
+  }
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::attach("node-0.sock"));
+  CompletionQueue queue = require_value(node.create_queue());
+  Lock reader = require_value(node.acquire("table", Mode::CR));
+  Transaction transaction = require_value(node.begin_transaction());
+  const LockId lock = require_value(transaction.acquire("table", Mode::NL));
+
+  const Savepoint first_savepoint = require_value(transaction.create_savepoint());
+  if (!is_control) {
+    require_ok(node.convert(lock, Mode::CR));
+  }
+  require_value(transaction.hold_at_least("table", Mode::PR));
+  require_ok(queue.request_conversion(lock, Mode::EX, {}, nullptr));
+  require_ok(transaction.roll_back_to(first_savepoint));
+  require_value(transaction.cancel_requests());
+  wait_for_outcome(queue);
+
+  require_value(transaction.hold_at_least("table", Mode::PR));
+  const Savepoint second_savepoint = require_value(transaction.create_savepoint());
+  require_value(transaction.hold_at_least("table", Mode::PW));
+  require_ok(transaction.roll_back_to(second_savepoint));
+  report_step(
+      get_mode_name(*require_value(transaction.hold_at_least("table", Mode::NL)).prior_mode));
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_rollback():
+    with harness.Cluster(2) as cluster:
+        held_mode = LibraryClient(cluster, IS_CONTROL).read_step()
+        reply = cluster.connect(1).execute("LOCK", "table", "PW", "TIMEOUT", 1000)
+        is_granted = isinstance(reply, int)
+        return (
+            is_granted,
+            (
+                f"expected: held mode PR, PW on node 1 TIMEOUT; actual: held mode {held_mode}, PW"
+                f" on node 1 {'granted' if is_granted else reply.get_code()}"
+            ),
+        )
+
+
+harness.run_reproduction(check_rollback)

@@ -1,0 +1,138 @@
+# case: API-9
+"""A rollback converts down a cached lock that another transaction now holds.
+
+A cached lock has NL. The first transaction attaches it, gets EX from hold_at_least() after
+a savepoint, and detaches it. The second attaches it, and gets EX from hold_at_least(). The first
+then rolls back. The second has released nothing, so node 1 must not get EX. There is no fault.
+
+--control rolls back before the second transaction attaches the lock.
+"""
+
+import select
+import subprocess
+import sys
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::attach("node-0.sock"));
+  Lock cached_lock = require_value(node.acquire("page", Mode::NL));
+
+  Transaction first = require_value(node.begin_transaction());
+  const Savepoint savepoint = require_value(first.create_savepoint());
+  require_ok(first.attach(cached_lock.get_id()));
+  require_value(first.hold_at_least("page", Mode::EX));
+  require_ok(first.detach(cached_lock.get_id()));
+  if (is_control) {
+    require_ok(first.roll_back_to(savepoint));
+  }
+
+  Transaction second = require_value(node.begin_transaction());
+  require_ok(second.attach(cached_lock.get_id()));
+  // This request waits if the EX of the first transaction is a lock of its own.
+  const bool is_granted = second.hold_at_least("page", Mode::EX, {.timeout = 200ms}).is_ok();
+  if (!is_control) {
+    require_ok(first.roll_back_to(savepoint));
+  }
+  if (!is_granted) {
+    require_value(second.hold_at_least("page", Mode::EX));
+  }
+  report_step("holds_EX");
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_exclusion():
+    with harness.Cluster(2) as cluster:
+        client = LibraryClient(cluster, IS_CONTROL)
+        client.read_step()
+        reply = cluster.connect(1).execute("LOCK", "page", "EX", "TIMEOUT", 1000)
+        is_granted = isinstance(reply, int)
+        return (
+            is_granted,
+            (
+                "expected: EX on node 1 times out while the second transaction holds EX; "
+                f"actual: {'granted' if is_granted else reply}"
+            ),
+        )
+
+
+harness.run_reproduction(check_exclusion)

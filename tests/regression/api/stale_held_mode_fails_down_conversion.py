@@ -1,0 +1,149 @@
+# case: API-1 @race
+"""A down-conversion returns `timeout`, although the lock has lost its old mode.
+
+An embedded node converts a cached lock to NL on a queue, converts it to EX with the blocking call,
+and then polls the queue. While the disk service is paused for about 1 s, it converts from EX to PR
+with a timeout of 100 ms. After a failure the lock must keep EX, so node 1 must not get PR.
+
+--control polls the queue before the conversion to EX, and keeps the pause.
+"""
+
+import select
+import signal
+import subprocess
+import sys
+import time
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+// Returns the next `granted` or `failed` event of `queue`.
+Event wait_for_outcome(CompletionQueue& queue) {
+  for (Event event;;) {
+    if (queue.poll({&event, 1}, 1s) == 1 &&
+        (event.type == EventType::granted || event.type == EventType::failed)) {
+      return event;
+    }
+  }
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::open(arguments[2], 0));
+  CompletionQueue queue = require_value(node.create_queue());
+  Lock lock = require_value(node.acquire("page", Mode::PR));
+  require_ok(queue.request_conversion(lock.get_id(), Mode::NL, {}, nullptr));
+  if (is_control) {
+    wait_for_outcome(queue);
+  }
+  require_ok(node.convert(lock.get_id(), Mode::EX));
+  if (!is_control) {
+    wait_for_outcome(queue);
+  }
+  report_step("holds_EX");
+
+  while (node.is_lease_valid()) {
+    std::this_thread::sleep_for(1ms);
+  }
+  const Status status = node.convert(lock.get_id(), Mode::PR, {.timeout = 100ms});
+  report_step(get_status_code_name(status.get_code()));
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_down_conversion():
+    with harness.Cluster(2, embedded_ids=(0,)) as cluster:
+        client = LibraryClient(cluster, IS_CONTROL, cluster.get_config_path(0))
+        client.read_step()
+        reader = cluster.connect(1)
+        cluster.disk.send_signal(signal.SIGSTOP)
+        time.sleep(0.6)
+        outcome = client.run_next_step()
+        cluster.disk.send_signal(signal.SIGCONT)
+        is_reader_granted = isinstance(reader.execute("LOCK", "page", "PR", "TIMEOUT", 3000), int)
+        return (
+            outcome != "ok" and is_reader_granted,
+            (
+                "expected: convert(EX to PR) returns ok, or fails and keeps EX; "
+                f"actual: it returned {outcome}, PR granted on node 1={is_reader_granted}"
+            ),
+        )
+
+
+harness.run_reproduction(check_down_conversion)

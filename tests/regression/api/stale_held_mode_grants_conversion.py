@@ -1,0 +1,170 @@
+# case: API-1 @race
+"""An attached process reports `granted` for a conversion that its master has queued.
+
+A transaction holds NL and raises it to EX with request_at_least(). It rolls back to its savepoint,
+and then polls the final event of that request. Node 1 takes EX. The transaction requests PW with a
+timeout of 200 ms, and node 0 is paused for 450 ms, which evicts nobody. The request must not be
+granted. If it is, the client increments a counter on the disk, and so does the EX holder.
+
+--control polls the event before the rollback, and keeps the pause.
+"""
+
+import select
+import subprocess
+import sys
+import time
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+// Returns the next `granted` or `failed` event of `queue`.
+Event wait_for_outcome(CompletionQueue& queue) {
+  for (Event event;;) {
+    if (queue.poll({&event, 1}, 1s) == 1 &&
+        (event.type == EventType::granted || event.type == EventType::failed)) {
+      return event;
+    }
+  }
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::attach("node-0.sock"));
+  CompletionQueue queue = require_value(node.create_queue());
+  Transaction transaction = require_value(node.begin_transaction());
+  require_value(transaction.acquire("seat", Mode::NL));
+
+  const Savepoint savepoint = require_value(transaction.create_savepoint());
+  require_value(queue.request_at_least(transaction, "seat", Mode::EX, {}, nullptr));
+  std::this_thread::sleep_for(100ms);
+  if (is_control) {
+    wait_for_outcome(queue);
+  }
+  require_ok(transaction.roll_back_to(savepoint, {.acknowledge = true}));
+  if (!is_control) {
+    wait_for_outcome(queue);
+  }
+  report_step("rolled_back");
+
+  require_value(queue.request_at_least(transaction, "seat", Mode::PW, {.timeout = 200ms}, nullptr));
+  report_step("requested");
+  const Event outcome = wait_for_outcome(queue);
+  if (outcome.type != EventType::granted) {
+    report_step(get_status_code_name(outcome.status));
+    return 0;
+  }
+  while (!node.is_lease_valid()) {
+    std::this_thread::sleep_for(1ms);
+  }
+  std::byte counter{};
+  require_ok(node.read_disk(0, {&counter, 1}));
+  counter = std::byte(std::to_integer<int>(counter) + 1);
+  require_ok(node.write_disk(0, {&counter, 1}));
+  report_step("granted");
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_conversion():
+    with harness.Cluster(2) as cluster:
+        client = LibraryClient(cluster, IS_CONTROL)
+        client.read_step()
+        holder = cluster.connect(1)
+        holder.acquire_lock("seat", "EX")
+        counter = ord(holder.execute("DISK.READ", 0, 1))
+        client.run_next_step()
+        cluster.pause_node(0)
+        client.start_next_step()
+        time.sleep(0.45)
+        cluster.resume_node(0)
+        outcome = client.read_step()
+        reply = holder.execute("DISK.WRITE", 0, bytes([counter + 1]), "seat")
+        assert reply == "OK", f"DISK.WRITE of the EX holder: {reply}"
+        increment_count = 2 if outcome == "granted" else 1
+        counter = ord(holder.execute("DISK.READ", 0, 1))
+        return (
+            outcome == "granted",
+            (
+                f"expected: PW is not granted while node 1 holds EX; actual: {outcome}, "
+                f"confirmed increments={increment_count}, counter on disk={counter}"
+            ),
+        )
+
+
+harness.run_reproduction(check_conversion)

@@ -1,0 +1,82 @@
+# case: API-29 @race
+"""pthread_cancel() of a thread that waits for a lock must not abort its process.
+
+The thread of an attached process waits for 3 s in a blocking acquire, with the default, deferred
+cancellation.
+--control does not cancel it.
+"""
+
+import subprocess
+import sys
+
+from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+
+CLIENT_SOURCE = r"""
+#include <interlock/interlock.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static void* acquire_lock(void* node) {
+  interlock_request_options options = {
+      .size = sizeof options, .has_timeout = true, .timeout_ns = 3000000000};
+  interlock_lock* lock;
+  interlock_node_acquire(node, "seat", 4, INTERLOCK_EX, &options, NULL, NULL, &lock);
+  return NULL;
+}
+
+int main(int argument_count, char** arguments) {
+  interlock_node* node;
+  pthread_t thread;
+  if (interlock_node_attach(arguments[1], &node))
+    return 2;
+  pthread_create(&thread, NULL, acquire_lock, node);
+  sleep(1);
+  if (argument_count == 2)
+    pthread_cancel(thread);
+  pthread_join(thread, NULL);
+  _Exit(0);
+}
+"""
+
+
+def compile_client(cluster):
+    program, library_directory = cluster.directory / "client", BUILD_DIRECTORY / "lib"
+    subprocess.run(
+        [
+            "cc",
+            "-x",
+            "c",
+            "-",
+            "-Iinclude",
+            f"-L{library_directory}",
+            f"-Wl,-rpath,{library_directory}",
+            "-linterlock",
+            "-pthread",
+            "-o",
+            program,
+        ],
+        input=CLIENT_SOURCE.encode(),
+        check=True,
+    )
+    return program
+
+
+def cancel_waiting_thread():
+    with Cluster(1) as cluster:
+        holder = cluster.connect(0)
+        holder.acquire_lock("seat", "EX")
+        client = cluster.start_process(
+            "client", compile_client(cluster), cluster.directory / "node-0.sock", *sys.argv[1:]
+        )
+        assert client.wait(30) != 2
+        return (
+            client.returncode != 0,
+            (
+                "expected: exit status 0; actual:"
+                f" {client.returncode} {cluster.read_log('client').strip()}"
+            ),
+        )
+
+
+run_reproduction(cancel_waiting_thread)

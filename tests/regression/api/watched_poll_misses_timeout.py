@@ -1,0 +1,136 @@
+# case: API-25 @race
+"""With watch_descriptor(), a request of another thread never ends while the node hangs.
+
+An attached process has an event loop that waits in poll() with a watched descriptor. The node is
+paused, and another thread submits a request with a timeout of 100 ms to that queue. The script
+waits 12 s for its final event, which is also beyond the bounds for `retryable` and `fenced`.
+
+--control watches no descriptor.
+"""
+
+import select
+import subprocess
+import sys
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <sys/epoll.h>
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::attach("node-0.sock"));
+  CompletionQueue queue = require_value(node.create_queue());
+  if (!is_control) {
+    require_ok(queue.watch_descriptor(epoll_create1(0)));
+  }
+  std::atomic<bool> has_event = false;
+  Event event;
+  std::thread event_loop([&] {
+    while (queue.poll({&event, 1}, 1h) == 0) {
+    }
+    has_event = true;
+  });
+  std::this_thread::sleep_for(200ms);
+  report_step("polling");
+
+  const auto start_time = std::chrono::steady_clock::now();
+  require_value(queue.request_lock(nullptr, "row", Mode::EX, {.timeout = 100ms}, nullptr));
+  while (!has_event && std::chrono::steady_clock::now() < start_time + 12s) {
+    std::this_thread::sleep_for(1ms);
+  }
+  report_step(std::to_string((std::chrono::steady_clock::now() - start_time) / 1ms) + " " +
+              std::string(has_event ? get_status_code_name(event.status) : "no event"));
+  std::_Exit(0);
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_timeout():
+    with harness.Cluster(2) as cluster:
+        client = LibraryClient(cluster, IS_CONTROL)
+        client.read_step()
+        cluster.pause_node(0)
+        elapsed_ms, _, outcome = client.run_next_step().partition(" ")
+        return (
+            int(elapsed_ms) > 2000,
+            f"expected: timeout within 2000 ms; actual: {outcome} after {elapsed_ms} ms",
+        )
+
+
+harness.run_reproduction(check_timeout)

@@ -1,0 +1,138 @@
+# case: DL-8 @race
+"""The victim cost of a transaction part with only fast-path locks is ignored.
+
+A transaction begins on node 0 with victim_cost=1000 and takes CW on a hot table. Its part on node 1
+waits for a row of a second transaction with victim_cost=1, which waits for EX on the table.
+The second transaction must be the victim.
+
+--control does not make the table hot, so its lock goes through the engine.
+"""
+
+import select
+import subprocess
+import sys
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+// Returns the next `granted` or `failed` event of `queue`.
+Event wait_for_outcome(CompletionQueue& queue) {
+  for (Event event;;) {
+    if (queue.poll({&event, 1}, 1s) == 1 &&
+        (event.type == EventType::granted || event.type == EventType::failed)) {
+      return event;
+    }
+  }
+}
+
+int main(int, char** arguments) {
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node first_node = require_value(Node::attach("node-0.sock"));
+  Node second_node = require_value(Node::attach("node-1.sock"));
+  for (int count = 0; !is_control && count < 1000; ++count) {
+    require_value(first_node.acquire("@1/table", Mode::CW));
+  }
+  Transaction expensive = require_value(first_node.begin_transaction({.victim_cost = 1000}));
+  require_value(expensive.acquire("@1/table", Mode::CW));
+  Transaction joined_part = require_value(second_node.join_transaction(expensive.get_id()));
+  Transaction cheap = require_value(second_node.begin_transaction({.victim_cost = 1}));
+  require_value(cheap.acquire("row", Mode::EX));
+
+  CompletionQueue queue = require_value(second_node.create_queue());
+  require_value(queue.request_lock(&cheap, "@1/table", Mode::EX, {}, &cheap));
+  std::this_thread::sleep_for(1s);
+  require_value(queue.request_lock(&joined_part, "row", Mode::EX, {}, &expensive));
+  const Event outcome = wait_for_outcome(queue);
+  report_step(std::string(get_status_code_name(outcome.status)) +
+              (outcome.context == &cheap ? " 1" : " 1000"));
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_victim():
+    with harness.Cluster(2) as cluster:
+        status, victim_cost = LibraryClient(cluster, IS_CONTROL).read_step().split()
+        assert status == "deadlock", f"the first outcome is {status}"
+        return (
+            victim_cost != "1",
+            f"expected: the victim has victim_cost=1; actual: victim_cost={victim_cost}",
+        )
+
+
+harness.run_reproduction(check_victim)

@@ -1,0 +1,142 @@
+# case: NODE-11 @manual @race
+"""A node is evicted after a disk outage, since it runs all deferred releases at once.
+
+A statement holds 12 million locks, which is below max_lock_count. While the disk service is paused,
+it submits one asynchronous write and rolls back to its savepoint. The disk then resumes, and node 0
+must stay a member. The run needs about 6 GiB of memory.
+
+--control submits no write, and keeps the pause.
+"""
+
+import select
+import signal
+import subprocess
+import sys
+import time
+
+import harness
+
+IS_CONTROL = "--control" in sys.argv
+CLIENT_SOURCE = r"""
+#include <atomic>
+#include <cstdlib>
+#include <interlock/interlock.hpp>
+#include <iostream>
+#include <thread>
+
+using namespace interlock;
+using namespace std::chrono_literals;
+
+void require_ok(const Status& status) {
+  if (!status.is_ok()) {
+    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
+    std::_Exit(2);
+  }
+}
+
+template <typename Value>
+Value require_value(Result<Value> result) {
+  require_ok(result.get_status());
+  return *std::move(result);
+}
+
+// Prints `message`, and blocks until the script writes a line to standard input.
+void report_step(std::string_view message) {
+  std::cout << message << std::endl;
+  std::string line;
+  std::getline(std::cin, line);
+}
+
+int main(int, char** arguments) {
+  constexpr int kLockCount = 12'000'000;
+  constexpr int kBatchSize = 2000;
+  const bool is_control = std::string_view(arguments[1]) == "True";
+  Node node = require_value(Node::attach("node-0.sock"));
+  CompletionQueue queue = require_value(node.create_queue());
+  Transaction transaction = require_value(node.begin_transaction());
+  const Savepoint savepoint = require_value(transaction.create_savepoint());
+  std::vector<std::string> names(kBatchSize);
+  std::vector<LockSpecification> specifications(kBatchSize);
+  std::vector<LockId> locks(kBatchSize);
+  for (int first_row = 0; first_row < kLockCount; first_row += kBatchSize) {
+    for (int index = 0; index < kBatchSize; ++index) {
+      names[index] = "row/" + std::to_string(first_row + index);
+      specifications[index] = {names[index], Mode::EX};
+    }
+    require_ok(transaction.acquire_all(specifications, locks));
+  }
+  report_step("holds_locks");
+
+  const std::byte row{};
+  if (!is_control) {
+    require_ok(queue.write_disk(0, {&row, 1}, false, nullptr));
+  }
+  require_ok(transaction.roll_back_to(savepoint));
+  report_step("rolled_back");
+
+  std::this_thread::sleep_for(10s);
+  const NodeStatus status = node.get_status();
+  report_step(status.state == NodeState::member ? "member" : status.reason);
+}
+"""
+
+
+class LibraryClient:
+    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
+
+    def __init__(self, cluster, *arguments):
+        program = cluster.directory / "client"
+        library_directory = harness.BUILD_DIRECTORY / "lib"
+        if not program.exists():
+            subprocess.run(
+                [
+                    "c++",
+                    "-std=c++20",
+                    "-O1",
+                    "-x",
+                    "c++",
+                    "-",
+                    "-Iinclude",
+                    f"-L{library_directory}",
+                    f"-Wl,-rpath,{library_directory}",
+                    "-linterlock",
+                    "-pthread",
+                    "-o",
+                    program,
+                ],
+                input=CLIENT_SOURCE.encode(),
+                check=True,
+            )
+        self.process = cluster.start_process(
+            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+
+    def read_step(self, timeout_s=30):
+        assert select.select([self.process.stdout], [], [], timeout_s)[
+            0
+        ], f"no output within timeout_s={timeout_s}"
+        line = self.process.stdout.readline().decode().strip()
+        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
+        return line
+
+    def start_next_step(self):
+        self.process.stdin.write(b"\n")
+
+    def run_next_step(self):
+        self.start_next_step()
+        return self.read_step()
+
+
+def check_membership():
+    with harness.Cluster(3) as cluster:
+        client = LibraryClient(cluster, IS_CONTROL)
+        client.read_step(90)
+        cluster.disk.send_signal(signal.SIGSTOP)
+        time.sleep(0.05)
+        client.run_next_step()
+        cluster.disk.send_signal(signal.SIGCONT)
+        state = client.run_next_step()
+        return state != "member", f"expected: node 0 is a member; actual: {state}"
+
+
+harness.run_reproduction(check_membership)

@@ -1,0 +1,31 @@
+# case: REC-40
+"""An orphan has its old label if its node fails before the new one has reached another member.
+
+--control waits for a round trip to every member before the failure.
+"""
+
+import sys
+
+from harness import Cluster, run_reproduction, wait_until
+from packet_filter import drop_packets, enter_private_namespace
+
+
+def reproduce():
+    with Cluster(2) as cluster:
+        observer, client = cluster.connect(0), cluster.connect(1)
+        assert client.execute("TXN.LABEL", "running") == "OK"
+        client.acquire_lock("row", "EX", "PERSISTENT")
+        if "--control" in sys.argv:
+            assert client.execute("TXN.LABEL", "prepared") == "OK"
+            assert client.execute("ORPHAN.LIST") == []
+        with drop_packets(cluster.node_ports):
+            assert client.execute("TXN.LABEL", "prepared") == "OK"
+            cluster.stop_node(1)
+            assert wait_until(lambda: len(observer.execute("ORPHAN.LIST")) == 1, 10), "no orphan"
+        fields = observer.execute("ORPHAN.LIST")[0]
+        label = fields[fields.index("label") + 1]
+        return label != "prepared", f"expected: label 'prepared'; actual: {label!r}"
+
+
+enter_private_namespace()
+run_reproduction(reproduce)
