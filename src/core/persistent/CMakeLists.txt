@@ -1,0 +1,9 @@
+# The log is a library of its own, because the storage formats and copies the area.
+interlock_add_component(lock_log
+  SOURCES checkpoint_writer.cpp log_format.cpp log_reader.cpp log_requests.cpp log_writer.cpp
+  LIBRARIES interlock_protocol)
+
+if(INTERLOCK_BUILD_TESTS OR INTERLOCK_BUILD_FUZZERS)
+  add_library(interlock_lock_log_testing STATIC testing/memory_log_device.cpp)
+  target_link_libraries(interlock_lock_log_testing PUBLIC interlock_lock_log)
+endif()
