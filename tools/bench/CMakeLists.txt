@@ -8,7 +8,7 @@ interlock_add_component(bench
           backends/sockets.cpp backends/spin_policy.cpp backends/valkey_backend.cpp
           backends/valkey_server.cpp benchmark.cpp config_settings.cpp exchange.cpp
           history_check.cpp host_run.cpp interruption.cpp load_run.cpp local_run.cpp meter.cpp
-          network_faults.cpp
+          network_faults.cpp page_cache.cpp
           plan.cpp plan_file.cpp process_usage.cpp recovery_tracker.cpp report.cpp run_state.cpp
           sessions/api_client.cpp sessions/blocking_session.cpp sessions/dispatcher.cpp
           sessions/executor.cpp sessions/session_memory.cpp sessions/session_pool.cpp
@@ -16,7 +16,8 @@ interlock_add_component(bench
           slow_faults.cpp text_report.cpp usage_sampler.cpp worker.cpp workloads/arrivals.cpp
           workloads/contention.cpp
           workloads/deadlocks.cpp workloads/hot_table.cpp workloads/large_deadlocks.cpp
-          workloads/name_encoding.cpp workloads/probes.cpp workloads/resident_locks.cpp
+          workloads/name_encoding.cpp workloads/national.cpp workloads/probes.cpp
+          workloads/resident_locks.cpp
           workloads/ticketing.cpp workloads/trace_replay.cpp workloads/workloads.cpp
   LIBRARIES interlock_bench_input interlock_checker interlock_cluster interlock_history
             interlock_runtime interlock_server nlohmann_json::nlohmann_json PkgConfig::hiredis)
@@ -25,5 +26,5 @@ interlock_add_subcommand_program(bench SOURCES bench_command.cpp LIBRARIES inter
 
 interlock_add_test(bench
   SOURCES recovery_tracker_test.cpp statistics_test.cpp trace/trace_parser_test.cpp
-          workloads/workloads_test.cpp
+          workloads/national_test.cpp workloads/workloads_test.cpp
   LIBRARIES interlock_bench)

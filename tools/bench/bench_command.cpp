@@ -52,13 +52,13 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->excludes("--workload");
   add_number(command, "--nodes", options.node_count, 1, kMaxNodeCount, "Node processes (8)");
   add_number(command, "--rate", options.request_rate, 1, bench::kMaxRequestRate,
-             "Requests per second of an open loop (300000)");
+             "Requests per second of an open loop (300000; national: 1500000)");
   command
       .add_option("--rate-change", options.rate_changes,
                   "Start a phase with this rate, SECONDS after the start of the measured window")
       ->type_name("RATE@SECONDS");
   add_number(command, "--sessions", options.session_count, 1, 4e6,
-             "Sessions in the cluster (40000; rows: 128 per node; hot-row: 64)");
+             "Sessions in the cluster (40000; national: 80000; rows: 128 per node; hot-row: 64)");
   command
       .add_option("--session-model", options.session_model,
                   fmt::format("How each node runs its sessions: {} (queue)",
@@ -68,12 +68,14 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   add_number(command, "--workers", options.worker_count, 1, bench::kMaxWorkerCount,
              "Threads per node of the session model workers (4)");
   add_number(command, "--resources", options.resource_count, 1, 1e9,
-             "Seats, rows or warehouses (2000000; thrashing: 30000; tpcc: 400)");
+             "Seats, rows, warehouses or cached locks (2000000; national: 64000000; thrashing: "
+             "30000; tpcc: 400)");
   add_number(command, "--regions", options.region_count, 1, 1e6,
              "Equal groups of trains, each with its own hot trains and fare updates (1)");
   command
       .add_option("--names", options.name_encoding,
-                  "text (the default), or hashed: each name becomes a 16-byte hash after any @N/")
+                  "text, or hashed: each name becomes a 16-byte hash after any @N/ (text; "
+                  "national: hashed)")
       ->type_name("FORM")
       ->transform(make_name_validator(bench::kNameEncodingNames));
   command
@@ -83,6 +85,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->transform(make_name_validator(kModeNames));
   add_number(command, "--work-us", options.work_us, 0, 1e6,
              "CPU microseconds that each transaction uses after its last grant");
+  add_number(command, "--round-trip-us", options.round_trip_us, 0, 1e4,
+             "Microseconds to add to each round trip between nodes, on every backend (0)");
   add_number(command, "--holders", options.holder_count, 1, 4e6,
              "Holders of hot-table, or buyers of flash-sale (5000)");
   add_number(command, "--deadlock-size", options.deadlock_size, 2, 4e6,

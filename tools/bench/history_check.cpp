@@ -13,7 +13,7 @@ namespace {
 // A set of encoded names, whose bytes need not reveal their text.
 class NameSet {
  public:
-  explicit NameSet(const Plan& plan) : encoding_(plan.options.name_encoding) {}
+  explicit NameSet(const Plan& plan) : encoding_(plan.name_encoding) {}
 
   void add_text_name(std::string_view name) {
     hashes_.insert(HashedName(encode_name(encoding_, name)).hash);
@@ -70,7 +70,7 @@ std::unique_ptr<HistoryFindings> check_run_history(const Plan& plan, MonotonicTi
   }
   auto findings = std::make_unique<HistoryFindings>();
   const Window window = make_measured_window(plan, origin);
-  const std::string hot_table = encode_name(plan.options.name_encoding, kHotTableName);
+  const std::string hot_table = encode_name(plan.name_encoding, kHotTableName);
   const NameSet cycle_names = list_cycle_names(plan);
   const NameSet upgraded_names = list_upgraded_names(plan);
   const auto record_handoff = [&](const checker::HandoffSample& sample) {

@@ -48,6 +48,7 @@ Status run_node_process(const std::filesystem::path& config_file, NodeId node_id
       wait_until_connected(*state, node_id);
       return;
     }
+    set_send_delay(*node, state->controls.at(node_id).send_delay);
     fault_thread.emplace("bench-faults",
                          [faults = NetworkFaults(*node, state->controls.at(node_id))](
                              const std::stop_token&) mutable {

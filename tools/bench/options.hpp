@@ -24,12 +24,14 @@ enum class WorkloadKind : std::uint8_t {
   flash_sale,
   tpcc,
   index_build,
+  national,
   trace,
 };
-inline constexpr std::array<std::string_view, 15> kWorkloadNames{
-    "ticketing", "affinity",   "rows",        "hot-row",     "hot-table",
-    "deadlocks", "long-cycle", "many-cycles", "long-queue",  "large-transaction",
-    "thrashing", "flash-sale", "tpcc",        "index-build", "trace"};
+inline constexpr std::array<std::string_view, 16> kWorkloadNames{
+    "ticketing",  "affinity",          "rows",       "hot-row",
+    "hot-table",  "deadlocks",         "long-cycle", "many-cycles",
+    "long-queue", "large-transaction", "thrashing",  "flash-sale",
+    "tpcc",       "index-build",       "national",   "trace"};
 
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
@@ -56,16 +58,17 @@ struct Options {
   std::optional<std::uint32_t> worker_count;
 
   std::optional<std::uint32_t> node_count;
-  double request_rate = 300'000;
+  std::optional<double> request_rate;
   std::vector<std::string> rate_changes;  // RATE@SECONDS.
   std::optional<std::uint32_t> session_count;
   std::optional<std::uint32_t> resource_count;
   std::uint32_t region_count = 1;
-  NameEncoding name_encoding = NameEncoding::text;
+  std::optional<NameEncoding> name_encoding;
   Mode resident_mode = Mode::NL;
   std::uint32_t holder_count = 5000;
   std::optional<std::uint32_t> deadlock_size;
   std::uint32_t work_us = 0;
+  std::uint32_t round_trip_us = 0;  // Added to that of the network.
   double duration_seconds = 10;
   double warmup_seconds = 1;
   std::uint64_t seed = 1;

@@ -12,6 +12,7 @@
 #include "bench/trace/trace_parser.hpp"
 #include "bench/workloads/contention.hpp"
 #include "bench/workloads/large_deadlocks.hpp"
+#include "bench/workloads/national.hpp"
 #include "bench/workloads/workloads.hpp"
 #include "config/cluster_config.hpp"
 #include "posix/files.hpp"
@@ -21,6 +22,10 @@ namespace {
 
 constexpr std::uint32_t kDefaultNodeCount = 8;
 constexpr std::uint32_t kDefaultOpenLoopSessionCount = 40'000;
+constexpr double kDefaultRequestRate = 300'000;
+constexpr double kNationalRequestRate = 1'500'000;
+constexpr std::uint32_t kNationalSessionCount = 80'000;
+constexpr std::uint32_t kNationalResourceCount = 64'000'000;
 constexpr std::uint32_t kDefaultRowsSessionsPerNode = 128;
 constexpr std::uint32_t kDefaultHotRowSessionCount = 64;
 constexpr std::uint32_t kDefaultBlockingSessionsPerNode = 5000;
@@ -31,6 +36,7 @@ constexpr std::size_t kMaxFaultCount = 20'000;
 constexpr Duration kMinTimelineInterval = 100ms;
 constexpr double kMinCheckFraction = 0.05;
 constexpr double kSampledRequestRate = 300'000;
+constexpr double kSampledCachedLockCount = 4'000'000;
 
 template <typename... Arguments>
 void require_usage(bool condition, fmt::format_string<Arguments...> format,
@@ -62,23 +68,33 @@ void plan_large_deadlock(Plan& plan) {
 void plan_workload(Plan& plan, std::uint32_t default_node_count) {
   const Options& options = plan.options;
   plan.node_count = options.node_count.value_or(default_node_count);
-  if (options.workload == WorkloadKind::rows) {
+  const bool is_national = options.workload == WorkloadKind::national;
+  if (is_national) {
+    plan.session_count = options.session_count.value_or(kNationalSessionCount);
+    plan.offered_rate = options.request_rate.value_or(kNationalRequestRate);
+  } else if (options.workload == WorkloadKind::rows) {
     plan.session_count =
         options.session_count.value_or(kDefaultRowsSessionsPerNode * plan.node_count);
   } else if (options.workload == WorkloadKind::hot_row) {
     plan.session_count = options.session_count.value_or(kDefaultHotRowSessionCount);
   } else {
     plan.session_count = options.session_count.value_or(kDefaultOpenLoopSessionCount);
-    plan.offered_rate = options.request_rate;
+    plan.offered_rate = options.request_rate.value_or(kDefaultRequestRate);
   }
   const bool is_thrashing = options.workload == WorkloadKind::thrashing;
   plan.resource_count = options.resource_count.value_or(
       is_thrashing                             ? kDefaultThrashingResourceCount
+      : is_national                            ? kNationalResourceCount
       : options.workload == WorkloadKind::tpcc ? kDefaultWarehouseCount
                                                : kDefaultResourceCount);
   require_usage(!is_thrashing || plan.resource_count >= kThrashingRowCount,
                 "--resources {} is below the {} rows of one transaction", plan.resource_count,
                 kThrashingRowCount);
+  require_usage(!is_national || plan.resource_count >= kCachedLocksPerTrain,
+                "--resources {} is below the {} resident locks of one train", plan.resource_count,
+                kCachedLocksPerTrain);
+  require_usage(!is_national || options.resident_mode == Mode::NL,
+                "--resident-mode does not apply to national, which has a mix of modes");
   require_usage(options.region_count <= SeatLayout(plan.resource_count).train_count,
                 "--regions {} exceeds the {} trains of --resources {}", options.region_count,
                 SeatLayout(plan.resource_count).train_count, plan.resource_count);
@@ -313,6 +329,8 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
   }
   require_usage(options.region_count == 1 || has_seats(options.workload),
                 "--regions needs ticketing, or a workload that extends it");
+  plan.name_encoding = options.name_encoding.value_or(
+      options.workload == WorkloadKind::national ? NameEncoding::hashed : NameEncoding::text);
   if (plan.is_trace()) {
     plan_trace(plan);
   } else {
@@ -329,10 +347,13 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
 
 double select_check_fraction(const Plan& plan, double request_rate) {
   // A trace's size bounds its history, and a burst in it says nothing of the achieved rate.
-  return plan.options.check_fraction.value_or(
-      plan.is_trace() || request_rate <= kMaxFullyCheckedRate
-          ? 1
-          : std::max(kMinCheckFraction, kSampledRequestRate / request_rate));
+  double fraction = plan.is_trace() || request_rate <= kMaxFullyCheckedRate
+                        ? 1
+                        : kSampledRequestRate / request_rate;
+  if (plan.has_page_cache()) {
+    fraction = std::min(fraction, kSampledCachedLockCount / plan.resource_count);
+  }
+  return plan.options.check_fraction.value_or(std::max(kMinCheckFraction, fraction));
 }
 
 }  // namespace interlock::bench

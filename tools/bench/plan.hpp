@@ -31,6 +31,7 @@ struct Plan {
   std::uint32_t session_count = 0;
   std::uint32_t worker_count = 1;  // Threads with a completion queue, per node.
   std::uint32_t resource_count = 0;
+  NameEncoding name_encoding = NameEncoding::text;
   std::uint32_t deadlock_size = 0;  // 0 unless the workload has a large deadlock.
   double offered_rate = 0;  // Requests per second; 0 for a closed loop, or a trace with no window.
   Duration window_start{};
@@ -52,6 +53,11 @@ struct Plan {
     return (session_count - 1) / active_node_count + 1;
   }
   Duration get_work_time() const { return std::chrono::microseconds(options.work_us); }
+  Duration get_added_round_trip() const { return std::chrono::microseconds(options.round_trip_us); }
+  // Whether a PageCache holds the resident locks. The other backends have no notices.
+  bool has_page_cache() const {
+    return options.workload == WorkloadKind::national && options.backend == BackendKind::interlock;
+  }
   // How soon an idle thread notices a fault, or without faults, the end of the run.
   Duration get_poll_interval() const { return std::chrono::milliseconds(faults.empty() ? 10 : 1); }
   // The first phase also covers the warm-up, and the last one the time after the window.

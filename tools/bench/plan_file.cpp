@@ -31,11 +31,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, start, end, request_rate)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Options, workload, backend, session_model, resident_mode,
                                    recovery_handler_ms, holder_count, seed, check_fraction,
                                    valkey_program, valkey_expiry_ms, valkey_shard_count,
-                                   region_count, name_encoding, work_us)
+                                   region_count, work_us, round_trip_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, work_directory, config_file, history_directory,
                                    node_count, session_count, worker_count, resource_count,
-                                   deadlock_size, offered_rate, window_start, window_end,
-                                   has_window_end, load_end, min_duration, faults, phases)
+                                   name_encoding, deadlock_size, offered_rate, window_start,
+                                   window_end, has_window_end, load_end, min_duration, faults,
+                                   phases)
 
 void save_plan(const Plan& plan) {
   std::string bytes;

@@ -50,7 +50,8 @@ void add_parameters(json& report, const Plan& plan) {
   report["nodes"] = plan.node_count;
   report["sessions"] = plan.is_trace() ? json() : json(plan.session_count);
   report["regions"] = options.region_count;
-  report["names"] = kNameEncodingNames.at(static_cast<std::size_t>(options.name_encoding));
+  report["names"] = kNameEncodingNames.at(static_cast<std::size_t>(plan.name_encoding));
+  report["added_round_trip_us"] = options.round_trip_us;
   report["seed"] = options.seed;
   report["settings"] = options.config_settings;
   report["offered_requests_per_s"] = plan.offered_rate > 0 ? json(plan.offered_rate) : json();
@@ -100,6 +101,7 @@ void add_load(json& report, const Plan& plan, const Results& results) {
       {"committed_lock_time_us", summarize_samples(main.lock_time, main.committed_count, 1us)},
       {"request_latency_us", summarize_histogram(main.request_latency, 1us)},
       {"max_request_delay_ms", express_duration(results.max_request_delay, 1ms)},
+      {"preload_s", express_duration(results.preload_time, 1s)},
       {"think_overshoot_us", summarize_histogram(results.think_overshoot, 1us)},
       {"idle_round_trip_us",
        summarize_histogram(results.get_category(Category::idle_probe).request_latency, 1us)},
@@ -355,6 +357,10 @@ json make_report(const Plan& plan, const Outcome& outcome) {
   }
   if (plan.is_trace() || has_unrelated_transactions(plan.options.workload)) {
     report["unrelated"] = describe_category(results.get_category(Category::unrelated));
+  }
+  if (plan.has_page_cache()) {
+    report["page_cache"] = {{"down_conversion_count", results.cache_down_conversion_count},
+                            {"up_conversion_count", results.cache_up_conversion_count}};
   }
   if (plan.options.workload == WorkloadKind::flash_sale) {
     report["buyers"] = describe_category(results.get_category(Category::buyer));

@@ -70,6 +70,9 @@ void Results::merge_results(const Results& other) {
   last_completion_offset = std::max(last_completion_offset, other.last_completion_offset);
   max_request_delay = std::max(max_request_delay, other.max_request_delay);
   peak_session_count += other.peak_session_count;
+  cache_down_conversion_count += other.cache_down_conversion_count;
+  cache_up_conversion_count += other.cache_up_conversion_count;
+  preload_time = std::max(preload_time, other.preload_time);
   cpu_time += other.cpu_time;
   generator_cpu_time += other.generator_cpu_time;
   add_statistics(window_counts, other.window_counts);

@@ -73,6 +73,12 @@ struct Results {
   Duration max_request_delay{};
   std::uint64_t peak_session_count = 0;
 
+  // Written by the PageCache's thread, during the whole run.
+  std::uint64_t cache_down_conversion_count = 0;
+  std::uint64_t cache_up_conversion_count = 0;
+  std::uint64_t cache_memory_size = 0;  // Accessed through std::atomic_ref, and not merged.
+  Duration preload_time{};
+
   // Totals between the usage samples of the window.
   Duration cpu_time{};
   Duration generator_cpu_time{};  // A part of cpu_time.

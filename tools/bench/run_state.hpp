@@ -29,6 +29,7 @@ struct NodeControl {
   std::atomic<bool> is_history_behind;  // Blocking sessions may have made calls that it lacks.
   std::atomic<pid_t> node_process;      // 0 if the node is embedded in the worker.
   std::atomic<MonotonicTime> progress_time;
+  std::atomic<Duration> send_delay;  // For the node's own process to apply.
   // A ring that the coordinator reads every millisecond.
   std::atomic<std::uint64_t> event_count;
   std::array<MembershipEvent, 4096> events;

@@ -35,6 +35,7 @@ constexpr std::array kLoadRows{
     Row{"/cpu_us_per_request", "CPU per request (us)"},
     Row{"/generator_cpu_us_per_request", "  of the load generator"},
     Row{"/bytes_per_lock", "bytes per lock"},
+    Row{"/page_cache/down_conversion_count", "cached locks converted down"},
     Row{"/unrelated/transaction_lock_time_us", "unrelated lock time (us)"},
     Row{"/unrelated/aborted_count", "unrelated aborts"},
     Row{"/buyers/transaction_lock_time_us", "lock time of buyers (us)"},

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <atomic>
+
 #include "bench/clock.hpp"
 #include "bench/process_usage.hpp"
 
@@ -74,7 +76,8 @@ void UsageSampler::take_sample(MonotonicTime now) {
   if (const std::size_t end_index = std::min(next_index_, get_sample_count(plan_));
       first_index < end_index) {
     const UsageSample sample{read_resident_size(::getpid()) + usage.server_resident_size,
-                             runner_.get_status().memory_size + history::WriterOptions{}.ring_size,
+                             runner_.get_status().memory_size + history::WriterOptions{}.ring_size +
+                                 std::atomic_ref(results_.cache_memory_size),
                              usage.statistics.live_resource_count, usage.statistics.lock_count};
     std::fill(results_.samples.begin() + first_index, results_.samples.begin() + end_index, sample);
   }

@@ -13,6 +13,7 @@
 #include "bench/workloads/name_encoding.hpp"
 #include "bench/workloads/workloads.hpp"
 #include "cluster/local_cluster.hpp"
+#include "runtime/fault_injection.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -28,20 +29,28 @@ constexpr Duration kStartDelay = 200ms;
 
 std::string describe_parameters(const Plan& plan) {
   const Options& options = plan.options;
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
-                     options.work_us, options.region_count, static_cast<int>(options.name_encoding),
-                     static_cast<int>(options.workload), static_cast<int>(options.backend),
-                     plan.node_count, plan.session_count, static_cast<int>(options.session_model),
-                     plan.worker_count, plan.offered_rate, plan.resource_count,
-                     get_mode_name(options.resident_mode), options.holder_count, plan.deadlock_size,
-                     options.seed, plan.window_start / 1ms, plan.window_end / 1ms,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
+                     options.round_trip_us, options.work_us, options.region_count,
+                     static_cast<int>(plan.name_encoding), static_cast<int>(options.workload),
+                     static_cast<int>(options.backend), plan.node_count, plan.session_count,
+                     static_cast<int>(options.session_model), plan.worker_count, plan.offered_rate,
+                     plan.resource_count, get_mode_name(options.resident_mode),
+                     options.holder_count, plan.deadlock_size, options.seed,
+                     plan.window_start / 1ms, plan.window_end / 1ms,
                      fmt::join(options.rate_changes, " "));
 }
 
 SourceList make_source_list(const Plan& plan, std::unique_ptr<Source> source) {
   SourceList sources;
-  sources.push_back(encode_source_names(plan.options.name_encoding, std::move(source)));
+  sources.push_back(encode_source_names(plan.name_encoding, std::move(source)));
   return sources;
+}
+
+void require_phase_time(const SourceContext& context, MonotonicTime now) {
+  if (now > context.origin + kPhaseTimeout) {
+    throw Failure(fmt::format("the locks that precede the load were not granted in {} minutes",
+                              kPhaseTimeout / 1min));
+  }
 }
 
 }  // namespace
@@ -61,8 +70,14 @@ void Worker::run_node() {
       prepare_load();
     } else {
       start_blocking_sessions();
+      if (plan_.has_page_cache()) {
+        page_cache_.emplace(plan_, node_.value(), /*is_rejoining=*/true, results_);
+      }
     }
     const LoadEnding ending = run_load();
+    if (page_cache_) {
+      page_cache_->close_cache();
+    }
     if (ending == LoadEnding::completed) {
       return;
     }
@@ -84,6 +99,7 @@ bool Worker::join_cluster() {
   if (!wait_until_connected(state_, node_id_)) {
     return false;
   }
+  control_.send_delay = plan_.get_added_round_trip() / 2;
   if (plan_.has_session_processes()) {
     attach_to_node_process();
   } else if (plan_.options.backend == BackendKind::interlock || plan_.is_across_hosts()) {
@@ -93,6 +109,7 @@ bool Worker::join_cluster() {
                    {.join_timeout = 2min,
                     .has_recovery_handler = plan_.options.recovery_handler_ms.has_value(),
                     .stop_token = watcher.get_token()}));
+    set_send_delay(*node_, control_.send_delay);
   }
   exchange_ = plan_.is_across_hosts() ? make_cluster_exchange(plan_, node_.value())
                                       : make_memory_exchange(plan_, node_id_, state_);
@@ -107,7 +124,7 @@ void Worker::attach_to_node_process() {
   const std::filesystem::path socket_file = load_node_config().socket_file;
   if (!node_process_) {  // It rejoins by itself after a fence.
     node_process_ = take_value(
-        plan_.has_network_fault()
+        plan_.has_network_fault() || plan_.options.round_trip_us != 0
             ? ChildProcess::spawn(
                   {{std::filesystem::read_symlink("/proc/self/exe"), "bench-node",
                     plan_.config_file, std::to_string(node_id_), std::to_string(state_descriptor_)},
@@ -149,6 +166,7 @@ std::unique_ptr<Backend> Worker::make_backend() {
 
 void Worker::destroy_node() {
   publish_incarnation(0);
+  page_cache_.reset();
   session_pool_.reset();
   backend_.reset();
   exchange_.reset();
@@ -198,8 +216,7 @@ void Worker::prepare_load() {
   backend_->connect_endpoints(exchange_values(ExchangeStep::endpoints, backend_->get_endpoint()));
 
   const SourceContext context = make_context(read_clock(), kPhaseTimeout);
-  run_until_drained(context,
-                    make_source_list(plan_, make_resident_source(context, ResidentRole::preload)));
+  take_resident_locks(context);
   start_blocking_sessions();
   if (session_pool_) {
     session_pool_->wait_for_connections();
@@ -207,8 +224,7 @@ void Worker::prepare_load() {
   exchange_values(ExchangeStep::preloaded);
   run_until_drained(context, make_source_list(plan_, make_idle_probe_source(context)));
   if (std::any_of(plan_.faults.begin(), plan_.faults.end(), std::mem_fn(&Fault::is_on_master))) {
-    const Options& options = plan_.options;
-    const std::string name = encode_name(options.name_encoding, get_hot_name(options.workload));
+    const std::string name = encode_name(plan_.name_encoding, get_hot_name(plan_.options.workload));
     state_.hot_master = take_value(node_.value().locate(name)).directory;
   }
   exchange_values(ExchangeStep::probed);
@@ -228,6 +244,20 @@ void Worker::prepare_load() {
   state_.check_fraction = select_check_fraction(plan_, request_rate);
   // Another host's clock means nothing here.
   state_.origin = (plan_.is_across_hosts() ? read_clock() : origin) + kStartDelay;
+}
+
+void Worker::take_resident_locks(const SourceContext& context) {
+  if (plan_.has_page_cache()) {
+    page_cache_.emplace(plan_, node_.value(), /*is_rejoining=*/false, results_);
+    while (!page_cache_->wait_until_loaded(kPollInterval)) {
+      require_no_interruption();
+      require_phase_time(context, read_clock());
+    }
+  } else {
+    run_until_drained(
+        context, make_source_list(plan_, make_resident_source(context, ResidentRole::preload)));
+  }
+  results_.preload_time = read_clock() - context.origin;
 }
 
 void Worker::wait_for_members() {
@@ -310,10 +340,7 @@ std::uint64_t Worker::run_until_drained(const SourceContext& context, SourceList
     if (executor.is_fenced()) {
       throw Failure("the node was fenced before the load started");
     }
-    if (executor.get_time() > context.origin + kPhaseTimeout) {
-      throw Failure(fmt::format("the locks that precede the load were not granted in {} minutes",
-                                kPhaseTimeout / 1min));
-    }
+    require_phase_time(context, executor.get_time());
   }
   return executor.get_status().request_count;
 }

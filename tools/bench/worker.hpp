@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/load_run.hpp"
+#include "bench/page_cache.hpp"
 #include "bench/sessions/session_pool.hpp"
 #include "config/cluster_config.hpp"
 
@@ -31,6 +32,7 @@ class Worker {
   void destroy_node();
   void publish_incarnation(std::uint32_t number);
   void prepare_load();
+  void take_resident_locks(const SourceContext& context);
   void wait_for_members();
   double calibrate_closed_loop();
   // Returns the number of requests.
@@ -52,6 +54,7 @@ class Worker {
   std::unique_ptr<Exchange> exchange_;
   std::unique_ptr<Backend> backend_;
   std::optional<SessionPool> session_pool_;
+  std::optional<PageCache> page_cache_;
 };
 
 }  // namespace interlock::bench

@@ -23,9 +23,12 @@ ConnectionSet::ConnectionSet(std::size_t node_count)
     : epoll_(posix::check_result(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       sockets_(node_count),
       outputs_(node_count),
+      delays_(node_count),
       input_(kInputSize) {}
 
-void ConnectionSet::add_connection(NodeId node, posix::FileDescriptor socket) {
+void ConnectionSet::add_connection(NodeId node, posix::FileDescriptor socket, Duration send_delay) {
+  delays_.at(node).delay = send_delay;
+  delayed_nodes_ |= send_delay != Duration() ? get_node_bit(node) : 0;
   const int is_enabled = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
   epoll_event event{EPOLLIN, {.u32 = node}};
@@ -33,7 +36,27 @@ void ConnectionSet::add_connection(NodeId node, posix::FileDescriptor socket) {
   sockets_.at(node) = std::move(socket);
 }
 
+void ConnectionSet::advance_delay_lines() {
+  const MonotonicTime now = read_clock();
+  delay_deadline_ = kNever;
+  visit_nodes(delayed_nodes_, [&](NodeId node) {
+    SendDelay& each = delays_[node];
+    if (each.output.size() != 0) {
+      each.line.append_bytes(now + each.delay, {each.output.data(), each.output.size()});
+      each.output.clear();
+    }
+    each.line.send_due_bytes(now, [&](std::string_view bytes) {
+      outputs_[node].append(bytes);
+      unsent_nodes_ |= get_node_bit(node);
+    });
+    delay_deadline_ = std::min(delay_deadline_, each.line.get_next_deadline());
+  });
+}
+
 void ConnectionSet::flush_output() {
+  if (delayed_nodes_ != 0) {
+    advance_delay_lines();
+  }
   if (unsent_nodes_ == 0) {
     return;
   }
@@ -57,7 +80,8 @@ void ConnectionSet::receive_input(Duration timeout, const Receiver& receive) {
   flush_output();
   MonotonicTime now = read_clock();
   const MonotonicTime deadline =
-      now + (unsent_nodes_ != 0 ? std::min(timeout, kSendRetryInterval) : timeout);
+      std::min(delay_deadline_,
+               now + (unsent_nodes_ != 0 ? std::min(timeout, kSendRetryInterval) : timeout));
   std::array<epoll_event, kMaxNodeCount> events;
   int event_count = 0;
   for (;;) {

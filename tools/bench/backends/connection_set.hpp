@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "bench/backends/spin_policy.hpp"
 #include "posix/file_descriptor.hpp"
+#include "transport/delay_line.hpp"
 
 namespace interlock::bench {
 
@@ -22,10 +23,14 @@ class ConnectionSet {
 
   explicit ConnectionSet(std::size_t node_count);
 
-  void add_connection(NodeId node, posix::FileDescriptor socket);
+  // Each batch for `node` is sent `send_delay` after its flush_output().
+  void add_connection(NodeId node, posix::FileDescriptor socket, Duration send_delay);
 
   // Returns the buffer that the next flush_output() sends to `node`.
   fmt::memory_buffer& get_output(NodeId node) {
+    if (delays_[node].delay != Duration()) {
+      return delays_[node].output;
+    }
     unsent_nodes_ |= get_node_bit(node);
     return outputs_[node];
   }
@@ -38,6 +43,13 @@ class ConnectionSet {
   std::uint64_t get_read_count() const { return read_count_; }
 
  private:
+  struct SendDelay {
+    Duration delay{};
+    fmt::memory_buffer output;  // Since the last flush_output().
+    transport::DelayLine line;
+  };
+
+  void advance_delay_lines();
   void read_connection(NodeId node, const Receiver& receive);
 
   SpinPolicy spin_policy_;
@@ -46,6 +58,9 @@ class ConnectionSet {
   std::vector<posix::FileDescriptor> sockets_;
   std::vector<fmt::memory_buffer> outputs_;
   NodeMask unsent_nodes_ = 0;
+  std::vector<SendDelay> delays_;
+  NodeMask delayed_nodes_ = 0;
+  MonotonicTime delay_deadline_ = kNever;
   std::vector<char> input_;
   std::uint64_t send_count_ = 0;
   std::uint64_t read_count_ = 0;

@@ -40,7 +40,7 @@ class EchoBackend final : public SocketBackend {
       posix::FileDescriptor socket = connect_socket(take_value(parse_address(endpoints[peer])));
       posix::check_result(socket.get(), "connect");
       posix::check_result(::send(socket.get(), &node_, sizeof(node_), MSG_NOSIGNAL), "send");
-      connections_.add_connection(peer, std::move(socket));
+      connections_.add_connection(peer, std::move(socket), added_round_trip_ / 2);
     }
     for (NodeId count = 0; count < node_; ++count) {
       posix::FileDescriptor socket(posix::check_result(
@@ -50,7 +50,7 @@ class EchoBackend final : public SocketBackend {
       if (peer >= node_) {
         throw Failure("a connection to the none backend did not start with a node ID");
       }
-      connections_.add_connection(peer, std::move(socket));
+      connections_.add_connection(peer, std::move(socket), added_round_trip_ / 2);
     }
     listener_.socket = {};
   }

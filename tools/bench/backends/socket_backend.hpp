@@ -12,6 +12,7 @@ class SocketBackend : public Backend {
   SocketBackend(const Plan& plan, NodeId node)
       : node_(node),
         node_count_(plan.node_count),
+        added_round_trip_(plan.get_added_round_trip()),
         connections_(plan.node_count),
         last_lock_(node) {}
 
@@ -47,6 +48,7 @@ class SocketBackend : public Backend {
 
   NodeId node_;
   std::uint32_t node_count_;
+  Duration added_round_trip_;
   ConnectionSet connections_;
   std::uint64_t message_count_ = 0;
 

@@ -86,7 +86,9 @@ class ValkeyBackend final : public SocketBackend {
       shards_[node].reader->privdata = &reply_;
       shards_[node].reader->maxbuf = 0;  // Keeps its buffer between reads.
       shards_[node].release_prefix = connection.release_prefix;
-      connections_.add_connection(node, std::move(connection.socket));
+      // The server cannot delay its reply, so the command takes the whole delay.
+      connections_.add_connection(node, std::move(connection.socket),
+                                  node == node_ ? Duration() : added_round_trip_);
     }
   }
 

@@ -17,6 +17,11 @@ constexpr Duration kTakeoverDelay = 2s;
 // Between two requests of a node, by ResidentRole.
 constexpr std::array<Duration, 3> kRequestIntervals{0us, 10us, 50us};
 
+bool has_fixed_resident_locks(const Plan& plan) {
+  return has_seats(plan.options.workload) ||
+         (plan.options.workload == WorkloadKind::national && !plan.has_page_cache());
+}
+
 // Sweeps the seats, and requests those that this node should hold and does not.
 class ResidentSource final : public Source {
  public:
@@ -24,7 +29,7 @@ class ResidentSource final : public Source {
       : context_(context),
         role_(role),
         layout_(context.plan.resource_count),
-        seat_count_(has_seats(context.plan.options.workload)
+        seat_count_(has_fixed_resident_locks(context.plan)
                         ? layout_.seats_per_train * layout_.train_count
                         : 0),
         cursor_(role == ResidentRole::takeover ? seat_count_ : 0),

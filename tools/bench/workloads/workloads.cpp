@@ -7,6 +7,7 @@
 #include "bench/workloads/distinct_indexes.hpp"
 #include "bench/workloads/large_deadlocks.hpp"
 #include "bench/workloads/name_encoding.hpp"
+#include "bench/workloads/national.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -105,6 +106,8 @@ std::unique_ptr<Source> make_main_source(const SourceContext& context) {
       return make_inventory_source(context);
     case WorkloadKind::tpcc:
       return make_tpcc_source(context);
+    case WorkloadKind::national:
+      return make_national_source(context);
     case WorkloadKind::trace:
       return make_trace_source(context);
     default:
@@ -162,7 +165,7 @@ SourceList make_background_text_sources(const SourceContext& context) {
 
 SourceList encode_all_names(const Plan& plan, SourceList sources) {
   for (std::unique_ptr<Source>& source : sources) {
-    source = encode_source_names(plan.options.name_encoding, std::move(source));
+    source = encode_source_names(plan.name_encoding, std::move(source));
   }
   return sources;
 }

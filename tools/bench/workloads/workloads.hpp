@@ -40,7 +40,7 @@ enum class ResidentRole : std::uint8_t {
   rejoin,    // Its own share, at a limited rate.
   takeover,  // Its part of the shares of inactive nodes, after a delay and at a limited rate.
 };
-// The source has nothing to do in a workload without seats.
+// The source has nothing to do in a workload without resident locks, or with a PageCache.
 std::unique_ptr<Source> make_resident_source(const SourceContext& context, ResidentRole role);
 
 // One group per DDL request: the DDL transaction, and two sets of kUpgraderCount upgraders.

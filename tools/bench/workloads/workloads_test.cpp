@@ -67,7 +67,7 @@ TEST(NameEncodingTest, KeepsOnlyHomePrefix) {
 TEST(NameEncodingTest, HashesNameOfEveryStep) {
   Plan plan = make_test_plan(WorkloadKind::ticketing);
   const std::vector<Script> text_scripts = collect_main_scripts(plan, 0, kFourNodes);
-  plan.options.name_encoding = NameEncoding::hashed;
+  plan.name_encoding = NameEncoding::hashed;
   const std::vector<Script> hashed_scripts = collect_main_scripts(plan, 0, kFourNodes);
   for (std::size_t script_index = 0; script_index < 100; ++script_index) {
     const Script& text = text_scripts.at(script_index);
