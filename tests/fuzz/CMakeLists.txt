@@ -23,6 +23,7 @@ endfunction()
 
 add_fuzzer(config interlock_config)
 add_fuzzer(engine interlock_stepped_cluster)
+add_fuzzer(lock_log interlock_lock_log_testing)
 add_fuzzer(membership interlock_stepped_cluster)
 add_fuzzer(ring interlock_cluster interlock_runtime)
 add_fuzzer(session interlock_transport)

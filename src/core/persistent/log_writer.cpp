@@ -17,6 +17,7 @@ constexpr std::uint64_t kMaxBatchPayloadSize = 128 << 10;
 constexpr std::uint64_t kMinLimitDistance = 64 << 10;
 constexpr std::uint64_t kMaxLimitDistance = 4 << 20;
 constexpr std::uint64_t kMaxFillerWriteSize = 512 << 10;
+constexpr std::uint64_t kMinCheckpointInterval = 8 << 20;  // In bytes of the ring.
 
 }  // namespace
 
@@ -303,7 +304,8 @@ bool LogWriter::is_ring_full() const {
 bool LogWriter::is_checkpoint_due() const {
   // Checkpoints write about as much as batches do, while the state is below half of the ring.
   const std::uint64_t threshold =
-      std::clamp(source_.get_checkpoint_size(), layout_.ring_size / 8, layout_.ring_size / 2);
+      std::clamp(source_.get_checkpoint_size(),
+                 std::min(kMinCheckpointInterval, layout_.ring_size / 8), layout_.ring_size / 2);
   return is_checkpoint_requested_ || is_ring_full() || submitted_end_ - header_.start >= threshold;
 }
 

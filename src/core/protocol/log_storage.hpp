@@ -5,8 +5,6 @@
 #include <cstdint>
 #include <string>
 
-#include "base/member_id.hpp"
-
 namespace interlock {
 
 // After a power loss, each sector of an unfinished write is entirely old or entirely new.
@@ -18,9 +16,9 @@ inline constexpr std::uint64_t kMaxLogRequestSize = 1 << 20;
 // The area starts with one header block per partition. Then each partition has a ring and two
 // checkpoint slots. Sizes are multiples of kLogBlockSize. Only tests change the defaults.
 struct LogLayout {
-  std::uint32_t partition_count = kMaxNodeCount;
-  std::uint64_t ring_size = 64 << 20;  // At least 16 blocks.
-  std::uint64_t slot_size = 224 << 20;
+  std::uint32_t partition_count = 1;
+  std::uint64_t ring_size = 256 << 20;  // At least 16 blocks.
+  std::uint64_t slot_size = 1 << 30;
 
   constexpr std::uint64_t get_header_offset(std::uint32_t partition) const {
     return partition * kLogBlockSize;
