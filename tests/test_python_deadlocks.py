@@ -5,15 +5,11 @@ import concurrent.futures
 import contextlib
 import gc
 import threading
-import time
 
 import pytest
 
 import interlock
 from interlock import aio
-from interlock.core.state import QueuedWait, Scope, TransactionState
-from interlock.core.wait_table import WaitTable
-from support.resp import get_error_code
 from support.waiting import TIMEOUT
 
 
@@ -62,35 +58,6 @@ def test_lock_that_another_thread_releases_closes_no_cycle(cluster, name, is_in_
         assert waiter.result(TIMEOUT).mode == "EX"
 
 
-def test_deadlock_is_found_while_two_waits_share_a_lock(cluster, name):
-    """The first wait, which takes the lock into its group, is on no cycle."""
-    def wait_in_block():
-        with shared_lock:
-            client.acquire(f"{name}/busy", "EX").release()
-
-    def convert_in_block():
-        with client.acquire(f"{name}/row", "EX"):
-            shared_lock.convert("EX", timeout=10)
-
-    holder, rival = cluster.connect(1), cluster.connect(1, protocol=3)
-    holder.acquire_lock(f"{name}/busy", "EX")
-    rival.run_command("TXN.COST", 1)
-    rival.acquire_lock(name, "PR")
-    with (concurrent.futures.ThreadPoolExecutor(2) as executor,
-          interlock.Client(cluster.get_socket_file(0)) as client):
-        shared_lock = client.acquire(name, "PR")
-        first_wait = executor.submit(wait_in_block)
-        cluster.wait_for_pending_requests(0, 1)
-        assert not concurrent.futures.wait([first_wait], timeout=0.1).done
-        second_wait = executor.submit(convert_in_block)
-        cluster.wait_for_pending_requests(0, 2)
-        rival.acquire_lock(f"{name}/row", "EX", "ASYNC")
-        error = second_wait.exception()
-        holder.run_command("UNLOCKALL")
-        assert isinstance(error, interlock.DeadlockError)
-        first_wait.result(TIMEOUT)
-
-
 async def await_in_task_group(coroutine):
     try:
         async with asyncio.TaskGroup() as group:
@@ -110,22 +77,20 @@ async def await_with_wait(coroutine):
     task.result()
 
 
-@pytest.mark.parametrize("is_transactional", [False, True])
 @pytest.mark.parametrize("await_child", [
     await_in_task_group, await_after_delay, await_with_wait, asyncio.shield,
     lambda coroutine: next(iter(asyncio.as_completed([coroutine]))),
     lambda coroutine: asyncio.wait_for(asyncio.gather(coroutine), TIMEOUT)])
-def test_deadlock_through_an_awaited_task_has_a_victim(cluster, name, await_child,
-                                                       is_transactional):
+def test_deadlock_through_an_awaited_task_has_a_victim(cluster, name, await_child):
     """An earlier sibling of the task waits too, and is on no cycle."""
     async def run_test():
         async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
                     client.begin_transaction() as transaction,
-                    (transaction if is_transactional else client).acquire(name, "EX")):
+                    transaction.acquire(name, "EX")):
             rival.queue_lock(name, "EX")
             with pytest.raises(interlock.DeadlockError):
                 await asyncio.gather(client.acquire(f"{name}/busy", "EX"),
-                                     run_child(client.acquire(f"{name}/row", "EX")))
+                                     run_child(transaction.acquire(f"{name}/row", "EX")))
 
     async def run_child(coroutine):
         await await_child(coroutine)
@@ -175,41 +140,6 @@ def test_sibling_tasks_wait_for_each_other_without_a_victim(cluster, name):
     asyncio.run(run_test())
 
 
-@pytest.mark.parametrize("is_transactional", [False, True])
-def test_dependency_has_one_direction(cluster, name, is_transactional):
-    """The dependent waits for the request, which does not wait for the dependent."""
-    client = cluster.connect(0, protocol=3)
-    cluster.connect(1).acquire_lock(f"{name}/inner", "PR")
-    inner_id = client.acquire_lock(f"{name}/inner", "PR", "NOTXN")
-    client.run_command("CONVERT", inner_id, "PW", "ASYNC")
-    assert client.read_outcome() == ("queued", inner_id, "PW")
-    outer_id = client.queue_lock(f"{name}/inner", "EX", *([] if is_transactional else ["NOTXN"]))
-    assert client.run_command("LOCK.DEPEND", inner_id, outer_id) == "OK"
-    time.sleep(0.3)
-    assert len([entry for entry in client.run_command("LOCK.QUERY", f"{name}/inner")
-                if entry[b"requested_mode"]]) == 2
-    assert client.run_command("LOCK.DEPEND", outer_id, inner_id) == "OK"
-    assert client.read_outcome()[::2] == ("failed", "DEADLOCK")
-
-
-@pytest.mark.parametrize("ending", ["LOCK.UNDEPEND", "TXN.END", "CANCEL"])
-def test_ended_dependency_closes_no_cycle(cluster, name, ending):
-    client, rival = cluster.connect(0, protocol=3), cluster.connect(1, protocol=3)
-    rival.acquire_lock(f"{name}/row", "EX")
-    row_id = client.acquire_lock(f"{name}/row", "NL", "NOTXN")
-    client.run_command("CONVERT", row_id, "EX", "ASYNC")
-    assert client.run_command("LOCK.DEPEND", row_id, "TXN") == "OK"
-    arguments = {"LOCK.UNDEPEND": [row_id, "TXN"], "TXN.END": [], "CANCEL": [row_id]}
-    client.run_command(ending, *arguments[ending])
-    if ending == "CANCEL":
-        assert client.run_command("CONVERT", row_id, "EX", "ASYNC") == "OK"
-    client.run_command("TXN.COST", 1)
-    client.acquire_lock(name, "EX")
-    assert get_error_code(rival.run_command("LOCK", name, "EX", "TIMEOUT", 300)) == "TIMEOUT"
-    assert client.run_command("LOCK.DEPEND", row_id, "TXN") == "OK"
-    assert get_error_code(rival.run_command("LOCK", name, "EX")) == "DEADLOCK"
-
-
 def test_deadlock_through_a_joined_part_and_a_child_task_has_a_victim(cluster, name):
     async def run_test():
         async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
@@ -218,7 +148,7 @@ def test_deadlock_through_a_joined_part_and_a_child_task_has_a_victim(cluster, n
             part.acquire_lock(name, "EX")
             rival.queue_lock(name, "EX")
             with pytest.raises(interlock.DeadlockError):
-                await asyncio.gather(client.acquire(f"{name}/row", "EX"))
+                await asyncio.gather(transaction.acquire(f"{name}/row", "EX"))
 
     part, rival = cluster.connect(1), cluster.connect(1, protocol=3)
     rival.run_command("TXN.COST", 1)
@@ -226,54 +156,21 @@ def test_deadlock_through_a_joined_part_and_a_child_task_has_a_victim(cluster, n
     asyncio.run(run_test())
 
 
-def test_many_blocks_around_many_children_stay_below_the_dependency_limit(cluster, name):
+def test_many_blocks_around_many_children_have_one_victim_per_cycle(cluster, name):
     """Each child is on its own cycle with the rival, which has the higher victim cost."""
     async def run_test():
         async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
-                    contextlib.AsyncExitStack() as stack):
+                    client.begin_transaction() as transaction):
             for index in range(400):
-                await stack.enter_async_context(client.acquire(f"{name}/{index}", "EX"))
+                await transaction.acquire(f"{name}/{index}", "EX")
             asyncio.get_running_loop().call_later(0.5, rival.queue_lock, f"{name}/7", "EX")
-            return await asyncio.gather(*(client.acquire(name, "PR") for _ in range(400)),
+            return await asyncio.gather(*(transaction.acquire(name, "PR") for _ in range(400)),
                                         return_exceptions=True)
 
     rival = cluster.connect(1, protocol=3)
     rival.run_command("TXN.COST", 1)
     rival.acquire_lock(name, "EX")
     assert {type(result) for result in asyncio.run(run_test())} == {interlock.DeadlockError}
-
-
-def test_update_of_many_waits_runs_in_slices():
-    table, outer_scope, transaction = WaitTable(), Scope(), TransactionState()
-    waits = [QueuedWait(None, None) for _ in range(5000)]
-    for wait in waits:
-        table.add_wait(Scope(lambda: [outer_scope]), wait)
-    transaction.enter_scope(outer_scope)
-    changed_counts = [len(table.update_next_slice()) for _ in range(100)]
-    assert max(changed_counts) <= 200
-    assert all(wait.outer_dependents == {transaction} for wait in waits)
-
-
-def test_update_takes_few_iterations_of_a_busy_loop(cluster, monkeypatch):
-    """The loop's clock advances only between iterations, by 1 s."""
-    async def run_test():
-        async with aio.connect(cluster.get_socket_file(0)) as client:
-            table, visits = client._connection._channel.protocol.wait_table, []
-            for _ in range(5000):
-                table.add_wait(Scope(lambda: visits.append(None) or []), QueuedWait(None, None))
-            table.get_update_delay()
-            table._update_time = 0
-            loop = asyncio.get_running_loop()
-            now = loop.time()
-            with monkeypatch.context() as patch:
-                patch.setattr(loop, "time", lambda: now)
-                client._connection._watcher.flush_output()
-                for _ in range(3):
-                    now += 1
-                    await asyncio.sleep(0)
-            return len(visits)
-
-    assert asyncio.run(run_test()) >= 5000
 
 
 def test_queued_task_adds_few_objects_to_a_garbage_collection(cluster, name):
@@ -286,28 +183,10 @@ def test_queued_task_adds_few_objects_to_a_garbage_collection(cluster, name):
             lock = await client.acquire(name, "EX")
             initial_count = count_objects()
             tasks = [asyncio.create_task(client.acquire(name, "PR")) for _ in range(200)]
-            while len(client._connection._channel.protocol.wait_table.waits) < len(tasks):
+            while len(await client.query_resource(name)) <= len(tasks):
                 await asyncio.sleep(0.01)
             added_count = count_objects() - initial_count
             await asyncio.gather(lock.release(), *tasks)
             return added_count / len(tasks)
 
     assert asyncio.run(run_test()) < 45
-
-
-@pytest.mark.release_only
-def test_request_beyond_the_dependency_limit_is_refused(cluster, name):
-    other = cluster.connect(0, protocol=3)
-    cluster.connect(1).acquire_lock(name, "EX")
-    lock_ids = [other.acquire_lock(name, "NL", "NOTXN") for _ in range(250)]
-    request_ids = [other.queue_lock(name, "PR") for _ in range(400)]
-    # One pipeline, because each round trip can wait for a deadlock search over the dependencies.
-    commands = [("LOCK.DEPEND", request_id, *lock_ids) for request_id in request_ids]
-    assert other.run_pipeline(commands) == ["OK"] * len(commands)
-    with interlock.Client(cluster.get_socket_file(0)) as client, client.begin_transaction():
-        with pytest.raises(interlock.TryAgainError):
-            client.acquire(name, "PR", timeout=TIMEOUT)
-        other.run_command("UNLOCK", lock_ids[0])
-        other.run_command("LOCK.UNDEPEND", request_ids[-1], lock_ids[0])
-        with pytest.raises(interlock.LockTimeoutError):
-            client.acquire(name, "PR", timeout=0.3)

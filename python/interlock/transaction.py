@@ -85,7 +85,6 @@ class Transaction(TransactionHandle[Connection]):
 
     def attach(self, lock: Lock) -> None:
         """Counts a lock from Client.acquire() as this transaction's in deadlock detection."""
-        lock._state.was_attached = True
         self._run_command("TXN.ATTACH", lock.id)
 
     def detach(self, lock: Lock) -> None:

@@ -4,19 +4,13 @@ import asyncio
 import select
 import time
 import weakref
-from collections.abc import Iterable
 
-from interlock.aio.task_scopes import TaskScopes
 from interlock.channel import Channel
 from interlock.core import client_calls
 from interlock.core.call import Call, Result
-from interlock.core.grant_waits import update_dependents
 from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
 from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError
-
-# Seconds for which an update of the waits may continue in one iteration of a busy loop.
-MAX_UPDATE_DURATION = 0.05
 
 
 class _Completion(asyncio.Future[None]):
@@ -34,7 +28,6 @@ class _ChannelWatcher:
         self.loop = asyncio.get_running_loop()
         self._channel = channel
         self._is_watching_output = False
-        self._update_timer: asyncio.TimerHandle | None = None
         self.loop.add_reader(channel.socket.fileno(), self._read_input)
 
     def flush_output(self) -> None:
@@ -50,28 +43,10 @@ class _ChannelWatcher:
         elif self._is_watching_output and not has_output:
             self.loop.remove_writer(descriptor)
         self._is_watching_output = has_output
-        delay = channel.protocol.wait_table.get_update_delay()
-        if delay is not None and self._update_timer is None:
-            self._update_timer = self.loop.call_later(delay, self._run_update_timer)
         if is_closed:
             self.loop.remove_reader(descriptor)
             channel.shut_down()
             channel.socket.close()
-
-    def update_scopes(self, scopes: Iterable[Scope]) -> None:
-        update_dependents(self._channel.protocol, scopes)
-        self.flush_output()
-
-    def _run_update_timer(self) -> None:
-        """Continues for as long as other work has delayed it, so it gets half of a busy loop."""
-        assert self._update_timer is not None
-        now, protocol = self.loop.time(), self._channel.protocol
-        deadline = now + min(now - self._update_timer.when(), MAX_UPDATE_DURATION)
-        self._update_timer = None
-        update_dependents(protocol)
-        while protocol.wait_table.get_update_delay() == 0 and self.loop.time() < deadline:
-            update_dependents(protocol)
-        self.flush_output()
 
     def _read_input(self) -> None:
         self._channel.read_input()
@@ -84,11 +59,11 @@ class Connection:
     def __init__(self, channel: Channel) -> None:
         self._channel = channel
         self._watcher = _ChannelWatcher(channel)
-        self._scopes = TaskScopes(self._watcher.update_scopes)
+        self._scopes: weakref.WeakKeyDictionary[object, Scope] = weakref.WeakKeyDictionary()
         weakref.finalize(self, channel.shut_down)
 
     def get_scope(self) -> Scope:
-        return self._scopes.get_current_scope()
+        return self._scopes.setdefault(asyncio.current_task(), Scope())
 
     async def run_call(self, call: Call[Result]) -> Result:
         """Starts `call` before it suspends. Cancellation reverts the call."""

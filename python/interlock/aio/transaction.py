@@ -74,7 +74,6 @@ class Transaction(TransactionHandle[Connection]):
         await self._run_command("TXN.COST", cost)
 
     async def attach(self, lock: Lock) -> None:
-        lock._state.was_attached = True
         await self._run_command("TXN.ATTACH", lock.id)
 
     async def detach(self, lock: Lock) -> None:

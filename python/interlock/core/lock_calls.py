@@ -17,7 +17,7 @@ from interlock.core.client_calls import (
     send_bulk_release,
     send_release,
 )
-from interlock.core.grant_waits import await_grant, end_group
+from interlock.core.grant_waits import await_grant
 from interlock.core.protocol import Protocol
 from interlock.core.request_order import (
     begin_request,
@@ -161,8 +161,6 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
             mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
             # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
             sent_options: list[Argument] = ["ASYNC"] if conversion.cannot_fail else options
-            if not conversion.lowers_mode and not lock.request.is_pending:
-                end_group(protocol, lock.group_wait)
             yield ("CONVERT", lock.id, mode, *sent_options)
             begin_request(protocol, lock, call, mode)
             lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode

@@ -8,7 +8,6 @@ from typing import Any
 from interlock.core.call import Call, Steps
 from interlock.core.resp import Argument, MessageParser, Push, encode_command
 from interlock.core.state import LockState, ScopeMember, TransactionState, Waiters
-from interlock.core.wait_table import WaitTable
 from interlock.errors import (
     CancelledError,
     ConnectionClosedError,
@@ -39,7 +38,6 @@ class Protocol:
     def __init__(self) -> None:
         self.output = bytearray()
         self.locks: dict[int, LockState] = {}
-        self.wait_table = WaitTable()
         self.transaction: TransactionState | None = None
         # Unread notices in arrival order. The keys bound them to one per held lock and mode.
         self.notices: OrderedDict[object, NoticeState] = OrderedDict()
@@ -225,7 +223,6 @@ class Protocol:
                 self._end_request(lock, lock.mode, create_error(code.decode(), message))
             case (b"blocking", [lock_id, mode_name]) if lock_id in self.locks:
                 mode = Mode(mode_name.decode())
-                self.locks[lock_id].has_blocked = True
                 self._add_notice((lock_id, mode), (self.locks[lock_id], mode))
             case (b"rolled_back", [lock_id, mode_name]):
                 self.apply_rollback(lock_id, mode_name)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,8 +20,6 @@ class ScopeMember:
 
     _scope: Scope | None = None
     initial_write_count = 0  # Protocol.write_count when it began.
-    dependency_count = 0  # The requests that have it among their dependents.
-    group_wait: QueuedWait | None = None  # The wait that has it among its grouped_locks.
 
     def enter_scope(self, scope: Scope) -> None:
         self.leave_scope()
@@ -33,37 +31,11 @@ class ScopeMember:
             self._scope.members.discard(self)
 
 
-def merge_members(member_sets: Iterable[Set[ScopeMember]]) -> Set[ScopeMember]:
-    """Returns the union. A sole non-empty set is not copied, so that many waits can share it."""
-    union: Set[ScopeMember] = frozenset()
-    for members in filter(None, member_sets):
-        union = union | members if union else members
-    return union
-
-
 class Scope:
     """What the open `with` blocks of one thread or task own. It keeps them while it waits."""
 
-    def __init__(self, list_outer_scopes: Callable[[], list[Scope]] | None = None) -> None:
+    def __init__(self) -> None:
         self.members: set[ScopeMember] = set()
-        # Returns the scopes of the tasks that now await this one, directly or not.
-        self.list_outer_scopes = list_outer_scopes
-
-    def list_dependents(self) -> set[ScopeMember]:
-        """Returns the members, with the transaction in place of each of its locks."""
-        return {member.transaction or member if isinstance(member, LockState) else member
-                for member in self.members.copy()}
-
-
-@dataclass(eq=False)
-class QueuedWait:
-    """A call that waits for `request`, which is queued."""
-
-    lock: LockState
-    request: RequestState
-    own_dependents: Set[ScopeMember] = frozenset()
-    outer_dependents: Set[ScopeMember] = frozenset()
-    grouped_locks: Set[LockState] = frozenset()
 
 
 @dataclass(eq=False)
@@ -127,8 +99,6 @@ class RequestState:
     is_reused: bool = False  # A later request may rely on its grant.
     error: InterlockError | None = None
     cancel_reason: InterlockError | None = None  # Replaces CancelledError.
-    waits: list[QueuedWait] = field(default_factory=list)
-    dependents: Set[ScopeMember] = frozenset()  # As sent with LOCK.DEPEND.
 
 
 @dataclass(eq=False)
@@ -153,8 +123,6 @@ class LockState(ScopeMember):
     # By the latest savepoint at the time: the lowest mode to which a rollback can return it.
     rollback_modes: dict[int, Mode | None] = field(default_factory=dict)
     is_release_sent: bool = False
-    was_attached: bool = False  # It may count as the transaction's in deadlock detection.
-    has_blocked: bool = False
     waiters: Waiters = field(default_factory=dict)
     # Returns the application's object for this lock, if it still exists.
     find_handle: Callable[[], Any] = lambda: None

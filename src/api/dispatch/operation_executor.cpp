@@ -89,10 +89,6 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       return engine_.attach_lock(get_transaction(), get_lock());
     case OperationType::detach_lock:
       return engine_.detach_lock(get_transaction(), get_lock());
-    case OperationType::add_dependency:
-      return add_dependency();
-    case OperationType::remove_dependency:
-      return engine_.remove_dependency(get_lock(), operation_.argument);
     case OperationType::end_transaction:
       return end_transaction();
     case OperationType::read_disk:
@@ -230,13 +226,6 @@ TransactionHandle OperationExecutor::get_transaction() const {
   const HandleBinding* const binding =
       client_.find_binding(operation_.transaction, BindingType::transaction);
   return binding != nullptr ? binding->get_transaction() : TransactionHandle::none;
-}
-
-Status OperationExecutor::add_dependency() {
-  const HandleBinding* const binding = client_.find_binding(operation_.argument, BindingType::lock);
-  return engine_.add_dependency(
-      get_lock(), operation_.argument,
-      {binding != nullptr ? binding->get_lock() : LockId::none, get_transaction()});
 }
 
 // A call on a queue waits for the writes of that queue, and any other call for those of all queues.

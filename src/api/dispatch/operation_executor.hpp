@@ -79,7 +79,6 @@ class OperationExecutor {
   Mode get_application_mode(PoolIndex index);
   Result<LockStateReply> get_lock_state();
   void withdraw_conversion();
-  Status add_dependency();
   void confirm_conversion(PoolIndex index);
 
   DispatchContext& context_;

@@ -1,5 +1,5 @@
 interlock_add_component(runtime
-  SOURCES attach_listener.cpp completion_queue.cpp dependencies.cpp engine_loop.cpp io_driver.cpp log_sink.cpp
+  SOURCES attach_listener.cpp completion_queue.cpp engine_loop.cpp io_driver.cpp log_sink.cpp
           leave_sequence.cpp node.cpp node_log.cpp runtime.cpp send_thread.cpp socket_listener.cpp
           idle_process_monitor.cpp transaction.cpp waker_pool.cpp
   LIBRARIES interlock_admin interlock_client interlock_disk interlock_dispatch interlock_fencing)

@@ -49,13 +49,6 @@ Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::ui
 Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 
-// Tells deadlock detection that `dependent` is kept until the pending request of `request_lock` has
-// ended. Does nothing if either has ended already.
-Status add_dependency(Node& node, LockId request_lock, LockId dependent);
-Status add_dependency(Node& node, LockId request_lock, Transaction& dependent);
-// `dependent` is LockId::none for a transaction.
-void remove_dependency(Node& node, LockId request_lock, LockId dependent);
-
 // The ticket of a savepoint that is created now.
 std::uint64_t get_next_ticket(CompletionQueue& queue);
 struct LockRollback {

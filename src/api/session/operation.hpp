@@ -86,11 +86,9 @@ enum class OperationType : std::uint8_t {
   discard_query_result,  // argument (port), size (key).
   get_lock_state,        // lock -> LockStateReply.
   withdraw_conversion,   // lock, argument (request number), size (1: ends only its persistence).
-  confirm_grant,      // lock. The application has an adoption, or a conversion between CW and PR.
-  get_membership,     // -> MembershipReply.
-  get_statistics,     // -> Statistics.
-  add_dependency,     // lock (of the request), argument (the dependent lock, or 0), transaction.
-  remove_dependency,  // lock, argument.
+  confirm_grant,   // lock. The application has an adoption, or a conversion between CW and PR.
+  get_membership,  // -> MembershipReply.
+  get_statistics,  // -> Statistics.
 };
 
 // Returns the event that ends a failed operation, or nothing if its type has no events.

@@ -11,8 +11,6 @@ namespace {
 // The orders of its requests that are tried before a transaction is deferred.
 constexpr int kMaxAttemptCount = 4;
 constexpr std::ptrdiff_t kBulkPrefetchDistance = 2;
-// The key of a blocker that leads to a dependent transaction, whichever candidates survive.
-constexpr std::uint32_t kDependentKey = kNoIndex - 1;
 
 }  // namespace
 
@@ -20,30 +18,14 @@ BulkSelector::BulkSelector(const WaitForGraph& graph, std::span<const VertexList
                            const VertexList& requests, const VertexList& earlier_victims)
     : graph_(graph),
       survivors_(graph, requests),
-      is_deferred_(graph.get_table().get_transactions().size()),
-      dependents_(is_deferred_.size(), kNoIndex) {
+      is_deferred_(graph.get_table().get_transactions().size()) {
   candidates_.reserve(requests.size());
   for (const Vertex request : requests) {
     candidates_.push_back({.request = request,
                            .transaction_index = graph.get_lock(request).transaction_index,
                            .awaited_segments = survivors_.get_awaited_segments(request)});
   }
-  add_dependents(components);
   group_blockers(components, earlier_victims);
-}
-
-// A dependent leads to other transactions' requests, so it is in the graph before any candidate.
-void BulkSelector::add_dependents(std::span<const VertexList> components) {
-  for (const VertexList& component : components) {
-    for (const Vertex vertex : component) {
-      if (graph_[vertex].kind == VertexKind::dependency) {
-        if (const std::uint32_t index = graph_.get_lock(vertex).transaction_index;
-            dependents_[index] == kNoIndex) {
-          dependents_[index] = survivors_.add_transaction(index);
-        }
-      }
-    }
-  }
 }
 
 // A counting sort by the key `candidate index * kGroupCount + group`.
@@ -61,40 +43,28 @@ void BulkSelector::group_blockers(std::span<const VertexList> components,
     is_earlier_victim[victim] = true;
   }
   const auto find_key = [&](Vertex blocker) {
-    const bool is_dependent = has_dependency(blocker);
     if (const VertexData& data = graph_[blocker]; data.kind != VertexKind::held_mode) {
       const bool is_position = data.kind == VertexKind::queue_position;
-      if (request_keys[data.lock_index] != kNoIndex && (is_position || !is_dependent)) {
+      if (request_keys[data.lock_index] != kNoIndex) {
         return request_keys[data.lock_index] + (is_position ? kPositionGroup : kModeGroup);
       }
       if (is_position || is_earlier_victim[data.lock_index]) {
         return kNoIndex;
       }
     }
-    return is_dependent ? kDependentKey
-                        : transaction_keys[graph_.get_lock(blocker).transaction_index];
+    return transaction_keys[graph_.get_lock(blocker).transaction_index];
   };
 
   HugePageVector<std::pair<std::uint32_t, Index>> entries;
   entries.reserve(graph_.get_vertex_count());
   for (const VertexList& component : components) {
     for (const Vertex vertex : component) {
-      const VertexData& data = graph_[vertex];
-      if (data.is_blocker() && !data.is_redundant) {
-        const auto& [key, segment] =
-            entries.emplace_back(find_key(vertex), survivors_.get_segment(vertex));
-        if (key == kDependentKey) {
-          survivors_.add_edges({&segment, 1}, {&get_dependent(vertex), 1});
-        }
-      } else if (data.kind == VertexKind::dependency &&
-                 request_keys[data.first_target] != kNoIndex) {
-        entries.emplace_back(request_keys[data.first_target] + kPositionGroup,
-                             get_dependent(vertex));
+      if (graph_[vertex].is_blocker() && !graph_[vertex].is_redundant) {
+        entries.emplace_back(find_key(vertex), survivors_.get_segment(vertex));
       }
     }
   }
-  survivors_.commit_changes();
-  std::erase_if(entries, [](const auto& entry) { return entry.first >= kDependentKey; });
+  std::erase_if(entries, [](const auto& entry) { return entry.first == kNoIndex; });
   HugePageVector<std::uint32_t> offsets(candidates_.size() * kGroupCount + 1);
   for (const auto& [key, segment] : entries) {
     ++offsets[key];
@@ -152,7 +122,7 @@ bool BulkSelector::try_connect_blockers(const Candidate& candidate, BlockerGroup
 // those are decided first. With one mode per resource, the topological order already has them
 // first.
 void BulkSelector::decide_transaction(Transaction candidates) {
-  if (candidates.size() == 1 && dependents_[candidates.front().transaction_index] == kNoIndex) {
+  if (candidates.size() == 1) {
     survivors_.add_segments(get_blockers(candidates.front(), kTransactionGroup));
     candidates.front().is_victim = !try_connect_blockers(candidates.front(), kTransactionGroup);
     return;
@@ -192,9 +162,7 @@ void BulkSelector::sort_candidates(Transaction candidates) const {
 }
 
 BulkSelector::Index BulkSelector::add_transaction(Transaction candidates) {
-  const std::uint32_t index = candidates.front().transaction_index;
-  const Index transaction =
-      dependents_[index] != kNoIndex ? dependents_[index] : survivors_.add_transaction(index);
+  const Index transaction = survivors_.add_transaction(candidates.front().transaction_index);
   for (const Candidate& candidate : candidates) {
     survivors_.add_edges(get_blockers(candidate, kTransactionGroup), {&transaction, 1});
   }

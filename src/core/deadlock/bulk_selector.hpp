@@ -8,9 +8,6 @@
 // requests of a transaction can each be on a cycle that needs the requested mode of the next. Then
 // no set of victims is both sufficient and minimal, and the rest of that transaction is left to the
 // next round.
-//
-// The requested modes of a transaction with a dependency can close cycles that have none of its
-// requests. So their edges are present from the start, and stay even if the request is a victim.
 #pragma once
 
 #include <span>
@@ -34,7 +31,6 @@ class BulkSelector {
   bool is_deferred(Vertex request) const {
     return is_deferred_[graph_.get_lock(request).transaction_index];
   }
-  bool has_dependency(Vertex vertex) const { return get_dependent(vertex) != kNoIndex; }
   std::uint64_t get_step_count() const { return survivors_.get_step_count(); }
 
  private:
@@ -45,7 +41,7 @@ class BulkSelector {
   enum BlockerGroup : std::uint8_t {
     kTransactionGroup,  // They lead to its transaction, whichever candidates survive.
     kModeGroup,         // They lead to its transaction if it survives.
-    kPositionGroup,     // They lead to the candidate. Includes its dependent transactions.
+    kPositionGroup,     // They lead to the candidate.
     kGroupCount,
   };
 
@@ -68,11 +64,7 @@ class BulkSelector {
 
   using Transaction = std::span<Candidate>;
 
-  void add_dependents(std::span<const VertexList> components);
   void group_blockers(std::span<const VertexList> components, const VertexList& earlier_victims);
-  const Index& get_dependent(Vertex vertex) const {
-    return dependents_[graph_.get_lock(vertex).transaction_index];
-  }
   // Returns the segments of the blockers in the groups from `first` to `last`.
   IndexSpan get_blockers(const Candidate& candidate, BlockerGroup first, BlockerGroup last) const;
   IndexSpan get_blockers(const Candidate& candidate, BlockerGroup group) const {
@@ -93,8 +85,6 @@ class BulkSelector {
   HugePageVector<Candidate> candidates_;
   HugePageVector<Index> blocker_segments_;
   std::vector<bool> is_deferred_;  // By transaction.
-  // By transaction: its vertex in survivors_ if it has a dependency, or else kNoIndex.
-  HugePageVector<Index> dependents_;
   std::vector<Index> targets_;
 };
 

@@ -34,10 +34,10 @@ class ConfirmationCache {
   }
 
  private:
-  using Key = std::tuple<LockId, std::uint32_t, bool, bool>;
+  using Key = std::tuple<LockId, std::uint32_t, bool>;
 
   static Key make_key(const LockCheck& check) {
-    return {check.lock.lock, check.lock.version, check.must_be_queued, check.is_dependency};
+    return {check.lock.lock, check.lock.version, check.must_be_queued};
   }
 
   std::map<Key, std::pair<LockConfirmation, std::string>> confirmations_;

@@ -58,28 +58,6 @@ TEST_F(DeadlockDetectorTest, ResolvesCycleAndRecordsIt) {
   EXPECT_EQ(reports[0].cycle[1].name, "row/2");
 }
 
-// Transaction 1 depends on the request of transaction 3, which is at index 3.
-Scenario make_cycle_through_dependency() {
-  Scenario scenario{make_hold(1, "a"), make_hold(2, "b"), make_wait(2, "a"), make_wait(3, "b")};
-  scenario.back().dependents = {1};
-  return scenario;
-}
-
-TEST_F(DeadlockDetectorTest, RequestHasTheVictimCostOfItsDependent) {
-  Scenario scenario = make_cycle_through_dependency();
-  scenario[0].victim_cost = 2;
-  scenario[1].victim_cost = scenario[2].victim_cost = 1;
-  cluster_.add_scenario(scenario);
-  expect_final_victims({2});
-}
-
-TEST_F(DeadlockDetectorTest, DependencyThatEndsAfterItsReportClosesNoCycle) {
-  cluster_.add_scenario(make_cycle_through_dependency());
-  cluster_.run_until_delivery(HoldQuery::kType, 3);
-  cluster_.get_lock(3).spec.dependents.clear();
-  expect_final_victims({});
-}
-
 TEST_F(DeadlockDetectorTest, SendsNothingForShortWaits) {
   const std::size_t byte_count = cluster_.get_delivered_byte_count();
   for (std::uint64_t transaction = 1; transaction < 100; transaction += 2) {

@@ -61,34 +61,9 @@ Scenario generate_dense_scenario() {
   return scenario;
 }
 
-// No dependent has a higher victim cost than the request, whose cost therefore stays as it is.
-Scenario add_dependents(Scenario scenario) {
-  for (int count = generate_integer(1, 12); count > 0; --count) {
-    LockSpec& request = scenario[generate_integer(0, scenario.size() - 1)];
-    const LockSpec& dependent = scenario[generate_integer(0, scenario.size() - 1)];
-    if (dependent.transaction != request.transaction &&
-        dependent.victim_cost <= request.victim_cost) {
-      request.dependents.insert(dependent.transaction);
-    }
-  }
-  RC_LOG() << testing::PrintToString(scenario);
-  return scenario;
-}
-
-void add_dependencies(const Scenario& scenario, WaitTable& table) {
-  for (std::size_t index = 0; index < scenario.size(); ++index) {
-    for (const std::uint64_t dependent : scenario[index].dependents) {
-      table.add_dependency(scenario[index].node, {{}, {{1, dependent}}, make_lock_id(index)});
-    }
-  }
-}
-
 WaitTable make_table(const Scenario& scenario) {
   WaitTable table;
   for (const bool is_wait : {true, false}) {
-    if (!is_wait) {
-      add_dependencies(scenario, table);
-    }
     for (std::size_t index = 0; index < scenario.size(); ++index) {
       const LockSpec& spec = scenario[index];
       const LockEntry entry{{make_lock_id(index)},
@@ -102,7 +77,6 @@ WaitTable make_table(const Scenario& scenario) {
       }
     }
   }
-  table.merge_dependent_summaries();
   return table;
 }
 
@@ -152,9 +126,7 @@ class Analysis {
       const Vertex next = cycle[(index + 1) % cycle.size()];
       const ReportedLock& next_lock = graph_.get_lock(next);
       if (!graph_.is_request(cycle[index])) {
-        RC_ASSERT(graph_.is_request(next) &&
-                  (lock.transaction_index == next_lock.transaction_index ||
-                   has_dependency(lock.transaction_index, next)));
+        RC_ASSERT(graph_.is_request(next) && lock.transaction_index == next_lock.transaction_index);
         continue;
       }
       RC_ASSERT(lock.resource_index == next_lock.resource_index);
@@ -163,13 +135,6 @@ class Analysis {
       RC_ASSERT((graph_[next].kind != VertexKind::held_mode && is_next_ahead) ||
                 !are_compatible(next_lock.held_mode.value_or(Mode::NL), lock.requested_mode));
     }
-  }
-
-  bool has_dependency(std::uint32_t transaction_index, Vertex request) const {
-    return std::ranges::any_of(table_.get_dependencies(), [&](const ReportedDependency& entry) {
-      return entry.request_index == request &&
-             table_.get_locks()[entry.lock_index].transaction_index == transaction_index;
-    });
   }
 
   std::size_t get_index(Vertex vertex) const {
@@ -198,11 +163,6 @@ void keep_one_request_per_transaction(Scenario& scenario) {
       lock.held_mode = std::exchange(lock.requested_mode, std::nullopt);
     }
   }
-  for (LockSpec& lock : scenario) {
-    std::erase_if(lock.dependents, [&](std::uint64_t dependent) {
-      return waiting_transactions.contains(dependent);
-    });
-  }
 }
 
 Scenario cancel_victims(Scenario scenario, const std::vector<std::vector<std::size_t>>& cycles) {
@@ -214,10 +174,7 @@ Scenario cancel_victims(Scenario scenario, const std::vector<std::vector<std::si
 
 void check_property(const std::function<void(const Scenario&)>& property) {
   EXPECT_TRUE(rc::check([&property] {
-    const Scenario scenario =
-        generate_integer(0, 9) == 0 ? generate_dense_scenario() : generate_scenario();
-    property(scenario);
-    property(add_dependents(scenario));
+    property(generate_integer(0, 9) == 0 ? generate_dense_scenario() : generate_scenario());
   }));
 }
 

@@ -188,7 +188,6 @@ void DetectionRound::receive_report(MonotonicTime now, NodeId sender, WaitReport
     nodes_with_reported_holds_ |= report.has_all_holds ? node : 0;
     filter_.add_report(report);
     analysis_->add_holds(sender, std::move(report.holds));
-    analysis_->add_dependencies(sender, std::move(report.dependencies));
     analysis_->add_waits(sender, std::move(report.entries));
   }
 }

@@ -61,13 +61,6 @@ struct WaitEntry {
   bool is_leaf = false;
 };
 
-// See DependencyRecord.
-struct DependencyEntry {
-  LockVersion number;
-  TransactionEntry transaction;
-  LockId request_lock = LockId::none;
-};
-
 // Member to resolver. A round with all members starts after each of these.
 struct RoundRequest {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 1;
@@ -97,7 +90,6 @@ struct WaitReport {
   std::uint32_t omitted_count = 0;
   std::vector<TransactionId> joined_transactions;  // If full, there may be more.
   bool has_all_holds = false;  // The answers had every blocking lock, so no HoldQuery is needed.
-  PageVector<DependencyEntry> dependencies;  // Count toward kMaxChunkSize.
 };
 
 struct QueuePosition {
@@ -138,7 +130,6 @@ struct LockCheck {
   bool must_be_queued = false;
   // The nodes on which the round may cancel a victim whose cycle needs this request.
   NodeMask victim_nodes = 0;
-  bool is_dependency = false;  // `lock` is a DependencyRecord::number.
 };
 
 struct ConfirmationQuery {

@@ -12,21 +12,11 @@ void RoundAnalysis::add_waits(NodeId node, PageVector<WaitEntry> entries) {
   wait_chunks_.emplace_back(node, std::move(entries));
 }
 
-void RoundAnalysis::add_dependencies(NodeId node, PageVector<DependencyEntry> entries) {
-  entry_count_ += entries.size();
-  dependency_chunks_.emplace_back(node, std::move(entries));
-}
-
 void RoundAnalysis::index_waits() {
   table_.reserve_waits(entry_count_);
   for (auto& [node, entries] : std::exchange(wait_chunks_, {})) {
     for (const WaitEntry& entry : std::exchange(entries, {})) {
       table_.add_wait(node, entry);
-    }
-  }
-  for (const auto& [node, entries] : std::exchange(dependency_chunks_, {})) {
-    for (const DependencyEntry& entry : entries) {
-      table_.add_dependency(node, entry);
     }
   }
 }
@@ -43,7 +33,6 @@ void RoundAnalysis::find_locks_on_cycles() {
       table_.add_hold(node, entry);
     }
   }
-  table_.merge_dependent_summaries();
   find_components();
   chained_count_ = has_cycle() ? count_chained_transactions() : 0;
   const auto& [graph, search] = *graph_state_;
@@ -51,8 +40,8 @@ void RoundAnalysis::find_locks_on_cycles() {
   for (const VertexList& component : components_) {
     for (const Vertex vertex : component) {
       const std::uint32_t index = graph[vertex].lock_index;
-      if (!is_listed[index] && (graph.is_request(vertex) || (graph[vertex].needs_confirmation() &&
-                                                             search.is_edge_on_cycle(vertex)))) {
+      if (!is_listed[index] && (graph.is_request(vertex) ||
+                                (graph[vertex].is_blocker() && search.is_edge_on_cycle(vertex)))) {
         is_listed[index] = true;
         locks_on_cycles_[graph.get_lock(vertex).node].push_back(index);
         if (graph.is_request(index)) {
@@ -114,8 +103,7 @@ std::uint32_t RoundAnalysis::count_chained_transactions() const {
 LockCheck RoundAnalysis::make_check(std::uint32_t lock_index) const {
   const bool is_request = lock_index < table_.get_wait_count();
   return {table_.get_locks()[lock_index].lock, is_request,
-          is_request ? plan_.get_possible_victim_nodes(lock_index) : 0,
-          table_.get_locks()[lock_index].is_dependency};
+          is_request ? plan_.get_possible_victim_nodes(lock_index) : 0};
 }
 
 void RoundAnalysis::add_confirmation(NodeId node, ConfirmationReport report) {

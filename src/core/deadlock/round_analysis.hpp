@@ -32,11 +32,10 @@ class RoundAnalysis {
   RoundAnalysis& operator=(const RoundAnalysis&) = delete;
 
   void add_waits(NodeId node, PageVector<WaitEntry> entries);
-  void add_dependencies(NodeId node, PageVector<DependencyEntry> entries);
   const Chunks<WaitEntry>& get_wait_chunks() const { return wait_chunks_; }
   std::size_t get_entry_count() const { return entry_count_; }
 
-  // Job: moves the waits and dependencies to the table.
+  // Job: moves the waits to the table.
   void index_waits();
   const WaitTable& get_table() const { return table_; }
   void add_holds(NodeId node, PageVector<LockEntry> entries);
@@ -87,7 +86,6 @@ class RoundAnalysis {
 
   Chunks<WaitEntry> wait_chunks_;
   Chunks<LockEntry> hold_chunks_;
-  Chunks<DependencyEntry> dependency_chunks_;
   std::size_t entry_count_ = 0;
   std::uint32_t chained_count_ = 0;
   WaitTable table_;

@@ -78,7 +78,7 @@ std::uint64_t SurvivorGraph::get_target_rank(IndexSpan segments) const {
 
 void SurvivorGraph::prefetch_segments(IndexSpan segments) const {
   for (const Index segment : segments) {
-    __builtin_prefetch(&list_numbers_[std::min(segment, segment_count_ - 1)]);
+    __builtin_prefetch(&list_numbers_[segment]);
     acyclic_graph_.prefetch_vertex(segment);
   }
 }

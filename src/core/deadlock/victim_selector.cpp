@@ -147,9 +147,7 @@ VertexList VictimSelector::list_later_converters(const VertexList& component) co
   return converters;
 }
 
-// Also removes from `components` the requests that no victim's cycle needs. If a cycle may need
-// the requested mode of another victim, it removes the component, whose victims are then in
-// cycles_.
+// Also removes from `components` the requests that no victim's cycle needs.
 VertexList VictimSelector::select_in_bulk(std::vector<VertexList>& components) {
   BulkSelector selector(graph_, components, order_requests(components),
                         list_first_requests(cycles_));
@@ -163,26 +161,6 @@ VertexList VictimSelector::select_in_bulk(std::vector<VertexList>& components) {
       return graph_.is_request(vertex) && !search_.is_removed(vertex) &&
              selector.is_deferred(vertex);
     });
-  }
-  const auto needs_no_removed_mode = [&](const VertexList& component) {
-    return std::ranges::none_of(component, [&](Vertex vertex) {
-      return search_.needs_removed_mode(vertex, kNoIndex) && selector.has_dependency(vertex);
-    });
-  };
-  const auto first_unverified =
-      graph_.get_table().get_dependencies().empty()
-          ? components.end()
-          : std::stable_partition(components.begin(), components.end(), needs_no_removed_mode);
-  std::vector<VertexList> candidate_lists;
-  for (VertexList& component : std::span(first_unverified, components.end())) {
-    candidate_lists.push_back(take_victims(component));
-    // Without these, the next round needs no verification.
-    std::stable_partition(candidate_lists.back().begin(), candidate_lists.back().end(),
-                          [&](Vertex request) { return selector.has_dependency(request); });
-  }
-  std::erase_if(victims, [this](Vertex victim) { return !search_.is_removed(victim); });
-  for (; !candidate_lists.empty(); candidate_lists.pop_back(), components.pop_back()) {
-    verify_candidates(components.back(), candidate_lists.back());
   }
   return victims;
 }
@@ -221,56 +199,6 @@ void VictimSelector::replace_bulk_victims(const std::vector<VertexList>& compone
     }
   }
   std::erase_if(victims, [&](Vertex request) { return !is_victim(request); });
-}
-
-// Moves the victims out of `component`, and reverses their selection.
-VertexList VictimSelector::take_victims(VertexList& component) {
-  const auto is_victim = [this](Vertex vertex) { return search_.is_removed(vertex); };
-  VertexList victims;
-  std::ranges::copy_if(component, std::back_inserter(victims), is_victim);
-  std::erase_if(component, is_victim);
-  for (const Vertex victim : victims) {
-    search_.set_removed(victim, false);
-  }
-  return victims;
-}
-
-// Selects those of `candidates` for which a bounded search finds a cycle through `survivors`. The
-// others are left to the next round.
-void VictimSelector::verify_candidates(const VertexList& survivors, const VertexList& candidates) {
-  // The requested mode of a candidate that is not selected can close a cycle of survivors.
-  if (!search_.find_first_cycle(survivors).empty() && !candidates.empty()) {
-    return select_minimal_cycle(survivors, find_victim_cycle(candidates.front()));
-  }
-  const std::uint64_t last_step = search_.get_step_count() + kMaxTraceStepCount;
-  for (const Vertex candidate : candidates) {
-    if (Cycle cycle = find_victim_cycle(candidate); !cycle.empty()) {
-      search_.set_removed(candidate, true);
-      cycles_.push_back(std::move(cycle));
-    }
-    if (search_.get_step_count() >= last_step) {
-      return;
-    }
-  }
-}
-
-// Selects the first request of `cycle`, unless the others, which are in `scope`, have a cycle of
-// their own. It then continues with that one.
-void VictimSelector::select_minimal_cycle(VertexList scope, Cycle cycle) {
-  while (!cycle.empty()) {
-    VertexList others(cycle.begin() + 1, cycle.end());
-    std::ranges::sort(others);
-    std::erase_if(scope, [&](Vertex vertex) {
-      return graph_.is_request(vertex) && !std::ranges::binary_search(others, vertex);
-    });
-    const VertexList inner_cycle = search_.find_first_cycle(scope);
-    if (inner_cycle.empty()) {
-      search_.set_removed(cycle.front(), true);
-      cycles_.push_back(std::move(cycle));
-      return;
-    }
-    cycle = find_victim_cycle(rank_requests(inner_cycle).front());
-  }
 }
 
 // Returns the requests of `components` in the order of BulkSelector::select_victims().

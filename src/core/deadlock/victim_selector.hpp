@@ -40,9 +40,6 @@ class VictimSelector {
 
   VertexList select_in_bulk(std::vector<VertexList>& components);
   void replace_bulk_victims(const std::vector<VertexList>& components, VertexList& victims);
-  VertexList take_victims(VertexList& component);
-  void verify_candidates(const VertexList& survivors, const VertexList& candidates);
-  void select_minimal_cycle(VertexList scope, Cycle cycle);
   VertexList order_requests(const std::vector<VertexList>& components) const;
   void omit_dependent_cycles();
   void trace_some_cycles(const VertexList& component);

@@ -21,8 +21,7 @@ WaitForGraph::WaitForGraph(const WaitTable& table) : table_(table) {
   }
   for (std::uint32_t index = 0; index < locks.size(); ++index) {
     const ReportedLock& lock = locks[index];
-    if (!lock.is_excluded && !lock.is_dependency &&
-        transactions[lock.transaction_index] != kNoIndex) {
+    if (!lock.is_excluded && transactions[lock.transaction_index] != kNoIndex) {
       const Mode held_mode = lock.held_mode.value_or(Mode::NL);
       const Queue request_queue = lock.held_mode ? Queue::converting : Queue::waiting;
       std::span<QueuedLock>& resource = resources[lock.resource_index];
@@ -65,13 +64,6 @@ VertexList WaitForGraph::add_requests_and_transactions() {
       transaction = transaction == kNoIndex
                         ? request
                         : add_vertex({request, transaction, request, VertexKind::transaction});
-    }
-  }
-  for (const auto& [lock_index, request] : table_.get_dependencies()) {
-    if (const ReportedLock& entry = table_.get_locks()[lock_index];
-        !entry.is_excluded && can_wait(request)) {
-      Vertex& transaction = transactions[entry.transaction_index];
-      transaction = add_vertex({request, transaction, lock_index, VertexKind::dependency});
     }
   }
   return transactions;

@@ -3,7 +3,6 @@
 // Request r waits for (a) each request ahead of it in its resource's queues, and (b) each request
 // of a transaction that has another lock on the resource whose effective mode conflicts with r.
 // The effective mode is the requested mode of a lock queued ahead of r, otherwise the held mode.
-// The requests of a transaction include those that it has a dependency on.
 //
 // The requests for one mode on one resource share a linked list of blockers, and each leads to the
 // part of it that is ahead. A conversion has a second list, of the conversions behind it.
@@ -28,7 +27,6 @@ using VertexList = HugePageVector<Vertex>;
 enum class VertexKind : std::uint8_t {
   request,      // Leads to its two lists of blockers.
   transaction,  // Leads to one request of a transaction, and to its other requests.
-  dependency,   // The same for a request of another transaction.
   // The other kinds are blockers. Their first target is:
   held_mode,       // the transaction of a lock that blocks by its held mode;
   requested_mode,  // the transaction of a lock that blocks by its requested mode alone;
@@ -45,8 +43,6 @@ struct VertexData {
   bool is_redundant = false;
 
   bool is_blocker() const { return kind >= VertexKind::held_mode; }
-  // Whether the edge to its first target lasts only as long as the entry at lock_index.
-  bool needs_confirmation() const { return kind >= VertexKind::dependency; }
 };
 
 class WaitForGraph {

@@ -18,10 +18,9 @@ constexpr std::uint32_t kCancelBatchSize = 16;
 constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
 // The leaf waits, and the blocking locks, that one of WaitQuery::unfiltered_nodes reports.
 constexpr std::uint32_t kMaxUnfilteredLockCount = 8192;
-constexpr std::uint32_t kMaxEarlyCheckCount = 2 * kMaxUnfilteredLockCount;
 
 std::size_t count_elements(const WaitReport& report) {
-  return report.entries.size() + report.holds.size() + report.dependencies.size();
+  return report.entries.size() + report.holds.size();
 }
 std::size_t count_elements(const HoldReport& report) { return report.entries.size(); }
 
@@ -124,16 +123,15 @@ SliceRunner& WaitReporter::add_task(MonotonicTime now) {
   return tasks_.emplace_back();
 }
 
-TransactionEntry WaitReporter::make_entry(const TransactionSummary& transaction) const {
-  const WallTime first_request_time(transaction.first_request_time.time_since_epoch() +
-                                    context_.wall_clock_offset);
-  return {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time,
-          transaction.part_index};
-}
-
 template <typename Record>
 LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
-  return {record.lock, make_entry(record.transaction), hash_name(round, record.name),
+  const TransactionSummary& transaction = record.transaction;
+  const WallTime first_request_time(transaction.first_request_time.time_since_epoch() +
+                                    context_.wall_clock_offset);
+  return {record.lock,
+          {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time,
+           transaction.part_index},
+          hash_name(round, record.name),
           record.held_mode};
 }
 
@@ -146,7 +144,6 @@ void WaitReporter::send_chunk(Report& report, bool is_last) {
     report.entries.clear();
     if constexpr (std::is_same_v<Report, WaitReport>) {
       report.holds.clear();
-      report.dependencies.clear();
     }
   }
 }
@@ -186,10 +183,9 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   const bool has_all_holds =
       context_.source.try_list_all_blocking_locks(max_unfiltered_count, locks);
   co_await append_holds(runner, locks, report, checks);
-  co_await append_dependencies(runner, report, checks);
   // Each overlapping round would repeat the confirmation of a large report.
   if (query.is_final && omitted_count == 0 && has_all_holds &&
-      checks.size() <= kMaxEarlyCheckCount) {
+      checks.size() <= 2 * kMaxUnfilteredLockCount) {
     co_await send_early_confirmations(runner, round, checks);
   }
   report.has_all_holds = has_all_holds;
@@ -204,25 +200,6 @@ Task WaitReporter::append_holds(SliceRunner& runner, std::span<const LockId> loc
     if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
       checks.push_back({hold->lock});
       report.holds.push_back(make_entry(report.round, *hold));
-      send_chunk(report, false);
-    }
-    co_await runner.count_steps(kRecordStepCount);
-  }
-}
-
-Task WaitReporter::append_dependencies(SliceRunner& runner, WaitReport& report,
-                                       std::vector<LockCheck>& checks) {
-  // A later dependency is left to the round that it causes.
-  const LockId last_number = context_.source.find_last_dependency();
-  for (LockId number = context_.source.find_next_dependency(LockId::none);
-       number != LockId::none && number <= last_number;
-       number = context_.source.find_next_dependency(number)) {
-    if (const std::optional<DependencyRecord> record = context_.source.find_dependency(number)) {
-      if (checks.size() <= kMaxEarlyCheckCount) {
-        checks.push_back({.lock = record->number, .is_dependency = true});
-      }
-      report.dependencies.push_back(
-          {record->number, make_entry(record->transaction), record->request_lock});
       send_chunk(report, false);
     }
     co_await runner.count_steps(kRecordStepCount);
@@ -302,30 +279,23 @@ Task WaitReporter::check_locks(SliceRunner& runner, ConfirmationQuery& query,
 // A lock that is converted again and again still blocks with the mode that it has kept throughout.
 void WaitReporter::append_confirmation(const LockCheck& check, ConfirmationReport& report) const {
   LockConfirmation& entry = report.entries.emplace_back();
-  const auto append_text = [&](const auto& record, LockId lock) {
-    if (context_.is_owner_closed(lock)) {
+  const auto append_text = [&](const auto& record) {
+    if (context_.is_owner_closed(check.lock.lock)) {
       return;  // A lock without a name is unconfirmed.
     }
-    const SessionDescription owner = context_.describe_owner(lock);
+    const SessionDescription owner = context_.describe_owner(check.lock.lock);
     const std::string_view label = owner.select_label(record.transaction.label);
     entry.name_size = record.name.size();
     entry.label_size = label.size();
     entry.process_id = owner.process_id;
     report.text.append(record.name).append(label);
   };
-  if (check.is_dependency) {
-    const auto dependency = context_.source.find_dependency(check.lock.lock);
-    if (dependency && dependency->number.version == check.lock.version) {
-      append_text(*dependency, dependency->request_lock);
-    }
-    return;
-  }
   const std::optional<WaitRecord> record =
       check.must_be_queued ? context_.source.find_wait(check.lock.lock) : std::nullopt;
   if (record && record->lock.version == check.lock.version) {
-    append_text(*record, check.lock.lock);
+    append_text(*record);
   } else if (const std::optional<HoldRecord> hold = context_.source.find_hold_since(check.lock)) {
-    append_text(*hold, check.lock.lock);
+    append_text(*hold);
     entry.held_mode = hold->held_mode;
   }
 }

@@ -58,7 +58,6 @@ class WaitReporter {
   Task report_waits(SliceRunner& runner, WaitQuery query);
   Task append_holds(SliceRunner& runner, std::span<const LockId> locks, WaitReport& report,
                     std::vector<LockCheck>& checks);
-  Task append_dependencies(SliceRunner& runner, WaitReport& report, std::vector<LockCheck>& checks);
   Task send_early_confirmations(SliceRunner& runner, RoundId round,
                                 std::span<const LockCheck> checks);
   Task report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query);
@@ -69,7 +68,6 @@ class WaitReporter {
   Task check_locks(SliceRunner& runner, ConfirmationQuery& query, ConfirmationReport& report);
   void append_confirmation(const LockCheck& check, ConfirmationReport& report) const;
   Task cancel_victims(SliceRunner& runner, CancelCommand command);
-  TransactionEntry make_entry(const TransactionSummary& transaction) const;
   template <typename Record>
   LockEntry make_entry(RoundId round, const Record& record) const;
   template <typename Report>

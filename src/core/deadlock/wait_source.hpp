@@ -48,10 +48,9 @@ struct WaitRecord {
   // One that is still reported has its grant in flight, and does not wait for this conversion.
   std::uint64_t first_waiter_sequence = 0;
   MonotonicTime queued_time;
-  // It is a new request without dependents, and on this node its transaction has had no other
-  // queued request and no blocking lock during the wait. Unless another part has, only the requests
-  // behind it in its queue can wait for it. The flag is cleared only together with a rise of the
-  // edge change count.
+  // It is a new request, and on this node its transaction has had no other queued request and no
+  // blocking lock during the wait. Unless another part has, only the requests behind it in its
+  // queue can wait for it. The flag is cleared only together with a rise of the edge change count.
   bool is_leaf = false;
 };
 
@@ -63,24 +62,14 @@ struct HoldRecord {
   Mode held_mode = Mode::NL;
 };
 
-// `transaction` waits for a queued request of another transaction.
-struct DependencyRecord {
-  // The dependency's own number, which is not a lock's ID. The version is a hash of transaction.id,
-  // which changes if a dependent lock is attached or detached.
-  LockVersion number;
-  TransactionSummary transaction;
-  std::string_view name;  // Of the request.
-  LockId request_lock = LockId::none;
-};
-
 class WaitSource {
  public:
   virtual ~WaitSource() = default;
 
   // When the oldest of the current waits was queued, or kNever if there is none.
   virtual MonotonicTime get_oldest_wait_time() const = 0;
-  // Rises whenever this node may have gained an edge: a queued request, a blocking notice, a
-  // dependency, an attach or a detach. No cycle closes without a rise on some node.
+  // Rises whenever this node may have gained an edge: a queued request, a blocking notice, an
+  // attach or a detach. No cycle closes without a rise on some node.
   virtual std::uint64_t get_edge_change_count() const = 0;
 
   // Up to `max_count` distinct transactions of which a part that joined by ID has a queued request
@@ -105,11 +94,6 @@ class WaitSource {
   // The same, with the strongest mode that the lock has held without interruption, and in one
   // transaction, since it had `lock.version`.
   virtual std::optional<HoldRecord> find_hold_since(LockVersion lock) const = 0;
-  // The highest number of a dependency, and the lowest above `number`, or else LockId::none.
-  virtual LockId find_last_dependency() const = 0;
-  virtual LockId find_next_dependency(LockId number) const = 0;
-  // Empty if the dependency, its request or its dependent has ended.
-  virtual std::optional<DependencyRecord> find_dependency(LockId number) const = 0;
 
   // Ends the request with StatusCode::deadlock if the lock is unchanged. Returns whether it was.
   virtual bool cancel_victim(LockVersion lock) = 0;

@@ -1,7 +1,7 @@
 // The locks that the nodes reported in one round, grouped by transaction and by resource.
 //
 // Accepts any entries: once a lock is a wait, later reports of it are ignored. Every wait must be
-// added before the first hold or dependency. Each addition costs O(1).
+// added before the first hold. Each addition costs O(1).
 #pragma once
 
 #include "base/member_id.hpp"
@@ -12,8 +12,6 @@ namespace interlock::deadlock {
 
 inline constexpr std::uint32_t kNoIndex = UINT32_MAX;
 
-// A dependency is confirmed as a lock is, so it has an entry too. That has the dependent
-// transaction, the resource of the request, and no mode.
 struct ReportedLock {
   LockVersion lock;
   NodeId node = 0;
@@ -23,8 +21,7 @@ struct ReportedLock {
   std::optional<Mode> held_mode;
   bool has_request = false;        // It is a wait, unless reduce_to_hold() has followed.
   Mode requested_mode = Mode::NL;  // Only for a wait.
-  bool is_dependency = false;
-  std::uint64_t sequence = 0;  // Only for a wait.
+  std::uint64_t sequence = 0;      // Only for a wait.
 };
 
 // Combines the reported parts: the highest cost, the sum of locks and the earliest first request.
@@ -39,25 +36,14 @@ struct ReportedResource {
   std::uint64_t first_waiter_sequence = 0;
 };
 
-// Both are indexes in WaitTable::get_locks().
-struct ReportedDependency {
-  std::uint32_t lock_index = 0;
-  std::uint32_t request_index = 0;
-};
-
 class WaitTable {
  public:
   void reserve_waits(std::size_t wait_count);
   void reserve_locks(std::size_t lock_count) { locks_.reserve(lock_count); }
   void add_wait(NodeId node, const WaitEntry& entry);
-  // Ignores a lock whose transaction has no wait or dependency. If its resource has none, only its
-  // part of the transaction counts: the requests that it blocks may be omitted leaf waits.
+  // Ignores a lock whose transaction has no wait. If its resource has none, only its part of the
+  // transaction counts: the requests that it blocks may be omitted leaf waits.
   void add_hold(NodeId node, const LockEntry& entry);
-  // Ignores a dependency whose request is not a wait.
-  void add_dependency(NodeId node, const DependencyEntry& entry);
-  // Follows the last addition. For the choice of victims, each dependent counts as a part of the
-  // transaction that it waits for, since it loses its work too.
-  void merge_dependent_summaries();
   void exclude_lock(std::uint32_t index) { locks_[index].is_excluded = true; }
   // Removes the lock's request, and limits its held mode to `mode`. That adds no edge to the
   // wait-for graph. Returns whether the lock has changed.
@@ -70,17 +56,14 @@ class WaitTable {
   std::uint32_t get_wait_count() const { return wait_count_; }
   const HugePageVector<ReportedTransaction>& get_transactions() const { return transactions_; }
   const HugePageVector<ReportedResource>& get_resources() const { return resources_; }
-  const HugePageVector<ReportedDependency>& get_dependencies() const { return dependencies_; }
 
  private:
-  std::uint32_t add_transaction(NodeId node, const TransactionEntry& part);
   void add_part(NodeId node, const TransactionEntry& part, std::uint32_t transaction_index);
   ReportedLock& append_lock(NodeId node, const LockEntry& entry, std::uint32_t transaction_index,
                             std::uint32_t resource_index);
 
   HugePageVector<ReportedLock> locks_;
   std::uint32_t wait_count_ = 0;
-  HugePageVector<ReportedDependency> dependencies_;
   HugePageVector<ReportedTransaction> transactions_;
   HugePageVector<ReportedResource> resources_;
   HugePageHashMap<std::pair<NodeId, LockId>, std::uint32_t> wait_indexes_;

@@ -81,10 +81,6 @@ class Engine {
   Status release_lock(LockId lock, const ReleaseOptions& options, EventTarget target);
   Status attach_lock(TransactionHandle transaction, LockId lock);
   Status detach_lock(TransactionHandle transaction, LockId lock);
-  // In deadlock detection, `dependent` then waits for the pending request of `request_lock`, if
-  // any. `key` identifies the dependency among those of that request.
-  Status add_dependency(LockId request_lock, std::uint64_t key, Dependent dependent);
-  Status remove_dependency(LockId request_lock, std::uint64_t key);
   Result<ValueBlock> get_value(LockId lock);
   Status set_value(LockId lock, std::string_view bytes);
   Result<FencingToken> get_fencing_token(LockId lock);

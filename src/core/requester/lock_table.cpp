@@ -206,7 +206,6 @@ void LockTable::end_request(LockIndex lock, bool is_granted) {
   if (request.deadline_ != kNever) {
     set_deadline(request, kNever);
   }
-  wait_index_.record_request_end(lock);
   transactions_.remove_lock(lock);
   if (is_granted) {
     record_held_mode(record, request.request.mode);

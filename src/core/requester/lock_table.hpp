@@ -30,13 +30,6 @@ class LockTable {
   void set_fencing_token(LockIndex lock, FencingToken token) { locks_[lock].fencing_token = token; }
   void set_deferred_down_conversion(PoolIndex lock, bool has_deferred_down_conversion);
   void mark_blocking(PoolIndex lock);
-  // Needs a lock with a request.
-  void add_dependency(PoolIndex request_lock, std::uint64_t key, Dependent dependent) {
-    wait_index_.add_dependency(request_lock, key, dependent);
-  }
-  void remove_dependency(PoolIndex request_lock, std::uint64_t key) {
-    wait_index_.remove_dependency(request_lock, key);
-  }
   // Returns false if the application has already had a notice that covers `blocked_mode`.
   bool record_notice(PoolIndex lock, Mode blocked_mode);
   // Every lock ends here. Needs a lock without a request.

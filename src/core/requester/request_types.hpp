@@ -62,10 +62,4 @@ struct LockDescription {
   std::optional<TransactionId> original_transaction;  // That of a persistent lock as an orphan.
 };
 
-// A lock, or else a transaction, that its owner keeps until some request has ended.
-struct Dependent {
-  LockId lock = LockId::none;
-  TransactionHandle transaction = TransactionHandle::none;
-};
-
 }  // namespace interlock

@@ -1,7 +1,5 @@
 #include "requester/requester_wait_source.hpp"
 
-#include <xxhash.h>
-
 namespace interlock {
 
 MonotonicTime RequesterWaitSource::get_oldest_wait_time() const {
@@ -115,51 +113,6 @@ std::optional<HoldRecord> RequesterWaitSource::find_hold_since(LockVersion lock)
         hold->held_mode, index_.get_mode_held_since(table_.find_lock(lock.lock), lock.version));
   }
   return hold;
-}
-
-LockId RequesterWaitSource::find_last_dependency() const {
-  const auto& entries = index_.get_dependencies().get_entries();
-  return entries.empty() ? LockId::none : static_cast<LockId>(entries.rbegin()->first);
-}
-
-LockId RequesterWaitSource::find_next_dependency(LockId number) const {
-  const auto& entries = index_.get_dependencies().get_entries();
-  const auto entry = entries.upper_bound(static_cast<std::uint64_t>(number));
-  return entry == entries.end() ? LockId::none : static_cast<LockId>(entry->first);
-}
-
-std::optional<DependencyRecord> RequesterWaitSource::find_dependency(LockId number) const {
-  const auto& entries = index_.get_dependencies().get_entries();
-  const auto entry = entries.find(static_cast<std::uint64_t>(number));
-  if (entry == entries.end()) {
-    return std::nullopt;
-  }
-  const std::optional<WaitRecord> wait = find_wait(table_.get_lock_id(entry->second.request_lock));
-  const std::optional<TransactionSummary> dependent = summarize_dependent(entry->second.dependent);
-  if (!wait || !dependent || dependent->id == wait->transaction.id) {
-    return std::nullopt;
-  }
-  const std::uint32_t version = XXH3_64bits_withSeed(
-      &dependent->id.sequence, sizeof(dependent->id.sequence), dependent->id.origin);
-  return DependencyRecord{{number, version}, *dependent, wait->name, wait->lock.lock};
-}
-
-std::optional<TransactionSummary> RequesterWaitSource::summarize_dependent(
-    Dependent dependent) const {
-  if (dependent.lock != LockId::none) {
-    const PoolIndex lock = find_live_lock(dependent.lock);
-    return lock != 0 && !publisher_.is_orphan(lock) ? std::optional(summarize_part(lock))
-                                                    : std::nullopt;
-  }
-  const PoolIndex part = table_.get_transactions().find_transaction(dependent.transaction);
-  if (part == 0 || table_.get_transactions()[part].is_ending) {
-    return std::nullopt;
-  }
-  const TransactionRecord& record = table_.get_transactions()[part];
-  // first_request_time is kNever until the transaction has made a request.
-  return TransactionSummary{record.id,         record.victim_cost,
-                            record.lock_count, std::min(record.first_request_time, context_.now),
-                            record.label,      part};
 }
 
 PoolIndex RequesterWaitSource::find_live_lock(LockId id) const {

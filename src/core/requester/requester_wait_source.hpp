@@ -12,7 +12,6 @@ class RequesterWaitSource final : public WaitSource {
       : context_(context),
         admission_(requester.get_admission()),
         completer_(requester.get_completer()),
-        publisher_(requester.get_link().get_publisher()),
         table_(requester.get_table()) {}
 
   MonotonicTime get_oldest_wait_time() const override;
@@ -27,9 +26,6 @@ class RequesterWaitSource final : public WaitSource {
                                    std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId id) const override;
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override;
-  LockId find_last_dependency() const override;
-  LockId find_next_dependency(LockId number) const override;
-  std::optional<DependencyRecord> find_dependency(LockId number) const override;
   bool cancel_victim(LockVersion lock) override;
   void handle_thrashing_notice(deadlock::ThrashingNotice notice) override {
     admission_.record_notice(std::move(notice));
@@ -39,12 +35,10 @@ class RequesterWaitSource final : public WaitSource {
   // Returns 0 unless a running client owns the lock.
   PoolIndex find_live_lock(LockId id) const;
   TransactionSummary summarize_part(PoolIndex lock) const;
-  std::optional<TransactionSummary> summarize_dependent(Dependent dependent) const;
 
   const NodeContext& context_;
   Admission& admission_;
   RequestCompleter& completer_;
-  const PersistentLockPublisher& publisher_;
   const LockTable& table_;
   const WaitIndex& index_ = table_.get_wait_index();
 };

@@ -184,24 +184,6 @@ Status TransactionOperations::detach_lock(TransactionHandle handle, LockId id) {
   return {};
 }
 
-Status TransactionOperations::add_dependency(LockId request_lock, std::uint64_t key,
-                                             Dependent dependent) {
-  const PoolIndex lock = table_.find_lock(request_lock);
-  if (lock == 0 || table_[lock].request == 0) {
-    return {};
-  }
-  if (table_.get_wait_index().get_dependencies().get_entries().size() >= kMaxDependencyCount) {
-    return make_limit_error(context_, "the maximum dependency_count", kMaxDependencyCount);
-  }
-  table_.add_dependency(lock, key, dependent);
-  return {};
-}
-
-Status TransactionOperations::remove_dependency(LockId request_lock, std::uint64_t key) {
-  table_.remove_dependency(table_.find_lock(request_lock), key);
-  return {};
-}
-
 Result<bool> TransactionOperations::cancel_requests(TransactionHandle handle) {
   const PoolIndex transaction = transactions_.find_transaction(handle);
   if (transaction == 0) {

@@ -31,8 +31,6 @@ class TransactionOperations {
                          EventTarget target);
   Status attach_lock(TransactionHandle handle, LockId id);
   Status detach_lock(TransactionHandle handle, LockId id);
-  Status add_dependency(LockId request_lock, std::uint64_t key, Dependent dependent);
-  Status remove_dependency(LockId request_lock, std::uint64_t key);
   Result<bool> cancel_requests(TransactionHandle handle);
   std::size_t abort_transaction(TransactionId id);
 

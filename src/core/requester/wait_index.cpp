@@ -89,14 +89,7 @@ PoolIndex WaitIndex::find_strong_blocking_lock(TransactionId transaction,
   }
   if (locks_[lock].has_blocked || locks_[lock].request != 0) {
     record_contention(lock);
-  } else if (!dependencies_.is_empty()) {
-    ++edge_change_count_;  // The lock may bring a dependency to its new transaction.
   }
-}
-
-void WaitIndex::add_dependency(PoolIndex request_lock, std::uint64_t key, Dependent dependent) {
-  dependencies_.add_dependency(request_lock, key, dependent);
-  record_contention(request_lock);
 }
 
 void WaitIndex::remove_transaction(PoolIndex transaction) {
@@ -133,9 +126,6 @@ bool WaitIndex::is_leaf_wait(PoolIndex lock) const {
   const LockRecord& record = locks_[lock];
   if (record.held_mode || (record.transaction != 0 && record.links.next != lock)) {
     return false;  // It converts, or is not the only one of its transaction's active_locks.
-  }
-  if (dependencies_.has_dependents(lock)) {
-    return false;
   }
   const TransactionId transaction = transactions_.get_transaction_id(lock);
   const auto entry = blocking_locks_.lower_bound({transaction, 0});

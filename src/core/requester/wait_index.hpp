@@ -5,7 +5,6 @@
 #include <map>
 #include <set>
 
-#include "requester/dependency_table.hpp"
 #include "requester/transaction_table.hpp"
 
 namespace interlock {
@@ -37,17 +36,7 @@ class WaitIndex {
     }
   }
   void remove_transaction(PoolIndex transaction);
-  void add_dependency(PoolIndex request_lock, std::uint64_t key, Dependent dependent);
-  void remove_dependency(PoolIndex request_lock, std::uint64_t key) {
-    dependencies_.remove_dependencies(request_lock, key, key);
-  }
-  void record_request_end(PoolIndex lock) {
-    if (!dependencies_.is_empty()) [[unlikely]] {
-      dependencies_.remove_dependencies(lock);
-    }
-  }
 
-  const DependencyTable& get_dependencies() const { return dependencies_; }
   const IndexList<RequestRecord>& get_waits() const { return waits_; }  // Oldest first.
   std::uint32_t get_wait_count() const { return wait_count_; }
   const std::set<PoolIndex>& get_non_leaf_waits() const { return non_leaf_waits_; }  // Their locks.
@@ -83,7 +72,6 @@ class WaitIndex {
   // By blocking lock and mode: the version since which the lock has held at least that mode.
   std::map<PoolIndex, std::array<std::optional<std::uint32_t>, kModeCount>> hold_versions_;
   TransactionEntries joined_parts_;
-  DependencyTable dependencies_;
   std::uint64_t edge_change_count_ = 0;
 };
 

@@ -5,7 +5,7 @@ interlock_add_test(resp SOURCES resp_parser_test.cpp LIBRARIES interlock_resp)
 interlock_add_component(server
   SOURCES client_command.cpp client_lock_table.cpp client_session.cpp client_socket.cpp
           command_arguments.cpp command_table.cpp connection.cpp connection_commands.cpp
-          connection_set.cpp dependency_commands.cpp disk_commands.cpp info_command.cpp io_thread_pool.cpp
+          connection_set.cpp disk_commands.cpp info_command.cpp io_thread_pool.cpp
           lock_commands.cpp lock_groups.cpp lock_set.cpp node_joiner.cpp node_server.cpp
           pending_reply.cpp query_commands.cpp transaction_commands.cpp
   LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)

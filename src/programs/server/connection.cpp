@@ -1,7 +1,6 @@
 #include "server/connection.hpp"
 
 #include "runtime/server_hooks.hpp"
-#include "server/command_arguments.hpp"
 #include "server/commands.hpp"
 #include "server/connection_set.hpp"
 #include "server/limits.hpp"
@@ -124,25 +123,24 @@ void Connection::run_time_slice(bool may_use_engine_thread) {
 
 void Connection::consume_command(std::size_t size) {
   input_.consume(size);
-  queued_cursor_ = {};
   if (prefetch_cursor_.command_count != 0) {
     --prefetch_cursor_.command_count;
     prefetch_cursor_.size -= size;
   }
 }
 
-// Only LOCK.UNDEPEND overtakes a queued request, which may wait for any length of time.
+// A queued request may wait for any length of time, so nothing is prefetched behind it.
 void Connection::prefetch_commands() {
-  if (!session_.has_pending_reply() || socket_.has_peer_closed()) {
+  if (!session_.has_pending_reply() || session_.is_waiting_in_queue() ||
+      socket_.has_peer_closed()) {
     return;
   }
-  const bool is_queued = session_.is_waiting_in_queue();
-  InputCursor& cursor = is_queued ? queued_cursor_ : prefetch_cursor_;
+  InputCursor& cursor = prefetch_cursor_;
   RespParser& parser = session_.get_server().parser;
   while (cursor.command_count < kMaxPrefetchedCommandCount && cursor.size < kMaxBytesPerSlice &&
          parser.parse_command(input_.get_bytes().substr(cursor.size)) == ParseResult::complete) {
     const Arguments arguments = parser.get_arguments();
-    if (!arguments.empty() && (!is_queued || matches_keyword(arguments[0], "LOCK.UNDEPEND"))) {
+    if (!arguments.empty()) {
       prefetch_command(session_, arguments);
     }
     ++cursor.command_count;

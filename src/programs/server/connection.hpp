@@ -82,7 +82,6 @@ class Connection {
   ClientSession session_;
   ByteQueue input_;
   InputCursor prefetch_cursor_;
-  InputCursor queued_cursor_;  // Replaces it while the current command is queued.
   Pause pause_ = Pause::input_needed;
 };
 

@@ -64,12 +64,13 @@ async def false_pipeline(client, _peer):
 
 
 async def await_entry_late(*clients):
-    """The parent awaits the entry after that task's first step, or in the control by wait_for()."""
+    """The parent awaits the entry in its transaction late, or in the control by wait_for()."""
     barrier = asyncio.Barrier(2)
 
     async def run_side(client, own_name, peer_name):
-        async with contextlib.AsyncExitStack() as stack:
-            entry = asyncio.create_task(stack.enter_async_context(client.acquire(own_name, "EX")))
+        async with client.begin_transaction() as transaction, contextlib.AsyncExitStack() as stack:
+            entry = asyncio.create_task(
+                stack.enter_async_context(transaction.acquire(own_name, "EX")))
             await (asyncio.wait_for(entry, 30) if IS_CONTROL else asyncio.sleep(0))
             await entry
             await barrier.wait()

@@ -1,5 +1,5 @@
 # case: CLIENT-24
-"""A deadlock of `async with` blocks is never broken if a child task makes the request.
+"""A deadlock is never broken if a child task, which is given the transaction, makes the request.
 
 Trigger: no fault. The inner acquire() runs in asyncio.wait_for() or asyncio.gather(), which start a
 task in Python 3.11. --control awaits it directly.
@@ -22,9 +22,11 @@ async def count_victims(cluster, wrapper_name):
     async def lock_rows(index):
         try:
             async with (interlock.aio.connect(cluster.directory / f"node-{index}.sock") as client,
-                        asyncio.timeout(4), client.acquire(f"{wrapper_name}/{index}", "EX")):
+                        asyncio.timeout(4), client.begin_transaction() as transaction,
+                        transaction.acquire(f"{wrapper_name}/{index}", "EX")):
                 await barrier.wait()
-                await WRAPPERS[wrapper_name](client.acquire(f"{wrapper_name}/{1 - index}", "EX"))
+                await WRAPPERS[wrapper_name](
+                    transaction.acquire(f"{wrapper_name}/{1 - index}", "EX"))
         except (interlock.DeadlockError, TimeoutError) as error:
             errors.append(type(error))
 

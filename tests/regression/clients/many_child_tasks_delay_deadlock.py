@@ -1,8 +1,8 @@
 # case: CLIENT-33
 """A deadlock through one of many child tasks outlasts the bound of 2 s.
 
-Trigger: no fault. The lock of the parent's `async with` block counts toward one child's request at
-a time, and 40 earlier children wait for a lock that is on no cycle. --control has one such child.
+Trigger: no fault. The children are given the transaction, and 40 earlier ones wait for a lock that
+is on no cycle. --control has one such child.
 """
 
 import asyncio
@@ -18,12 +18,12 @@ MAX_DURATION = 2
 
 async def is_deadlock_broken(cluster, rival):
     async with (interlock.aio.connect(cluster.directory / "node-0.sock") as client,
-                client.acquire("outer", "EX")):
+                client.begin_transaction() as transaction, transaction.acquire("outer", "EX")):
         rival.acquire_lock("outer", "EX", "ASYNC")
         names = ["busy"] * SIBLING_COUNT + ["inner"]
         try:
             async with asyncio.timeout(MAX_DURATION):
-                await asyncio.gather(*(client.acquire(name, "EX") for name in names))
+                await asyncio.gather(*(transaction.acquire(name, "EX") for name in names))
         except (interlock.DeadlockError, TimeoutError) as error:
             return isinstance(error, interlock.DeadlockError)
 

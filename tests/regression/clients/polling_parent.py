@@ -1,6 +1,6 @@
 # case: CLIENT-44 poll_with_wait 0.01 @race
 # case: CLIENT-51 poll_in_child 0.02 70 @race
-"""Cycles through parents that poll a queued child. No fault.
+"""Cycles through parents that poll a queued child, which is given the transaction. No fault.
 
 Usage: VARIANT INTERVAL_S [UNRELATED_WAIT_COUNT]. With --control, the interval is 10 s.
 """
@@ -18,31 +18,31 @@ WAIT_COUNT = int(ARGUMENTS[2]) if len(ARGUMENTS) > 2 else 0
 TIMEOUT_S, TRIAL_COUNT = 6, 6
 
 
-async def poll_with_wait(client, name):
-    task = asyncio.create_task(client.acquire(name, "EX"))
+async def poll_with_wait(transaction, name):
+    task = asyncio.create_task(transaction.acquire(name, "EX"))
     while not task.done():
         await asyncio.wait([task], timeout=INTERVAL_S)
     await task
 
 
-async def poll_many(client, name):
+async def poll_many(transaction, name):
     """One of 70 queued children is on the cycle."""
-    task, *others = [asyncio.create_task(client.acquire(child_name, "PR"))
+    task, *others = [asyncio.create_task(transaction.acquire(child_name, "PR"))
                      for child_name in [name] + ["unrelated"] * 69]
     while not task.done():
         await asyncio.wait([task, *others], timeout=INTERVAL_S, return_when=asyncio.FIRST_EXCEPTION)
     await task
 
 
-async def poll_with_shield(client, name):
-    task = asyncio.create_task(client.acquire(name, "EX"))
+async def poll_with_shield(transaction, name):
+    task = asyncio.create_task(transaction.acquire(name, "EX"))
     while True:
         with contextlib.suppress(TimeoutError):
             return await asyncio.wait_for(asyncio.shield(task), INTERVAL_S)
 
 
-async def poll_in_child(client, name):
-    async with client.request_lock(name, "EX") as lock:
+async def poll_in_child(transaction, name):
+    async with transaction.request_lock(name, "EX") as lock:
         while True:
             with contextlib.suppress(TimeoutError):
                 return await asyncio.wait_for(lock.wait_for_grant(), INTERVAL_S)
@@ -55,9 +55,10 @@ async def measure_cycle(cluster, trial):
                  for client in clients * WAIT_COUNT]
 
     async def run_side(client, own_name, peer_name, delay_s):
-        async with client.acquire(f"{own_name}{trial}", "EX"):
+        async with (client.begin_transaction() as transaction,
+                    transaction.acquire(f"{own_name}{trial}", "EX")):
             await asyncio.sleep(delay_s)
-            await globals()[VARIANT](client, f"{peer_name}{trial}")
+            await globals()[VARIANT](transaction, f"{peer_name}{trial}")
 
     delays = [0.2, 0.307 + 0.007 * trial]
     tasks = list(map(asyncio.create_task, map(run_side, clients, "xy", "yx", delays)))

@@ -83,9 +83,11 @@ async def run_missed_during_conversion(client, rival, holder, prefix):
     """A child converts the parent's lock, and its sibling is in a cycle. Control: no conversion."""
     async def run_parent():
         await asyncio.sleep(0.1)
-        async with client.acquire(prefix + "table", "PR") as table:
-            await asyncio.gather(acquire_nested(client, prefix + "page", "EX", prefix + "row", 0),
-                                 asyncio.sleep(20) if IS_CONTROL else table.convert("EX"))
+        async with (client.begin_transaction() as transaction,
+                    transaction.acquire(prefix + "table", "PR") as table):
+            await asyncio.gather(
+                acquire_nested(transaction, prefix + "page", "EX", prefix + "row", 0),
+                asyncio.sleep(20) if IS_CONTROL else table.convert("EX"))
 
     await holder.acquire(prefix + "table", "PR")
     return await check_victim(run_parent(),
@@ -131,12 +133,13 @@ async def run_missed_transaction_block(client, rival, holder, prefix):
     async def run_child(transaction):
         lock = await transaction.acquire(prefix + "row", "EX")
         if IS_CONTROL:
-            return await client.acquire(prefix + "b", "EX")
-        async with lock, client.acquire(prefix + "b", "EX"):
+            return await transaction.acquire(prefix + "b", "EX")
+        async with lock, transaction.acquire(prefix + "b", "EX"):
             pass
 
     async def run_parent():
-        async with client.acquire(prefix + "a", "EX"), client.begin_transaction() as transaction:
+        async with (client.begin_transaction() as transaction,
+                    transaction.acquire(prefix + "a", "EX")):
             await asyncio.sleep(0.2)
             await asyncio.gather(run_child(transaction))
 
@@ -147,11 +150,11 @@ async def run_missed_transaction_block(client, rival, holder, prefix):
 async def run_missed_later_block(client, rival, holder, prefix):
     """The parent enters a block between two waits for one child. Control: no first wait."""
     async def run_parent():
-        async with client.acquire(prefix + "table", "CW"):
+        async with client.begin_transaction() as transaction:
             await asyncio.sleep(0.2)
-            child = asyncio.create_task(client.acquire(prefix + "b", "EX"))
+            child = asyncio.create_task(transaction.acquire(prefix + "b", "EX"))
             await (asyncio.sleep(0.23) if IS_CONTROL else asyncio.wait([child], timeout=0.23))
-            async with client.acquire(prefix + "a", "EX"):
+            async with transaction.acquire(prefix + "a", "EX"):
                 await child
 
     return await check_victim(run_parent(),
@@ -159,25 +162,28 @@ async def run_missed_later_block(client, rival, holder, prefix):
 
 
 async def run_missed_lockstep(client, rival, holder, prefix):
-    """Two parents on one client have two children each. Control: a client for each parent."""
+    """Two parents have two children each. Control: only the children on the cycle."""
     async def run_parent(owner, held_name, names):
-        async with owner.acquire(prefix + held_name, "EX"):
+        async with (owner.begin_transaction() as transaction,
+                    transaction.acquire(prefix + held_name, "EX")):
             await asyncio.sleep(0.2)
-            await asyncio.gather(*(owner.acquire(prefix + name, "EX") for name in names))
+            await asyncio.gather(*(transaction.acquire(prefix + name, "EX") for name in names
+                                   if not IS_CONTROL or name != "busy"))
 
     await holder.acquire(prefix + "busy", "EX")
     for name in "ab":  # One master queues all four requests, in call order.
         await holder.acquire(prefix + name, "NL")
     return await check_victim(run_parent(client, "a", ["busy", "b"]),
-                              run_parent(rival if IS_CONTROL else client, "b", ["a", "busy"]))
+                              run_parent(rival, "b", ["a", "busy"]))
 
 
 async def run_missed_as_completed(client, rival, holder, prefix):
-    """as_completed() of one task, which needs Python 3.13 to fail. Control: gather()."""
+    """as_completed() of one task. Control: gather()."""
     async def run_parent():
-        async with client.acquire(prefix + "a", "EX"):
+        async with (client.begin_transaction() as transaction,
+                    transaction.acquire(prefix + "a", "EX")):
             await asyncio.sleep(0.2)
-            request = client.acquire(prefix + "b", "EX")
+            request = transaction.acquire(prefix + "b", "EX")
             futures = [asyncio.gather(request)] if IS_CONTROL else asyncio.as_completed([request])
             for future in futures:
                 await future

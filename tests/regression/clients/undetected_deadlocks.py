@@ -1,6 +1,6 @@
 # case: CLIENT-49 repeat_hold
 # case: CLIENT-49 mix_children
-# case: CLIENT-49 poll_in_child @race
+# case: CLIENT-51 poll_in_child @race
 # case: CLIENT-49 enter_in_child
 """Real cycles through Python `with` blocks that outlast 2 s. Usage: VARIANT [--control]"""
 import asyncio
@@ -31,7 +31,7 @@ async def mix_children(client, own_name, peer_name, barrier):
         await transaction.acquire(own_name, "EX")
         await barrier.wait()
         await asyncio.gather((client if IS_CONTROL else transaction).acquire("unrelated", "PR"),
-                             client.acquire(peer_name, "EX"))
+                             transaction.acquire(peer_name, "EX"))
 
 
 async def poll_in_child(client, own_name, peer_name, barrier):
@@ -47,8 +47,8 @@ async def poll_in_child(client, own_name, peer_name, barrier):
 
 async def enter_in_child(client, own_name, peer_name, barrier):
     """Enters a block through asyncio.wait_for, or in the control directly."""
-    async with contextlib.AsyncExitStack() as stack:
-        entry = stack.enter_async_context(client.acquire(own_name, "EX"))
+    async with client.begin_transaction() as transaction, contextlib.AsyncExitStack() as stack:
+        entry = stack.enter_async_context(transaction.acquire(own_name, "EX"))
         await (entry if IS_CONTROL else asyncio.wait_for(entry, 60))
         await barrier.wait()
         await stack.enter_async_context(client.acquire(peer_name, "EX"))

@@ -9,9 +9,6 @@ void FakeWaitSource::add_lock(MonotonicTime now, LockId lock, const LockSpec& sp
     waits_.insert(lock);
     record_edge_change(spec);
   }
-  for (const std::uint64_t dependent : spec.dependents) {
-    dependencies_.emplace_back(lock, dependent);
-  }
 }
 
 void FakeWaitSource::add_blocking_notice(LockId lock) {
@@ -66,8 +63,7 @@ std::uint32_t FakeWaitSource::get_leaf_wait_count() const {
 }
 
 bool FakeWaitSource::is_leaf_wait(const LockSpec& spec) const {
-  return spec.dependents.empty() && !spec.held_mode &&
-         transactions_.at(spec.transaction).edge_change_count == 1;
+  return !spec.held_mode && transactions_.at(spec.transaction).edge_change_count == 1;
 }
 
 TransactionSummary FakeWaitSource::make_summary(const LockSpec& spec) const {
@@ -118,24 +114,6 @@ std::optional<HoldRecord> FakeWaitSource::find_hold(LockId lock) const {
   }
   const LockSpec& spec = found->second.spec;
   return HoldRecord{{lock, found->second.version}, make_summary(spec), spec.name, *spec.held_mode};
-}
-
-LockId FakeWaitSource::find_last_dependency() const {
-  return dependencies_.empty() ? LockId::none : make_lock_id(dependencies_.size() - 1);
-}
-
-LockId FakeWaitSource::find_next_dependency(LockId number) const {
-  return number < find_last_dependency() ? make_lock_id(static_cast<std::size_t>(number))
-                                         : LockId::none;
-}
-
-std::optional<DependencyRecord> FakeWaitSource::find_dependency(LockId number) const {
-  const auto [lock, dependent] = dependencies_.at(get_scenario_index(number));
-  const std::optional<WaitRecord> wait = find_wait(lock);
-  if (!wait || !locks_.at(lock).spec.dependents.contains(dependent)) {
-    return std::nullopt;
-  }
-  return DependencyRecord{{number}, {{wait->transaction.id.origin, dependent}}, wait->name, lock};
 }
 
 bool FakeWaitSource::is_unchanged(LockVersion lock) const {

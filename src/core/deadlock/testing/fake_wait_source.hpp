@@ -42,9 +42,6 @@ class FakeWaitSource final : public WaitSource {
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override {
     return is_unchanged(lock) ? find_hold(lock.lock) : std::nullopt;
   }
-  LockId find_last_dependency() const override;
-  LockId find_next_dependency(LockId number) const override;
-  std::optional<DependencyRecord> find_dependency(LockId number) const override;
   bool is_unchanged(LockVersion lock) const;
   void handle_thrashing_notice(ThrashingNotice /*notice*/) override {}
   bool cancel_victim(LockVersion lock) override;
@@ -67,7 +64,6 @@ class FakeWaitSource final : public WaitSource {
   boost::unordered_flat_map<LockId, Lock> locks_;
   boost::unordered_flat_map<std::uint64_t, Transaction> transactions_;
   std::set<LockId> waits_;
-  std::vector<std::pair<LockId, std::uint64_t>> dependencies_;  // Requests and dependents.
   std::uint64_t edge_change_count_ = 0;
   std::set<TransactionId> joined_transactions_;
 };

@@ -1,6 +1,6 @@
 #include "deadlock/testing/scenario.hpp"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <boost/dynamic_bitset.hpp>
@@ -28,12 +28,11 @@ bool is_queued_ahead(const Scenario& scenario, std::size_t first, std::size_t se
 }  // namespace
 
 std::ostream& operator<<(std::ostream& stream, const LockSpec& lock) {
-  return stream << fmt::format(
-             "\n{{transaction={} name={} held={} requested={} node={} cost={} "
-             "dependents={}}}",
-             lock.transaction, lock.name, lock.held_mode ? get_mode_name(*lock.held_mode) : "-",
-             lock.requested_mode ? get_mode_name(*lock.requested_mode) : "-", lock.node,
-             lock.victim_cost, fmt::join(lock.dependents, ","));
+  return stream << fmt::format("\n{{transaction={} name={} held={} requested={} node={} cost={}}}",
+                               lock.transaction, lock.name,
+                               lock.held_mode ? get_mode_name(*lock.held_mode) : "-",
+                               lock.requested_mode ? get_mode_name(*lock.requested_mode) : "-",
+                               lock.node, lock.victim_cost);
 }
 
 std::ostream& operator<<(std::ostream& stream, const DenseShape& shape) {
@@ -184,8 +183,7 @@ IndexSet list_awaited_requests(const Scenario& scenario, std::size_t index) {
     }
     for (std::size_t pending = 0; pending < scenario.size(); ++pending) {
       if (scenario[pending].requested_mode &&
-          (scenario[pending].transaction == scenario[other].transaction ||
-           scenario[pending].dependents.contains(scenario[other].transaction))) {
+          scenario[pending].transaction == scenario[other].transaction) {
         requests.insert(pending);
       }
     }

@@ -17,7 +17,6 @@ struct LockSpec {
   std::optional<Mode> requested_mode;
   NodeId node = 0;
   std::uint32_t victim_cost = 0;
-  std::set<std::uint64_t> dependents;  // The other transactions that wait for its request.
 };
 
 std::ostream& operator<<(std::ostream& stream, const LockSpec& lock);

@@ -1,7 +1,7 @@
 # case: API-49 1000 20 @race
 """Time to the last victim of a dense graph. Usage: CLIENT_COUNT REQUEST_COUNT [--control].
 
-Each transaction holds one name, has REQUEST_COUNT requests, and depends on one NOTXN request.
+Each transaction holds one name, has REQUEST_COUNT requests, and an attached NOTXN request.
 With --control, that request is the transaction's own.
 """
 import random
@@ -26,7 +26,7 @@ def reproduce_fault():
         for index, client in enumerate(clients[1:], 1):  # These edges close no cycle.
             lock_id = client.acquire_lock(random.randrange(index), "EX", "ASYNC",
                                           *([] if IS_CONTROL else ["NOTXN"]))
-            assert client.execute("LOCK.DEPEND", lock_id, "TXN") == "OK"
+            assert IS_CONTROL or client.execute("TXN.ATTACH", lock_id) == "OK"
         for client in clients:
             client.socket.sendall(b"".join(
                 harness.encode_command("LOCK", name, "EX", "ASYNC")
