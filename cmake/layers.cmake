@@ -31,7 +31,8 @@ declare_component(config membership posix protocol)
 declare_component(fencing config membership posix)
 declare_component(transport config posix protocol)
 declare_component(metrics posix)
-declare_component(disk config metrics persistent posix protocol transport)
+declare_component(shared_storage protocol)
+declare_component(disk config metrics persistent posix protocol shared_storage transport)
 declare_component(admin config deadlock disk engine lock membership metrics posix protocol recovery
                   transport)
 
@@ -41,7 +42,7 @@ declare_component(client lock posix protocol session)
 declare_component(dispatch engine lock posix protocol session transport)
 declare_component(runtime client dispatch session
                   admin config deadlock disk engine fencing lock membership posix protocol
-                  transport)
+                  shared_storage transport)
 declare_component(c_api posix)
 
 # src/database: the SQLite extension, which uses only the public API.

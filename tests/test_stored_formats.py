@@ -90,3 +90,20 @@ def test_keep_out_evicts_stopped_members_of_an_incompatible_version(create_clust
     assert {entry["node"] for entry in report["departures"] if entry["needs_recovery"]} >= {0, 3}
     cluster.start_node(0)
     assert cluster.connect(0).run_command("DISK.READ", 0, 11) == b"first bytes"
+
+
+def test_backup_of_format_2_is_verified_and_restored(create_cluster):
+    """Version 0.3.2 wrote the fixture, from a 1 MiB disk with `sold` at its start and its end."""
+    cluster = create_cluster(1)
+    cluster.config_file.write_text(re.sub(r"(?m)^cluster_id = .*$", 'cluster_id = "backup"',
+                                          cluster.config_file.read_text()))
+    content = gzip.decompress((REPOSITORY / "tests/fixtures/backup-0.3.2.gz").read_bytes())
+    backup_file = cluster.directory / "backup"
+    for backup, is_intact in ((content.replace(b"sold", b"free"), False), (content, True)):
+        backup_file.write_bytes(backup)
+        result = run_interlock("restore", backup_file, "--config", cluster.config_file,
+                               "--highest-token", 0)
+        assert (result.returncode == 0) == is_intact, result
+    client = cluster.start().connect(0)
+    for offset in (0, DATA_SIZE - 4):
+        assert client.run_command("DISK.READ", offset, 4) == b"sold"

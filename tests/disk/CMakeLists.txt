@@ -4,8 +4,12 @@ endif()
 
 # These tests start the real service, which needs the programs' layer.
 interlock_add_test(disk_client LIBRARIES interlock_disk interlock_cluster
-                   SOURCES control_client_test.cpp data_client_test.cpp)
+                   SOURCES control_client_test.cpp data_client_test.cpp log_area_test.cpp)
 add_dependencies(disk_client_test interlock_unfenced)
+
+interlock_add_test(storage_conformance LIBRARIES interlock_disk interlock_cluster
+                   SOURCES conformance_checks.cpp conformance_test.cpp)
+add_dependencies(storage_conformance_test interlock_unfenced)
 
 add_executable(disk_driver disk_driver.cpp)
 target_link_libraries(disk_driver PRIVATE interlock::interlock)

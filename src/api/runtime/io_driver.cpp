@@ -1,5 +1,6 @@
 #include "runtime/io_driver.hpp"
 
+#include "disk/image_backend.hpp"
 #include "posix/clock.hpp"
 
 namespace interlock::detail {
@@ -52,18 +53,19 @@ IoDriver::IoDriver(NodeResources& resources, Engine& engine, transport::Poller& 
           .max_packet_rate = config_.policy.max_packet_rate,
           .get_disk_run_id = [this] { return get_disk_run_id(); }},
       std::move(resources.listening_socket), poller, send_queue, listener, log_.get_logger());
-  const auto receive_reply = [this](ControlReply reply) {
-    tasks_.post_task([this, reply = std::move(reply)] {
-      // The node may have told another one since that it has no lease.
-      const bool is_revoked = reply.outcome == ControlOutcome::ok &&
-                              disk_positions_->get_run_gate()->get_admitted_run_id() == 0;
-      if (get_node_state(engine_) == NodeState::member) {
-        engine_.receive_control_reply(
-            is_revoked ? ControlReply{reply.id, ControlOutcome::unavailable} : reply);
-      }
-    });
-  };
-  control_client_ = std::make_unique<DiskControlClient>(config_, receive_reply, disk_positions_);
+  storage_ = std::make_unique<disk::ImageBackend>(config_, disk_positions_);
+}
+
+void IoDriver::post_control_reply(ControlReply reply) {
+  tasks_.post_task([this, reply = std::move(reply)] {
+    // The node may have told another one since that it has no lease.
+    const bool is_revoked = reply.outcome == ControlOutcome::ok &&
+                            disk_positions_->get_run_gate()->get_admitted_run_id() == 0;
+    if (get_node_state(engine_) == NodeState::member) {
+      engine_.receive_control_reply(is_revoked ? ControlReply{reply.id, ControlOutcome::unavailable}
+                                               : reply);
+    }
+  });
 }
 
 void IoDriver::send_output(MonotonicTime now) {
@@ -83,9 +85,10 @@ void IoDriver::send_output(MonotonicTime now) {
   outbox.set_sent_packet_count(transport_->get_sent_packet_count());
   for (ControlRequest& request : engine_.get_control_requests()) {
     // A lease states that the node can use the disk. Small heartbeats may pass where data does not.
-    if (request.operation != ControlOperation::write_heartbeat || !data_client_ ||
-        !data_client_->is_stalled()) {
-      control_client_->submit(std::move(request));
+    if (request.operation != ControlOperation::write_heartbeat || !is_device_stalled()) {
+      shared_storage::submit_control_request(
+          *storage_, std::move(request),
+          [this](ControlReply reply) { post_control_reply(std::move(reply)); });
     }
   }
   engine_.get_control_requests().clear();
@@ -99,8 +102,13 @@ void IoDriver::post_agent_result(AgentResult result) {
 }
 
 void IoDriver::open_data_device() {
-  data_client_ = std::make_unique<DiskDataClient>(config_, engine_.get_membership().get_self(),
-                                                  disk_positions_);
+  const MemberId self = engine_.get_membership().get_self();
+  log_device_ = storage_->open_device(shared_storage::Area::log, self);
+  data_device_ = storage_->open_device(shared_storage::Area::data, self);
+}
+
+bool IoDriver::is_device_stalled() const {
+  return data_device_ && (data_device_->is_stalled() || log_device_->is_stalled());
 }
 
 Status IoDriver::submit_operation(const Operation& operation, std::span<std::byte> buffer,
@@ -117,18 +125,18 @@ Status IoDriver::submit_operation(const Operation& operation, std::span<std::byt
     });
   };
   if (operation.type == OperationType::flush_disk) {
-    return data_client_->flush(complete);
+    return data_device_->flush(complete);
   }
   return operation.type == OperationType::read_disk
-             ? data_client_->read(operation.argument, buffer, complete)
-             : data_client_->write(operation.argument, buffer, operation.has_flag(kDurableFlag),
+             ? data_device_->read(operation.argument, buffer, complete)
+             : data_device_->write(operation.argument, buffer, operation.has_flag(kDurableFlag),
                                    complete);
 }
 
 void IoDriver::close_connections() {
   agents_.stop_agents();
   transport_.reset();
-  control_client_.reset();
+  storage_.reset();
 }
 
 Status IoDriver::receive_messages(MemberId sender, std::string_view bytes) {

@@ -3,11 +3,12 @@
 
 #include <memory>
 
-#include "disk/disk_client.hpp"
+#include "disk/position_tracker.hpp"
 #include "dispatch/disk_operations.hpp"
 #include "fencing/agent_runner.hpp"
 #include "runtime/node_log.hpp"
 #include "runtime/task_queue.hpp"
+#include "shared_storage/storage_backend.hpp"
 #include "transport/transport.hpp"
 
 namespace interlock::detail {
@@ -23,8 +24,8 @@ struct NodeResources {
   disk::StoredState previous_disk_state;  // Of the previous incarnation in this process.
 };
 
-// The disk clients and the fence agents have threads of their own, and pass their results through
-// `tasks`. Everything else runs on the engine's thread, and never blocks.
+// The storage back end and the fence agents have threads of their own, and pass their results
+// through `tasks`. Everything else runs on the engine's thread, and never blocks.
 class IoDriver final : public DataDevice, private transport::TransportListener {
  public:
   // Throws std::system_error.
@@ -37,8 +38,8 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   void send_output(MonotonicTime now);
   void run_timers(MonotonicTime now) {
     transport_->run_timers(now);
-    if (data_client_) {
-      engine_.set_disk_operation_age(data_client_->get_oldest_operation_age());
+    if (data_device_) {
+      engine_.set_disk_operation_age(data_device_->get_oldest_operation_age());
     }
   }
   MonotonicTime get_next_deadline() const { return transport_->get_next_deadline(); }
@@ -56,11 +57,16 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   std::uint64_t get_disk_size() const { return disk_positions_->get_data_size(); }
   fencing::ProcessList* get_processes() { return agents_.get_processes(); }
   // These two follow TaskQueue::close(). After the first, no operation's buffer is in use.
-  void close_data_device() { data_client_.reset(); }
+  void close_data_device() {
+    data_device_.reset();
+    log_device_.reset();
+  }
   void close_connections();
 
  private:
   Status receive_messages(MemberId sender, std::string_view bytes) override;
+  void post_control_reply(ControlReply reply);
+  bool is_device_stalled() const;
   void post_agent_result(AgentResult result);
   void handle_partial_input(MemberId sender) override;
   void handle_connection_refused(MemberId peer) override;
@@ -77,8 +83,9 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   const std::shared_ptr<disk::PositionTracker> disk_positions_;
   std::uint32_t transport_epoch_ = 0;
   std::unique_ptr<transport::Transport> transport_;
-  std::unique_ptr<DiskControlClient> control_client_;
-  std::unique_ptr<DiskDataClient> data_client_;
+  std::unique_ptr<shared_storage::StorageBackend> storage_;
+  std::unique_ptr<shared_storage::DataDevice> log_device_;  // Exists while data_device_ does.
+  std::unique_ptr<shared_storage::DataDevice> data_device_;
   fencing::AgentRunner agents_;
 };
 

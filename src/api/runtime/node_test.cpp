@@ -218,9 +218,10 @@ TEST_F(NodeTest, NoGrantFollowsFencedDiskOperation) {
   const auto get_member = [this](NodeId id) {
     return make_member_id(id, nodes_[id].get_incarnation().number);
   };
-  DiskControlClient client(config_, [](const ControlReply&) {});
-  client.submit(
-      {.operation = ControlOperation::fence, .issuer = get_member(0), .target = get_member(2)});
+  DiskControlClient client(config_);
+  client.submit_request(
+      {.operation = ControlOperation::fence, .issuer = get_member(0), .target = get_member(2)},
+      [](const ControlReply&) {});
   std::array<std::byte, 8> buffer{};
   ASSERT_TRUE(
       wait_until([&] { return get_code(nodes_[2].read_disk(0, buffer)) == StatusCode::fenced; }));

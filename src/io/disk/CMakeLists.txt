@@ -1,12 +1,13 @@
 set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_service.cpp
                     host_identity.cpp image_file.cpp image_history.cpp image_metadata.cpp
-                    image_position.cpp image_snapshot.cpp flush_witnesses.cpp state_file.cpp)
+                    image_position.cpp image_snapshot.cpp flush_witnesses.cpp log_chunks.cpp
+                    state_file.cpp)
 interlock_add_component(disk
   SOURCES backup_format.cpp client_thread.cpp control_client.cpp data_client.cpp image_backup.cpp
           nbd_channel.cpp partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp
           tcp_connector.cpp tls_tunnel.cpp ${service_sources}
-  LIBRARIES interlock_config interlock_transport PkgConfig::gnutls PkgConfig::libnbd
-            Threads::Threads)
+  LIBRARIES interlock_config interlock_lock_log interlock_shared_storage interlock_transport
+            PkgConfig::gnutls PkgConfig::libnbd Threads::Threads)
 
 if(NOT INTERLOCK_BUILD_PROGRAM)
   return()
@@ -17,8 +18,8 @@ list(REMOVE_ITEM service_sources access_gate.cpp)
 add_library(interlock_plugin_objects OBJECT
   handshake_limiter.cpp socket_overrides.cpp tls_session.cpp
   nbdkit_plugin.cpp service_log.cpp service_metrics.cpp tls_overrides.cpp ${service_sources}
-  ../../core/base/check.cpp ../../core/base/text.cpp ../config/key_file.cpp
-  ../metrics/metrics_server.cpp ../posix/files.cpp)
+  ../../core/base/check.cpp ../../core/base/text.cpp ../../core/persistent/log_format.cpp
+  ../config/key_file.cpp ../metrics/metrics_server.cpp ../posix/files.cpp)
 target_include_directories(interlock_plugin_objects PUBLIC .. ../../core
                                                            ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(interlock_plugin_objects PUBLIC Boost::headers fmt::fmt PkgConfig::nbdkit
@@ -51,4 +52,7 @@ if(INTERLOCK_BUILD_TESTS)
                      SOURCES access_gate_test.cpp disk_image_test.cpp group_flusher_test.cpp
                              disk_service_test.cpp image_history_test.cpp write_counter_test.cpp
                              fair_shared_mutex_test.cpp flush_witnesses_test.cpp run_gate_test.cpp)
+  interlock_add_test(image_crash LIBRARIES interlock_disk SOURCES image_crash_test.cpp)
+  target_link_options(image_crash_test PRIVATE
+                      LINKER:--wrap=pwrite,--wrap=ftruncate,--wrap=fsync,--wrap=fdatasync,--wrap=msync)
 endif()

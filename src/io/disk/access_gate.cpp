@@ -29,12 +29,12 @@ FenceTable AccessGate::get_fences() const {
   return fences_;
 }
 
-void AccessGate::open_connection(MemberId member, std::uint64_t generation) {
+void AccessGate::open_connection(MemberId member, std::uint64_t generation, ExportKind area) {
   const std::lock_guard lock(mutex_);
-  if (is_fenced_locked(member) && !writers_.contains(member)) {
+  if (is_fenced_locked(member) && !writers_.contains({member, area})) {
     return;
   }
-  if (Writer& writer = writers_[member]; generation > writer.generation) {
+  if (Writer& writer = writers_[{member, area}]; generation > writer.generation) {
     writer.generation = generation;
     writer.superseded_operation_count = writer.active_operation_count;
     writer_drained_.notify_all();  // Ends the waits of the superseded connections.
@@ -42,18 +42,18 @@ void AccessGate::open_connection(MemberId member, std::uint64_t generation) {
 }
 
 int AccessGate::run_operation(MemberId member, std::uint64_t generation,
-                              const std::function<int()>& operation) {
+                              const std::function<int()>& operation, ExportKind area) {
   std::unique_lock lock(mutex_);
   // A fenced incarnation waits too: the error that it gets completes its earlier writes.
   writer_drained_.wait(lock, [&] {
-    const auto entry = writers_.find(member);
+    const auto entry = writers_.find({member, area});
     return entry == writers_.end() || entry->second.superseded_operation_count == 0 ||
            entry->second.generation != generation;
   });
   if (is_fenced_locked(member)) {
     return kFencedError;
   }
-  Writer& writer = writers_[member];
+  Writer& writer = writers_[{member, area}];
   if (writer.generation != generation) {
     return kSupersededError;
   }
@@ -77,7 +77,8 @@ bool AccessGate::fence_member(MemberId issuer, MemberId target) {
   std::uint32_t& fenced_incarnation = fences_[get_node(target)];
   fenced_incarnation = std::max(fenced_incarnation, get_incarnation_number(target));
   const auto is_target = [&](const auto& entry) {
-    return get_node(entry.first) == get_node(target) && is_fenced_locked(entry.first);
+    const MemberId member = entry.first.first;
+    return get_node(member) == get_node(target) && is_fenced_locked(member);
   };
   writer_drained_.wait(lock, [&] {
     return std::none_of(writers_.begin(), writers_.end(), [&](const auto& entry) {

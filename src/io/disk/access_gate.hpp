@@ -11,7 +11,7 @@
 namespace interlock::disk {
 
 // Thread-safe. The mutex is never held across I/O, so is_fenced() never waits for a drain.
-// Memory: one entry per incarnation that has opened a data connection and is not fenced.
+// Memory: one entry for each area that an incarnation has connected to, until its fence.
 class AccessGate {
  public:
   explicit AccessGate(FenceTable fences) : fences_(std::move(fences)) {}
@@ -19,14 +19,15 @@ class AccessGate {
   bool is_fenced(MemberId member) const;
   FenceTable get_fences() const;
 
-  // Makes `generation` the only data connection of `member`, unless a higher one has connected.
+  // Makes `generation` the only connection of `member` to `area`, unless a higher one has opened.
   // Never waits: to the client, a slow handshake is a failure of its path, and not a slow device.
-  void open_connection(MemberId member, std::uint64_t generation);
+  void open_connection(MemberId member, std::uint64_t generation,
+                       ExportKind area = ExportKind::data);
 
   // Returns kFencedError, kSupersededError or the result of `operation`. On the newest connection,
-  // first waits until the I/O of the member's other connections has drained.
+  // first waits until the I/O of the member's other connections to `area` has drained.
   int run_operation(MemberId member, std::uint64_t generation,
-                    const std::function<int()>& operation);
+                    const std::function<int()>& operation, ExportKind area = ExportKind::data);
 
   // Refuses `target` and the earlier incarnations of its node at once, and returns true when their
   // I/O has drained. Returns false, with no effect, if `issuer` is fenced.
@@ -44,7 +45,7 @@ class AccessGate {
   mutable std::mutex mutex_;
   std::condition_variable writer_drained_;
   FenceTable fences_;
-  std::map<MemberId, Writer> writers_;
+  std::map<std::pair<MemberId, ExportKind>, Writer> writers_;
 };
 
 }  // namespace interlock::disk

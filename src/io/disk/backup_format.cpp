@@ -22,8 +22,9 @@ Status make_backup_error(const std::filesystem::path& name, std::string_view cau
           fmt::format("backup {}: {}", escape_bytes(name.native()), cause)};
 }
 
-// A backup has two equal copies of the metadata, so either gives the size.
-Result<std::uint64_t> decode_data_size(std::string_view header, const std::filesystem::path& name) {
+// A backup has two equal copies of the metadata, so either gives the sizes.
+Result<ImageMetadata> decode_backup_header(std::string_view header,
+                                           const std::filesystem::path& name) {
   if (header.size() < kDataOffset) {
     return make_backup_error(name, "it is too short for an image");
   }
@@ -34,25 +35,26 @@ Result<std::uint64_t> decode_data_size(std::string_view header, const std::files
   if (!metadata.is_ok()) {
     return make_backup_error(name, metadata.get_status().get_message());
   }
-  return metadata->data_size;
+  return metadata;
 }
 
-// Copies the user data that follows `header`. Returns the checksum line of both.
-Result<std::string> copy_data(std::string_view header, const StreamReader& read_bytes,
+// Copies the body that follows `header`. Returns the checksum line of both.
+Result<std::string> copy_body(std::string_view header, const StreamReader& read_bytes,
                               const StreamWriter& write_bytes, const std::filesystem::path& name) {
-  const Result<std::uint64_t> data_size = decode_data_size(header, name);
-  INTERLOCK_RETURN_IF_ERROR(data_size.get_status());
+  const Result<ImageMetadata> metadata = decode_backup_header(header, name);
+  INTERLOCK_RETURN_IF_ERROR(metadata.get_status());
+  const std::uint64_t body_size = get_body_size(*metadata);
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
                                                                        XXH3_freeState);
   XXH3_128bits_reset(state.get());
   XXH3_128bits_update(state.get(), header.data(), header.size());
-  for (std::uint64_t offset = 0; offset < *data_size; offset += kChunkSize) {
-    const std::size_t size = std::min(kChunkSize, *data_size - offset);
+  for (std::uint64_t offset = 0; offset < body_size; offset += kChunkSize) {
+    const std::size_t size = std::min(kChunkSize, body_size - offset);
     const Result<std::string> chunk = read_bytes(size);
     INTERLOCK_RETURN_IF_ERROR(chunk.get_status());
     if (chunk->size() < size) {
       return make_backup_error(name, fmt::format("it is truncated to {} of {} bytes of data",
-                                                 offset + chunk->size(), *data_size));
+                                                 offset + chunk->size(), body_size));
     }
     XXH3_128bits_update(state.get(), chunk->data(), size);
     INTERLOCK_RETURN_IF_ERROR(write_bytes(*chunk));
@@ -70,10 +72,10 @@ Result<std::uint64_t> encode_backup(const StreamReader& read_image,
   INTERLOCK_RETURN_IF_ERROR(header.get_status());
   header->replace(kMarkerOffset, kMarker.size(), kMarker);
   INTERLOCK_RETURN_IF_ERROR(write_backup(*header));
-  const Result<std::string> checksum = copy_data(*header, read_image, write_backup, name);
+  const Result<std::string> checksum = copy_body(*header, read_image, write_backup, name);
   INTERLOCK_RETURN_IF_ERROR(checksum.get_status());
   INTERLOCK_RETURN_IF_ERROR(write_backup(*checksum));
-  return decode_data_size(*header, name);
+  return decode_backup_header(*header, name)->data_size;
 }
 
 Result<bool> decode_backup(const StreamReader& read_backup, const StreamWriter& write_image,
@@ -82,7 +84,7 @@ Result<bool> decode_backup(const StreamReader& read_backup, const StreamWriter& 
   INTERLOCK_RETURN_IF_ERROR(header.get_status());
   INTERLOCK_RETURN_IF_ERROR(
       write_image(header->substr(0, kMarkerOffset).append(kMarker.size(), '\0')));
-  const Result<std::string> checksum = copy_data(*header, read_backup, write_image, name);
+  const Result<std::string> checksum = copy_body(*header, read_backup, write_image, name);
   INTERLOCK_RETURN_IF_ERROR(checksum.get_status());
   const Result<std::string> trailer = read_backup(checksum->size() + 1);
   INTERLOCK_RETURN_IF_ERROR(trailer.get_status());

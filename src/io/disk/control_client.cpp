@@ -44,6 +44,12 @@ struct IssuerConnections {
   MonotonicTime last_request_time;
 };
 
+// The reply to a request that succeeds, so far, and its recipient.
+struct PendingReply {
+  ControlReply reply;
+  DiskControlClient::ReplyCallback callback;
+};
+
 ControlReply make_failure_reply(std::uint64_t id, const NbdChannel& channel, int error) {
   switch (error) {
     case disk::kFencedError:
@@ -78,15 +84,15 @@ void decode_value(std::uint64_t offset, std::string_view bytes, ControlReply& re
 // Every member except the two public methods is used on thread_ only.
 class DiskControlClient::Implementation {
  public:
-  Implementation(ClusterConfig config, ReplyCallback callback,
-                 std::shared_ptr<disk::PositionTracker> positions)
+  Implementation(ClusterConfig config, std::shared_ptr<disk::PositionTracker> positions)
       : config_(std::move(config)),
-        callback_(std::move(callback)),
         positions_(std::move(positions)),
         thread_([this] { return get_channels(); }) {}
 
-  void submit(ControlRequest request) {
-    thread_.post_task([this, request = std::move(request)] { start_request(request); });
+  void submit_request(ControlRequest request, ReplyCallback callback) {
+    thread_.post_task([this, request = std::move(request), callback = std::move(callback)] {
+      start_request(request, callback);
+    });
   }
 
   bool has_key_failure() const { return has_key_failure_; }
@@ -118,30 +124,30 @@ class DiskControlClient::Implementation {
     return is_heartbeat ? connections.heartbeat_connection : connections.record_connection;
   }
 
-  void start_request(const ControlRequest& request) {
+  void start_request(const ControlRequest& request, const ReplyCallback& callback) {
     ControlConnection& connection = select_connection(request);
     if (connection.channel.get_command_count() >= kMaxQueuedCommandCount) {
-      callback_({request.id, ControlOutcome::unavailable, 0,
-                 fmt::format("{} disk requests are outstanding", kMaxQueuedCommandCount)});
+      callback({request.id, ControlOutcome::unavailable, 0,
+                fmt::format("{} disk requests are outstanding", kMaxQueuedCommandCount)});
       return;
     }
-    const ControlReply reply{request.id};
+    const PendingReply pending{{request.id}, callback};
     switch (request.operation) {
       case ControlOperation::read_record:
-        return read_value(connection, disk::kRecordOffset, reply);
+        return read_value(connection, disk::kRecordOffset, pending);
       case ControlOperation::swap_record:
         return request.checks_path || disk::is_observer(request.issuer)
-                   ? check_path_and_swap_record(connection, request)
-                   : swap_record(connection, request);
+                   ? check_path_and_swap_record(connection, request, callback)
+                   : swap_record(connection, request, callback);
       case ControlOperation::write_heartbeat:
         if (!disk::is_observer(request.issuer) && !connection.is_witness) {
           witness_flushes(connection);
         }
-        return write_value(connection, disk::kHeartbeatOffset, encode(request.bytes), reply);
+        return write_value(connection, disk::kHeartbeatOffset, encode(request.bytes), pending);
       case ControlOperation::read_heartbeats:
-        return read_value(connection, disk::kHeartbeatOffset, reply);
+        return read_value(connection, disk::kHeartbeatOffset, pending);
       case ControlOperation::fence:
-        return write_value(connection, disk::kFenceOffset, encode(request.target), reply);
+        return write_value(connection, disk::kFenceOffset, encode(request.target), pending);
     }
   }
 
@@ -161,22 +167,24 @@ class DiskControlClient::Implementation {
     connection.is_witness = true;
   }
 
-  void swap_record(ControlConnection& connection, const ControlRequest& request) {
+  void swap_record(ControlConnection& connection, const ControlRequest& request,
+                   const ReplyCallback& callback) {
     write_value(connection, disk::kRecordOffset,
                 encode(disk::Record{request.revision, request.bytes}),
-                {request.id, ControlOutcome::ok, request.revision + 1, request.bytes});
+                {{request.id, ControlOutcome::ok, request.revision + 1, request.bytes}, callback});
   }
 
   // Sends full-sized packets in both directions first. So no node joins or wins a partition through
   // a path that would carry its heartbeats but not its data. The read's reply implies that the
   // write arrived.
-  void check_path_and_swap_record(ControlConnection& connection, const ControlRequest& request) {
+  void check_path_and_swap_record(ControlConnection& connection, const ControlRequest& request,
+                                  const ReplyCallback& callback) {
     const auto buffer = std::make_shared<std::vector<std::byte>>(kPathCheckSize);
-    const auto complete = [this, &connection, buffer, request](int error) {
+    const auto complete = [this, &connection, buffer, request, callback](int error) {
       if (error == 0) {
-        swap_record(connection, request);
+        swap_record(connection, request, callback);
       } else {
-        callback_(make_failure_reply(request.id, connection.channel, error));
+        callback(make_failure_reply(request.id, connection.channel, error));
       }
     };
     connection.channel.submit(
@@ -184,29 +192,33 @@ class DiskControlClient::Implementation {
     connection.channel.submit({NbdCommand::Type::read, disk::kRecordOffset, *buffer, complete});
   }
 
-  // Delivers `reply` if the write succeeds.
+  // Delivers `pending` if the write succeeds.
   void write_value(ControlConnection& connection, std::uint64_t offset, std::string value,
-                   const ControlReply& reply) {
+                   const PendingReply& pending) {
     const auto buffer = std::make_shared<std::string>(std::move(value));
-    const auto complete = [this, &connection, offset, buffer, reply](int error) {
+    const auto complete = [this, &connection, offset, buffer, pending](int error) {
       if (error == disk::kMismatchError && offset == disk::kRecordOffset) {
-        read_value(connection, offset, {reply.id, ControlOutcome::mismatch});
+        read_value(connection, offset,
+                   {{pending.reply.id, ControlOutcome::mismatch}, pending.callback});
       } else {
-        callback_(error == 0 ? reply : make_failure_reply(reply.id, connection.channel, error));
+        pending.callback(error == 0
+                             ? pending.reply
+                             : make_failure_reply(pending.reply.id, connection.channel, error));
       }
     };
     connection.channel.submit(
         {NbdCommand::Type::write, offset, std::as_writable_bytes(std::span(*buffer)), complete});
   }
 
-  // Delivers `reply` with the value added, if the read succeeds.
-  void read_value(ControlConnection& connection, std::uint64_t offset, const ControlReply& reply) {
+  // Delivers `pending` with the value added, if the read succeeds.
+  void read_value(ControlConnection& connection, std::uint64_t offset,
+                  const PendingReply& pending) {
     const auto buffer = std::make_shared<std::string>(connection.read_size, '\0');
-    const auto complete = [this, &connection, offset, buffer, reply](int error) {
+    const auto complete = [this, &connection, offset, buffer, pending](int error) {
       if (error == 0) {
-        finish_read(connection, offset, *buffer, reply);
+        finish_read(connection, offset, *buffer, pending);
       } else {
-        callback_(make_failure_reply(reply.id, connection.channel, error));
+        pending.callback(make_failure_reply(pending.reply.id, connection.channel, error));
       }
     };
     connection.channel.submit(
@@ -214,27 +226,27 @@ class DiskControlClient::Implementation {
   }
 
   void finish_read(ControlConnection& connection, std::uint64_t offset, std::string_view message,
-                   ControlReply reply) {
+                   const PendingReply& pending) {
     std::uint32_t value_size = 0;
     Decoder(message).read(value_size);
     const std::size_t message_size = sizeof(value_size) + value_size;
     connection.read_size = std::clamp<std::size_t>(message_size + message_size / 4,
                                                    kInitialReadSize, disk::kMaxControlMessageSize);
     if (message_size > message.size() && message_size <= connection.read_size) {
-      read_value(connection, offset, reply);
+      read_value(connection, offset, pending);
       return;
     }
+    ControlReply reply = pending.reply;
     try {
       decode_value(offset, message.substr(sizeof(value_size), value_size), reply, *positions_);
     } catch (const ProtocolError& error) {
       reply = {reply.id, ControlOutcome::wrong_disk, 0,
                fmt::format("the disk service sent a malformed reply: {}", error.what())};
     }
-    callback_(std::move(reply));
+    pending.callback(std::move(reply));
   }
 
   ClusterConfig config_;
-  ReplyCallback callback_;
   std::shared_ptr<disk::PositionTracker> positions_;
   std::map<MemberId, IssuerConnections> connections_by_issuer_;
   MonotonicTime latest_request_time_;
@@ -242,17 +254,16 @@ class DiskControlClient::Implementation {
   disk::ClientThread thread_;  // Last, so that it stops before the other members are destroyed.
 };
 
-DiskControlClient::DiskControlClient(const ClusterConfig& config, ReplyCallback callback,
+DiskControlClient::DiskControlClient(const ClusterConfig& config,
                                      std::shared_ptr<disk::PositionTracker> positions)
-    : implementation_(
-          std::make_unique<Implementation>(config, std::move(callback), std::move(positions))) {}
+    : implementation_(std::make_unique<Implementation>(config, std::move(positions))) {}
 
 DiskControlClient::~DiskControlClient() = default;
 
 bool DiskControlClient::has_key_failure() const { return implementation_->has_key_failure(); }
 
-void DiskControlClient::submit(ControlRequest request) {
-  implementation_->submit(std::move(request));
+void DiskControlClient::submit_request(ControlRequest request, ReplyCallback callback) {
+  implementation_->submit_request(std::move(request), std::move(callback));
 }
 
 }  // namespace interlock

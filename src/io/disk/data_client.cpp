@@ -88,20 +88,21 @@ bool must_retry(int error) {
 // Every member except the public methods is used on thread_ only.
 class DiskDataClient::Implementation {
  public:
-  Implementation(const ClusterConfig& config, MemberId member,
+  Implementation(const ClusterConfig& config, MemberId member, shared_storage::Area area,
                  std::shared_ptr<disk::PositionTracker> positions)
       : configured_size_(config.disk.size),
+        is_log_(area == shared_storage::Area::log),
         is_read_only_(disk::is_observer(member)),
         positions_(std::move(positions)),
-        channel_(config, disk::ExportKind::data, member, kSilenceTimeout, *positions_),
+        channel_(config, is_log_ ? disk::ExportKind::log : disk::ExportKind::data, member,
+                 kSilenceTimeout, *positions_),
         thread_([this] { return fill_channel(); }) {
-    positions_->set_store_observer([this] { thread_.wake_thread(); });
+    positions_->add_store_observer(this, [this] { thread_.wake_thread(); });
   }
 
   Status submit(Operation operation) {
-    const std::uint64_t stated_size = positions_->get_data_size();  // It rises if the disk grows.
-    const std::uint64_t disk_size = stated_size != 0 ? stated_size : configured_size_;
-    const std::uint64_t offset = operation.type == OperationType::write
+    const std::uint64_t disk_size = get_area_size();
+    const std::uint64_t offset = operation.type == OperationType::write && !is_log_
                                      ? operation.offset & ~kDiskOwnerFlag
                                      : operation.offset;
     if (offset > disk_size || operation.buffer.size() > disk_size - offset) {
@@ -141,7 +142,7 @@ class DiskDataClient::Implementation {
 
   void stop() {
     is_stopping_ = true;
-    positions_->set_store_observer({});
+    positions_->remove_store_observer(this);
     thread_.stop();
     operations_.splice(operations_.end(), submitted_operations_);
     while (!operations_.empty()) {
@@ -151,6 +152,14 @@ class DiskDataClient::Implementation {
   }
 
  private:
+  std::uint64_t get_area_size() const {
+    if (is_log_) {
+      return shared_storage::kLogAreaSize;
+    }
+    const std::uint64_t stated_size = positions_->get_data_size();  // It rises if the disk grows.
+    return stated_size != 0 ? stated_size : configured_size_;
+  }
+
   void take_submitted_operations() {
     std::unique_lock lock(submission_mutex_);
     auto operation =
@@ -353,6 +362,7 @@ class DiskDataClient::Implementation {
   }
 
   const std::uint64_t configured_size_;
+  const bool is_log_;
   const bool is_read_only_;
   std::atomic<std::size_t> operation_count_ = 0;
   std::atomic<int> stalled_operation_count_ = 0;
@@ -381,8 +391,10 @@ class DiskDataClient::Implementation {
 };
 
 DiskDataClient::DiskDataClient(const ClusterConfig& config, MemberId member,
+                               shared_storage::Area area,
                                std::shared_ptr<disk::PositionTracker> positions)
-    : implementation_(std::make_unique<Implementation>(config, member, std::move(positions))) {}
+    : implementation_(
+          std::make_unique<Implementation>(config, member, area, std::move(positions))) {}
 
 DiskDataClient::~DiskDataClient() { implementation_->stop(); }
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/check.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "posix/files.hpp"
@@ -13,6 +14,7 @@
 namespace interlock::disk {
 namespace {
 
+constexpr std::size_t kMinWritebackSize = 4096;
 constexpr std::string_view kRepeatedTokensCause =
     "a node has seen later epochs than its restore or acceptance skipped, so its fencing tokens "
     "could be too low";
@@ -60,6 +62,7 @@ PreviousImage inspect_previous_image(const ImageFile& file, const ImageOptions& 
 DiskImage::DiskImage(const ImageOptions& options)
     : options_(options),
       flusher_([this] { return synchronize_data(); }),
+      log_flusher_([this] { return synchronize_log(); }),
       state_file_(options.state_file, options.cluster_id) {}
 
 Result<std::unique_ptr<DiskImage>> DiskImage::open(const ImageOptions& options) {
@@ -181,6 +184,7 @@ Status DiskImage::open_file(FormatPolicy policy) {
         fmt::format("it has {} bytes of data, and cannot shrink to disk.size = {}",
                     metadata.data_size, options_.data_size));
   }
+  INTERLOCK_RETURN_IF_ERROR(log_chunks_.load_headers(file_, options_.file));
   const Result<ImageLocation> location =
       read_image_location(file_.get_descriptor(), options_.file, options_.address);
   INTERLOCK_RETURN_IF_ERROR(location.get_status());
@@ -242,6 +246,7 @@ Status DiskImage::start_run(ImageMetadata metadata) {
   }
   metadata.history.location = location_;
   metadata.data_size = options_.data_size;
+  metadata.log = get_metadata().log;
   // This also repairs a damaged copy.
   if (const int error = file_.store_run_state(metadata)) {
     return posix::make_file_error("write", options_.file, error);
@@ -249,6 +254,9 @@ Status DiskImage::start_run(ImageMetadata metadata) {
   cache_id_ = metadata.cache_id;
   relocation_run_id_ = metadata.relocation_run_id;
   history_ = metadata.history;
+  log_offset_ = metadata.log.offset;
+  log_end_offset_ = metadata.log.get_end_offset();
+  stamp_count_ = position_.flush_count;
   position_ = {metadata.image_id, history_.run_id, get_metadata().sequence, position_.flush_count};
   return posix::sync_parent_directory(options_.file);
 }
@@ -314,6 +322,76 @@ int DiskImage::read_data(std::uint64_t offset, std::span<char> buffer) {
 }
 
 int DiskImage::write_data(std::uint64_t offset, std::string_view bytes) {
+  const int error = write_body(offset, bytes);
+  written_data_size_ += std::max<std::size_t>(bytes.size(), kMinWritebackSize);
+  return error;
+}
+
+// The whole slot is written, so that a later write needs neither space nor a journal commit.
+int DiskImage::prepare_log_chunk(std::uint64_t index) {
+  const std::uint64_t slot_index = log_chunks_.get_slot_count();
+  const std::uint64_t offset = log_offset_ + slot_index * kLogSlotSize;
+  if (const int error = write_body(offset, encode_log_slot(slot_index, index))) {
+    return error;
+  }
+  log_end_offset_ = offset + kLogSlotSize;
+  return flush_log();
+}
+
+int DiskImage::commit_log_chunk(std::uint64_t index) {
+  ImageMetadata metadata = get_metadata();
+  ++metadata.log.slot_count;
+  const int error = store_metadata(std::move(metadata));
+  if (error == 0) {
+    log_chunks_.append_chunk(index);
+  }
+  return error;
+}
+
+int DiskImage::read_log(std::uint64_t offset, std::span<char> buffer) {
+  while (!buffer.empty()) {
+    const std::span<char> part =
+        buffer.first(std::min(buffer.size(), kLogChunkSize - offset % kLogChunkSize));
+    if (const std::optional<std::uint64_t> body_offset = locate_log_byte(offset); !body_offset) {
+      read_initial_log(offset, part);
+    } else if (const int error = read_data(*body_offset, part)) {
+      return error;
+    }
+    offset += part.size();
+    buffer = buffer.subspan(part.size());
+  }
+  return 0;
+}
+
+int DiskImage::write_log(std::uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const std::string_view part = bytes.substr(0, kLogChunkSize - offset % kLogChunkSize);
+    const std::optional<std::uint64_t> body_offset = locate_log_byte(offset);
+    INTERLOCK_CHECK(body_offset.has_value(), "the log has no chunk at offset={}", offset);
+    if (const int error = write_body(*body_offset, part)) {
+      return error;
+    }
+    offset += part.size();
+    bytes.remove_prefix(part.size());
+  }
+  return 0;
+}
+
+std::optional<std::uint64_t> DiskImage::locate_log_byte(std::uint64_t offset) const {
+  const std::optional<std::uint64_t> slot_index = log_chunks_.find_slot(offset / kLogChunkSize);
+  if (!slot_index) {
+    return std::nullopt;
+  }
+  return log_offset_ + *slot_index * kLogSlotSize + kLogSlotHeaderSize + offset % kLogChunkSize;
+}
+
+int DiskImage::flush_log() {
+  const std::uint64_t flushed_size = flushed_data_size_;
+  return written_data_size_ - flushed_size <= kMaxSharedFlushSize ? flusher_.flush()
+                                                                  : log_flusher_.flush();
+}
+
+int DiskImage::write_body(std::uint64_t offset, std::string_view bytes) {
   const std::shared_lock lock(write_mutex_);
   if (const int error = verify_file()) {
     return error;
@@ -361,17 +439,31 @@ int DiskImage::close() {
   return file_.store_run_state(std::move(metadata));
 }
 
-// The stamp precedes the user data, so a sequential copy that has it also has the flushed writes.
 int DiskImage::synchronize_data() {
-  const std::uint64_t flush_count = get_position().flush_count + 1;
+  const std::uint64_t written_size = written_data_size_;
+  const int error =
+      advance_flush_count([this] { return ::fdatasync(file_.get_descriptor()) == 0 ? 0 : errno; });
+  if (error == 0) {
+    flushed_data_size_ = written_size;
+  }
+  return error;
+}
+
+int DiskImage::synchronize_log() {
+  return advance_flush_count(
+      [this] { return file_.synchronize_log(log_offset_, log_end_offset_); });
+}
+
+// The stamp precedes the body, so a sequential copy that has it also has the flushed writes.
+int DiskImage::advance_flush_count(const std::function<int()>& synchronize) {
+  std::uint64_t flush_count = 0;
   int error = verify_file();
   if (error == 0) {
     const std::lock_guard lock(stamp_mutex_);
+    flush_count = ++stamp_count_;
     error = file_.write_stamp({history_.run_id, flush_count});
   }
-  if (error == 0 && ::fdatasync(file_.get_descriptor()) != 0) {
-    error = errno;
-  }
+  error = error != 0 ? error : synchronize();
   if (error == 0) {
     advance_position(&ImagePosition::flush_count, flush_count);
   }
@@ -414,7 +506,7 @@ void DiskImage::advance_position(std::uint64_t ImagePosition::*counter, std::uin
   const std::lock_guard state_file_lock(state_file_mutex_);
   {
     const std::lock_guard lock(position_mutex_);
-    position_.*counter = value;
+    position_.*counter = std::max(position_.*counter, value);
   }
   if (!is_invalid_) {
     // After an error the file has an earlier position, and the nodes still have this one.

@@ -10,6 +10,7 @@
 #include "disk/host_identity.hpp"
 #include "disk/image_file.hpp"
 #include "disk/image_snapshot.hpp"
+#include "disk/log_chunks.hpp"
 #include "disk/state_file.hpp"
 
 namespace interlock::disk {
@@ -39,7 +40,8 @@ struct PreviousImage {
 PreviousImage inspect_previous_image(const ImageFile& file, const ImageOptions& options);
 
 // Methods that return int return 0 or an error number. The caller serializes get_metadata(),
-// store_metadata(), create_snapshot() and close(). The other methods are thread-safe.
+// store_metadata(), commit_log_chunk(), create_snapshot() and close(). The other methods are
+// thread-safe.
 //
 // Invariant: the position, and so the state file, is never ahead of what is durable in the image.
 class DiskImage {
@@ -90,6 +92,16 @@ class DiskImage {
   int write_data(std::uint64_t offset, std::string_view bytes);
   int flush_data() { return flusher_.flush(); }
 
+  // The log area. A write needs every chunk of its range. A new chunk takes prepare_log_chunk(),
+  // and then commit_log_chunk(), with no other new chunk in between.
+  bool has_log_chunk(std::uint64_t index) const { return log_chunks_.find_slot(index).has_value(); }
+  int prepare_log_chunk(std::uint64_t index);
+  int commit_log_chunk(std::uint64_t index);
+  int read_log(std::uint64_t offset, std::span<char> buffer);
+  int write_log(std::uint64_t offset, std::string_view bytes);
+  // Waits for at most kMaxSharedFlushSize bytes of user data.
+  int flush_log();
+
   // The snapshot has every write that completed before this call, and none that started after it.
   // It must not outlive this object.
   Result<std::shared_ptr<ImageSnapshot>> create_snapshot();
@@ -103,6 +115,9 @@ class DiskImage {
  private:
   explicit DiskImage(const ImageOptions& options);
 
+  // With less unflushed user data, one fdatasync() is quicker than two ranged synchronizations.
+  static constexpr std::uint64_t kMaxSharedFlushSize = 256 << 10;
+
   enum class FormatPolicy : std::uint8_t { never, without_position, always };
 
   Status open_file(FormatPolicy policy);
@@ -112,7 +127,12 @@ class DiskImage {
   bool may_repeat_tokens(const ImagePosition& seen) const;
   Status start_run(ImageMetadata metadata);
   Status make_refusal(StatusCode code, std::string_view cause, std::string_view options = "") const;
+  // Returns the offset in the body, or nothing if the chunk has never been written.
+  std::optional<std::uint64_t> locate_log_byte(std::uint64_t offset) const;
+  int write_body(std::uint64_t offset, std::string_view bytes);
   int synchronize_data();
+  int synchronize_log();
+  int advance_flush_count(const std::function<int()>& synchronize);
   int verify_file();
   bool is_unlinked() const;
   void advance_position(std::uint64_t ImagePosition::*counter, std::uint64_t value);
@@ -127,12 +147,20 @@ class DiskImage {
   std::uint64_t cache_id_ = 0;
   std::uint64_t relocation_run_id_ = 0;
   std::uint64_t link_count_ = 0;
+  std::uint64_t log_offset_ = 0;
 
   ImageFile file_;
+  LogChunks log_chunks_;
+  std::atomic<std::uint64_t> log_end_offset_ = 0;  // Includes a prepared chunk.
   GroupFlusher flusher_;
+  GroupFlusher log_flusher_;
+  // The user data of all writes, and of those that a finished synchronization covers.
+  std::atomic<std::uint64_t> written_data_size_ = 0;
+  std::atomic<std::uint64_t> flushed_data_size_ = 0;
   std::atomic<bool> has_written_ = false;
-  std::mutex stamp_mutex_;       // Held while the stamp is written.
-  FairSharedMutex write_mutex_;  // Shared by writes. Guards snapshots_.
+  std::mutex stamp_mutex_;         // Held while the stamp is written.
+  std::uint64_t stamp_count_ = 0;  // The latest stamp's flush count. Under stamp_mutex_.
+  FairSharedMutex write_mutex_;    // Shared by writes. Guards snapshots_.
   std::vector<std::weak_ptr<ImageSnapshot>> snapshots_;
 
   std::mutex state_file_mutex_;  // Taken before position_mutex_.

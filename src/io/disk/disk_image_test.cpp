@@ -30,6 +30,13 @@ class DiskImageTest : public testing::Test {
     return image->get_metadata();
   }
 
+  std::unique_ptr<DiskImage> open_with_log_chunk() const {
+    std::unique_ptr<DiskImage> image = *DiskImage::open(options_);
+    EXPECT_EQ(image->prepare_log_chunk(0), 0);
+    EXPECT_EQ(image->commit_log_chunk(0), 0);
+    return image;
+  }
+
   void overwrite_bytes(std::uint64_t offset, std::string_view bytes) const {
     std::fstream(options_.file).seekp(static_cast<std::streamoff>(offset)) << bytes;
   }
@@ -101,6 +108,37 @@ TEST_F(DiskImageTest, SnapshotHasNoLaterWrite) {
   }
   EXPECT_TRUE(actual.substr(kDataOffset) == expected);
   EXPECT_EQ(snapshot->read_range(0, actual), ESPIPE);
+}
+
+TEST_F(DiskImageTest, SnapshotHasNoLaterLogWriteOrChunk) {
+  const std::unique_ptr<DiskImage> image = open_with_log_chunk();
+  ASSERT_EQ(image->write_log(kLogChunkSize - 5, "saved"), 0);
+  const std::shared_ptr<ImageSnapshot> snapshot = *image->create_snapshot();
+  ASSERT_EQ(image->prepare_log_chunk(1), 0);
+  ASSERT_EQ(image->commit_log_chunk(1), 0);
+  ASSERT_EQ(image->write_log(kLogChunkSize - 5, "later, in two chunks"), 0);
+  std::string content(snapshot->get_file_size(), '?');
+  ASSERT_EQ(snapshot->read_range(0, content), 0);
+  EXPECT_EQ(decode_metadata(content)->log.slot_count, 1);
+  EXPECT_TRUE(content.ends_with("saved"));
+}
+
+TEST_F(DiskImageTest, RefusesImageThatLacksDurableLogWrite) {
+  std::unique_ptr<DiskImage> image = open_with_log_chunk();
+  const std::string older_image = *posix::read_file(options_.file, 8 << 20);
+  ASSERT_EQ(image->write_log(0, "lock"), 0);
+  ASSERT_EQ(image->flush_log(), 0);
+  image.reset();
+  overwrite_bytes(0, older_image);
+  EXPECT_THAT(load_record(), HasSubstr("it is older than"));
+}
+
+TEST_F(DiskImageTest, RefusesErasedOrTruncatedLogSlot) {
+  open_with_log_chunk();
+  overwrite_bytes(kDataOffset + options_.data_size, std::string(512, '\0'));
+  EXPECT_THAT(load_record(), HasSubstr("slot 0 of its lock log is damaged"));
+  std::filesystem::resize_file(options_.file, kDataOffset + options_.data_size);
+  EXPECT_THAT(load_record(), HasSubstr("truncated"));
 }
 
 TEST_F(DiskImageTest, KeepsCacheIdOnlyAfterFinalFlush) {

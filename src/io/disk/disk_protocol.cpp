@@ -10,7 +10,7 @@
 namespace interlock::disk {
 namespace {
 
-constexpr std::array<std::string_view, 3> kExportKindNames = {"data", "control", "snapshot"};
+constexpr std::array<std::string_view, 4> kExportKindNames = {"data", "control", "snapshot", "log"};
 
 constexpr std::string_view kIdentityPrefix = "interlock-disk-";
 // A client of version 1 prints the description of a later version as the cause of its refusal.
@@ -19,12 +19,16 @@ constexpr std::string_view kVersionNotice =
 
 }  // namespace
 
+std::string_view get_export_kind_name(ExportKind kind) {
+  return kExportKindNames.at(static_cast<std::size_t>(kind));
+}
+
 // Each parser reads leniently, then accepts only text that equals the formatted result.
 
 std::string format_export_name(const ExportName& name) {
   return fmt::format(
-      "{}/{}/{}/{}/{}{}", kExportKindNames.at(static_cast<std::size_t>(name.kind)), name.cluster_id,
-      get_node(name.member), get_incarnation_number(name.member), name.generation,
+      "{}/{}/{}/{}/{}{}", get_export_kind_name(name.kind), name.cluster_id, get_node(name.member),
+      get_incarnation_number(name.member), name.generation,
       name.seen_position.image_id != 0 ? "/" + format_position(name.seen_position) : "");
 }
 

@@ -17,14 +17,21 @@ namespace interlock::disk {
 // is always free to answer a liveness probe.
 inline constexpr std::size_t kWorkerCount = 16;
 
-enum class ExportKind : std::uint8_t { data, control, snapshot };
+enum class ExportKind : std::uint8_t { data, control, snapshot, log };
+
+// Whether `kind` gives access to a shared_storage::Area.
+constexpr bool is_area(ExportKind kind) {
+  return kind == ExportKind::data || kind == ExportKind::log;
+}
+
+std::string_view get_export_kind_name(ExportKind kind);
 
 // Binds a connection to a cluster and an incarnation.
 struct ExportName {
   ExportKind kind = ExportKind::data;
   std::string cluster_id;
   MemberId member = MemberId::none;
-  // A data connection supersedes its incarnation's connections of lower generations.
+  // A connection to an area supersedes its incarnation's connections of lower generations to it.
   std::uint64_t generation = 0;
   // The service refuses the connection unless its image contains this position.
   ImagePosition seen_position;
@@ -67,10 +74,10 @@ inline constexpr std::uint64_t kDiscardOffset = 3 * kMaxControlMessageSize;    /
 inline constexpr std::uint64_t kWitnessOffset = std::uint64_t{1} << 59;
 inline constexpr std::uint64_t kControlExportSize = 2 * kWitnessOffset;
 
-// On a member's data export, a read at this offset flushes, and returns the encoded ImagePosition.
-// NBD_CMD_FLUSH cannot return a value. The offset is beyond the largest disk.
-// A read at kFlushOffset + N first waits until N writes of the connection have ended. The client
-// sends no further write until those N are answered, so they are exactly the first N.
+// On a member's export of an area, a read at this offset flushes, and returns the encoded
+// ImagePosition. NBD_CMD_FLUSH cannot return a value. The offset is beyond the largest disk. A read
+// at kFlushOffset + N first waits until N writes of the connection have ended. The client sends no
+// further write until those N are answered, so they are exactly the first N.
 inline constexpr std::uint64_t kFlushOffset = std::uint64_t{1} << 60;
 inline constexpr std::uint64_t kMemberExportSize = 2 * kFlushOffset;
 static_assert(kControlExportSize <= kFlushOffset, "a control read would wait for writes");

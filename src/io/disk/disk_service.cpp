@@ -8,6 +8,7 @@
 
 #include "protocol/codec.hpp"
 #include "protocol/disk_control.hpp"
+#include "shared_storage/data_device.hpp"
 
 namespace interlock::disk {
 namespace {
@@ -40,10 +41,14 @@ DiskService::DiskService(std::unique_ptr<DiskImage> image)
 }
 
 std::uint64_t DiskService::get_export_size(const ExportName& connection) const {
-  if (connection.kind == ExportKind::data) {
-    return is_observer(connection.member) ? data_size_ : kMemberExportSize;
+  if (connection.kind == ExportKind::control) {
+    return kControlExportSize;
   }
-  return connection.kind == ExportKind::control ? kControlExportSize : kDataOffset + data_size_;
+  return is_observer(connection.member) ? get_area_size(connection.kind) : kMemberExportSize;
+}
+
+std::uint64_t DiskService::get_area_size(ExportKind kind) const {
+  return kind == ExportKind::log ? shared_storage::kLogAreaSize : data_size_;
 }
 
 Status DiskService::open_connection(const ExportName& connection) {
@@ -51,8 +56,7 @@ Status DiskService::open_connection(const ExportName& connection) {
     return verify_backup(connection.seen_position);
   }
   // The position may be from another node's state file, so a mismatch changes nothing.
-  if (connection.kind == ExportKind::data && is_observer(connection.member) &&
-      !image_->is_invalid()) {
+  if (is_area(connection.kind) && is_observer(connection.member) && !image_->is_invalid()) {
     return image_->contains_position(connection.seen_position)
                ? Status()
                : Status(StatusCode::invalid_argument, "the image lacks an observer's position");
@@ -63,9 +67,9 @@ Status DiskService::open_connection(const ExportName& connection) {
     refused_nodes_ |= get_node_bit(get_node(connection.member));
     return {StatusCode::invalid_argument, std::move(cause)};
   }
-  if (connection.kind == ExportKind::data && !is_observer(connection.member)) {
+  if (is_area(connection.kind) && !is_observer(connection.member)) {
     std::this_thread::sleep_until(data_start_time_);
-    gate_.open_connection(connection.member, connection.generation);
+    gate_.open_connection(connection.member, connection.generation, connection.kind);
   }
   return {};
 }
@@ -109,29 +113,69 @@ int DiskService::read(const ExportName& connection, std::uint64_t offset, std::s
                                               : read_control(connection.member, offset, buffer);
   }
   if (offset < kFlushOffset) {
-    return read_data(connection, offset, buffer);
+    return read_area(connection, offset, buffer);
   }
   const int error = flush(connection);
   encode(image_->get_position()).copy(buffer.data(), buffer.size());
   return error;
 }
 
-int DiskService::read_data(const ExportName& connection, std::uint64_t offset,
+int DiskService::read_area(const ExportName& connection, std::uint64_t offset,
                            std::span<char> buffer) {
-  if (offset + buffer.size() > data_size_) {
+  if (offset + buffer.size() > get_area_size(connection.kind)) {
     return EINVAL;
   }
-  const auto read_range = [&] { return translate_file_error(image_->read_data(offset, buffer)); };
+  const auto read_range = [&] {
+    return translate_file_error(connection.kind == ExportKind::log
+                                    ? image_->read_log(offset, buffer)
+                                    : image_->read_data(offset, buffer));
+  };
   return is_observer(connection.member)
              ? read_range()
-             : gate_.run_operation(connection.member, connection.generation, read_range);
+             : gate_.run_operation(connection.member, connection.generation, read_range,
+                                   connection.kind);
 }
 
 int DiskService::write(const ExportName& connection, std::uint64_t offset, std::string_view bytes) {
   if (connection.kind == ExportKind::control) {
     return write_control(connection.member, offset, bytes);
   }
-  return is_observer(connection.member) ? kFencedError : write_data(connection, offset, bytes);
+  if (is_observer(connection.member)) {
+    return kFencedError;
+  }
+  return connection.kind == ExportKind::log ? write_log(connection, offset, bytes)
+                                            : write_data(connection, offset, bytes);
+}
+
+// Every chunk is allocated first, so that a full file system changes no byte.
+int DiskService::write_log(const ExportName& connection, std::uint64_t offset,
+                           std::string_view bytes) {
+  const std::uint64_t end_offset = offset + bytes.size();
+  if (end_offset > shared_storage::kLogAreaSize) {
+    return EINVAL;
+  }
+  const auto write_range = [&] {
+    int error = 0;
+    for (std::uint64_t index = offset / kLogChunkSize;
+         error == 0 && index * kLogChunkSize < end_offset; ++index) {
+      error = image_->has_log_chunk(index) ? 0 : allocate_log_chunk(index);
+    }
+    return translate_file_error(error != 0 ? error : image_->write_log(offset, bytes));
+  };
+  return gate_.run_operation(connection.member, connection.generation, write_range,
+                             ExportKind::log);
+}
+
+int DiskService::allocate_log_chunk(std::uint64_t index) {
+  const std::lock_guard allocation_lock(allocation_mutex_);
+  if (image_->has_log_chunk(index)) {
+    return 0;
+  }
+  if (const int error = image_->prepare_log_chunk(index)) {
+    return error;
+  }
+  const std::lock_guard metadata_lock(metadata_mutex_);
+  return image_->commit_log_chunk(index);
 }
 
 int DiskService::write_data(const ExportName& connection, std::uint64_t offset,
@@ -164,7 +208,7 @@ int DiskService::flush(const ExportName& connection) {
   if (gate_.is_fenced(connection.member)) {
     return kFencedError;
   }
-  const int error = image_->flush_data();
+  const int error = connection.kind == ExportKind::log ? image_->flush_log() : image_->flush_data();
   if (error == 0) {
     witnesses_.wait_for_acknowledgement(connection.member, image_->get_position().flush_count);
   }

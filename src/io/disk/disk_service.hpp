@@ -29,11 +29,12 @@ class DiskService {
     return {image_->get_position(), image_->get_cache_id(), data_size_,
             image_->is_relocated_since(connection.seen_position)};
   }
+  // Not for a snapshot, which has a size of its own.
   std::uint64_t get_export_size(const ExportName& connection) const;
   // While this holds, the caller ends every connection, and reports no command as successful.
   bool is_image_invalid() const { return image_->is_invalid(); }
 
-  // An error refuses the connection. A member's data connection supersedes its earlier ones.
+  // An error refuses the connection. A member's connection to an area supersedes its earlier ones.
   Status open_connection(const ExportName& connection);
   Result<std::shared_ptr<ImageSnapshot>> create_snapshot();
   int read_snapshot(ImageSnapshot& snapshot, std::uint64_t offset, std::span<char> buffer) {
@@ -48,8 +49,11 @@ class DiskService {
 
  private:
   Status verify_backup(const ImagePosition& seen);
-  int read_data(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
+  int read_area(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
   int write_data(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
+  int write_log(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
+  int allocate_log_chunk(std::uint64_t index);
+  std::uint64_t get_area_size(ExportKind kind) const;
   int read_owner_signature();
   int read_control(MemberId issuer, std::uint64_t offset, std::span<char> buffer);
   int write_control(MemberId issuer, std::uint64_t offset, std::string_view bytes);
@@ -64,8 +68,9 @@ class DiskService {
   std::atomic<bool> is_owned_ = false;  // The data starts with the SQLite extension's signature.
   AccessGate gate_;
   FlushWitnesses witnesses_;
-  std::mutex metadata_mutex_;  // Serializes the metadata methods of image_.
-  std::mutex memory_mutex_;    // Guards the members below.
+  std::mutex allocation_mutex_;  // Serializes new chunks of the log. Precedes metadata_mutex_.
+  std::mutex metadata_mutex_;    // Serializes the metadata methods of image_.
+  std::mutex memory_mutex_;      // Guards the members below.
   Record record_;
   HeartbeatTable heartbeats_;
   NodeMask refused_nodes_ = 0;  // They have presented a position that the image lacks.

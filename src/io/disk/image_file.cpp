@@ -6,6 +6,7 @@
 #include <linux/fs.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -24,6 +25,24 @@ using namespace std::chrono_literals;
 constexpr auto kLockTimeout = 2s;
 constexpr auto kLockRetryInterval = 2ms;
 constexpr std::uint64_t kPageSize = 4096;
+// The largest page size, since mmap() needs an aligned offset.
+constexpr std::uint64_t kLogAlignment = 64 * 1024;
+
+std::uint64_t align_log_offset(std::uint64_t offset) {
+  return (offset + kLogAlignment - 1) / kLogAlignment * kLogAlignment;
+}
+
+// fdatasync() would also wait for the rest of the file, and sync_file_range() is not durable.
+int synchronize_range(int descriptor, std::uint64_t offset, std::size_t size) {
+  void* const address =
+      ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, static_cast<off_t>(offset));
+  if (address == MAP_FAILED) {
+    return errno;
+  }
+  const int error = ::msync(address, size, MS_SYNC) == 0 ? 0 : errno;
+  ::munmap(address, size);
+  return error;
+}
 
 Status make_refusal(const std::filesystem::path& path, std::string_view cause) {
   return make_image_error(StatusCode::invalid_argument, path, cause);
@@ -70,9 +89,9 @@ Status ImageFile::load_metadata(const std::filesystem::path& path) {
   if (!status.is_ok() && read_error != 0) {
     return posix::make_file_error("read", path, read_error);
   }
-  if (status.is_ok() && file_size < kDataOffset + metadata_.data_size) {
+  if (status.is_ok() && file_size < kDataOffset + get_body_size(metadata_)) {
     return make_refusal(path, fmt::format("it was truncated from {} to {} bytes",
-                                          kDataOffset + metadata_.data_size, file_size));
+                                          kDataOffset + get_body_size(metadata_), file_size));
   }
   return status;
 }
@@ -90,8 +109,12 @@ Status ImageFile::lock_file(const std::filesystem::path& path) {
       if (!synchronous_file_.is_open()) {
         return posix::make_file_error("open", path);
       }
+      log_file_ = posix::FileDescriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+      if (!log_file_.is_open()) {
+        return posix::make_file_error("open", path);
+      }
       // The previous holder of the lock may have replaced the file.
-      if (is_same_file(file_, synchronous_file_)) {
+      if (is_same_file(file_, synchronous_file_) && is_same_file(file_, log_file_)) {
         return {};
       }
     } else if (errno != EWOULDBLOCK) {
@@ -112,11 +135,17 @@ int ImageFile::format_image(const std::string& cluster_id) {
 }
 
 int ImageFile::resize_file(std::uint64_t data_size) {
-  // The first truncation removes what follows the data, such as the checksum of a backup.
-  for (const std::uint64_t size : {metadata_.data_size, data_size}) {
-    if (::ftruncate(file_.get(), static_cast<off_t>(kDataOffset + size)) != 0) {
-      return errno;
-    }
+  // This removes what follows the body, such as the checksum of a backup or an unfinished slot.
+  int error = truncate_body(get_body_size(metadata_));
+  error = error != 0 ? error : erase_previous_log();
+  if (metadata_.log.slot_count == 0) {
+    metadata_.log.offset = align_log_offset(data_size);
+    error = error != 0 ? error : truncate_body(data_size);
+  } else if (error == 0 && data_size > metadata_.log.offset) {
+    error = move_log(data_size);
+  }
+  if (error != 0) {
+    return error;
   }
   // In a copied image, the metadata area may have holes or shared blocks. The service must also
   // start on a full file system, so errors are ignored.
@@ -126,9 +155,53 @@ int ImageFile::resize_file(std::uint64_t data_size) {
   return 0;
 }
 
+int ImageFile::truncate_body(std::uint64_t size) {
+  return ::ftruncate(file_.get(), static_cast<off_t>(kDataOffset + size)) == 0 ? 0 : errno;
+}
+
+// The copy does not overlap the original, and is durable before the metadata names it.
+int ImageFile::move_log(std::uint64_t minimum_offset) {
+  ImageMetadata metadata = metadata_;
+  LogPlacement& log = metadata.log;
+  log.previous_offset =
+      std::exchange(log.offset, align_log_offset(std::max(minimum_offset, log.get_end_offset())));
+  std::string slot(kLogSlotSize, '\0');
+  int error = 0;
+  for (std::uint64_t index = 0; error == 0 && index < log.slot_count; ++index) {
+    error = read_data(log.previous_offset + index * kLogSlotSize, slot);
+    error = error != 0 ? error
+                       : posix::write_range(file_.get(),
+                                            kDataOffset + log.offset + index * kLogSlotSize, slot);
+  }
+  if (error == 0 && ::fsync(file_.get()) != 0) {
+    error = errno;
+  }
+  if (error != 0) {
+    truncate_body(get_body_size(metadata_));  // Returns the space to a full file system.
+    return error;
+  }
+  error = store_run_state(std::move(metadata));
+  return error != 0 ? error : erase_previous_log();
+}
+
+// The next stored metadata follows an fsync(), so it may forget the erased range.
+int ImageFile::erase_previous_log() {
+  LogPlacement& log = metadata_.log;
+  for (std::uint64_t index = 0; log.previous_offset != 0 && index < log.slot_count; ++index) {
+    if (const int error = posix::write_range(
+            file_.get(), kDataOffset + log.previous_offset + index * kLogSlotSize,
+            std::string(kLogSlotSize, '\0'))) {
+      return error;
+    }
+  }
+  log.previous_offset = 0;
+  return 0;
+}
+
 Status ImageFile::select_metadata(std::string_view copies, const std::filesystem::path& path) {
   const auto get_order = [](const ImageMetadata& metadata) {
-    return std::tuple(metadata.sequence, metadata.history.run_id, metadata.is_flushed);
+    return std::tuple(metadata.sequence, metadata.history.run_id, metadata.is_flushed,
+                      metadata.log.offset);
   };
   std::string causes;
   for (std::uint64_t index = 0; index < kMetadataCopyCount; ++index) {
@@ -193,6 +266,13 @@ int ImageFile::write_data(std::uint64_t offset, std::string_view bytes) {
                         ? allocate_range(kDataOffset + offset, bytes.size())
                         : 0;
   return error != 0 ? error : posix::write_range(file_.get(), kDataOffset + offset, bytes);
+}
+
+int ImageFile::synchronize_log(std::uint64_t offset, std::uint64_t end_offset) {
+  const int error = offset < end_offset ? synchronize_range(log_file_.get(), kDataOffset + offset,
+                                                            end_offset - offset)
+                                        : 0;
+  return error != 0 ? error : synchronize_range(log_file_.get(), 0, kDataOffset);
 }
 
 // Returns whether an overwrite of the range needs no new block.

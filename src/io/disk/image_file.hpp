@@ -1,4 +1,5 @@
-// The layout of the image file: two copies of the metadata, the flush stamp, then the user data.
+// The layout of the image file: two copies of the metadata, the flush stamp, the user data,
+// and the slots of the log area. The last two are the body.
 #pragma once
 
 #include <atomic>
@@ -31,6 +32,8 @@ class ImageFile {
   bool is_formatted() const { return metadata_.data_size != 0; }
   int format_image(const std::string& cluster_id);
   // Gives the data area `data_size` bytes, of which those beyond the metadata's size are zero.
+  // Moves the log's slots if they are in the way. The caller synchronizes the file, and then stores
+  // `data_size` and get_metadata().log. Until then the image is intact with its previous size.
   int resize_file(std::uint64_t data_size);
 
   const ImageMetadata& get_metadata() const { return metadata_; }
@@ -45,17 +48,27 @@ class ImageFile {
   int read_stamp(FlushStamp& stamp) const;
   int write_stamp(const FlushStamp& stamp);
 
+  // The offsets count from the start of the body.
   int read_data(std::uint64_t offset, std::span<char> buffer) const;
   // Changes nothing if the file system is full.
   int write_data(std::uint64_t offset, std::string_view bytes);
+  // Makes the body from `offset` to `end_offset` and the stamp durable, and waits for no other
+  // data. `offset` is LogPlacement::offset. The caller serializes the calls.
+  int synchronize_log(std::uint64_t offset, std::uint64_t end_offset);
 
  private:
   Status select_metadata(std::string_view copies, const std::filesystem::path& path);
+  int truncate_body(std::uint64_t size);
+  int move_log(std::uint64_t minimum_offset);
+  int erase_previous_log();
   bool is_allocated(std::uint64_t offset, std::uint64_t size) const;
   int allocate_range(std::uint64_t offset, std::uint64_t size);
 
   posix::FileDescriptor file_;
   posix::FileDescriptor synchronous_file_;  // The same file, with O_DSYNC.
+  // The same file. Linux reports a writeback error once for each open(), so synchronize_log() must
+  // not consume the report of file_.
+  posix::FileDescriptor log_file_;
   ImageMetadata metadata_;
   std::uint64_t intact_copy_index_ = 0;
   // A direct-mapped set of the file's pages that are known to be allocated.

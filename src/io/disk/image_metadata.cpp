@@ -9,7 +9,7 @@ namespace interlock::disk {
 namespace {
 
 constexpr std::string_view kMagic = "INTERLCK";
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
 
 // Follows kMagic in every format version.
 struct Envelope {
@@ -62,6 +62,9 @@ Result<ImageMetadata> decode_metadata(std::string_view bytes) {
       const ImageMetadata defaults;
       payload += encode(defaults.history) + encode(defaults.cache_id) +
                  encode(defaults.relocation_run_id) + encode(defaults.is_flushed);
+    }
+    if (envelope.version < 3) {
+      payload += encode(LogPlacement{});
     }
     auto metadata = decode<ImageMetadata>(payload);
     if (metadata.fences.size() != kMaxNodeCount) {

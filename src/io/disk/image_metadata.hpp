@@ -19,6 +19,21 @@ inline constexpr std::uint64_t kMaxMetadataSize = kMetadataCopySize - 512;
 inline constexpr std::uint64_t kStampOffset = kDataOffset - 512;
 inline constexpr std::size_t kStampSize = 24;
 
+// The log area is stored in slots, each of which has a header and one chunk.
+inline constexpr std::uint64_t kLogChunkSize = 1 << 20;
+inline constexpr std::uint64_t kLogSlotHeaderSize = 4096;
+inline constexpr std::uint64_t kLogSlotSize = kLogSlotHeaderSize + kLogChunkSize;
+
+// The offsets count from kDataOffset.
+struct LogPlacement {
+  std::uint64_t offset = 0;  // Of the first slot. At least the data size.
+  std::uint64_t slot_count = 0;
+  // If not 0, a growth has moved the slots from there, and may not have erased them yet.
+  std::uint64_t previous_offset = 0;
+
+  std::uint64_t get_end_offset() const { return offset + slot_count * kLogSlotSize; }
+};
+
 // For each node, the highest fenced incarnation number, or 0.
 using FenceTable = std::vector<std::uint32_t>;
 
@@ -35,7 +50,14 @@ struct ImageMetadata {
   // The run in which the address, host or path last changed. Ignored above history.run_id.
   std::uint64_t relocation_run_id = 0;
   bool is_flushed = false;  // The latest run ended with a successful flush.
+  // Format version 2 ends here.
+  LogPlacement log;
 };
+
+// Returns the size of what follows kDataOffset: the user data, and the log's slots.
+inline std::uint64_t get_body_size(const ImageMetadata& metadata) {
+  return metadata.log.slot_count != 0 ? metadata.log.get_end_offset() : metadata.data_size;
+}
 
 // Each flush writes the stamp, and makes it durable together with the user data.
 struct FlushStamp {

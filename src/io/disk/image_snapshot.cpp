@@ -36,15 +36,16 @@ Result<std::shared_ptr<ImageSnapshot>> ImageSnapshot::create(const ImageFile& im
 
 ImageSnapshot::ImageSnapshot(const ImageFile& image, posix::FileDescriptor block_file)
     : image_(image),
-      data_size_(image.get_metadata().data_size),
+      body_size_(get_body_size(image.get_metadata())),
       header_(encode_header(image.get_metadata())),
       block_file_(std::move(block_file)) {}
 
 void ImageSnapshot::preserve_range(std::uint64_t offset, std::size_t size) {
   const std::lock_guard lock(mutex_);
   const std::uint64_t first_offset = std::max(offset + kDataOffset, read_offset_) - kDataOffset;
+  const std::uint64_t end_offset = std::min(offset + size, body_size_);  // The log may have grown.
   for (std::uint64_t index = first_offset / kBlockSize;
-       error_ == 0 && index * kBlockSize < offset + size; ++index) {
+       error_ == 0 && offset < end_offset && index * kBlockSize < end_offset; ++index) {
     error_ = preserved_blocks_.insert(index).second ? preserve_block(index) : 0;
   }
   if (error_ != 0) {
@@ -63,7 +64,7 @@ void ImageSnapshot::discard_blocks(int error) {
 
 int ImageSnapshot::preserve_block(std::uint64_t block_index) {
   const std::uint64_t offset = block_index * kBlockSize;
-  std::string block(std::min(kBlockSize, data_size_ - offset), '\0');
+  std::string block(std::min(kBlockSize, body_size_ - offset), '\0');
   const int error = image_.read_data(offset, block);
   return error != 0 ? error : posix::write_range(block_file_.get(), offset, block);
 }

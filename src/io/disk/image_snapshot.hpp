@@ -20,7 +20,8 @@ class ImageSnapshot {
 
   ImageSnapshot(const ImageFile& image, posix::FileDescriptor block_file);
 
-  // Precedes each write of `size` bytes at `offset` of the user data.
+  std::uint64_t get_file_size() const { return kDataOffset + body_size_; }
+  // Precedes each write of `size` bytes at `offset` of the body.
   void preserve_range(std::uint64_t offset, std::size_t size);
   // If the snapshot has preserved blocks, frees their space, and fails it with `error`.
   void discard_blocks(int error);
@@ -31,10 +32,10 @@ class ImageSnapshot {
   int preserve_block(std::uint64_t block_index);
 
   const ImageFile& image_;
-  const std::uint64_t data_size_;
+  const std::uint64_t body_size_;
   const std::string header_;  // The first kDataOffset bytes.
   std::mutex mutex_;
-  posix::FileDescriptor block_file_;  // Has each preserved block at its offset in the user data.
+  posix::FileDescriptor block_file_;  // Has each preserved block at its offset in the body.
   std::unordered_set<std::uint64_t> preserved_blocks_;
   std::uint64_t read_offset_ = 0;  // The `file_offset` of the latest read.
   int error_ = 0;

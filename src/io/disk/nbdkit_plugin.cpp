@@ -48,7 +48,7 @@ void log_connection(const ExportName& name, std::string_view event) {
   } else if (!is_observer(name.member)) {
     log_information(fmt::format("node {} (incarnation {}) {} a {} connection",
                                 get_node(name.member), get_incarnation_number(name.member), event,
-                                name.kind == ExportKind::data ? "data" : "control"));
+                                get_export_kind_name(name.kind)));
   }
 }
 
@@ -185,6 +185,9 @@ void close_connection(void* handle) {
 }
 
 std::int64_t get_export_size(void* handle) {
+  if (const std::shared_ptr<ImageSnapshot>& snapshot = get_connection(handle).snapshot) {
+    return static_cast<std::int64_t>(snapshot->get_file_size());
+  }
   const std::optional<ExportName>& name = get_connection(handle).name;
   return name ? static_cast<std::int64_t>(service->get_export_size(*name)) : 0;
 }
@@ -192,7 +195,7 @@ std::int64_t get_export_size(void* handle) {
 int is_writable(void* handle) {
   const std::optional<ExportName>& name = get_connection(handle).name;
   return name && (name->kind == ExportKind::control ||
-                  (name->kind == ExportKind::data && !is_observer(name->member)))
+                  (is_area(name->kind) && !is_observer(name->member)))
              ? 1
              : 0;
 }

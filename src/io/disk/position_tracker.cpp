@@ -95,9 +95,14 @@ std::uint64_t PositionTracker::request_store() {
   return file_ ? ++requested_store_number_ : 0;
 }
 
-void PositionTracker::set_store_observer(std::function<void()> observer) {
+void PositionTracker::add_store_observer(const void* owner, std::function<void()> observer) {
   const std::lock_guard lock(mutex_);
-  store_observer_ = std::move(observer);
+  store_observers_.emplace(owner, std::move(observer));
+}
+
+void PositionTracker::remove_store_observer(const void* owner) {
+  const std::lock_guard lock(mutex_);
+  store_observers_.erase(owner);
 }
 
 void PositionTracker::store_state(const StoredState& state, bool is_durable) {
@@ -134,8 +139,10 @@ void PositionTracker::store_positions() {
     lock.unlock();
     store_state(handled_state, !is_store_finished(store_number));
     lock.lock();
-    if (finished_store_number_.exchange(store_number) != store_number && store_observer_) {
-      store_observer_();
+    if (finished_store_number_.exchange(store_number) != store_number) {
+      for (const auto& [owner, observer] : store_observers_) {
+        observer();
+      }
     }
     state_changed_.wait_for(lock, kStoreInterval,
                             [&] { return is_stopping_ || is_store_requested(); });

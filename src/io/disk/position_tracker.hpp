@@ -4,6 +4,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -46,7 +47,9 @@ class PositionTracker {
     return store_number <= finished_store_number_;
   }
   // The thread calls `observer`, which must not call this object, after each requested store.
-  void set_store_observer(std::function<void()> observer);
+  void add_store_observer(const void* owner, std::function<void()> observer);
+  // Allocates nothing.
+  void remove_store_observer(const void* owner);
   // Returns null if the clients may use every run of the service.
   RunGate* get_run_gate() { return file_ ? &run_gate_ : nullptr; }
   // The size that the service stated for the latest connection, or 0 before the first.
@@ -74,7 +77,7 @@ class PositionTracker {
   std::atomic<std::uint64_t> data_size_ = 0;
   std::uint64_t requested_store_number_ = 0;
   std::atomic<std::uint64_t> finished_store_number_ = 0;
-  std::function<void()> store_observer_;
+  std::map<const void*, std::function<void()>> store_observers_;
   bool is_thread_idle_ = false;
   bool is_stopping_ = false;
   std::thread thread_;

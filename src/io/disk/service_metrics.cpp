@@ -12,8 +12,8 @@ struct LatencyMetric {
 
 // Indexed by CommandType.
 constexpr auto kLatencyMetrics = std::to_array<LatencyMetric>({
-    {"disk_read_seconds", "Time to read user data, without the network."},
-    {"disk_write_seconds", "Time to write user data to the page cache."},
+    {"disk_read_seconds", "Time to read user data or the lock log, without the network."},
+    {"disk_write_seconds", "Time to write user data or the lock log to the page cache."},
     {"disk_flush_seconds", "Time to make the completed writes durable."},
     {"disk_metadata_update_seconds", "Time to store a membership change or a fence."},
 });
@@ -21,7 +21,7 @@ constexpr auto kLatencyMetrics = std::to_array<LatencyMetric>({
 }  // namespace
 
 CommandType classify_command(ExportKind kind, bool is_write, std::uint64_t offset) {
-  if (kind != ExportKind::data) {
+  if (!is_area(kind)) {
     return is_write && (offset == kRecordOffset || offset == kFenceOffset)
                ? CommandType::metadata_update
                : CommandType::other;

@@ -8,7 +8,6 @@
 #include <fstream>
 #include <future>
 #include <map>
-#include <mutex>
 
 #include "cluster/local_cluster.hpp"
 #include "disk/disk_client.hpp"
@@ -30,18 +29,15 @@ Value wait_for_value(std::future<Value> future) {
 
 class TestControlClient {
  public:
-  explicit TestControlClient(const ClusterConfig& config)
-      : client_(config, [this](ControlReply reply) {
-          const std::lock_guard lock(mutex_);
-          promises_.at(reply.id).set_value(std::move(reply));
-        }) {}
+  explicit TestControlClient(const ClusterConfig& config) : client_(config) {}
 
   std::future<ControlReply> start_request(ControlOperation operation, ControlRequest request) {
-    const std::lock_guard lock(mutex_);
-    request.id = promises_.size();
+    const auto promise = std::make_shared<std::promise<ControlReply>>();
+    std::future<ControlReply> future = promise->get_future();
     request.operation = operation;
-    client_.submit(request);
-    return promises_[request.id].get_future();
+    client_.submit_request(std::move(request),
+                           [promise](ControlReply reply) { promise->set_value(std::move(reply)); });
+    return future;
   }
 
   ControlReply run_request(ControlOperation operation, const ControlRequest& request = {}) {
@@ -67,20 +63,24 @@ class TestControlClient {
   }
 
  private:
-  std::mutex mutex_;
-  std::map<std::uint64_t, std::promise<ControlReply>> promises_;
   DiskControlClient client_;
 };
 
 class TestDataClient {
  public:
-  TestDataClient(const ClusterConfig& config, MemberId member) : client_(config, member) {}
+  explicit TestDataClient(std::unique_ptr<shared_storage::DataDevice> device)
+      : device_(std::move(device)) {}
+  TestDataClient(const ClusterConfig& config, MemberId member,
+                 shared_storage::Area area = shared_storage::Area::data)
+      : device_(std::make_unique<DiskDataClient>(config, member, area)) {}
+
+  shared_storage::DataDevice& get_device() { return *device_; }
 
   std::future<Status> start_write(std::uint64_t offset, std::string text, bool is_durable = true) {
     const auto bytes = std::make_shared<std::string>(std::move(text));
     return start_operation(bytes, [&](auto callback) {
-      return client_.write(offset, std::as_bytes(std::span(*bytes)), is_durable,
-                           std::move(callback));
+      return device_->write(offset, std::as_bytes(std::span(*bytes)), is_durable,
+                            std::move(callback));
     });
   }
 
@@ -92,13 +92,13 @@ class TestDataClient {
   std::string read_text(std::uint64_t offset, std::size_t size) {
     const auto buffer = std::make_shared<std::string>(size, '?');
     const Status status = wait_for_value(start_operation(buffer, [&](auto callback) {
-      return client_.read(offset, std::as_writable_bytes(std::span(*buffer)), std::move(callback));
+      return device_->read(offset, std::as_writable_bytes(std::span(*buffer)), std::move(callback));
     }));
     return status.is_ok() ? *buffer : std::string(get_status_code_name(status.get_code()));
   }
 
   StatusCode flush_writes() {
-    const auto submit = [&](auto callback) { return client_.flush(std::move(callback)); };
+    const auto submit = [&](auto callback) { return device_->flush(std::move(callback)); };
     return wait_for_value(start_operation(nullptr, submit)).get_code();
   }
 
@@ -117,7 +117,7 @@ class TestDataClient {
     return future;
   }
 
-  DiskDataClient client_;
+  std::unique_ptr<shared_storage::DataDevice> device_;
 };
 
 class ServiceFixture : public testing::Test {

@@ -35,13 +35,7 @@ ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
 RecordClient::RecordClient(const ClusterConfig& config, Duration timeout)
     : address_(format_address(config.disk.address)),
       timeout_(timeout),
-      client_(extend_silence_timeout(config, timeout), [this](ControlReply reply) {
-        const std::lock_guard lock(mutex_);
-        if (reply.id > newest_reply_.id) {
-          newest_reply_ = std::move(reply);
-          reply_arrived_.notify_one();
-        }
-      }) {}
+      client_(extend_silence_timeout(config, timeout)) {}
 
 Result<StoredRecord> RecordClient::read_record() try {
   const Result<ControlReply> reply = run_request({.operation = ControlOperation::read_record});
@@ -120,7 +114,13 @@ Status RecordClient::fence_member(MemberId member) {
 
 Result<ControlReply> RecordClient::run_request(ControlRequest request) {
   request.id = ++last_request_id_;
-  client_.submit(std::move(request));
+  client_.submit_request(std::move(request), [this](ControlReply reply) {
+    const std::lock_guard lock(mutex_);
+    if (reply.id > newest_reply_.id) {
+      newest_reply_ = std::move(reply);
+      reply_arrived_.notify_one();
+    }
+  });
   std::unique_lock lock(mutex_);
   if (!reply_arrived_.wait_for(lock, timeout_,
                                [this] { return newest_reply_.id == last_request_id_; })) {

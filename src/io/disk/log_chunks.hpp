@@ -1,0 +1,35 @@
+// Maps the sparse log area to the chunks that follow the user data in the image file.
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+
+#include "disk/image_file.hpp"
+
+namespace interlock::disk {
+
+// Returns the bytes of a new slot: a header that names the chunk, and the chunk's initial content.
+std::string encode_log_slot(std::uint64_t slot_index, std::uint64_t chunk_index);
+// Returns the content that the log area has at `offset` before its first write there. So an image
+// needs no slot, and no space, until a lock is stored, yet an erased slot is no empty log.
+void read_initial_log(std::uint64_t offset, std::span<char> buffer);
+
+// Thread-safe. Memory: one entry for each chunk that has been written.
+class LogChunks {
+ public:
+  // Refuses a damaged header, since its chunk would otherwise count as never written.
+  Status load_headers(const ImageFile& file, const std::filesystem::path& path);
+  // Makes the next slot hold `chunk_index`.
+  void append_chunk(std::uint64_t chunk_index);
+
+  std::uint64_t get_slot_count() const;
+  // Returns nothing for a chunk that has never been written.
+  std::optional<std::uint64_t> find_slot(std::uint64_t chunk_index) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::unordered_map<std::uint64_t, std::uint64_t> slots_by_chunk_;
+};
+
+}  // namespace interlock::disk
