@@ -116,7 +116,9 @@ void LockStore::run_slice(MonotonicTime now) {
   INTERLOCK_CHECK(unit_.get_bytes().empty(), "{} bytes of changes are not committed",
                   unit_.get_bytes().size());
   if (writer_) {
-    writer_->run_slice(now);
+    if (has_changes()) {
+      writer_->run_slice(now);
+    }
     return;
   }
   reader_->run_slice(now);
@@ -128,7 +130,10 @@ void LockStore::run_slice(MonotonicTime now) {
 }
 
 MonotonicTime LockStore::get_next_deadline() const {
-  return writer_ ? writer_->get_next_deadline() : reader_->get_next_deadline();
+  if (!writer_) {
+    return reader_->get_next_deadline();
+  }
+  return has_changes() ? writer_->get_next_deadline() : kNever;
 }
 
 std::string_view LockStore::get_storage_error() const {

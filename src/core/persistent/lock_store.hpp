@@ -73,6 +73,8 @@ class LockStore final : public StoredLockTable, private CheckpointSource {
   bool write_checkpoint_slice(CheckpointSink& sink) override;
   void replay_record(std::string_view record);
   void finish_loading();
+  // The writer opens only then, so a cluster without persistent locks never writes the log.
+  bool has_changes() const { return get_appended_sequence() != 0; }
   void end_group_if_empty(PoolIndex group);
   void store_request_number(StoredId request);
 

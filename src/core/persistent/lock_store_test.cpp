@@ -214,6 +214,14 @@ TEST_F(LockStoreTest, ReloadsEveryDurableStateWhileCheckpointsOverlapChanges) {
   EXPECT_GT(store_.get_checkpoint_size(), 2 * CheckpointSink::kSliceSize);
 }
 
+TEST_F(LockStoreTest, WritesNothingBeforeFirstChange) {
+  store_.commit_changes();
+  running_.run_slice();
+  EXPECT_EQ(running_.device.read_bytes(0, kLayout.get_area_size()),
+            MemoryLogDevice(kLayout).read_bytes(0, kLayout.get_area_size()));
+  EXPECT_EQ(store_.get_next_deadline(), kNever);
+}
+
 TEST_F(LockStoreTest, OrdersLocksOfNameAndMode) {
   const PoolIndex first = create_lock(1, "seat", Mode::PR);
   const PoolIndex second = create_lock(2, "seat", Mode::CR);
