@@ -8,9 +8,11 @@ C and C++ headers, and the SQLite extension.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
-# dpkg-shlibdeps adds the shared libraries. `interlock disk` executes nbdkit.
+# dpkg-shlibdeps adds the shared libraries. `interlock disk` executes nbdkit, and replaces functions
+# that are no part of its plugin interface. So the package needs the series that it was built with.
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS nbdkit)
+string(REGEX MATCH "^[0-9]+\\.[0-9]+" nbdkit_series "${nbdkit_VERSION}")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "nbdkit (>= ${nbdkit_series}), nbdkit (<< ${nbdkit_series}.999)")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "pkgconf, redis-tools, sqlite3")
 
 # CPack's own shlibs generator warns about the nbdkit plugin, which has no soname.

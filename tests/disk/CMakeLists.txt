@@ -11,5 +11,8 @@ interlock_add_test(storage_conformance LIBRARIES interlock_disk interlock_cluste
                    SOURCES conformance_checks.cpp conformance_test.cpp)
 add_dependencies(storage_conformance_test interlock_unfenced)
 
+add_executable(durable_write_benchmark durable_write_benchmark.cpp)
+target_link_libraries(durable_write_benchmark PRIVATE interlock::interlock PkgConfig::libnbd)
+
 add_executable(disk_driver disk_driver.cpp)
 target_link_libraries(disk_driver PRIVATE interlock::interlock)

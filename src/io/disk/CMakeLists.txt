@@ -51,7 +51,8 @@ if(INTERLOCK_BUILD_TESTS)
   interlock_add_test(disk_service LIBRARIES interlock_disk
                      SOURCES access_gate_test.cpp disk_image_test.cpp group_flusher_test.cpp
                              disk_service_test.cpp image_history_test.cpp write_counter_test.cpp
-                             fair_shared_mutex_test.cpp flush_witnesses_test.cpp run_gate_test.cpp)
+                             fair_shared_mutex_test.cpp flush_witnesses_test.cpp run_gate_test.cpp
+                             tls_session.cpp tls_session_test.cpp)
   interlock_add_test(image_crash LIBRARIES interlock_disk SOURCES image_crash_test.cpp)
   target_link_options(image_crash_test PRIVATE
                       LINKER:--wrap=pwrite,--wrap=ftruncate,--wrap=fsync,--wrap=fdatasync,--wrap=msync)

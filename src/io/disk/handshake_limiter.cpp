@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include "disk/override_check.hpp"
 #include "transport/displacement.hpp"
 
 namespace interlock::disk {
@@ -25,6 +26,7 @@ HandshakeLimiter& HandshakeLimiter::get_instance() {
 }
 
 void HandshakeLimiter::add_socket(int socket) {
+  OverrideCheck::record_call(Override::accept);
   std::unique_lock lock(mutex_);
   handshakes_.push_back(
       {socket, transport::read_peer_host(socket), std::chrono::steady_clock::now() + kTimeout});
@@ -61,6 +63,7 @@ bool HandshakeLimiter::try_reserve_input(int socket, std::size_t size) {
   const std::lock_guard lock(mutex_);
   for (Handshake& handshake : handshakes_) {
     if (handshake.socket == socket) {
+      OverrideCheck::record_call(Override::read);
       if (size > handshake.remaining_input_size) {
         return false;
       }

@@ -3,6 +3,7 @@
 #define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
 #include <fmt/core.h>
 #include <nbdkit-plugin.h>
+#include <nbdkit-version.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -11,6 +12,7 @@
 
 #include "base/text.hpp"
 #include "disk/disk_service.hpp"
+#include "disk/override_check.hpp"
 #include "disk/service_log.hpp"
 #include "disk/service_metrics.hpp"
 #include "disk/write_counter.hpp"
@@ -153,6 +155,15 @@ void* open_connection(int /*is_read_only*/) {
   const char* requested_name = nbdkit_export_name();
   if (requested_name == nullptr) {
     return nullptr;
+  }
+  if (const std::string_view function = OverrideCheck::find_bypassed_function();
+      !function.empty()) {
+    const std::string cause = fmt::format(
+        "the service's nbdkit does not call {}(), which Interlock must intercept; install nbdkit "
+        "{}",
+        function, NBDKIT_VERSION_STRING);
+    report_status({StatusCode::io_error, cause});
+    return new Connection{{}, cause};
   }
   const std::string_view text = requested_name;
   const std::optional<ExportName> name =

@@ -11,6 +11,7 @@
 #include "config/key_file.hpp"
 #include "disk/handshake_limiter.hpp"
 #include "disk/original_function.hpp"
+#include "disk/override_check.hpp"
 #include "disk/service_launcher.hpp"
 #include "disk/service_log.hpp"
 #include "disk/socket_overrides.hpp"
@@ -79,6 +80,7 @@ int record_key_proof(gnutls_session_t session, unsigned /*type*/, unsigned /*sta
 [[gnu::visibility("default")]] int gnutls_psk_set_server_credentials_file(
     gnutls_psk_server_credentials_t res, const char* /*password_file*/) {
   interlock::load_current_keys(std::getenv(interlock::disk::kKeyFileVariable));
+  interlock::disk::OverrideCheck::record_call(interlock::disk::Override::key_file);
   interlock::disk::start_listener_timers();
   gnutls_psk_set_server_credentials_function(res, interlock::disk::find_secret);
   return 0;
@@ -90,6 +92,7 @@ int record_key_proof(gnutls_session_t session, unsigned /*type*/, unsigned /*sta
                                                               const char** err_pos) {
   static const auto original =
       interlock::disk::find_original<decltype(gnutls_priority_set_direct)>(__func__);
+  interlock::disk::OverrideCheck::record_call(interlock::disk::Override::priority);
   const std::string preference =
       std::string(priorities) + ":-CIPHER-ALL:+AES-128-GCM:+CHACHA20-POLY1305:%SERVER_PRECEDENCE";
   return original(session, preference.c_str(), err_pos);
@@ -110,6 +113,7 @@ int record_key_proof(gnutls_session_t session, unsigned /*type*/, unsigned /*sta
 // The service has no certificate, so a handshake succeeds only with a cluster key.
 [[gnu::visibility("default")]] int gnutls_handshake(gnutls_session_t session) {
   static const auto original = interlock::disk::find_original<decltype(gnutls_handshake)>(__func__);
+  interlock::disk::OverrideCheck::record_call(interlock::disk::Override::handshake);
   gnutls_handshake_set_hook_function(session, GNUTLS_HANDSHAKE_FINISHED, GNUTLS_HOOK_POST,
                                      interlock::disk::record_key_proof);
   const ssize_t result =
@@ -125,6 +129,7 @@ int record_key_proof(gnutls_session_t session, unsigned /*type*/, unsigned /*sta
                                                           std::size_t data_size) {
   static const auto original =
       interlock::disk::find_original<decltype(gnutls_record_recv)>(__func__);
+  interlock::disk::OverrideCheck::record_call(interlock::disk::Override::receive);
   interlock::disk::SessionState& state = interlock::disk::get_session_state(session);
   // A worker may log a failed read before it has ever called the plugin.
   interlock::disk::set_authenticated_log_peer(state.peer);

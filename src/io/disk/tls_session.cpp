@@ -8,15 +8,17 @@
 #include <cerrno>
 #include <string>
 #include <string_view>
+#include <utility>
 
 namespace interlock::disk {
 namespace {
 
 // The socket waits that one call of GnuTLS has left to run_call().
 struct DeferredIo {
+  TlsSession* session = nullptr;
   int socket = -1;
   bool needs_input = false;
-  std::string output;
+  bool has_output = false;
 };
 
 thread_local DeferredIo* current_io = nullptr;
@@ -27,20 +29,9 @@ ssize_t pull_input(gnutls_transport_ptr_t /*transport*/, void* buffer, std::size
   return result;
 }
 
-// Takes all of `data`. After a socket error, send_deferred_output() fails too, and reports it.
-ssize_t push_output(gnutls_transport_ptr_t /*transport*/, const void* data, std::size_t size) {
-  std::string_view bytes(static_cast<const char*>(data), size);
-  if (current_io->output.empty()) {
-    const ssize_t result = ::send(current_io->socket, data, size, MSG_DONTWAIT | MSG_NOSIGNAL);
-    bytes.remove_prefix(result > 0 ? result : 0);
-  }
-  current_io->output.append(bytes);
-  return static_cast<ssize_t>(size);
-}
-
-bool send_deferred_output(const DeferredIo& io) {
-  for (std::string_view bytes = io.output; !bytes.empty();) {
-    const ssize_t result = ::send(io.socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+bool send_all_bytes(int socket, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t result = ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (result < 0 && errno != EINTR) {
       return false;
     }
@@ -50,6 +41,34 @@ bool send_deferred_output(const DeferredIo& io) {
 }
 
 }  // namespace
+
+// Takes all of `data`. After a socket error, send_deferred_output() fails too, and reports it.
+ssize_t TlsSession::push_output(gnutls_transport_ptr_t /*transport*/, const void* data,
+                                std::size_t size) {
+  TlsSession& session = *current_io->session;
+  std::string_view bytes(static_cast<const char*>(data), size);
+  if (!session.is_backlogged_) {
+    const ssize_t result = ::send(current_io->socket, data, size, MSG_DONTWAIT | MSG_NOSIGNAL);
+    bytes.remove_prefix(result > 0 ? result : 0);
+  }
+  if (!bytes.empty()) {
+    session.deferred_output_.append(bytes);
+    session.is_backlogged_ = current_io->has_output = true;
+  }
+  return static_cast<ssize_t>(size);
+}
+
+// Sends the output of every call.
+bool TlsSession::send_deferred_output(int socket) {
+  const std::lock_guard sender_lock(sender_mutex_);
+  std::string bytes;
+  do {
+    const std::lock_guard lock(mutex_);
+    bytes = std::exchange(deferred_output_, {});
+    is_backlogged_ = !bytes.empty();
+  } while (!bytes.empty() && send_all_bytes(socket, bytes));
+  return bytes.empty();
+}
 
 TlsSession::TlsSession(gnutls_session_t session) : session_(session) {
   gnutls_transport_set_pull_function(session, pull_input);
@@ -65,13 +84,13 @@ ssize_t TlsSession::run_call(const std::function<ssize_t()>& call) {
     return call();
   }
   while (true) {
-    DeferredIo io{.socket = gnutls_transport_get_int(session_)};
+    DeferredIo io{.session = this, .socket = gnutls_transport_get_int(session_)};
     std::unique_lock lock(mutex_);
     current_io = &io;
     const ssize_t result = call();
     current_io = nullptr;
     lock.unlock();
-    if (!send_deferred_output(io)) {
+    if (io.has_output && !send_deferred_output(io.socket)) {
       return GNUTLS_E_PUSH_ERROR;
     }
     if (result != GNUTLS_E_AGAIN || !io.needs_input) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <string>
 
 namespace interlock::disk {
 
@@ -15,8 +16,9 @@ namespace interlock::disk {
 // Invariants:
 //   1. At most one thread is inside GnuTLS for a session.
 //   2. No thread waits for the socket inside GnuTLS, so neither direction delays the other.
+//   3. Records reach the socket in the order of their encryption, whichever calls produce them.
 //
-// At most one thread may send, and one receive, at a time. nbdkit's own locks ensure that.
+// At most one thread may receive at a time. nbdkit's read lock ensures that.
 class TlsSession {
  public:
   // RFC 8446, section 5.5, allows about 2^24.5 records under one AES-GCM key. GnuTLS schedules an
@@ -33,8 +35,14 @@ class TlsSession {
   int update_expired_key();
 
  private:
+  static ssize_t push_output(gnutls_transport_ptr_t transport, const void* data, std::size_t size);
+  bool send_deferred_output(int socket);
+
   gnutls_session_t session_;
+  std::mutex sender_mutex_;  // Held while deferred output is sent. Precedes mutex_.
   std::mutex mutex_;
+  std::string deferred_output_;  // Under mutex_, as is the next member.
+  bool is_backlogged_ = false;   // Deferred output is queued, or is being sent.
 };
 
 }  // namespace interlock::disk

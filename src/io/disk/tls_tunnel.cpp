@@ -14,13 +14,14 @@ namespace {
 
 using namespace std::string_view_literals;
 
-// The flags FIXED_NEWSTYLE and NO_ZEROES, and NBD_OPT_STARTTLS.
-constexpr std::string_view kClientPreamble = "\0\0\0\3IHAVEOPT\0\0\0\5\0\0\0\0"sv;
+// The flag FIXED_NEWSTYLE, which every server with TLS has, and NBD_OPT_STARTTLS.
+constexpr std::string_view kClientPreamble = "\0\0\0\1IHAVEOPT\0\0\0\5\0\0\0\0"sv;
 constexpr std::size_t kClientFlagsSize = 4;
-// The greeting with the same flags, and NBD_REP_ACK for the option.
+// The greeting with the same flag, and NBD_REP_ACK for the option.
 constexpr std::string_view kServicePreamble =
-    "NBDMAGICIHAVEOPT\0\3"
+    "NBDMAGICIHAVEOPT\0\1"
     "\x00\x03\xe8\x89\x04\x55\x65\xa9\0\0\0\5\0\0\0\1\0\0\0\0"sv;
+constexpr std::size_t kServiceFlagsOffset = 16;
 constexpr std::size_t kGreetingSize = 18;
 constexpr std::size_t kRelayBufferSize = 64 << 10;
 constexpr std::size_t kMaxTlsContentSize = 16 << 10;
@@ -33,6 +34,19 @@ void check_tls_result(int code) {
   if (code < 0) {
     throw std::runtime_error(make_tls_error(code).get_message());
   }
+}
+
+// `bytes` starts at `offset` of the service's output. NBD has a client ignore unknown flags.
+bool matches_preamble(std::size_t offset, std::string_view bytes) {
+  for (const char byte : bytes) {
+    const char expected = kServicePreamble[offset];
+    const bool is_flag_byte = offset >= kServiceFlagsOffset && offset < kGreetingSize;
+    if ((is_flag_byte ? byte & expected : byte) != expected) {
+      return false;
+    }
+    ++offset;
+  }
+  return true;
 }
 
 // Sends as much of `output` as `socket` takes.
@@ -147,7 +161,7 @@ Status TlsTunnel::receive_input() {
   const Result<std::string_view> bytes = transport::receive_bytes(service_socket_.get(), buffer);
   INTERLOCK_RETURN_IF_ERROR(bytes.get_status());
   const std::string_view preamble = bytes->substr(0, expected_preamble_.size());
-  if (!expected_preamble_.starts_with(preamble)) {
+  if (!matches_preamble(kServicePreamble.size() - expected_preamble_.size(), preamble)) {
     return {StatusCode::io_error, "it is not an NBD server that supports TLS"};
   }
   expected_preamble_.remove_prefix(preamble.size());

@@ -17,6 +17,10 @@ namespace interlock::disk {
 // first bytes that it sends. Nothing reaches the local socket before the service has proved the
 // key.
 //
+// For that early proof it sends its flags, NBD_OPT_STARTTLS and the ClientHello without waiting for
+// the replies, which the NBD specification does not provide for. So it suits only Interlock's
+// service, which reads no plaintext ahead.
+//
 // Not thread-safe. Every error is final.
 class TlsTunnel {
  public:
