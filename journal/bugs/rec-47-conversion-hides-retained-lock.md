@@ -1,11 +1,14 @@
-# REC-47: a later conversion makes `fail_if_retained` wait (open)
+# REC-47: a later conversion made `fail_if_retained` wait
 
 Class 3. **Found by** an independent model's test of the core.
 
-**Symptom.** The request gets `retryable` after 6 to 7 s instead of `conflict` at once.
+**Symptom.** The request got `retryable` after 6 to 7 s instead of `conflict` at once.
 
-**Cause,** by reading. `Master::record_wait` registers only the new request for a check, not the waiters that a conversion overtakes.
+**Cause.** `Master::record_wait` registered only the new request for a check, not the waiters that a conversion goes ahead of.
 
-**No fix was attempted.** It must check those in slices, without delaying the replication of retained locks, which waits for such work.
+**Fix.** During a departure it also registers each conversion that waits. If that is the first on its resource that a retained lock blocks, the waiters of that resource are
+checked. A new scan of all requests was rejected: conversions would keep it running, and the replication of retained locks waits for it.
 
-**Test.** `tests/regression/recovery/conversion_hides_retained_lock.py`, expected to fail.
+**Test.** `conversion_hides_retained_lock.py`.
+
+**Cost.** During a departure, one pass over the holders of a resource for each batch of its queued conversions.

@@ -55,6 +55,14 @@ Status OperationExecutor::convert_lock() {
     static_cast<void>(
         engine_.prepare_rollback(binding->get_lock(), operation_.mode, /*invalidate_value=*/true));
   }
+  // A try-lock takes no position, so it waits in the WriteBarrier.
+  if (const RequestOptions options = operation_.get_request_options();
+      binding->has_deferred_conversion && !is_at_least(conversion.prior_mode, conversion.mode) &&
+      !options.no_wait && options.timeout != Duration::zero()) [[unlikely]] {
+    client_.raise_max_mode(*binding, operation_.mode);
+    return engine_.request_conversion_behind_writes(binding->get_lock(), operation_.mode, options,
+                                                    get_target());
+  }
   return defer_conversion(*binding, conversion) ? Status() : start_conversion(*binding);
 }
 
@@ -216,7 +224,8 @@ void OperationExecutor::withdraw_conversion() {
   }
   complete_conversion(*binding, *conversion);
   if (binding->has_deferred_conversion) {
-    return;  // The engine has not seen the conversion.
+    static_cast<void>(engine_.cancel_request(binding->get_lock()));
+    return;  // The conversion cannot have been granted.
   }
   conversion->needs_confirmation = false;
   if (conversion->adds_persistence) {

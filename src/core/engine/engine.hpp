@@ -138,6 +138,10 @@ class Engine {
   Status prepare_end(TransactionHandle transaction);
   Status prepare_release(LockId lock);
   Status set_deferred_down_conversion(LockId lock, bool has_deferred_down_conversion);
+  // For an up-conversion that follows deferred down-conversions, and is no try-lock. It gets its
+  // position now. The driver still runs those with request_conversion(), without a target.
+  Status request_conversion_behind_writes(LockId lock, Mode mode, const RequestOptions& options,
+                                          EventTarget target);
   // RequesterObserver::is_adoption_unconfirmed() has become false for `lock`.
   Status confirm_adoption(LockId lock);
   // Returns the total work of all adoptions' searches, as a number of ordinary requests.

@@ -228,18 +228,38 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
   const Contention& contention = contentions_[heads.contention];
   report_queued(contention, pending);
   notify_blockers_of_new_request(heads, lock, request.mode);
+  report_conversion_deadlock(contention, pending);
+}
 
-  if (const std::optional<Mode> held_mode = locks_[lock].held_mode) {
-    bool blocks_earlier_conversion = false;
-    visit_modes(get_conflict_mask(*held_mode), [&](Mode mode) {
-      blocks_earlier_conversion |=
-          contention.converting_counts[get_mode_index(mode)] > (mode == request.mode ? 1U : 0U);
-    });
-    if (blocks_earlier_conversion) {
-      listener_.handle_conversion_deadlock(requests_[contention.converting.get_front()].lock,
-                                           requests_[pending]);
-    }
+void LockQueues::report_conversion_deadlock(const Contention& contention, PoolIndex pending) {
+  const PendingRequest& conversion = requests_[pending];
+  bool blocks_other_conversion = false;
+  visit_modes(get_conflict_mask(locks_[conversion.lock].held_mode.value_or(Mode::NL)),
+              [&](Mode mode) {
+                blocks_other_conversion |= contention.converting_counts[get_mode_index(mode)] >
+                                           (mode == conversion.request.mode ? 1U : 0U);
+              });
+  if (blocks_other_conversion && !conversion.request.has_flag(kBehindWrites)) {
+    listener_.handle_conversion_deadlock(requests_[contention.converting.get_front()].lock,
+                                         conversion);
   }
+}
+
+[[gnu::noinline]] void LockQueues::replace_request(QueueHeads& heads, PoolIndex lock,
+                                                   ModeRequest request) {
+  PendingRequest& pending = requests_[locks_[lock].request];
+  INTERLOCK_CHECK(pending.request.has_flag(kBehindWrites) && pending.request.mode == request.mode,
+                  "lock={} mode={}", lock, get_mode_name(request.mode));
+  ModeCounts& counts = contentions_[heads.contention].pending_counts;
+  --counts[get_mode_index(pending.combined_mode)];
+  pending.combined_mode = combine_modes(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
+  ++counts[get_mode_index(pending.combined_mode)];
+  pending.request = request;
+}
+
+[[gnu::noinline]] void LockQueues::report_position(const QueueHeads& heads, PoolIndex lock) {
+  report_queued(contentions_[heads.contention], locks_[lock].request);
+  report_conversion_deadlock(contentions_[heads.contention], locks_[lock].request);
 }
 
 void LockQueues::notify_blockers_of_new_request(QueueHeads& heads, PoolIndex lock, Mode mode) {
@@ -262,13 +282,25 @@ void LockQueues::report_queued(const Contention& contention, PoolIndex pending) 
                                                                 : last_sequence_ + 1);
 }
 
+// The down-conversion ahead of a request with kBehindWrites would have served the earlier waiters.
+// Otherwise a session that writes and converts in a loop would starve them.
+PoolIndex LockQueues::find_next_request(const Contention& contention) const {
+  const PoolIndex conversion = contention.converting.get_front();
+  const PoolIndex waiter = contention.waiting.get_front();
+  if (conversion == 0 || !requests_[conversion].request.has_flag(kBehindWrites)) [[likely]] {
+    return conversion != 0 ? conversion : waiter;
+  }
+  return waiter != 0 && requests_[waiter].sequence < requests_[conversion].sequence &&
+                 contention.converting.get_next(requests_, conversion) == 0
+             ? waiter
+             : 0;
+}
+
 std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_count,
                                        ModeMask excluded_modes) {
   std::uint32_t count = 0;
   for (; count < max_count && has_requests(heads); ++count) {
-    const Contention& contention = contentions_[heads.contention];
-    const PoolIndex front = contention.converting.is_empty() ? contention.waiting.get_front()
-                                                             : contention.converting.get_front();
+    const PoolIndex front = find_next_request(contentions_[heads.contention]);
     if (front == 0 || (excluded_modes & kUnknownRequest) != 0) {
       break;
     }
@@ -352,7 +384,8 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
 
 bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
   return !request.has_flag(kNoWait) &&
-         !is_at_least(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
+         (request.has_flag(kBehindWrites) ||
+          !is_at_least(locks_[lock].held_mode.value_or(Mode::NL), request.mode));
 }
 
 [[gnu::noinline]] void LockQueues::suspend_request(QueueHeads& heads, PoolIndex lock,
@@ -489,7 +522,8 @@ void LockQueues::decide_requests_ahead_of_waiters(QueueHeads& heads, ModeMask ex
     if (!can_wait(pending.lock, pending.request)) {
       continue;
     }
-    if (can_grant(heads, pending.lock, pending.request.mode, excluded_modes,
+    if (!pending.request.has_flag(kBehindWrites) &&
+        can_grant(heads, pending.lock, pending.request.mode, excluded_modes,
                   pending.deferred_sequence)) {
       withdraw_request(heads, pending.lock);
       grant_request(heads, pending.lock, pending.request);

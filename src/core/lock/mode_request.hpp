@@ -3,10 +3,11 @@
 
 #include <cstdint>
 #include <interlock/types.hpp>
+#include <optional>
 
 namespace interlock {
 
-using RequestFlags = std::uint8_t;
+using RequestFlags = std::uint16_t;
 inline constexpr RequestFlags kNoWait = 1;
 inline constexpr RequestFlags kNotifyBlockers = 2;
 inline constexpr RequestFlags kAdoption = 4;
@@ -20,6 +21,9 @@ inline constexpr RequestFlags kReservation = 32;
 inline constexpr RequestFlags kPersistent = 64;
 // See RetainedLockConflict.
 inline constexpr RequestFlags kFailIfRetained = 128;
+// The application has converted the lock down, but disk writes still need its held mode. This
+// conversion has a position, and is not granted until an update repeats it without the flag.
+inline constexpr RequestFlags kBehindWrites = 256;
 
 // One request of one lock. An answer to any attempt but the latest is ignored.
 struct ModeRequest {
@@ -28,6 +32,10 @@ struct ModeRequest {
   RequestFlags flags = 0;
 
   bool has_flag(RequestFlags flag) const { return (flags & flag) != 0; }
+  // Whether it only asks the master to confirm `held_mode`.
+  bool is_acknowledgement(std::optional<Mode> held_mode) const {
+    return held_mode == mode && !has_flag(kBehindWrites);
+  }
 };
 
 }  // namespace interlock

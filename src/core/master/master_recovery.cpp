@@ -109,7 +109,8 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
     if (resource.is_frozen) {
       register_requested_resource(resource_index);
     }
-  } else if (message.request && !admit_request(resource, lock, *message.request, message.age)) {
+  } else if (message.request && !admit_request(resource, lock, *message.request, message.age,
+                                               message.reserved_sequence.value_or(0))) {
     serve_requests(resource_index);
   }
   if (resource.is_frozen) {
@@ -259,7 +260,8 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
 
 bool Master::relinquish_resource(PoolIndex resource_index) {
   Resource& resource = resources_[resource_index];
-  if (resource.is_assigned || resource.is_restricted() ||
+  // An UnbindMessage must follow the held answers, and precede the end of the registrations.
+  if (resource.is_assigned || resource.is_restricted() || !witness_link_.get_gate().is_open() ||
       contended_resources_.contains(resource_index) || LockQueues::has_requests(resource.queues) ||
       LockQueues::is_empty(resource.queues)) {
     return false;

@@ -97,7 +97,7 @@ void WitnessLink::handle_message(MemberId sender, const WitnessAcknowledgementMe
     size += link.answer_sizes.front();
     link.answer_sizes.pop_front();
   }
-  context_.outbox.send_bytes(context_.get_local_node(), link.answers.get_bytes().substr(0, size));
+  gate_.send_local_frames(link.answers.get_bytes().substr(0, size));
   link.answers.consume(size);
   if (link.answer_sizes.empty()) {
     awaited_nodes_ &= ~get_node_bit(get_node(sender));
@@ -105,6 +105,7 @@ void WitnessLink::handle_message(MemberId sender, const WitnessAcknowledgementMe
 }
 
 void WitnessLink::install_view() {
+  gate_.install_view();
   visit_nodes(std::exchange(awaited_nodes_, 0), [this](NodeId node) {
     context_.outbox.send_bytes(context_.get_local_node(), links_[node].answers.get_bytes());
     links_[node].answers.clear();

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "master/answer_gate.hpp"
 #include "master/resource_table.hpp"
 #include "protocol/takeover_messages.hpp"
 
@@ -25,7 +26,7 @@ class WitnessLink {
     const std::optional<NodeId> witness =
         awaited_nodes_ != 0 ? find_witness(owner, resource) : std::nullopt;
     if (!witness || links_[*witness].answer_sizes.empty()) {
-      context_.send(owner, message);
+      gate_.send(owner, message);
       return;
     }
     Link& link = links_[*witness];
@@ -75,6 +76,8 @@ class WitnessLink {
   // Takes only messages of the current epoch. Throws ProtocolError.
   void handle_message(MemberId sender, const WitnessAcknowledgementMessage& message);
 
+  AnswerGate& get_gate() { return gate_; }
+
   // Sends every waiting answer.
   void install_view();
   // Begins to send all records. Needs this node's blocking locks to be restored.
@@ -103,6 +106,7 @@ class WitnessLink {
   const ShardMap& shard_map_;
   ResourceTable& resources_;
   LockQueues& queues_;
+  AnswerGate gate_{context_};
   std::array<Link, kMaxNodeCount> links_;
   NodeMask awaited_nodes_ = 0;
   bool is_active_ = false;

@@ -379,6 +379,9 @@ void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& re
     } else if (replica_.receive_stored_record(reply)) {
       apply_record(now);
     }
+    if (!is_stopped() && reply.revision <= replica_.get_revision()) {
+      listener_.handle_view_confirmation(request.send_time);
+    }
   }
 }
 

@@ -45,6 +45,8 @@ class MembershipListener {
   // outbox of each node whose incarnation changed, and announced the record to every other member.
   // So a receiver always installs a view before it reads a message that was sent in that view.
   virtual void handle_view_change(const View& previous_view) = 0;
+  // At `time`, the disk had no later view than this node has now.
+  virtual void handle_view_confirmation(MonotonicTime /*time*/) {}
   // `member` is durably fenced. Once for each departure that is not graceful.
   virtual void handle_member_fenced(MemberId member) = 0;
   // get_state() became final.

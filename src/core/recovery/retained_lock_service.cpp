@@ -59,6 +59,10 @@ void RetainedLockService::answer_query(MemberId sender, const RetainedLockQuery&
 
 void RetainedLockService::check_requests() {
   boost::unordered_flat_map<PoolIndex, Blockage> blockages;
+  const auto get_blockage = [&](PoolIndex resource) {
+    const auto [entry, is_new] = blockages.try_emplace(resource);
+    return is_new ? entry->second = find_blockage(resource) : entry->second;
+  };
   const auto check_request = [&](PoolIndex index) {
     const PendingRequest& pending = queues_.get_requests()[index];
     const MasterLock& record = queues_.get_lock(pending.lock);
@@ -66,9 +70,7 @@ void RetainedLockService::check_requests() {
         is_at_least(record.held_mode.value_or(Mode::NL), pending.request.mode)) {
       return;
     }
-    const auto [entry, is_new] = blockages.try_emplace(record.resource);
-    const Blockage& blockage =
-        is_new ? entry->second = find_blockage(record.resource) : entry->second;
+    const Blockage blockage = get_blockage(record.resource);
     // A deferred request may still be granted, and is checked again if it is queued.
     const bool is_behind_blocked_request =
         pending.sequence != 0 &&
@@ -81,8 +83,15 @@ void RetainedLockService::check_requests() {
     }
   };
   for (const PoolIndex lock : std::exchange(master_.get_fail_fast_locks(), {})) {
-    if (queues_.get_locks().contains(lock) && queues_.get_lock(lock).request != 0) {
-      check_request(queues_.get_lock(lock).request);
+    if (!queues_.get_locks().contains(lock) || queues_.get_lock(lock).request == 0) {
+      continue;
+    }
+    const MasterLock& record = queues_.get_lock(lock);
+    check_request(record.request);
+    // The first conversion that waits for the recovery goes ahead of every new request.
+    if (record.held_mode && queues_.get_requests()[record.request].sequence ==
+                                get_blockage(record.resource).conversion_sequence) {
+      queues_.visit_waiters(resources_[record.resource].queues, check_request);
     }
   }
   if (!request_cursor_ &&

@@ -152,9 +152,10 @@ void AnswerHandler::handle_retained_conflict(MemberId /*sender*/,
 
 void AnswerHandler::handle_bound(MemberId sender, const BoundMessage& message) {
   if (const PoolIndex lock = bind_lock(sender, message.handle, message.lock)) {
-    if (message.reserved_sequence && table_[lock].request != 0) {
-      table_.get_request(lock).reserved_sequence = *message.reserved_sequence;
-      highest_sequence_ = std::max(highest_sequence_, *message.reserved_sequence);
+    if (message.position && table_[lock].request != 0 &&
+        table_.get_request(lock).request.attempt == message.position->attempt) {
+      table_.get_request(lock).reserved_sequence = message.position->sequence;
+      highest_sequence_ = std::max(highest_sequence_, message.position->sequence);
     }
     completer_.resume_delivery(lock);
     if (!value_waiters_.empty()) {

@@ -57,8 +57,10 @@ void LockTable::record_held_mode(LockRecord& record, Mode mode) const {
 }
 
 void LockTable::set_held_mode(LockIndex lock, Mode mode) {
-  INTERLOCK_CHECK(locks_[lock].owner != LockOwner::none && locks_[lock].request == 0, "lock={}",
-                  lock);
+  INTERLOCK_CHECK(
+      locks_[lock].owner != LockOwner::none &&
+          (locks_[lock].request == 0 || get_request(lock).request.has_flag(kBehindWrites)),
+      "lock={}", lock);
   transactions_.remove_lock(lock);
   record_held_mode(locks_[lock], mode);
   ++locks_[lock].version;
@@ -224,7 +226,7 @@ bool LockTable::is_cancelled(LockIndex lock) const {
   if (record.request == 0) {
     return false;
   }
-  if (record.held_mode == get_request(lock).request.mode) {
+  if (get_request(lock).request.is_acknowledgement(record.held_mode)) {
     return !is_owned(lock);  // Only a release ends the wait for an acknowledgement.
   }
   if (record.transaction == 0) {

@@ -37,7 +37,7 @@ class RequestCompleter {
   void report_failure(LockIndex lock, StatusCode status);
   // Whether the lock's request only awaits the acknowledgement of a mode that it already holds.
   bool awaits_acknowledgement(LockIndex lock) const {
-    return table_[lock].held_mode == table_.get_request(lock).request.mode;
+    return table_.get_request(lock).request.is_acknowledgement(table_[lock].held_mode);
   }
   // Grants such a request without its master's answer.
   void grant_held_mode(LockIndex lock);

@@ -283,24 +283,67 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   grants_.collect_upgrade(lock);
   if (table_[lock].request != 0 &&
       !(table_[lock].held_mode && completer_.finish_cancellation(lock))) {
-    return make_pending_request_error(id);
+    if (!table_.get_request(lock).request.has_flag(kBehindWrites) ||
+        !is_at_least(table_[lock].held_mode.value_or(Mode::NL), mode)) {
+      return make_pending_request_error(id);
+    }
+    convert_down_before_request(lock, mode);
+    return {};
   }
   if (const Mode held_mode = table_[lock].held_mode.value_or(Mode::NL);
       adds_persistence(table_[lock], options) && mode != held_mode &&
       is_at_least(held_mode, mode)) {
     return make_persistence_error(id);
   }
-  completer_.count_request(lock);
-  if (table_[lock].binding.get_state() == Binding::covered) {
-    notifier_.notify_covered_lock(lock);
-    link_.split_lock(lock);
-  }
+  begin_conversion(lock);
   if (is_at_least(table_[lock].held_mode.value_or(Mode::NL), mode)) {
     convert_down(lock, mode, options, target);
   } else {
     convert_up(lock, mode, options, target);
   }
   return {};
+}
+
+void Requester::begin_conversion(PoolIndex lock) {
+  completer_.count_request(lock);
+  if (table_[lock].binding.get_state() == Binding::covered) {
+    notifier_.notify_covered_lock(lock);
+    link_.split_lock(lock);
+  }
+}
+
+Status Requester::request_conversion_behind_writes(LockId id, Mode mode,
+                                                   const RequestOptions& options,
+                                                   EventTarget target) {
+  const PoolIndex lock = table_.find_lock(id);
+  if (lock == 0 || !table_[lock].has_deferred_down_conversion) {
+    return make_unknown_lock_error(id);
+  }
+  if (Status status = validate_mode_and_options(mode, options); !status.is_ok()) {
+    return status;
+  }
+  if (options.adopt_orphan || table_[lock].request != 0) {
+    return options.adopt_orphan ? make_adoption_error() : make_pending_request_error(id);
+  }
+  grants_.collect_upgrade(lock);
+  begin_conversion(lock);
+  table_.begin_request(lock, mode, options, target).request.flags |= kBehindWrites;
+  table_.set_request_state(lock, RequestState::admitted);
+  link_.send_update(lock);
+  return {};
+}
+
+[[gnu::noinline]] void Requester::convert_down_before_request(PoolIndex lock, Mode mode) {
+  completer_.count_request(lock);
+  if (table_[lock].held_mode != mode) {
+    table_.commit_staged_value(lock);
+    table_.set_held_mode(lock, mode);
+  }
+  completer_.report_local_conversion(lock, {});
+  if (!table_[lock].has_deferred_down_conversion) {
+    table_.get_request(lock).request.flags &= ~kBehindWrites;
+  }
+  link_.send_update(lock);
 }
 
 Status Requester::revert_conversion(LockId id, Mode mode, const RequestOptions& options,

@@ -25,6 +25,8 @@ class Requester {
   Result<HoldResult> request_at_least(const LockRequest& request);
   Status request_conversion(LockId id, Mode mode, const RequestOptions& options,
                             EventTarget target);
+  Status request_conversion_behind_writes(LockId id, Mode mode, const RequestOptions& options,
+                                          EventTarget target);
   Status revert_conversion(LockId id, Mode mode, const RequestOptions& options, EventTarget target);
   Result<bool> cancel_request(LockId id);
   Status release_lock(LockId id, const ReleaseOptions& options, EventTarget target);
@@ -92,6 +94,10 @@ class Requester {
   RequestFlags predict_upgrade(Mode mode);
   void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
   void convert_down(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
+  // Runs a deferred down-conversion of a lock whose request has kBehindWrites.
+  void convert_down_before_request(PoolIndex lock, Mode mode);
+  // Counts a conversion, and gives its lock a record at the master.
+  void begin_conversion(PoolIndex lock);
 
   NodeContext& context_;
   const RequesterLimits& limits_;

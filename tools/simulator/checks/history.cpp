@@ -284,6 +284,8 @@ void History::record_role(MemberId id, std::uint32_t epoch, bool is_demoted) {
   if (epoch == get_incarnation_number(id) || was_demoted) {
     return;
   }
+  member.demotion_time = model_.now.time;
+  member.demotion_epoch = epoch;
   visit_locks([&](Lock& lock) {
     if (lock.request && lock.request->grantor == &member) {
       lock.request->grantor = nullptr;

@@ -41,18 +41,19 @@ struct Member {
   bool is_demoted = false;
   std::uint32_t role_epoch = 0;       // Of its latest join, demotion or promotion.
   std::uint32_t installed_epoch = 0;  // Of its own view.
+  // When a node first installed its latest demotion, and the epoch of that.
+  TrueTime demotion_time{};
+  std::uint32_t demotion_epoch = 0;
   // The first member since the last stop of all. MemberId::none until its own first lease.
   MemberId founder = MemberId::none;
 
   bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
   bool is_serving() const { return !is_demoted && installed_epoch >= role_epoch; }
-  // Whether the others may have rebuilt resources in `epoch` without waiting for it.
-  bool is_unaware_of_demotion(std::uint32_t epoch) const {
-    return !is_serving() && installed_epoch < epoch;
-  }
 };
 
 inline constexpr Duration kDeadlineCheckInterval = 25ms;
+// For this long after its demotion, a node can still be the master of its names.
+inline constexpr Duration kMaxHandoverTime = 100ms;
 // How long a request with a timeout of 0 awaits its master's answer.
 inline constexpr Duration kTryLockTimeout = 250ms;
 

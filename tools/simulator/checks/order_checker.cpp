@@ -18,8 +18,7 @@ class OrderChecker : public Checker {
   void handle_queued(const Lock& lock, const Request& request) override {
     visit_queued_waiters(lock, [&](const Lock& waiter, const Request& earlier) {
       if (earlier.kind == request.kind && earlier.queued->step < request.submitted.step &&
-          earlier.sequence >= request.sequence &&
-          (earlier.queued_event || !lock.owner->is_unaware_of_demotion(model_.epoch))) {
+          earlier.sequence >= request.sequence && !may_precede_handover(lock, request, earlier)) {
         throw Violation("order", "{} got a position ahead of {}", format_lock(lock),
                         format_lock(waiter));
       }
@@ -33,13 +32,10 @@ class OrderChecker : public Checker {
     }
     check_reported_waiters(lock, request);
     check_undelivered_grants(lock, request);
-    if (lock.owner->is_unaware_of_demotion(model_.epoch)) {
-      return;  // Until it knows of the takeover, only `queued` events bind it.
-    }
     // A new request may pass compatible waiters, but only on arrival.
     const bool has_strict_order = request.queued || request.kind != RequestKind::new_lock;
     visit_queued_waiters(lock, [&](const Lock& waiter, const Request& earlier) {
-      if (was_ahead_at_grant(earlier, request) &&
+      if (was_ahead_at_grant(earlier, request) && !may_precede_handover(lock, request, earlier) &&
           (are_in_conflict(earlier.mode, request.mode) ||
            (has_strict_order && has_live_blocker(waiter, earlier.mode)))) {
         throw Violation("order", "{} overtook {}", format_lock(lock), format_lock(waiter));
@@ -61,6 +57,16 @@ class OrderChecker : public Checker {
   }
 
  private:
+  // Whether `request` may have reached a demoted node while that was still the master. `earlier`
+  // had then reached only the successor.
+  bool may_precede_handover(const Lock& lock, const Request& request,
+                            const Request& earlier) const {
+    return request.epoch < lock.owner->demotion_epoch &&
+           !(earlier.queued_event && earlier.queued_event->step < request.submitted.step) &&
+           request.submitted.time <=
+               lock.owner->demotion_time + model_.get_max_true_duration(kMaxHandoverTime);
+  }
+
   // A `queued` event also binds an evicted node, which delivers grants until its lease expires.
   static void check_reported_waiters(const Lock& lock, const Request& request) {
     for (const Lock* waiter : lock.resource->locks) {

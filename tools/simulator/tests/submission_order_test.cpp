@@ -103,5 +103,22 @@ TEST_F(SubmissionOrderTest, DemotedMasterResendsItsOwnRequestsFirst) {
   expect_grants_in_order();
 }
 
+// The node keeps its lease, and its own names have no witness.
+TEST_F(SubmissionOrderTest, UnawareDemotedMasterDoesNotServeItsOwnLaterRequest) {
+  const std::string name = fmt::format("@{}/row", kFailingNode);
+  demote_node_unnoticed();
+  submit_request(1, name);
+  cluster_.run_for(kMaxHandoverTime);
+  submit_request(kFailingNode, name);
+  cluster_.run_for(150ms);
+  expect_grants_in_order();
+}
+
+TEST_F(SubmissionOrderTest, MembersConfirmViewOfMasterWithoutDisk) {
+  injector_.disconnect_from_disk(0, 200ms);
+  cluster_.run_for(kMaxHandoverTime + 10ms);
+  EXPECT_TRUE(is_granted_at_once(0, kRow, Mode::EX));
+}
+
 }  // namespace
 }  // namespace interlock::simulator

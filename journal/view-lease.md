@@ -1,0 +1,44 @@
+# The view lease
+
+## Problem
+
+After a demotion that the former master does not notice, two nodes take requests for one name: [ORDER-8](bugs/order-8-unnoticed-demotion.md).
+Exclusion holds, since the successor keeps the name frozen. But "arrival at the master" means nothing while there are two.
+
+## What no system can do
+
+Let a master M answer some request without a round trip to the arbiter, as every master here does. Compare two runs that are equal until time t,
+at which M loses all its links. In the first, nothing else happens. In the second, the record names a successor just after t, and a request reaches that successor.
+M sees the same in both. If it answers a request of its own at t + d in the first run, it does so in the second, ahead of the other one.
+
+So each such system has a time d > 0 for which a cut-off master is still the master, and a request that has reached only its successor is still on its way.
+It can only choose d. A witness does not help: M and its witness can be cut off together. Before this change d was `lease_period_ms` for grants, up to 10 s, and
+unbounded for positions.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ask the disk before each answer | d = 0, but the disk would serve every lock request. |
+| A witness for every name | `@N/` and assigned names would lose their grants without a message, and d stays for two cut-off nodes. |
+| Delay each demotion by d | It changes no order: the request would be in flight to M instead. Every takeover would take d longer. |
+| Ignore or renumber a demoted node's positions | A later request that was queued behind one of them would overtake it, or a `queued` event would be broken. |
+| Hold the requests of a node whose view is old | After a pause, a master's own requests would fall behind the other nodes' later ones. |
+| Hold all input of such a node | It also stops releases and deadlock detection. |
+| Hold the answers of a master whose view is old (chosen) | Decisions keep their order. A demotion voids the held answers, as it does those that wait for a witness. |
+
+`AnswerGate` has d = 100 ms at every timing setting. Each read of the heartbeats returns the record's revision, so the default renewals confirm the view
+every 50 ms with no further message. A shorter d would need more disk operations, or make an idle node's first request wait.
+
+While answers are held, a `MemberBarrier` asks the members too. None of them had installed a later view when it replied, since the announcement
+would have preceded the reply. So a slow or lost disk, or a long `renewal_interval_ms`, costs one round trip each 100 ms. Answers wait longer only while the disk
+and a member are both silent.
+
+## What failed
+
+The first version also held `UnbindMessage`, to keep it behind the held grants. The end of the registrations then overtook it, and the new master thawed the name
+without that lock: seeds 258 and 407. A resource now stays at its master while the gate is closed.
+
+## Cost
+
+One comparison for each answer.

@@ -1,0 +1,32 @@
+#include "master/answer_gate.hpp"
+
+namespace interlock {
+
+void AnswerGate::confirm_view(MonotonicTime time) {
+  expiry_ = std::max(expiry_, time + kViewLeasePeriod);
+  send_answers_before(expiry_);
+}
+
+void AnswerGate::start_barrier(MemberBarrier& barrier) {
+  has_barrier_ = true;
+  barrier.start_barrier([this, start_time = context_.now] {
+    has_barrier_ = false;
+    confirm_view(start_time);
+  });
+}
+
+[[gnu::noinline]] void AnswerGate::hold_frames(MemberId owner, std::string_view frames) {
+  if (!frames.empty()) {
+    answers_.push_back({context_.now, owner, std::string(frames)});
+  }
+}
+
+void AnswerGate::send_answers_before(MonotonicTime time) {
+  for (; !answers_.empty() && answers_.front().time < time; answers_.pop_front()) {
+    if (const HeldAnswer& answer = answers_.front(); context_.view.contains(answer.owner)) {
+      context_.outbox.send_bytes(get_node(answer.owner), answer.frames);
+    }
+  }
+}
+
+}  // namespace interlock

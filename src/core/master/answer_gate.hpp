@@ -1,0 +1,63 @@
+// Keeps a master from answering once another node may have taken its names over.
+#pragma once
+
+#include <deque>
+
+#include "protocol/member_barrier.hpp"
+
+namespace interlock {
+
+// A view is *confirmed* at a time if the disk, or every member, had no later one after that time.
+// An answer leaves only if its decision precedes a confirmation, or follows it by less than this.
+// Two renewals fit by default, so a healthy master never waits. See journal/view-lease.md.
+inline constexpr Duration kViewLeasePeriod = std::chrono::milliseconds(100);
+
+// Holds the other answers in their order. If this node has been demoted meanwhile, their receivers
+// ignore them and resend the requests with their ages. Not thread-safe.
+class AnswerGate {
+ public:
+  explicit AnswerGate(NodeContext& context) : context_(context) {}
+
+  template <typename Message>
+  void send(MemberId owner, const Message& message) {
+    if (is_open()) [[likely]] {
+      context_.send(owner, message);
+    } else if (context_.view.contains(owner)) {
+      ByteQueue frame;
+      append_message(frame, message);
+      hold_frames(owner, frame.get_bytes());
+    }
+  }
+  // `frames` are whole messages for this node's requester.
+  void send_local_frames(std::string_view frames) {
+    is_open() ? context_.outbox.send_bytes(context_.get_local_node(), frames)
+              : hold_frames(context_.self, frames);
+  }
+
+  // No answer is held while it is open.
+  bool is_open() const { return context_.now < expiry_; }
+  void confirm_view(MonotonicTime time);
+  // The flush markers of the new epoch follow every answer.
+  void install_view() { send_answers_before(kNever); }
+
+  // While answers are held, the members are asked too, so that a slow disk delays nothing.
+  bool needs_barrier() const { return !answers_.empty() && !has_barrier_; }
+  void start_barrier(MemberBarrier& barrier);
+
+ private:
+  struct HeldAnswer {
+    MonotonicTime time;
+    MemberId owner = MemberId::none;
+    std::string frames;
+  };
+
+  void hold_frames(MemberId owner, std::string_view frames);
+  void send_answers_before(MonotonicTime time);
+
+  NodeContext& context_;
+  MonotonicTime expiry_ = MonotonicTime::min();
+  std::deque<HeldAnswer> answers_;  // Each has a time of at least expiry_.
+  bool has_barrier_ = false;
+};
+
+}  // namespace interlock
