@@ -6,8 +6,8 @@ The application calls chroot() after Node::open. --control: it does not. Needs r
 
 import subprocess
 
-from harness import Cluster, run_reproduction, wait_until
-from operator_fixture import IS_CONTROL, compile_program
+from harness import Cluster, compile_program, run_reproduction, wait_until
+from operator_fixture import IS_CONTROL
 
 APPLICATION_SOURCE = r"""
 #include <interlock/interlock.hpp>
@@ -24,8 +24,9 @@ int main(int, char** arguments) {
 
 def restart_disk():
     with Cluster(2, embedded_ids=[1]) as cluster:
+        program = compile_program(cluster.directory / "application", APPLICATION_SOURCE)
         application = cluster.start_process(
-            "application", compile_program(cluster, APPLICATION_SOURCE), cluster.get_config_path(1),
+            "application", program, cluster.get_config_path(1),
             "/" if IS_CONTROL else cluster.directory, stdout=subprocess.PIPE)
         assert application.stdout.readline() == b"1\n"
         cluster.disk.terminate()

@@ -18,7 +18,7 @@ it stays a member).
 import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 SOURCE = r"""
 #include <interlock/interlock.hpp>
@@ -114,25 +114,7 @@ def run_sequence(cluster, program, sequence):
 
 def check_conversions():
     with Cluster(3) as cluster:
-        program, library_directory = cluster.directory / "client", BUILD_DIRECTORY / "lib"
-        subprocess.run(
-            [
-                "c++",
-                "-std=c++20",
-                "-x",
-                "c++",
-                "-",
-                "-Iinclude",
-                f"-L{library_directory}",
-                f"-Wl,-rpath,{library_directory}",
-                "-linterlock",
-                "-pthread",
-                "-o",
-                program,
-            ],
-            input=SOURCE.encode(),
-            check=True,
-        )
+        program = compile_program(cluster.directory / "client", SOURCE)
         status_codes = {
             sequence: run_sequence(cluster, program, sequence)
             for sequence in ("down_conversion", "rollback")

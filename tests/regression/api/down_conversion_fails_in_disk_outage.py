@@ -13,27 +13,13 @@ import sys
 import time
 from pathlib import Path
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 
 def reproduce_wrong_outcome():
     with Cluster(2, embedded_ids=(0,)) as cluster:
-        program = cluster.directory / "converter"
-        library_directory = BUILD_DIRECTORY / "lib"
-        subprocess.run(
-            [
-                "c++",
-                "-std=c++20",
-                Path(__file__).with_suffix(".cpp"),
-                "-Iinclude",
-                f"-L{library_directory}",
-                f"-Wl,-rpath,{library_directory}",
-                "-linterlock",
-                "-o",
-                program,
-            ],
-            check=True,
-        )
+        program = compile_program(cluster.directory / "converter",
+                                  Path(__file__).with_suffix(".cpp"))
         converter = cluster.start_process(
             "node-0",
             program,

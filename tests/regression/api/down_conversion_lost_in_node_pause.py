@@ -10,67 +10,18 @@ Expected: the process still holds PR, so node 2 does not get CW.
 With --control node 0 is not paused.
 """
 
-import subprocess
 import sys
-import time
-from pathlib import Path
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from converter_fixture import run_command, run_commands_in_pause, start_converter
+from harness import Cluster, run_reproduction
 
 NAME = "@1/page/7"
 PAUSE_S = 0.6
 
 
-def start_converter(cluster):
-    program = cluster.directory / "attached_converter"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            Path(__file__).with_name("attached_converter.cpp"),
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-o",
-            program,
-        ],
-        check=True,
-    )
-    return cluster.start_process(
-        "converter",
-        program,
-        cluster.directory / "node-0.sock",
-        NAME,
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        text=True,
-        bufsize=1,
-    )
-
-
-def run_command(converter, command):
-    print(command, file=converter.stdin)
-    status = converter.stdout.readline().split()[0]
-    assert status == "ok", f"command={command}: expected ok, got {status}"
-
-
-def run_commands_in_pause(cluster, converter, commands):
-    """Return [status code, is_lease_valid] for each of `commands`."""
-    if "--control" not in sys.argv:
-        cluster.pause_node(0)
-    print(*commands, sep="\n", file=converter.stdin)
-    time.sleep(PAUSE_S)
-    cluster.resume_node(0)
-    results = [converter.stdout.readline().split() for _ in commands]
-    time.sleep(0.5)
-    return results
-
-
 def convert_in_pause(cluster, converter, modes):
     results = run_commands_in_pause(
-        cluster, converter, [f"convert_acknowledged {mode}" for mode in modes]
+        cluster, converter, PAUSE_S, [f"convert_acknowledged {mode}" for mode in modes]
     )
     return [(mode, status) for mode, (status, _) in zip(modes, results)]
 
@@ -78,7 +29,7 @@ def convert_in_pause(cluster, converter, modes):
 def reproduce_lost_conversion():
     checks_exclusion = "--exclusion" in sys.argv
     with Cluster(3) as cluster:
-        converter, requester = start_converter(cluster), cluster.connect(2)
+        converter, requester = start_converter(cluster, NAME), cluster.connect(2)
         run_command(converter, "acquire EX")
         outcomes = [("EX", "ok")]
         for modes in (["PW", "PR"], ["CW"]) if checks_exclusion else (["PR", "NL"],):

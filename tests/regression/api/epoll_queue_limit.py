@@ -8,7 +8,7 @@ instance, and each must report the death of the node.
 import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.h>
@@ -49,32 +49,10 @@ int main(int argument_count, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program, library_directory = cluster.directory / "client", BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "cc",
-            "-x",
-            "c",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def register_queues():
     with Cluster(1) as cluster:
         command = [
-            compile_client(cluster),
+            compile_program(cluster.directory / "client", CLIENT_SOURCE, language="c"),
             cluster.directory / "node-0.sock",
             "400" if "--control" in sys.argv else "600",
             str(cluster.nodes[0].pid),

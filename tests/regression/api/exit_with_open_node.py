@@ -6,10 +6,9 @@ which runs no destructor.
 """
 
 import collections
-import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.h>
@@ -34,32 +33,10 @@ int main(int argument_count, char** arguments) {
 RUN_COUNT = 400
 
 
-def compile_client(cluster):
-    program, library_directory = cluster.directory / "client", BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "cc",
-            "-x",
-            "c",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def exit_repeatedly():
     statuses = collections.Counter()
     with Cluster(1, embedded_ids=[0]) as build_cluster:
-        program = compile_client(build_cluster)
+        program = compile_program(build_cluster.directory / "client", CLIENT_SOURCE, language="c")
         for index in range(RUN_COUNT):
             with Cluster(2, embedded_ids=[0, 1]) as cluster:
                 client = cluster.start_process(

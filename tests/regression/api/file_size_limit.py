@@ -6,7 +6,7 @@ import resource
 import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.h>
@@ -20,34 +20,13 @@ int main(int argument_count, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program, library_directory = cluster.directory / "client", BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "cc",
-            "-x",
-            "c",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def attach_under_limit():
     if "--control" not in sys.argv:
         resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 30, 2 << 30))
     with Cluster(1) as cluster:
+        program = compile_program(cluster.directory / "client", CLIENT_SOURCE, language="c")
         outcome = subprocess.check_output(
-            [compile_client(cluster), cluster.directory / "node-0.sock"], text=True
+            [program, cluster.directory / "node-0.sock"], text=True
         ).strip()
         return outcome != "ok", f"expected: attach returns ok; actual: {outcome}"
 

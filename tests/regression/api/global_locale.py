@@ -10,7 +10,7 @@ import os
 import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 APPLICATION_SOURCE = r"""
 #include <interlock/interlock.h>
@@ -31,23 +31,7 @@ int main(int, char** arguments) {
 def open_node_in_locales():
     locale_names = ["en_US"] if "--control" in sys.argv else ["en_US", "de_DE", "fr_FR", "id_ID"]
     with Cluster(1, embedded_ids=[0]) as cluster:
-        program, library_directory = cluster.directory / "application", BUILD_DIRECTORY / "lib"
-        subprocess.run(
-            [
-                "c++",
-                "-x",
-                "c++",
-                "-",
-                "-Iinclude",
-                f"-L{library_directory}",
-                f"-Wl,-rpath,{library_directory}",
-                "-linterlock",
-                "-o",
-                program,
-            ],
-            input=APPLICATION_SOURCE.encode(),
-            check=True,
-        )
+        program = compile_program(cluster.directory / "application", APPLICATION_SOURCE)
         outcomes = {}
         for name in locale_names:
             subprocess.run(

@@ -9,11 +9,10 @@ fault. While the transaction runs, node 1 must not get EX on the table.
 --control lets hold_at_least() return before the first thread takes its lock.
 """
 
-import select
-import subprocess
 import sys
 
 import harness
+from client_program import LibraryClient
 
 IS_CONTROL = "--control" in sys.argv
 CLIENT_SOURCE = r"""
@@ -93,55 +92,9 @@ int main(int, char** arguments) {
 """
 
 
-class LibraryClient:
-    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
-
-    def __init__(self, cluster, *arguments):
-        program = cluster.directory / "client"
-        library_directory = harness.BUILD_DIRECTORY / "lib"
-        if not program.exists():
-            subprocess.run(
-                [
-                    "c++",
-                    "-std=c++20",
-                    "-O1",
-                    "-x",
-                    "c++",
-                    "-",
-                    "-Iinclude",
-                    f"-L{library_directory}",
-                    f"-Wl,-rpath,{library_directory}",
-                    "-linterlock",
-                    "-pthread",
-                    "-o",
-                    program,
-                ],
-                input=CLIENT_SOURCE.encode(),
-                check=True,
-            )
-        self.process = cluster.start_process(
-            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
-        )
-
-    def read_step(self, timeout_s=30):
-        assert select.select([self.process.stdout], [], [], timeout_s)[
-            0
-        ], f"no output within timeout_s={timeout_s}"
-        line = self.process.stdout.readline().decode().strip()
-        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
-        return line
-
-    def start_next_step(self):
-        self.process.stdin.write(b"\n")
-
-    def run_next_step(self):
-        self.start_next_step()
-        return self.read_step()
-
-
 def check_exclusion():
     with harness.Cluster(2) as cluster:
-        trial_count = LibraryClient(cluster, IS_CONTROL).read_step(60)
+        trial_count = LibraryClient(cluster, CLIENT_SOURCE, IS_CONTROL).read_step(60)
         reply = cluster.connect(1).execute("LOCK", "@1/table", "EX", "TIMEOUT", 1000)
         is_granted = isinstance(reply, int)
         return (

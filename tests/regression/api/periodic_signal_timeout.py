@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.h>
@@ -45,23 +45,7 @@ OBSERVATION_TIME_S = 30
 
 def call_paused_node():
     with Cluster(1) as cluster:
-        program, library_directory = cluster.directory / "client", BUILD_DIRECTORY / "lib"
-        subprocess.run(
-            [
-                "cc",
-                "-x",
-                "c",
-                "-",
-                "-Iinclude",
-                f"-L{library_directory}",
-                f"-Wl,-rpath,{library_directory}",
-                "-linterlock",
-                "-o",
-                program,
-            ],
-            input=CLIENT_SOURCE.encode(),
-            check=True,
-        )
+        program = compile_program(cluster.directory / "client", CLIENT_SOURCE, language="c")
         clients = {}
         for call in ("attach", "leave"):
             clients[call] = cluster.start_process(

@@ -13,8 +13,8 @@ import select
 import subprocess
 import sys
 
-from harness import Cluster, run_reproduction
-from operator_fixture import IS_CONTROL, compile_program
+from harness import Cluster, compile_program, run_reproduction
+from operator_fixture import IS_CONTROL
 
 APPLICATION_SOURCE = r"""
 #include <interlock/interlock.hpp>
@@ -80,8 +80,9 @@ COUNTS_FORKS = "--count-forks" in sys.argv
 
 def restart_disk():
     with Cluster(2, embedded_ids=[1]) as cluster:
+        program = compile_program(cluster.directory / "application", APPLICATION_SOURCE)
         application = cluster.start_process(
-            "application", compile_program(cluster, APPLICATION_SOURCE), cluster.get_config_path(1),
+            "application", program, cluster.get_config_path(1),
             "/" if COUNTS_FORKS else cluster.directory, "none" if IS_CONTROL else "filter",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         assert application.stdout.readline() == "1\n"

@@ -9,12 +9,11 @@ granted. If it is, the client increments a counter on the disk, and so does the 
 --control polls the event before the rollback, and keeps the pause.
 """
 
-import select
-import subprocess
 import sys
 import time
 
 import harness
+from client_program import LibraryClient
 
 IS_CONTROL = "--control" in sys.argv
 CLIENT_SOURCE = r"""
@@ -95,55 +94,9 @@ int main(int, char** arguments) {
 """
 
 
-class LibraryClient:
-    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
-
-    def __init__(self, cluster, *arguments):
-        program = cluster.directory / "client"
-        library_directory = harness.BUILD_DIRECTORY / "lib"
-        if not program.exists():
-            subprocess.run(
-                [
-                    "c++",
-                    "-std=c++20",
-                    "-O1",
-                    "-x",
-                    "c++",
-                    "-",
-                    "-Iinclude",
-                    f"-L{library_directory}",
-                    f"-Wl,-rpath,{library_directory}",
-                    "-linterlock",
-                    "-pthread",
-                    "-o",
-                    program,
-                ],
-                input=CLIENT_SOURCE.encode(),
-                check=True,
-            )
-        self.process = cluster.start_process(
-            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
-        )
-
-    def read_step(self, timeout_s=30):
-        assert select.select([self.process.stdout], [], [], timeout_s)[
-            0
-        ], f"no output within timeout_s={timeout_s}"
-        line = self.process.stdout.readline().decode().strip()
-        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
-        return line
-
-    def start_next_step(self):
-        self.process.stdin.write(b"\n")
-
-    def run_next_step(self):
-        self.start_next_step()
-        return self.read_step()
-
-
 def check_conversion():
     with harness.Cluster(2) as cluster:
-        client = LibraryClient(cluster, IS_CONTROL)
+        client = LibraryClient(cluster, CLIENT_SOURCE, IS_CONTROL)
         client.read_step()
         holder = cluster.connect(1)
         holder.acquire_lock("seat", "EX")

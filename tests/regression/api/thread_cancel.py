@@ -6,10 +6,9 @@ cancellation.
 --control does not cancel it.
 """
 
-import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.h>
@@ -40,34 +39,13 @@ int main(int argument_count, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program, library_directory = cluster.directory / "client", BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "cc",
-            "-x",
-            "c",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def cancel_waiting_thread():
     with Cluster(1) as cluster:
         holder = cluster.connect(0)
         holder.acquire_lock("seat", "EX")
+        program = compile_program(cluster.directory / "client", CLIENT_SOURCE, language="c")
         client = cluster.start_process(
-            "client", compile_client(cluster), cluster.directory / "node-0.sock", *sys.argv[1:]
+            "client", program, cluster.directory / "node-0.sock", *sys.argv[1:]
         )
         assert client.wait(30) != 2
         return (

@@ -7,72 +7,21 @@ calls Node::convert(PW) with a timeout of 50 ms. Expected: any status but `ok`. 
 process writes the block that the lock protects. With --control node 0 is not paused.
 """
 
-import subprocess
-import sys
-import time
-from pathlib import Path
-
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from converter_fixture import run_command, run_commands_in_pause, start_converter
+from harness import Cluster, run_reproduction
 
 NAME = "page/7"
 PAUSE_S = 0.6
 
 
-def start_converter(cluster):
-    program = cluster.directory / "attached_converter"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            Path(__file__).with_name("attached_converter.cpp"),
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-o",
-            program,
-        ],
-        check=True,
-    )
-    return cluster.start_process(
-        "converter",
-        program,
-        cluster.directory / "node-0.sock",
-        NAME,
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        text=True,
-        bufsize=1,
-    )
-
-
-def run_command(converter, command):
-    print(command, file=converter.stdin)
-    status = converter.stdout.readline().split()[0]
-    assert status == "ok", f"command={command}: expected ok, got {status}"
-
-
-def run_commands_in_pause(cluster, converter, commands):
-    """Return [status code, is_lease_valid] for each of `commands`."""
-    if "--control" not in sys.argv:
-        cluster.pause_node(0)
-    print(*commands, sep="\n", file=converter.stdin)
-    time.sleep(PAUSE_S)
-    cluster.resume_node(0)
-    results = [converter.stdout.readline().split() for _ in commands]
-    time.sleep(0.5)
-    return results
-
-
 def reproduce_wrong_grant():
     with Cluster(3) as cluster:
-        converter, holder = start_converter(cluster), cluster.connect(2)
+        converter, holder = start_converter(cluster, NAME), cluster.connect(2)
         run_command(converter, "acquire EX")
         run_command(converter, "request_conversion NL")
         lock_id = holder.acquire_lock(NAME, "EX")
         assert holder.execute("DISK.WRITE", 4096, "sold", NAME) == "OK", "DISK.WRITE failed"
-        [(status, _)] = run_commands_in_pause(cluster, converter, ["convert PW"])
+        [(status, _)] = run_commands_in_pause(cluster, converter, PAUSE_S, ["convert PW"])
         if status == "ok":
             run_command(converter, "write PW")
         token = holder.execute("LOCK.TOKEN", lock_id)

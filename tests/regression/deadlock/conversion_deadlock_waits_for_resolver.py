@@ -10,52 +10,26 @@ and convert it to EX. Node 1 alone is no majority, so it cannot replace the reso
 --control leaves the faults out.
 """
 
-import subprocess
 import sys
 import time
 
-from harness import BINARY, NO_REPLY, Cluster, DelayProxy, run_reproduction
+from harness import NO_REPLY, run_reproduction
+from link_fixture import SlowLinkCluster
 from packet_filter import enter_private_namespace
-
-FIRST_GROUP_ID = 60000
-
-
-class SlowLinkCluster(Cluster):
-    """Proxies the link between nodes 0 and 1. A node's group ID identifies its connections."""
-
-    def __init__(self, extra_config):
-        super().__init__(3, extra_config=extra_config)
-        self.proxies = [DelayProxy(self.node_ports[1 - source_id]) for source_id in (0, 1)]
-        rules = [
-            "add table ip proxy",
-            "flush table ip proxy",
-            "add chain ip proxy out { type nat hook output priority 0; }",
-        ]
-        for source_id, proxy in enumerate(self.proxies):
-            rules.append(
-                f"add rule ip proxy out meta skgid {FIRST_GROUP_ID + source_id} "
-                f"tcp dport {proxy.target_port} dnat to 127.0.0.1:{proxy.port}"
-            )
-        subprocess.run(["nft", "; ".join(rules)], check=True)
-
-    def start_node(self, node_id):
-        command = (BINARY, "node", "--config", self.get_config_path(node_id), "--id", node_id)
-        self.nodes[node_id] = self.start_process(
-            f"node-{node_id}", *command, group=FIRST_GROUP_ID + node_id
-        )
 
 
 def measure_deadlock(case):
     """Return the first error codes, and the seconds since the later `queued` push."""
     is_paused = case == "pause"
-    with SlowLinkCluster("[timing]\nsuspicion_timeout_ms = 30000\n" * is_paused) as cluster:
+    config = "[timing]\nsuspicion_timeout_ms = 30000\n" * is_paused
+    with SlowLinkCluster(3, linked_ids=(0, 1), extra_config=config) as cluster:
         clients = [cluster.connect(1 if is_paused else 2), cluster.connect(1)]
         lock_ids = [client.acquire_lock("@1/row", "PR") for client in clients]
         time.sleep(1)
         if "--control" not in sys.argv:
             for node_id in (0, 2) if is_paused else ():
                 cluster.pause_node(node_id)
-            for proxy in cluster.proxies:
+            for proxy in cluster.proxies.values():
                 proxy.round_trip_s = 0 if is_paused else 0.85
         for client, lock_id in zip(clients, lock_ids):
             assert client.execute("CONVERT", lock_id, "EX", "ASYNC") == "OK"

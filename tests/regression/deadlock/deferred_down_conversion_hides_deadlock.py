@@ -15,7 +15,7 @@ import sys
 import threading
 import time
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 DEADLOCK_BOUND_S = 2
 OUTAGE_TIME_S = 5
@@ -49,37 +49,13 @@ int main(int, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program = cluster.directory / "client"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            "-x",
-            "c++",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def reproduce():
     with Cluster(3) as cluster:
         second = cluster.connect(2)
         second.acquire_lock("row", "EX")
         first = cluster.start_process(
             "client",
-            compile_client(cluster),
+            compile_program(cluster.directory / "client", CLIENT_SOURCE),
             cluster.directory / "node-1.sock",
             int("--control" not in sys.argv),
             stdin=subprocess.PIPE,

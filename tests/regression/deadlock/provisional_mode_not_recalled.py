@@ -16,7 +16,7 @@ import sys
 import time
 from pathlib import Path
 
-from harness import BUILD_DIRECTORY, NO_REPLY, Cluster, run_reproduction
+from harness import NO_REPLY, Cluster, compile_program, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 OBSERVATION_S = 11
@@ -24,21 +24,7 @@ OBSERVATION_S = 11
 
 def start_converter(cluster):
     program = cluster.directory / "unpolled_conversion"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            Path(__file__).with_name("unpolled_conversion.cpp"),
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-o",
-            program,
-        ],
-        check=True,
-    )
+    compile_program(program, Path(__file__).with_name("unpolled_conversion.cpp"))
     return cluster.start_process(
         "converter",
         program,

@@ -15,7 +15,7 @@ import subprocess
 import sys
 import time
 
-from harness import BUILD_DIRECTORY, NO_REPLY, Cluster, run_reproduction
+from harness import NO_REPLY, Cluster, compile_program, run_reproduction
 
 DEADLOCK_BOUND_S = 2
 OBSERVATION_TIME_S = 15
@@ -44,30 +44,6 @@ int main(int, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program = cluster.directory / "client"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            "-x",
-            "c++",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def queue_table_request(client):
     lock_id = client.acquire_lock("table", "PR", "ASYNC")
     push = client.read_push(5)
@@ -77,7 +53,7 @@ def queue_table_request(client):
 def reproduce():
     is_control = "--control" in sys.argv
     with Cluster(3) as cluster:
-        program = compile_client(cluster)
+        program = compile_program(cluster.directory / "client", CLIENT_SOURCE)
         reader, second = cluster.connect(0), cluster.connect(2)
         reader.acquire_lock("table", "PR")
         second.acquire_lock("row", "EX")

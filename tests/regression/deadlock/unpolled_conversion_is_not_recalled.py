@@ -12,7 +12,7 @@ import subprocess
 import sys
 import time
 
-from harness import BUILD_DIRECTORY, NO_REPLY, Cluster, run_reproduction
+from harness import NO_REPLY, Cluster, compile_program, run_reproduction
 
 OBSERVATION_TIME_S = 11
 
@@ -37,33 +37,9 @@ int main(int, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program = cluster.directory / "client"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            "-x",
-            "c++",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def reproduce():
     with Cluster(3) as cluster:
-        program = compile_client(cluster)
+        program = compile_program(cluster.directory / "client", CLIENT_SOURCE)
         holder, reader, waiter, prober = (cluster.connect(node_id) for node_id in (0, 2, 2, 0))
         holder.acquire_lock("table", "PR")
         converter = cluster.start_process(

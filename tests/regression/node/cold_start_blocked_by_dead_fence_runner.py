@@ -11,7 +11,8 @@ run (fence_timeout_ms = 2000, plus 2 s), fence node 0, and grant a lock.
 import sys
 import time
 
-from harness import Cluster, run_reproduction, wait_until
+from harness import run_reproduction, wait_until
+from operator_fixture import AgentCluster, configure_fence_agents
 
 IS_CONTROL = "--control" in sys.argv
 START_TIMEOUT_S = 45
@@ -21,34 +22,6 @@ echo "start $action $target" >> "$log_file"
 [ "$action" = off ] && sleep 1
 echo "end $action $target" >> "$log_file"
 """
-
-
-class AgentCluster(Cluster):
-    def wait_until_healthy(self, timeout_s=20):
-        """Opens no node socket, since a node rejoins only after its previous incarnation's clients
-        have exited."""
-        assert wait_until(
-            lambda: self.run_operator_command("status").returncode == 0, timeout_s
-        ), "unhealthy cluster"
-
-
-def configure_fence_agents(cluster):
-    agent_path = cluster.directory / "agent"
-    agent_path.write_text(AGENT_SOURCE)
-    agent_path.chmod(0o755)
-    for node_id in range(cluster.node_count):
-        (cluster.directory / f"{node_id}.fence").write_text(
-            f"target={node_id}\nlog_file={cluster.directory}/agent.log\n"
-        )
-    for config_path in cluster.directory.glob("config-*.toml"):
-        text = config_path.read_text()
-        for node_id in range(cluster.node_count):
-            settings = (
-                f'fence_agent = "{agent_path}"\nfence_options_file ='
-                f' "{node_id}.fence"\nfence_timeout_ms = 2000\n'
-            )
-            text = text.replace(f"\nid = {node_id}\n", f"\nid = {node_id}\n{settings}")
-        config_path.write_text(text)
 
 
 def can_lock(cluster, node_id):
@@ -62,7 +35,7 @@ def can_lock(cluster, node_id):
 
 def reproduce():
     cluster = AgentCluster(2)
-    configure_fence_agents(cluster)
+    configure_fence_agents(cluster, AGENT_SOURCE, "fence_timeout_ms = 2000\n")
     with cluster:
         if IS_CONTROL:
             cluster.pause_node(0)

@@ -8,13 +8,12 @@ must stay a member. The run needs about 6 GiB of memory.
 --control submits no write, and keeps the pause.
 """
 
-import select
 import signal
-import subprocess
 import sys
 import time
 
 import harness
+from client_program import LibraryClient
 
 IS_CONTROL = "--control" in sys.argv
 CLIENT_SOURCE = r"""
@@ -81,55 +80,9 @@ int main(int, char** arguments) {
 """
 
 
-class LibraryClient:
-    """Compiles CLIENT_SOURCE, and runs it with `arguments` in the directory of `cluster`."""
-
-    def __init__(self, cluster, *arguments):
-        program = cluster.directory / "client"
-        library_directory = harness.BUILD_DIRECTORY / "lib"
-        if not program.exists():
-            subprocess.run(
-                [
-                    "c++",
-                    "-std=c++20",
-                    "-O1",
-                    "-x",
-                    "c++",
-                    "-",
-                    "-Iinclude",
-                    f"-L{library_directory}",
-                    f"-Wl,-rpath,{library_directory}",
-                    "-linterlock",
-                    "-pthread",
-                    "-o",
-                    program,
-                ],
-                input=CLIENT_SOURCE.encode(),
-                check=True,
-            )
-        self.process = cluster.start_process(
-            "client", program, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
-        )
-
-    def read_step(self, timeout_s=30):
-        assert select.select([self.process.stdout], [], [], timeout_s)[
-            0
-        ], f"no output within timeout_s={timeout_s}"
-        line = self.process.stdout.readline().decode().strip()
-        assert line and not line.startswith("SETUP_ERROR"), f"the client failed: {line!r}"
-        return line
-
-    def start_next_step(self):
-        self.process.stdin.write(b"\n")
-
-    def run_next_step(self):
-        self.start_next_step()
-        return self.read_step()
-
-
 def check_membership():
     with harness.Cluster(3) as cluster:
-        client = LibraryClient(cluster, IS_CONTROL)
+        client = LibraryClient(cluster, CLIENT_SOURCE, IS_CONTROL)
         client.read_step(90)
         cluster.disk.send_signal(signal.SIGSTOP)
         time.sleep(0.05)

@@ -15,7 +15,8 @@ import signal
 import sys
 import time
 
-from harness import Cluster, run_reproduction, wait_until
+from harness import run_reproduction, wait_until
+from operator_fixture import AgentCluster, configure_fence_agents
 
 IS_CONTROL = "--control" in sys.argv
 REJOIN_TIMEOUT_S = float(sys.argv[sys.argv.index("--wait") + 1]) if "--wait" in sys.argv else 95
@@ -25,31 +26,6 @@ echo "start $action $target" >> "$log_file"
 [ "$action" = off ] && sleep 3
 echo "end $action $target" >> "$log_file"
 """
-
-
-class AgentCluster(Cluster):
-    def wait_until_healthy(self, timeout_s=20):
-        """Opens no node socket, since a node rejoins only after its previous incarnation's clients
-        have exited."""
-        assert wait_until(
-            lambda: self.run_operator_command("status").returncode == 0, timeout_s
-        ), "unhealthy cluster"
-
-
-def configure_fence_agents(cluster):
-    agent_path = cluster.directory / "agent"
-    agent_path.write_text(AGENT_SOURCE)
-    agent_path.chmod(0o755)
-    for node_id in range(cluster.node_count):
-        (cluster.directory / f"{node_id}.fence").write_text(
-            f"target={node_id}\nlog_file={cluster.directory}/agent.log\n"
-        )
-    for config_path in cluster.directory.glob("config-*.toml"):
-        text = config_path.read_text()
-        for node_id in range(cluster.node_count):
-            settings = f'fence_agent = "{agent_path}"\nfence_options_file = "{node_id}.fence"\n'
-            text = text.replace(f"\nid = {node_id}\n", f"\nid = {node_id}\n{settings}")
-        config_path.write_text(text)
 
 
 def can_lock(cluster, node_id):
@@ -67,7 +43,7 @@ def can_lock(cluster, node_id):
 
 def reproduce():
     cluster = AgentCluster(3)
-    configure_fence_agents(cluster)
+    configure_fence_agents(cluster, AGENT_SOURCE)
     with cluster:
         assert cluster.run_operator_command("evict", 2).returncode == 0
         assert wait_until(

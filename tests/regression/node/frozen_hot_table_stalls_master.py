@@ -15,7 +15,7 @@ import subprocess
 import sys
 import time
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction, start_thread
+from harness import Cluster, compile_program, run_reproduction, start_thread
 
 FAILED_NODE_ID = 7
 SURVIVOR_IDS = range(FAILED_NODE_ID)
@@ -50,34 +50,9 @@ int main(int, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program = cluster.directory / "client"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            "-O1",
-            "-x",
-            "c++",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def reproduce():
     with Cluster(FAILED_NODE_ID + 1, extra_config=CONFIG) as cluster:
-        program = compile_client(cluster)
+        program = compile_program(cluster.directory / "client", CLIENT_SOURCE, "-O1")
         probes = [cluster.connect(node_id) for node_id in SURVIVOR_IDS]
         index_build = cluster.connect(0)
         index_build.acquire_lock(TABLE_NAME, "PR")

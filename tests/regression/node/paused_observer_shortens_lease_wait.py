@@ -11,16 +11,14 @@ loop, so the script repeats the trial.
 --all runs every trial, instead of stopping at the first early grant.
 """
 
-import contextlib
 import shutil
-import socket
 import sys
-import threading
 import time
 
 import harness
 from client_program import ClientProcess, compile_client
 from harness import Cluster, run_reproduction
+from link_fixture import PausableProxy
 
 DURATION_S = 90
 LOAD_SOURCE = r"""
@@ -53,21 +51,6 @@ int main(int, char** arguments) {
   }
 }
 """
-
-
-class PausableProxy(harness.DelayProxy):
-    def __init__(self, target_port):
-        self.is_forwarding = threading.Event()
-        self.is_forwarding.set()
-        super().__init__(target_port)
-
-    def write_chunks(self, destination, chunks):
-        with contextlib.suppress(OSError):
-            while chunk := chunks.get():
-                time.sleep(max(0, chunk[0] - time.monotonic()))
-                self.is_forwarding.wait()
-                destination.sendall(chunk[1])
-            destination.shutdown(socket.SHUT_RDWR)
 
 
 def measure_overlap_ms(program):

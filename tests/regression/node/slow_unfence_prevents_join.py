@@ -11,7 +11,8 @@ does.
 import sys
 import time
 
-from harness import Cluster, run_reproduction, wait_until
+from harness import run_reproduction, wait_until
+from operator_fixture import AgentCluster, configure_fence_agents
 
 UNFENCE_DURATION_S = 20 if "--control" in sys.argv else 35
 AGENT_SOURCE = """#!/bin/sh
@@ -22,34 +23,9 @@ echo "end $action $target" >> "$directory/agent.log"
 """
 
 
-class AgentCluster(Cluster):
-    def wait_until_healthy(self, timeout_s=20):
-        """Opens no node socket, since a node rejoins only after its previous incarnation's clients
-        have exited."""
-        assert wait_until(
-            lambda: self.run_operator_command("status").returncode == 0, timeout_s
-        ), "unhealthy cluster"
-
-
-def configure_fence_agents(cluster):
-    agent_path = cluster.directory / "agent"
-    agent_path.write_text(AGENT_SOURCE)
-    agent_path.chmod(0o755)
-    for node_id in range(cluster.node_count):
-        (cluster.directory / f"{node_id}.fence").write_text(
-            f"target={node_id}\ndirectory={cluster.directory}\n"
-        )
-    for config_path in cluster.directory.glob("config-*.toml"):
-        text = config_path.read_text()
-        for node_id in range(cluster.node_count):
-            settings = f'fence_agent = "{agent_path}"\nfence_options_file = "{node_id}.fence"\n'
-            text = text.replace(f"\nid = {node_id}\n", f"\nid = {node_id}\n{settings}")
-        config_path.write_text(text)
-
-
 def reproduce():
     cluster = AgentCluster(2)
-    configure_fence_agents(cluster)
+    configure_fence_agents(cluster, AGENT_SOURCE)
     with cluster:
         (cluster.directory / "agent.log").write_text("")
         (cluster.directory / "duration").write_text(str(UNFENCE_DURATION_S))

@@ -19,7 +19,7 @@ from pathlib import Path
 
 import harness
 from harness import Cluster, run_reproduction
-from paused_observer_shortens_lease_wait import PausableProxy
+from link_fixture import PausableProxy
 
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
 WAIT_ALL_THREADS = 0x40000000

@@ -10,9 +10,8 @@ holder runs. --control uses en_US.
 import os
 import subprocess
 
-from harness import run_reproduction, wait_until
-from operator_fixture import (
-    IS_CONTROL, FenceAgentCluster, compile_program, exchange_line, run_command)
+from harness import compile_program, run_reproduction, wait_until
+from operator_fixture import IS_CONTROL, FenceAgentCluster, exchange_line, run_command
 
 APPLICATION_SOURCE = r"""
 #include <interlock/interlock.hpp>
@@ -30,7 +29,7 @@ int main(int, char** arguments) {
 def open_node_in_locale():
     locale_name = "en_US" if IS_CONTROL else "fr_FR"
     cluster = FenceAgentCluster(2)
-    program = compile_program(cluster, APPLICATION_SOURCE)
+    program = compile_program(cluster.directory / "application", APPLICATION_SOURCE)
     run_command(
         "localedef", "-i", locale_name, "-f", "UTF-8", cluster.directory / f"{locale_name}.UTF-8")
     with cluster:

@@ -10,7 +10,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 TRIAL_COUNT = 20
 
@@ -34,22 +34,8 @@ def is_second_granted_first(cluster, program, holder, name):
 
 def reproduce_reordering():
     with Cluster(3) as cluster:
-        program = cluster.directory / "prefetch_changes_order"
-        library_directory = BUILD_DIRECTORY / "lib"
-        subprocess.run(
-            [
-                "c++",
-                "-std=c++20",
-                Path(__file__).with_suffix(".cpp"),
-                "-Iinclude",
-                f"-L{library_directory}",
-                f"-Wl,-rpath,{library_directory}",
-                "-linterlock",
-                "-o",
-                program,
-            ],
-            check=True,
-        )
+        program = compile_program(cluster.directory / "prefetch_changes_order",
+                                  Path(__file__).with_suffix(".cpp"))
         holder = cluster.connect(1)
         reordered_count = sum(
             is_second_granted_first(cluster, program, holder, f"seat/{index}")

@@ -11,7 +11,7 @@ Trigger: prefetch_lock(name, EX) precedes request A.
 import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
+from harness import Cluster, compile_program, run_reproduction
 
 TRIAL_COUNT = 100
 
@@ -57,36 +57,11 @@ int main(int, char** arguments) {
 """
 
 
-def compile_client(cluster):
-    program = cluster.directory / "client"
-    library_directory = BUILD_DIRECTORY / "lib"
-    subprocess.run(
-        [
-            "c++",
-            "-std=c++20",
-            "-O1",
-            "-x",
-            "c++",
-            "-",
-            "-Iinclude",
-            f"-L{library_directory}",
-            f"-Wl,-rpath,{library_directory}",
-            "-linterlock",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=CLIENT_SOURCE.encode(),
-        check=True,
-    )
-    return program
-
-
 def reproduce():
     with Cluster(3) as cluster:
         client = cluster.start_process(
             "client",
-            compile_client(cluster),
+            compile_program(cluster.directory / "client", CLIENT_SOURCE, "-O1"),
             cluster.directory / "node-0.sock",
             cluster.directory / "node-1.sock",
             TRIAL_COUNT,

@@ -7,15 +7,15 @@ million do on a fast link. --control omits that delay. Needs nft and a private n
 
 import sys
 
-from deadlock.conversion_deadlock_waits_for_resolver import SlowLinkCluster
 from harness import encode_command, run_reproduction
+from link_fixture import SlowLinkCluster
 
 ORPHAN_COUNT = 40_000
 BATCH_SIZE = 1000
 
 
 def purge_orphans():
-    with SlowLinkCluster("") as cluster:
+    with SlowLinkCluster(3, linked_ids=(0, 1)) as cluster:
         owner = cluster.connect(1)
         for start in range(0, ORPHAN_COUNT, BATCH_SIZE):
             owner.socket.sendall(b"".join(
@@ -24,7 +24,7 @@ def purge_orphans():
             assert all(owner.read_push()[0] == "granted" for _ in range(BATCH_SIZE))
         owner.replies.clear()
         assert owner.execute("TXN.END", "ORPHAN") == ORPHAN_COUNT
-        for proxy in cluster.proxies:
+        for proxy in cluster.proxies.values():
             proxy.round_trip_s = 0 if "--control" in sys.argv else 0.04
         purge = cluster.run_operator_command("purge", "--prefix", "row/")
         actual = (purge.returncode, purge.stdout, len(cluster.connect(2).execute("ORPHAN.LIST")))
