@@ -1,0 +1,151 @@
+# Journal
+
+Each entry has one design decision: the problem, the options with their numbers, the failures and the wrong guesses. An entry describes the code of
+its time. [The manual](../docs/README.md) describes today's. A *record* has measurements or findings, and decides nothing.
+
+[`bugs/`](bugs) has the cause, the fix and the test of each bug, under its ID.
+
+## Locks and the engine
+
+| Entry | Status |
+|---|---|
+| [The baseline](baseline.md) | Record |
+| [Placement of masters](placement.md) | In force |
+| [Delegation](delegation.md) | In force |
+| [Upgrade rights](upgrade-rights.md) | In force |
+| [The fast path for delegated locks](fast-path.md) | In force |
+| [Compatible requests are granted on arrival](compatible-requests.md) | In force |
+| [Read-ahead for scans](read-ahead.md) | Removed; `prefetch_lock` remains |
+| [Taking a conversion back](withdrawn-conversions.md) | In force |
+| [Savepoints](savepoints.md) | In force |
+| [Fencing tokens](fencing-tokens.md) | In force |
+| [The holders and waiters of one resource](resource-query.md) | In force |
+| [One rule for value blocks](value-rule.md) | In force |
+| [Lasting invalidation](lasting-invalidation.md) | Replaced by [One rule for value blocks](value-rule.md) |
+| [Value blocks in a graceful leave](value-handover.md) | Replaced by [One rule for value blocks](value-rule.md) |
+| [Value blocks through a wrong demotion](values-through-demotion.md) | Replaced by [One rule for value blocks](value-rule.md) |
+| [The structure of the requester](requester-structure.md) | In force |
+| [Memory layout](memory-layout.md) | In force |
+| [Returning memory after a burst](memory-return.md) | In force |
+| [Operations that grow with their input](slicing.md) | In force |
+
+## Deadlocks
+
+| Entry | Status |
+|---|---|
+| [Deadlock detection](deadlock-detection.md) | In force; later entries replaced its batches and its resolver |
+| [Dense deadlocks, the job thread, and the victim cost](deadlock-dense.md) | In force; [Victim selection without a pass per batch](deadlock-selection.md) replaced its passes |
+| [Victim selection without a pass per batch](deadlock-selection.md) | In force |
+| [Replacing a slow resolver](deadlock-election.md) | In force |
+| [Other transactions while 5,000 cycles close](deadlock-pacing.md) | In force |
+| [Cycles through a slow member](deadlock-slow-member.md) | In force |
+| [The 2 s deadlock bound on slow machines](deadlock-bound.md) | In force |
+| [The hottest train](hottest-train.md) | In force |
+
+## Load
+
+| Entry | Status |
+|---|---|
+| [Admission](admission.md) | In force |
+| [Where admission loses, and why](admission-losses.md) | Record |
+| [Admission on two workloads that it was not designed for](admission-unseen-workloads.md) | Record |
+| [Load control](load-control.md) | Replaced by [Admission](admission.md) |
+| [Overload](overload.md) | In force; [Admission](admission.md) replaced its gate |
+| [Hot tables](hot-table.md) | In force |
+| [A node that its own sessions starve](starvation.md) | In force |
+
+## Failures and recovery
+
+| Entry | Status |
+|---|---|
+| [Membership on the shared disk](membership.md) | In force |
+| [Leases: evicting a node that cannot keep one, and overlapping the wait](lease-lapses.md) | In force |
+| [Failures of the path to the disk](disk-path-failures.md) | In force |
+| [Refused I/O, and the steps of a leave](leave.md) | In force |
+| [Rebuild](rebuild.md) | In force |
+| [Takeover](takeover.md) | In force |
+| [Order across a takeover](takeover-order.md) | In force |
+| [When to demote and promote](demotion-policy.md) | In force |
+| [Restoring requested names first](restore-on-demand.md) | In force |
+| [A second fault during a recovery](second-fault.md) | In force |
+| [Indirect waits in a long recovery](indirect-waits.md) | In force |
+| [Persistent locks, early release and failing fast](retained-lock-api.md) | In force |
+| [Orphan locks](orphan-locks.md) | In force |
+| [Fence agents](fence-agents.md) | In force |
+| [Recovery in the ticketing example](ticketing-recovery.md) | In force |
+
+## The shared disk
+
+| Entry | Status |
+|---|---|
+| [The block-file service](disk-service.md) | In force |
+| [Keys, ciphers and addresses of the disk connection](disk-tls.md) | In force |
+| [When a flush must fail](lost-writes.md) | In force |
+| [Telling the current image from its copies](image-identity.md) | In force |
+| [Backups and restores](restore.md) | In force |
+
+## Threads and the network
+
+| Entry | Status |
+|---|---|
+| [Threads](threads.md) | Replaced by [Sessions and the engine thread](sessions.md), apart from the TLS records |
+| [Sessions and the engine thread](sessions.md) | In force; [Spinning and waking](spinning.md) replaced its spin policy |
+| [Spinning and waking](spinning.md) | In force |
+| [Thousands of blocking sessions under load](wake-order.md) | In force |
+| [The send thread](send-thread.md) | In force |
+| [Requests per engine thread](engine-throughput.md) | In force |
+| [The engine's instructions per attempt](engine-instructions.md) | In force |
+| [Engine shards](engine-shards.md) | Rejected: one engine per node |
+| [Link-time optimization](link-time-optimization.md) | Reversed for the request path by [The engine's instructions per attempt](engine-instructions.md) |
+| [Transport](transport.md) | In force |
+| [The TLS library of peer connections](tls-library.md) | Rejected: peers keep OpenSSL and Nettle |
+| [Batching](batching.md) | In force |
+| [Extensible encodings](versions.md) | In force |
+
+## Clients and operators
+
+| Entry | Status |
+|---|---|
+| [What a process-per-session database lacked](attached-processes.md) | In force |
+| [An attached process whose node has another clock, dies or hangs](attached-node-failures.md) | In force |
+| [The node socket](node-socket.md) | In force |
+| [Thousands of unpipelined clients](socket-threads.md) | In force |
+| [Pipelines and the engine's thread](socket-hand-overs.md) | In force |
+| [Guarded writes, and work on millions of locks](guarded-writes.md) | In force |
+| [The Python client under interruption](python-client.md) | In force |
+| [The operator endpoint](operator-endpoint.md) | In force |
+| [Ending one session](terminate.md) | In force |
+| [The wait history](wait-history.md) | In force |
+
+## SQLite
+
+| Entry | Status |
+|---|---|
+| [Concurrent writers under an unmodified SQLite](sqlite-concurrency.md) | In force |
+| [The SQLite extension's redo log](sqlite-log.md) | In force |
+| [The speed of a SQLite commit](sqlite-speed.md) | In force |
+
+## Tests
+
+| Entry | Status |
+|---|---|
+| [The simulator](simulator.md) | In force |
+| [The fault suite on real processes](fault-suite.md) | In force |
+| [History checker](history-checker.md) | In force |
+| [The independent audit](audit.md) | In force |
+| [Random API calls against a model](api-model-test.md) | In force |
+| [Fuzzing](fuzzing.md) | In force |
+| [Checking the SQLite extension from outside](sqlite-checks.md) | In force |
+| [The time of scripts/test](test-time.md) | In force |
+| [Review of the code and its assumptions](review.md) | Record |
+
+## Measurements
+
+| Entry | Status |
+|---|---|
+| [How the benchmark measures](benchmark-method.md) | In force |
+| [Session models in the benchmark](session-models.md) | In force |
+| [From 8 to 64 nodes](cluster-size.md) | Record |
+| [Measurements of commit abe284a](measurements-abe284a.md) | Record |
+| [Measurements of commit 89dadcf](measurements-89dadcf.md) | Record |
+| [Measurements of version 0.2.0](measurements-0.2.0.md) | Record |
