@@ -14,6 +14,7 @@ from sqlite_checks.growth import check_growth
 from sqlite_checks.history_checker import Transaction, check_history
 from sqlite_checks.kill_campaign import run_campaign
 from sqlite_checks.list_append import check_serializability
+from sqlite_checks.read_faults import find_violation
 from sqlite_checks.report import Report
 from sqlite_checks.sale_audit import audit_database
 from support.cluster import BINARY, REPOSITORY
@@ -109,6 +110,33 @@ def test_databases_match_the_reported_outcome_under_io_faults(mode):
     assert result.returncode == 0, result.stdout
     for code in ("OK", "FULL", "IOERR_FSYNC"):
         assert f"transactions with SQLITE_{code}\n" in result.stdout
+
+
+def test_no_failed_read_gives_a_wrong_result():
+    """It needs a new process, which has not loaded the extension."""
+    result = subprocess.run([REPOSITORY / "scripts/check-sqlite", "read-faults", "--seeds=1",
+                             "--nodes=2", "--cases=20"], stdout=subprocess.PIPE, text=True)
+    assert result.returncode == 0, result.stdout
+    for code in ("IOERR_READ", "ABORT", "INTERRUPT"):
+        assert f"programs with SQLITE_{code}\n" in result.stdout
+
+
+def make_error(code_name):
+    error = sqlite3.DatabaseError()
+    error.sqlite_errorname = code_name
+    return error
+
+
+@pytest.mark.parametrize("results, content, expected", [
+    ([[1], [2], None], "new", None),
+    ([[1], make_error("SQLITE_IOERR"), None], "old", None),
+    ([[1], [], None], "new", "wrong result"),
+    ([[1], [2], None], "old", "confirmed transaction lost"),
+    ([[1], make_error("SQLITE_CORRUPT_VTAB"), None], "old", "failure reported as damage"),
+    ([make_error("SQLITE_IOERR"), [2], None], "old", "statement succeeds after a failure"),
+    ([[1], make_error("SQLITE_ABORT"), None], "partial", "failed transaction stored")])
+def test_read_fault_checker_finds_violation(results, content, expected):
+    assert find_violation(results, [[1], [2], None], content, "old", "new") == expected
 
 
 def test_comparison_finds_an_ignored_rollback(cluster):

@@ -7,10 +7,11 @@ import sqlite3
 import pytest
 
 from support.cluster import TOLERANT_TIMING
-from support.sqlite import connect_uri, get_mode_parameter, get_uri, query_value
+from support.sqlite import connect_uri, get_local_uri, get_mode_parameter, get_uri, query_value
 from support.sqlite_fixtures import (  # noqa: F401
-    assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
-    insert_rows, limit_file_size, make_connector, start_small_cluster)
+    assert_disabled, assert_intact, both_modes, concurrent_mode, create_counters, expect_code,
+    get_default_mode, insert_rows, limit_file_size, make_connector, make_opener,
+    start_small_cluster)
 from support.waiting import wait_until
 
 # Python cannot load a library that needs a sanitizer's runtime.
@@ -21,19 +22,10 @@ pytestmark = pytest.mark.release_only
 def attach_to_local_file(connect, cluster, name, tmp_path):
     """A connection to a local file, with the test's database attached as `shared`."""
     create_counters(connect(), "a")
-    with contextlib.closing(connect_uri(f"file:{tmp_path}/local.db")) as local:
+    with contextlib.closing(connect_uri(get_local_uri(tmp_path / "local.db"))) as local:
         create_counters(local, "b")
         local.execute("ATTACH ? AS shared", (get_uri(cluster, 1, name),))
         yield local
-
-
-@pytest.fixture(name="memory")
-def attach_to_memory_database(connect, cluster, name):
-    """The same with a `main` in memory."""
-    create_counters(connect(), "a")
-    with contextlib.closing(connect_uri(":memory:")) as memory:
-        memory.execute("ATTACH ? AS shared", (get_uri(cluster, 1, name),))
-        yield memory
 
 
 @both_modes
@@ -49,31 +41,35 @@ def test_each_attempt_at_a_first_commit_reports_its_error(connect, tmp_path):
     assert query_value(connection, "SELECT name FROM sqlite_schema") == "c"
 
 
-@pytest.mark.parametrize("main, pragma, reset", [
-    ("memory", "locking_mode=EXCLUSIVE", "locking_mode=NORMAL"),
-    ("memory", "journal_mode=OFF", "journal_mode=DELETE"),
-    ("local", "journal_mode=OFF", "journal_mode=DELETE")])
-def test_unqualified_pragma_inside_a_transaction_fails_the_commit(connect, request, main, pragma,
-                                                                  reset):
-    connection = request.getfixturevalue(main)
-    connection.executescript(f"BEGIN; SELECT * FROM a; PRAGMA {pragma}; UPDATE a SET n = 1")
-    with expect_code(sqlite3.SQLITE_IOERR):
-        connection.execute("COMMIT")
-    connect().execute("UPDATE a SET n = n + 2")
-    connection.execute(f"PRAGMA {reset}")
-    with contextlib.suppress(sqlite3.OperationalError):  # SQLite unlocks at the next access.
-        connection.execute("SELECT * FROM a").fetchall()
-    connection.execute("UPDATE a SET n = n + 4")
-    assert query_value(connect(), "SELECT n FROM a") == 6
+@pytest.mark.bug("SQL-7")
+@pytest.mark.parametrize("pragma", ["locking_mode=EXCLUSIVE", "journal_mode=OFF"])
+@pytest.mark.parametrize("script", ["", "BEGIN; SELECT * FROM a", "BEGIN IMMEDIATE"])
+def test_unqualified_pragma_is_refused_by_a_local_main(connect, local, script, pragma):
+    local.executescript(script)
+    with pytest.raises(sqlite3.OperationalError, match=f"does not support PRAGMA {pragma}: "):
+        local.execute(f"PRAGMA {pragma}")
+    local.executescript("BEGIN; UPDATE a SET n = 100; ROLLBACK; UPDATE a SET n = n + 1")
+    connect(timeout=0).execute("UPDATE a SET n = n + 2")
+    assert query_value(local, "SELECT n FROM a") == 3
 
 
-def test_exclusive_mode_that_an_authorizer_hides_loses_no_commit(connect, local):
-    local.execute("PRAGMA locking_mode=EXCLUSIVE")
-    local.set_authorizer(lambda action, *_: sqlite3.SQLITE_DENY * (action == sqlite3.SQLITE_PRAGMA))
-    local.execute("UPDATE a SET n = 1")
-    with expect_code(sqlite3.SQLITE_IOERR):
-        local.execute("UPDATE a SET n = 2")
-    assert query_value(connect(), "SELECT n FROM a") == 1
+@pytest.mark.bug("SQL-7")
+@pytest.mark.parametrize("main", [":memory:", "", "file:{}/main.db", "file:/main?vfs=memdb",
+                                  "file::memory:?vfs=interlock-local"],
+                         ids=["memory", "temporary", "local", "memdb", "memory-with-vfs"])
+def test_main_that_hides_its_pragmas_is_refused(connect, cluster, name, open_uri, tmp_path, capfd,
+                                                main):
+    """The refusal leaves the connection's transaction as it was."""
+    create_counters(connect(), "a")
+    connection = open_uri(main.format(tmp_path))
+    connection.executescript("PRAGMA locking_mode=EXCLUSIVE; BEGIN; CREATE TABLE b AS SELECT 1")
+    with expect_code(sqlite3.SQLITE_CANTOPEN):
+        connection.execute("ATTACH ? AS shared", (get_uri(cluster, 1, name),))
+    assert "vfs=interlock-local" in capfd.readouterr().err
+    connect(timeout=0).execute("UPDATE a SET n = 1")
+    connection.execute("COMMIT")
+    connection.execute("VACUUM INTO ?", (get_uri(cluster, 1, name + "-copy"),))
+    assert query_value(connect(suffix="-copy"), "SELECT * FROM b") == 1
 
 
 @pytest.mark.parametrize("begin", ["IMMEDIATE", "EXCLUSIVE"])
@@ -117,13 +113,13 @@ def test_conflict_in_one_database_prevents_the_commit_of_another(connect, cluste
         first.execute("SELECT count(*) FROM t")
     with expect_code(sqlite3.SQLITE_IOERR):
         first.execute("COMMIT")
-    assert query_value(first, "SELECT n FROM b") == 0
+    assert query_value(connect(suffix="-other"), "SELECT n FROM b") == 0
 
 
 @pytest.mark.parametrize("mode, statement", [("default", "COMMIT"), ("concurrent", "COMMIT"),
                                              ("concurrent", "SELECT * FROM c"),
                                              ("concurrent", "PRAGMA page_count")])
-def test_transaction_fails_after_the_node_of_another_database_stops(create_cluster, mode,
+def test_transaction_fails_after_the_node_of_another_database_stops(create_cluster, open_uri, mode,
                                                                     statement):
     cluster = create_cluster(2).start()
     parameter = get_mode_parameter(mode, 0)
@@ -135,7 +131,8 @@ def test_transaction_fails_after_the_node_of_another_database_stops(create_clust
         cluster.wait_for_members([0])
         with expect_code(sqlite3.SQLITE_IOERR):
             connection.execute(statement)
-        assert query_value(connection, "SELECT n FROM a") == 0
+        assert_disabled(connection)
+    assert query_value(open_uri(get_uri(cluster, 0, "db")), "SELECT n FROM a") == 0
 
 
 def test_shared_cache_keeps_a_local_file_of_the_same_name_apart(connect, name, tmp_path,
@@ -172,11 +169,11 @@ def test_shrinking_commit_is_reversed_after_a_later_file_fails(connect, cluster,
     for table in "ab":
         insert_rows(observer, table, 80, 3000)
     expected = list(observer.iterdump())
-    with contextlib.closing(connect_uri(f"file:{tmp_path}/empty.db")) as connection:
+    with contextlib.closing(connect_uri(get_local_uri(tmp_path / "empty.db"))) as connection:
         connection.execute("ATTACH ? AS shared",
                            (get_uri(cluster, 0, name) + get_mode_parameter(mode, 0),))
         connection.execute("ATTACH ? AS later", (str(tmp_path / "later.db"),))
-        connection.executescript("PRAGMA later.journal_mode=OFF; PRAGMA cache_spill=OFF;"
+        connection.executescript("PRAGMA later.journal_mode=WAL; PRAGMA cache_spill=OFF;"
                                  "CREATE TABLE later.t(body)")
         cursor = connection.execute("SELECT id FROM b WHERE ?", (has_open_cursor,))
         connection.executescript(
@@ -243,11 +240,11 @@ def test_running_transaction_commits_while_its_node_leaves(create_cluster, mode)
 
 
 @pytest.mark.parametrize("pragma", ["journal_mode=DELETE", "journal_mode=MEMORY",
-                                    "journal_mode=OFF", "journal_mode=WAL",
-                                    "locking_mode=EXCLUSIVE"])
-def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, tmp_path, pragma):
+                                    "journal_mode=WAL"])
+def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, open_uri, tmp_path,
+                                                                pragma):
     cluster = create_cluster(2).start()
-    with contextlib.closing(connect_uri(f"file:{tmp_path}/local.db")) as connection:
+    with contextlib.closing(connect_uri(get_local_uri(tmp_path / "local.db"))) as connection:
         connection.execute(f"PRAGMA main.{pragma}").fetchall()
         connection.execute("ATTACH ? AS shared", (get_uri(cluster, 1, "db"),))
         create_counters(connection, "a", "shared.b")
@@ -256,7 +253,8 @@ def test_local_commit_fails_after_the_loss_of_shared_read_locks(create_cluster, 
         cluster.wait_for_members([0])
         with expect_code(sqlite3.SQLITE_IOERR):
             connection.execute("COMMIT")
-        assert query_value(connection, "SELECT n FROM a") == 0
+        assert_disabled(connection)
+    assert query_value(open_uri(f"file:{tmp_path}/local.db"), "SELECT n FROM a") == 0
 
 
 def test_commit_is_reversed_on_a_full_disk(create_cluster, tmp_path, monkeypatch):
@@ -283,7 +281,7 @@ def test_new_local_file_is_a_change_without_cache_spill(connect, tmp_path):
     assert query_value(connection, "SELECT n FROM a") == 0
 
 
-def test_failed_page_count_ends_the_transaction(connect, monkeypatch):
+def test_failed_page_count_disables_the_connection(connect, monkeypatch):
     connection = connect()
     create_counters(connection, "a")
     connection.execute("CREATE TABLE t AS SELECT zeroblob(9000000)")
@@ -292,8 +290,10 @@ def test_failed_page_count_ends_the_transaction(connect, monkeypatch):
     assert query_value(connection, "SELECT * FROM pragma_page_count()") > 2048
     with expect_code(sqlite3.SQLITE_IOERR):
         connection.execute("PRAGMA page_count")
-    assert not connection.in_transaction
-    assert query_value(connection, "SELECT n FROM a") == 0
+    with pytest.raises(sqlite3.OperationalError):
+        connection.commit()
+    assert_disabled(connection)
+    assert query_value(connect(), "SELECT n FROM a") == 0
 
 
 def test_local_wal_file_is_checkpointed(local, tmp_path):
@@ -337,60 +337,42 @@ def test_header_of_an_empty_local_file_is_a_change(connect, tmp_path):
     assert query_value(connection, "PRAGMA local.user_version") == 0
 
 
-@both_modes
+@pytest.mark.bug("SQL-29")
 @pytest.mark.parametrize("is_main", [False, True])
-@pytest.mark.parametrize("cache_spill", ["ON", "OFF"])
-def test_changed_file_without_a_journal_is_refused(connect, cluster, name, tmp_path, mode, is_main,
-                                                   cache_spill):
+@pytest.mark.parametrize("script", ["", "BEGIN IMMEDIATE"])
+def test_local_file_keeps_its_journal(connect, cluster, name, open_uri, tmp_path, is_main, script):
+    """The transaction spills the local cache before it changes the shared database."""
     create_counters(connect(), "a")
-    uris = [get_uri(cluster, 0, name) + get_mode_parameter(mode, 0), f"file:{tmp_path}/local.db"]
+    shared_uri, path = get_uri(cluster, 0, name), tmp_path / "local.db"
+    connection = (open_uri(get_local_uri(path), other=shared_uri) if is_main
+                  else open_uri(shared_uri, other=str(path)))
     schema = "main" if is_main else "other"
-    with contextlib.closing(connect_uri(uris[is_main])) as connection:
-        connection.execute("ATTACH ? AS other", (uris[not is_main],))
-        connection.executescript(
-            f"PRAGMA {schema}.journal_mode=OFF; PRAGMA cache_spill={cache_spill}")
-        create_counters(connection, f"{schema}.b")
-        for table in "ab":
-            connection.executescript(f"BEGIN IMMEDIATE; UPDATE {table} SET n = 1; COMMIT")
-        with expect_code(sqlite3.SQLITE_IOERR):
-            connection.executescript("BEGIN; UPDATE b SET n = 2; UPDATE a SET n = 2; COMMIT")
-        assert connection.execute("SELECT * FROM a, b").fetchall() == [(1, 1)]
-        assert_intact(connection)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="SQL-29: a refusal after a cache spill would corrupt the local file")
-def test_spilled_file_without_a_journal_is_refused(local):
-    local.executescript("PRAGMA main.journal_mode=OFF; PRAGMA main.cache_size=10; BEGIN")
-    insert_rows(local, "t", 100, 3000)
+    insert_rows(connection, f"{schema}.t", 100, 3000)
+    content = path.read_bytes()
+    connection.executescript(f"PRAGMA {schema}.cache_size=10; {script}")
+    with pytest.raises(sqlite3.OperationalError, match="not support PRAGMA journal_mode=OFF"):
+        connection.execute(f"PRAGMA {schema}.journal_mode=OFF")
+    for sql in ("SELECT 1" if script else "BEGIN", "UPDATE t SET value = zeroblob(3000)",
+                "UPDATE a SET n = 1"):
+        connection.execute(sql)
+    assert path.read_bytes() != content
     with expect_code(sqlite3.SQLITE_IOERR):
-        try:
-            local.execute("UPDATE a SET n = 1")
-            local.execute("COMMIT")
-        finally:
-            assert_intact(local)
+        connection.execute("COMMIT")
+    assert path.read_bytes() == content
+    assert query_value(connection, "SELECT n FROM a") == 0
 
 
-def test_refused_release_ends_the_transaction(local):
-    local.executescript(
-        "PRAGMA main.journal_mode=OFF; SAVEPOINT s; UPDATE a SET n = 1; UPDATE b SET n = 1")
+@pytest.mark.parametrize("change", ["UPDATE b SET n = 1", "PRAGMA new.user_version=1"])
+def test_refused_release_beside_a_local_file_disables_the_connection(connect, local, open_uri,
+                                                                     tmp_path, change):
+    local.execute("ATTACH ? AS new", (str(tmp_path / "new.db"),))
+    local.executescript(f"SAVEPOINT s; UPDATE a SET n = 1; {change}")
     with expect_code(sqlite3.SQLITE_IOERR):
         local.execute("RELEASE s")
-    assert not local.in_transaction
-    assert local.execute("SELECT * FROM a, b").fetchall() == [(0, 0)]
-
-
-@pytest.mark.parametrize("main", ["local", pytest.param("memory", marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="SQL-7: no file sees the pragma"))])
-def test_exclusive_mode_inside_a_transaction_is_refused(connect, request, main):
-    connection = request.getfixturevalue(main)
-    connection.executescript("BEGIN; SELECT * FROM a")
-    with expect_code(sqlite3.SQLITE_ERROR):
-        connection.execute("PRAGMA locking_mode=EXCLUSIVE")
-    connection.execute("COMMIT")
-    connection.execute("PRAGMA main.locking_mode=EXCLUSIVE")
-    connect().execute("UPDATE a SET n = 1")
-    assert query_value(connection, "SELECT n FROM a") == 1
+    assert_disabled(local)
+    assert query_value(connect(), "SELECT n FROM a") == 0
+    assert query_value(open_uri(f"file:{tmp_path}/local.db"), "SELECT n FROM b") == 0
+    assert query_value(open_uri(f"file:{tmp_path}/new.db"), "PRAGMA user_version") == 0
 
 
 def test_backup_is_stored_beside_a_transaction_on_an_empty_database(connect, cluster, name):
@@ -419,11 +401,13 @@ def test_conflict_commits_no_later_wal_file(connect, cluster, name, tmp_path):
 
 @concurrent_mode
 @pytest.mark.parametrize("main, code", [("shared", sqlite3.SQLITE_BUSY_SNAPSHOT),
-                                        (":memory:", sqlite3.SQLITE_INTERRUPT)])
-def test_integrity_check_reports_no_conflict_as_damage(connect, cluster, name, main, code):
+                                        ("local", sqlite3.SQLITE_INTERRUPT)])
+def test_integrity_check_reports_no_conflict_as_damage(connect, cluster, name, tmp_path, main,
+                                                       code):
     writer = connect(1)
     create_counters(writer, "a", "b")
-    uri = get_uri(cluster, 0, name + "-main") if main == "shared" else main
+    uri = (get_uri(cluster, 0, name + "-main") if main == "shared"
+           else get_local_uri(tmp_path / "main.db"))
     with contextlib.closing(connect_uri(uri)) as checker:
         checker.execute("ATTACH ? AS other", (get_uri(cluster, 0, name) + "&concurrent=1",))
         checker.executescript("BEGIN; SELECT * FROM a")

@@ -4,7 +4,7 @@ import sqlite3
 
 import pytest
 
-from support.sqlite import get_mode_parameter, get_uri, query_value
+from support.sqlite import get_local_uri, get_mode_parameter, get_uri, query_value
 from support.sqlite_fixtures import (  # noqa: F401
     assert_intact, both_modes, create_counters, expect_code, insert_rows, make_opener,
     start_small_cluster)
@@ -36,7 +36,7 @@ def test_later_commits_finish_the_vacuum(create_cluster, open_uri, tmp_path, mon
         insert_rows(writer, "history", 1, 200_000)
     fill_disk(writer, ["sales"])
     expected = writer.execute("SELECT * FROM sales").fetchall()
-    local_uri = f"file:{tmp_path}/local.db"
+    local_uri = get_local_uri(tmp_path / "local.db")
     create_counters(open_uri(local_uri), "b")
     if schema == "main":
         connection = open_uri(uri, local=local_uri)
@@ -54,19 +54,21 @@ def test_later_commits_finish_the_vacuum(create_cluster, open_uri, tmp_path, mon
     assert_intact(writer)
 
 
-@pytest.mark.parametrize("main, other, pragma", [
-    ("shared", ":memory:", ""), (":memory:", "shared", ""), ("shared", "", ""),
-    ("shared", "local.db", "PRAGMA other.journal_mode=OFF"), ("local.db", "shared", ""),
-    ("local.db", "shared", "PRAGMA main.journal_mode=WAL"),
-    pytest.param("", "shared", "", marks=pytest.mark.xfail(
+@pytest.mark.parametrize("order, pragma", [
+    ("shared memory", ""), ("local memory shared", ""), ("shared temporary", ""),
+    ("shared local", "PRAGMA local.journal_mode=MEMORY"), ("local shared", ""),
+    ("local shared", "PRAGMA main.journal_mode=WAL"),
+    pytest.param("local temporary shared", "", marks=pytest.mark.xfail(
         strict=True, raises=sqlite3.OperationalError,
         reason="SQL-23: the moves cannot be counted after a temporary database's phase one"))])
-def test_table_is_dropped_beside_another_file(create_cluster, open_uri, tmp_path, monkeypatch, main,
-                                              other, pragma):
+def test_table_is_dropped_beside_another_file(create_cluster, open_uri, tmp_path, monkeypatch,
+                                              order, pragma):
     monkeypatch.chdir(tmp_path)
-    uris = {"shared": get_uri(start_small_cluster(create_cluster, "16MiB"), 0, "db")}
-    connection = open_uri(uris.get(main, main), other=uris.get(other, other))
-    schema = "main" if main == "shared" else "other"
+    uris = {"shared": get_uri(start_small_cluster(create_cluster, "16MiB"), 0, "db"),
+            "local": get_local_uri("local.db"), "memory": ":memory:", "temporary": ""}
+    main, *attached = order.split()
+    connection = open_uri(uris[main], **{f"'{key}'": uris[key] for key in attached})
+    schema = "main" if main == "shared" else "shared"
     connection.executescript(f"{pragma}; PRAGMA {schema}.auto_vacuum=FULL")
     insert_rows(connection, f"{schema}.history", 20, 200_000)
     fill_disk(connection, [f"{schema}.sales"])

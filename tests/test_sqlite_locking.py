@@ -7,7 +7,7 @@ import sqlite3
 import pytest
 
 from support.cluster import run_interlock
-from support.sqlite import connect_uri, get_mode_parameter, get_uri, query_value
+from support.sqlite import connect_uri, get_local_uri, get_mode_parameter, get_uri, query_value
 from support.sqlite_fixtures import (  # noqa: F401
     assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
     insert_rows, make_connector)
@@ -135,7 +135,7 @@ def test_serialize_is_complete_or_fails(connect, mode):
 def test_commit_with_a_local_file_changes_both_or_neither(connect, cluster, name, tmp_path, mode,
                                                           begin, journal_mode, expected):
     create_counters(connect(), "shared")
-    with contextlib.closing(connect_uri(f"file:{tmp_path}/local.db")) as local:
+    with contextlib.closing(connect_uri(get_local_uri(tmp_path / "local.db"))) as local:
         local.execute(f"PRAGMA journal_mode={journal_mode}")
         create_counters(local, "local")
         local.execute("ATTACH ? AS s", (get_uri(cluster, 1, name) + get_mode_parameter(mode, 0),))

@@ -13,8 +13,8 @@ import pytest
 from support.cluster import REPOSITORY
 from support.sqlite import connect_uri, get_uri, query_value, run_shell, run_transaction
 from support.sqlite_fixtures import (  # noqa: F401
-    assert_intact, both_modes, concurrent_mode, create_counters, expect_code, get_default_mode,
-    insert_rows, make_connector, set_disk_size, start_small_cluster)
+    assert_disabled, assert_intact, both_modes, concurrent_mode, create_counters, expect_code,
+    get_default_mode, insert_rows, make_connector, set_disk_size, start_small_cluster)
 from support.waiting import wait_until
 
 # Neither program can load a library that needs a sanitizer's runtime.
@@ -454,10 +454,11 @@ def test_close_frees_the_descriptors_of_a_connection_that_another_thread_used(co
         assert len(os.listdir("/proc/self/fd")) <= len(descriptors)
 
 
-def test_connection_continues_after_its_node_restarts(create_cluster):
+def test_only_an_idle_connection_continues_after_its_node_restarts(create_cluster):
     cluster = create_cluster(2).start()
-    with contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as connection:
-        create_counters(connection, "a")
+    with (contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as connection,
+          contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as idle):
+        create_counters(idle, "a")
         connection.executescript("BEGIN; UPDATE a SET n = 100")
         cluster.stop_node(0, signal.SIGKILL)
         with expect_code(sqlite3.SQLITE_IOERR):
@@ -466,7 +467,8 @@ def test_connection_continues_after_its_node_restarts(create_cluster):
         assert run_shell(get_uri(cluster, 1, "db"), "UPDATE a SET n = n + 1;").stderr == ""
         cluster.start_node(0)
         cluster.wait_for_members([0, 1])
-        assert query_value(connection, "SELECT n FROM a") == 1
+        assert_disabled(connection)
+        assert query_value(idle, "SELECT n FROM a") == 1
 
 
 def test_full_disk_loses_nothing_and_space_is_reused(create_cluster):
@@ -533,16 +535,35 @@ def test_running_node_and_open_connection_use_a_grown_disk(create_cluster):
         assert_intact(connection)
 
 
-def test_format_1_is_read(create_cluster):
-    """The fixture is a 2 MiB disk with one row in home frames, and one only in the redo log."""
-    content = gzip.decompress((REPOSITORY / "tests/fixtures/sqlite-format-1.gz").read_bytes())
+def start_cluster_with_content(create_cluster, content):
     cluster = start_small_cluster(create_cluster, "8MiB")
     client = cluster.connect(0)
     client.run_command("DISK.UNGUARDED")
     for offset in range(0, len(content), 1 << 19):
         client.run_command("DISK.WRITE", offset, content[offset:offset + (1 << 19)])
+    return cluster
+
+
+def test_format_1_is_read(create_cluster):
+    """The fixture is a 2 MiB disk with one row in home frames, and one only in the redo log."""
+    content = gzip.decompress((REPOSITORY / "tests/fixtures/sqlite-format-1.gz").read_bytes())
+    cluster = start_cluster_with_content(create_cluster, content)
     with contextlib.closing(connect_uri(get_uri(cluster, 0, "db"))) as connection:
         assert connection.execute("SELECT * FROM t").fetchall() == [
             ("checkpointed", bytes(300_000)), ("logged", bytes(5000))]
         insert_rows(connection, "beyond_the_formatted_size", 1, 2 << 20)
         assert_intact(connection)
+
+
+def test_format_2_is_read(create_cluster):
+    """Release 0.3.2 formatted 2 MiB for 16 databases, and created 20 after the disk had grown."""
+    content = gzip.decompress((REPOSITORY / "tests/fixtures/sqlite-format-2.gz").read_bytes())
+    assert content[12] == 2
+    cluster = start_cluster_with_content(create_cluster, content)
+    for index in range(20):
+        uri = get_uri(cluster, 0, f"db{index}") + "&concurrent=1"
+        with contextlib.closing(connect_uri(uri)) as connection:
+            connection.execute("UPDATE t SET n = n + 100")
+            assert connection.execute("SELECT * FROM t").fetchall() == [
+                (index + 100, bytes(5000 if index else 300_000))]
+            assert_intact(connection)

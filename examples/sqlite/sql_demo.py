@@ -137,13 +137,7 @@ def audit_database(connection: sqlite3.Connection, confirmations: list[tuple[str
 def run_seller(socket_file: Path) -> None:
     os.environ["INTERLOCK_LOG_LEVEL"] = "off"  # The faults cause expected errors.
     with open(socket_file.with_suffix(".sales"), "a", buffering=1, encoding="ascii") as sales:
-        while True:
-            try:
-                connection = sql_seller.connect_database(socket_file)
-            except sqlite3.OperationalError:
-                time.sleep(sql_seller.RECONNECT_DELAY_S)  # The node has not joined yet.
-            else:
-                sql_seller.sell_seats(connection, lambda *sale: print(*sale, file=sales))
+        sql_seller.sell_seats(socket_file, lambda *sale: print(*sale, file=sales))
 
 
 def main() -> int:

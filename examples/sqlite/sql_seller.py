@@ -11,6 +11,9 @@ from pathlib import Path
 TRAIN_COUNT = 500
 SEATS_PER_TRAIN = 200
 RECONNECT_DELAY_S = 0.05
+# After these, only a new connection works.
+FAILURE_CODES = (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_ABORT,
+                 sqlite3.SQLITE_INTERRUPT)
 
 
 def load_extension(library: Path) -> None:
@@ -50,18 +53,29 @@ def sell_seat(connection: sqlite3.Connection, train: int, ticket: str) -> int | 
     return seat
 
 
-def sell_seats(connection: sqlite3.Connection, confirm_sale: Callable[[str, int], None]) -> None:
+def is_conflict(error: sqlite3.OperationalError) -> bool:
+    return (error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_BUSY
+            or error.sqlite_errorcode == sqlite3.SQLITE_IOERR_BLOCKED)
+
+
+def sell_seats(socket_file: Path, confirm_sale: Callable[[str, int], None]) -> None:
     """Sells forever, and calls confirm_sale(ticket, seat) after each commit."""
+    connection = None
     while True:
         ticket = uuid.uuid4().hex[:16]
         try:
+            connection = connection or connect_database(socket_file)
             seat = sell_seat(connection, random.randrange(TRAIN_COUNT), ticket)
         except sqlite3.OperationalError as error:
-            connection.rollback()
-            if error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_IOERR:
-                time.sleep(RECONNECT_DELAY_S)  # The node is down. The next BEGIN attaches again.
-            elif error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY:
+            if connection and is_conflict(error):
+                connection.rollback()
+                continue
+            if connection:
+                connection.close()
+            connection = None
+            if error.sqlite_errorcode & 0xFF not in FAILURE_CODES:
                 raise
+            time.sleep(RECONNECT_DELAY_S)  # The node is down, or has not joined yet.
             continue
         if seat is not None:
             confirm_sale(ticket, seat)

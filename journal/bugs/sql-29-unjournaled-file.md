@@ -1,5 +1,7 @@
 # SQL-29: A commit beside a local file without a journal is not refused
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found while fixing what an independent model's test of the SQLite fixes had reported. A transaction moves rows from a
 shared database to a local file with `journal_mode=OFF`. Its `COMMIT` succeeds, and a kill inside it leaves the rows in neither.
 

@@ -1,5 +1,7 @@
 # SQL-30: COMMIT failed although it had stored a local file
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's review of the fix of SQL-6. The file had `journal_mode=OFF`, and the node of a database that the
 transaction had read stopped before the commit.
 

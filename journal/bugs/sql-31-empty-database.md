@@ -1,5 +1,7 @@
 # SQL-31: A local commit was refused beside an empty shared database
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's review of the fix of SQL-29. After `BEGIN IMMEDIATE`, only a local file with `journal_mode=OFF` changed.
 
 **Cause.** `BEGIN IMMEDIATE` gives an empty file its page 1. Until its phase one, that looks like any other change.

@@ -1,5 +1,7 @@
 # SQL-35: The transaction stayed open after an I/O error in a schema load
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's test of SQLite. The node had stopped, and the first statement after `BEGIN` failed with `SQLITE_IOERR`.
 The manual says that the transaction has then ended. Later inserts succeeded, and were never committed.
 

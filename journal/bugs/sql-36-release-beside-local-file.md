@@ -1,5 +1,7 @@
 # SQL-36: Writes to a local file were lost after a failed RELEASE
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found while fixing [SQL-35](sql-35-failed-schema-load.md). After `SQLITE_IOERR` from the outermost `RELEASE`, the connection stayed
 out of autocommit mode, and statements on a local file did not end that transaction.
 

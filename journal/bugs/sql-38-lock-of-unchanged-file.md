@@ -1,5 +1,7 @@
 # SQL-38: A failed lock of an unchanged file left a local file half written
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's test of [SQL-30](sql-30-failed-unjournaled-commit.md). After `BEGIN IMMEDIATE` and a node restart, `COMMIT`
 failed, and a spilled file with `journal_mode=OFF` had 93 of 100 rows changed.
 

@@ -1,5 +1,7 @@
 # SQL-42: A transaction was rolled back without any error
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by following up two seeds of `scripts/check-sqlite random-sql`. The node stopped inside a transaction on an analyzed database.
 `ALTER TABLE` and Python's `commit()` then succeeded, and nothing was stored.
 

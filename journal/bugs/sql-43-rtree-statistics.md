@@ -1,5 +1,7 @@
 # SQL-43: An R*Tree found no rows and stored none
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by failing each read of many statements in turn, for [SQL-42](sql-42-discarded-statistics-error.md), and by an independent model's test of the clients. After one conflict or node failure, a connection's
 queries by ID returned no row, and its inserts committed nothing. The table had an auxiliary column, and the database was analyzed.
 

@@ -1,5 +1,7 @@
 # SQL-44: FTS4 reported a node failure as damage
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by failing each read of many statements in turn, for [SQL-42](sql-42-discarded-statistics-error.md). The command `integrity-check` of FTS3 and FTS4 returned
 `SQLITE_CORRUPT_VTAB` for an intact table, and the transaction had ended.
 

@@ -1,5 +1,7 @@
 # SQL-45: ROLLBACK failed after an interrupted integrity check
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by failing each read of many statements in turn, for [SQL-42](sql-42-discarded-statistics-error.md). A transaction wrote to an FTS5 table, its node stopped, and
 `PRAGMA integrity_check` was [interrupted](sql-32-integrity-check.md). So was every later statement, until the connection was closed.
 

@@ -1,5 +1,7 @@
 # SQL-46: A repeated transaction overwrote the totals of an FTS5 index
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's test of the clients. A node restarted between two statements, and an insert into an FTS5 table got `SQLITE_IOERR`. The repeated
 transaction stored a row count of 2 instead of 11. Deletions on every connection then reported damage.
 

@@ -1,5 +1,7 @@
 # SQL-47: A connection kept a schema that it had rolled back
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's review of [SQL-46](sql-46-fts5-totals.md). A transaction dropped an index, its node restarted, and the first use of an FTS5 table failed.
 A later insert then left out the index.
 

@@ -1,5 +1,7 @@
 # SQL-7: Unqualified pragmas reached an attached database
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's test of SQLite. With `journal_mode=OFF`, rolled-back rows were stored. With
 `locking_mode=EXCLUSIVE`, a `COMMIT` stored nothing, and an idle connection blocked readers.
 

@@ -1,5 +1,7 @@
 # SQL-8: The transaction stayed open after a failed RELEASE
 
+[Refusals](../sqlite-refusals.md) have replaced this repair, in whole or in part, and ended what it left open.
+
 Found by an independent model's test of SQLite. After `SQLITE_IOERR` from the outermost `RELEASE`, inserts succeeded and were
 never committed.
 

@@ -10,8 +10,8 @@ import pathlib
 import sys
 import traceback
 
-from sqlite_checks import (atomicity, differential, growth, kill_campaign, list_append, sale,
-                           sale_audit)
+from sqlite_checks import (atomicity, differential, growth, kill_campaign, list_append, read_faults,
+                           sale, sale_audit)
 from sqlite_checks.lock_faults import FAULTS, LockFaults
 from sqlite_checks.report import Report
 from support.cluster import TOLERANT_TIMING
@@ -63,6 +63,8 @@ def parse_options():
     add_seeded_command("growth", "interleave transactions that append pages", "rounds", 100)
     io_faults = add_seeded_command(
         "io-faults", "fail each I/O call of transactions on several databases", "rounds", 20)
+    read_command = add_seeded_command(
+        "read-faults", "fail each disk read of statements on virtual tables", "cases", 10)
     histories = add_seeded_command("histories", "check serializability", "transactions", 2000)
     histories.add_argument("--without-isolation", action="store_true",
                            help="omit BEGIN and COMMIT, so that the check must fail")
@@ -74,7 +76,7 @@ def parse_options():
                       help="sleep after each confirmed sale (default: 0)")
     sell.add_argument("--create", action="store_true", help="create the database if it is missing")
     add_sale_command("audit-sale", "compare the databases with the records of all sellers")
-    for command in (kills, random_sql, io_faults, histories, sell):
+    for command in (kills, random_sql, io_faults, read_command, histories, sell):
         command.add_argument("--mode", choices=LOCKING_MODES, default="mixed",
                              help="how the connections lock (default: mixed)")
     return parser.parse_args()
@@ -91,6 +93,8 @@ def run_check(options, seed):
             return differential.compare_with_stock(
                 cluster, seed, options.statements, options.mode,
                 None if pattern == "none" else LockFaults(seed, pattern))
+        if options.command == "read-faults":
+            return read_faults.check_read_faults(cluster, seed, options.cases, options.mode)
         if options.command == "growth":
             return growth.check_growth(cluster, seed, options.rounds)
         return list_append.check_serializability(cluster, seed, options.transactions, options.mode,

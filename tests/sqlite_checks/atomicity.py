@@ -10,11 +10,11 @@ import reprlib
 import sqlite3
 
 from sqlite_checks.differential import Mismatch, register_functions
-from sqlite_checks.io_faults import FAULTS, IoFaults
+from sqlite_checks.io_faults import FAULTS, SHARED_FAULTS, IoFaults
 from sqlite_checks.report import Report
 from support.cluster import TOLERANT_TIMING
 from support.fault_cluster import create_fault_cluster
-from support.sqlite import connect_uri, get_mode_parameter, get_uri
+from support.sqlite import connect_uri, get_local_uri, get_mode_parameter, get_uri
 from support.sqlite_fixtures import set_disk_size
 
 DISK_SIZE_MIB = 8
@@ -61,12 +61,8 @@ class Round(contextlib.ExitStack):
         main_name, *attached_names = choices.sample(NAMES[:3], 3)
         self._schemas = {main_name: "main"} | {name: name for name in (*attached_names, "temp")}
         self.enter_context(contextlib.chdir(cluster.directory))
-        self._connection = self._open_database(self._get_uri(main_name, 0))
-        # With a journal file, stock SQLite skips the rollback of `temp` once that of `main` has
-        # deleted the super-journal.
-        self._connection.execute("PRAGMA temp.journal_mode=MEMORY")
-        for name in attached_names:
-            self._connection.execute(f"ATTACH ? AS {name}", (self._get_uri(name, 0),))
+        self._cache_sizes = {}
+        self._connection = self._connect_databases()
         self._observers = {name: self._open_database(self._get_uri(name, 1)) for name in NAMES[:3]}
         self._copies = {name: self._open_database("file::memory:") for name in NAMES}
         for name in NAMES:
@@ -83,7 +79,7 @@ class Round(contextlib.ExitStack):
 
     def _get_uri(self, name, node_id):
         if name == "local":
-            return "file:local.db"
+            return get_local_uri("local.db")
         parameter = get_mode_parameter(self._mode, SHARED_NAMES.index(name))
         return get_uri(self._cluster, node_id, name) + parameter
 
@@ -92,11 +88,31 @@ class Round(contextlib.ExitStack):
         register_functions(connection)
         return connection
 
+    def _connect_databases(self):
+        main_name, *attached_names, _ = self._schemas
+        connection = self._open_database(self._get_uri(main_name, 0))
+        # With a journal file, stock SQLite skips the rollback of `temp` once that of `main` has
+        # deleted the super-journal.
+        connection.execute("PRAGMA temp.journal_mode=MEMORY")
+        for name in attached_names:
+            connection.execute(f"ATTACH ? AS {name}", (self._get_uri(name, 0),))
+        for schema, size in self._cache_sizes.items():
+            connection.execute(f"PRAGMA {schema}.cache_size={size}")
+        return connection
+
+    def _replace_connection(self):
+        """The temporary database ends with the connection, so the new one gets its copy."""
+        self._connection.close()
+        self._connection = self._connect_databases()
+        if len(content := read_content(self._copies["temp"])) > 1:
+            self._connection.execute("CREATE TABLE temp.t(body)")
+            self._connection.executemany("INSERT INTO temp.t VALUES (?)", content[2:])
+
     def _initialize_database(self, name):
         """Leaves it new, without a table, or with one row."""
         schema = self._schemas[name]
-        self._connection.execute(
-            f"PRAGMA {schema}.cache_size={self._choices.choice([2, 8, 2000])}")
+        self._cache_sizes[schema] = self._choices.choice([2, 8, 2000])
+        self._connection.execute(f"PRAGMA {schema}.cache_size={self._cache_sizes[schema]}")
         size = self._choices.choice([None, None, 0, 10, 100_000, 300_000])
         auto_vacuum = self._choices.choice(["NONE", "FULL", "FULL"])
         if size is None:
@@ -130,6 +146,14 @@ class Round(contextlib.ExitStack):
             raise Mismatch(f"{context}, expected {expected_code}")
         is_unknown = (has_fault and fault in LATE_FAULTS and not is_refused
                       and failed_sql == "COMMIT" and code.startswith("SQLITE_IOERR"))
+        if run_statements(self._connection, ["SELECT * FROM temp.sqlite_schema"])[1]:
+            if not has_fault or code == "SQLITE_OK":
+                raise Mismatch(f"{context}; the connection is disabled without a failure")
+            self._report.counts["disabled connections"] += 1
+            self._replace_connection()
+        elif has_fault and fault in SHARED_FAULTS and code not in ("SQLITE_OK", "SQLITE_FULL"):
+            if not is_refused:
+                raise Mismatch(f"{context}; the connection is not disabled")
         for name in NAMES:
             contents = self._read_contents(name, context)
             copy = self._copies[name]

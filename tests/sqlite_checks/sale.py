@@ -131,13 +131,17 @@ class Seller:
                 confirmed_count += 1
                 time.sleep(pause_duration)
             except sqlite3.OperationalError as error:
-                if self._connection:
-                    self._connection.rollback()
                 code = error.sqlite_errorcode & 0xFF
                 if code in FAULT_ERROR_CODES and not is_lock_conflict(error):
+                    if self._connection:
+                        self._connection.close()
+                    self._connection = None
                     time.sleep(RECONNECT_DELAY)
-                elif not (is_lock_conflict(error) if self._parameters
-                          else error.sqlite_errorcode == sqlite3.SQLITE_BUSY):
+                elif (is_lock_conflict(error) if self._parameters
+                      else error.sqlite_errorcode == sqlite3.SQLITE_BUSY):
+                    if self._connection:
+                        self._connection.rollback()
+                else:
                     raise
         self._connection.close()
 

@@ -28,6 +28,11 @@ def get_uri(cluster, node_id, name):
     return f"file:{name}?vfs=interlock&socket={cluster.get_socket_file(node_id)}"
 
 
+def get_local_uri(path):
+    """For a `main` beside which shared databases can be attached."""
+    return f"file:{path}?vfs=interlock-local"
+
+
 def get_mode_parameter(mode, connection_index):
     """`mode` is one of LOCKING_MODES."""
     is_concurrent = mode == "concurrent" or (mode == "mixed" and connection_index % 4 != 0)

@@ -66,6 +66,17 @@ def expect_code(code):
     assert caught.value.sqlite_errorcode & (0xFF if code == sqlite3.SQLITE_IOERR else ~0) == code
 
 
+def assert_disabled(connection):
+    """No statement succeeds, on any database, also after a rollback."""
+    for _ in range(2):
+        for sql in ("SELECT * FROM main.sqlite_schema", "CREATE TEMP TABLE disabled(n)",
+                    "ATTACH ':memory:' AS disabled", "PRAGMA temp.table_list"):
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error|interrupted"):
+                connection.execute(sql).fetchall()
+        with contextlib.suppress(sqlite3.OperationalError):
+            connection.rollback()
+
+
 @contextlib.contextmanager
 def limit_file_size(size):
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)

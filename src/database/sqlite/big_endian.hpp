@@ -8,10 +8,17 @@
 
 namespace interlock::sqlite {
 
+// A page has its checksum, but violates SQLite's format.
+class MalformedPageError : public storage::Error {
+ public:
+  explicit MalformedPageError(const std::string& message)
+      : Error(storage::ErrorKind::corrupt, message) {}
+};
+
 template <typename Byte>
 std::span<Byte> get_field(std::span<Byte> bytes, std::size_t offset, std::size_t size) {
   if (offset + size > bytes.size()) {
-    throw storage::Error(storage::ErrorKind::corrupt, "a field is outside its page");
+    throw MalformedPageError("a field is outside its page");
   }
   return bytes.subspan(offset, size);
 }

@@ -10,39 +10,27 @@ namespace interlock::sqlite {
 void DatabaseFile::record_header_write(std::span<const std::byte> header) {
   connection_.protect_temporary_rollbacks();
   written_counter_ = get_change_counter(header);
-  has_commit_header_ = written_counter_ != change_counter_ || get_file().get_committed_size() == 0;
-  has_auto_vacuum_ = has_auto_vacuum(header);
-  is_cache_stale_ |= is_in_wal_mode(header);  // write_image() changes that mode.
-}
-
-// BEGIN IMMEDIATE changes page 1 of an empty file, so only its phase one shows a real change.
-void DatabaseFile::update_change_state() {
-  const std::vector<OpenDatabase> own = list_open_databases(
-      connection_.get_handle(), [this](const char* path) { return path == path_; });
-  if (commit_state_ == CommitState::none &&
-      std::ranges::any_of(own, &OpenDatabase::has_active_journal)) {
-    local_guard_->set_change_state(get_file().get_committed_size() == 0 ? ChangeState::unknown
-                                                                        : ChangeState::changed);
+  if (transaction_.phase != WritePhase::stored) {
+    const bool is_commit =
+        written_counter_ != change_counter_ || get_file().get_committed_size() == 0;
+    transaction_.phase = is_commit ? WritePhase::committing : WritePhase::none;
+  }
+  if (is_in_wal_mode(header)) {
+    cache_state_ = CacheState::stale;  // write_image() changes that mode.
   }
 }
 
 // SQLITE_FCNTL_SYNC ends phase one, and also a rollback that has written to the file.
 void DatabaseFile::synchronize_file(const char* super_journal_path) {
   connection_.protect_temporary_rollbacks();
-  const bool is_commit = std::exchange(has_commit_header_, false);
-  if (commit_state_ == CommitState::stored) {
+  if (transaction_.phase == WritePhase::stored) {
     throw storage::Error(
         storage::ErrorKind::io,
         "the commit is stored, although SQLite has failed to finish it in another file");
   }
-  if (is_commit) {
+  if (transaction_.phase == WritePhase::committing) {
+    transaction_.phase = WritePhase::none;
     commit_transaction(super_journal_path);
-  } else if (is_cache_stale_) {
-    // An open cursor or the exclusive mode keeps SQLite's cache in use, unless the rollback fails.
-    if (connection_.list_running_statements().size() > 1) {
-      throw_if_aborted();
-    }
-    connection_.require_normal_locking_mode(*this);
   }
 }
 
@@ -51,33 +39,28 @@ void DatabaseFile::synchronize_file(const char* super_journal_path) {
 void DatabaseFile::commit_transaction(const char* super_journal_path) {
   throw_if_aborted();
   const Connection::CommitPlan plan = connection_.plan_commit(*this);
-  local_guard_->set_change_state(plan.has_changes ? ChangeState::committing : ChangeState::none);
-  local_guard_->resolve_deferred_writes();
   if (plan.is_optional) {
-    commit_state_ = CommitState::optional;
+    transaction_.phase = WritePhase::optional;
     return;
   }
   // An open cursor would continue on SQLite's copies of the pages, and a later file could not
   // verify the locks of this one.
   try {
     prepare_commit(/*may_renumber=*/!plan.has_later_write &&
-                   connection_.list_running_statements().size() <= 1);
+                   count_running_statements(connection_.get_handle()) <= 1);
   } catch (const storage::Error& error) {
     if (error.get_kind() == storage::ErrorKind::full &&
-        !connection_.get_database(*this).is_main() && has_auto_vacuum_) {
+        !connection_.get_database(*this).is_main() && has_auto_vacuum(read_header(get_file()))) {
       install_vacuum_limit();
     }
     // Free space would not help if a later file has changed too, which only its writes reveal.
     if (error.get_kind() == storage::ErrorKind::full && plan.has_later_write) {
       connection_.flush_caches();
-      if (local_guard_->take_failure()) {
-        throw storage::Error(storage::ErrorKind::unsupported, kTwoFilesMessage);
-      }
       connection_.plan_commit(*this);
     }
     throw;
   }
-  commit_state_ = CommitState::prepared;
+  transaction_.phase = WritePhase::prepared;
   const bool can_defer =
       super_journal_path == nullptr ||
       schedule_phase_two(super_journal_path, connection_.get_database(*this).handle);
@@ -95,7 +78,8 @@ void DatabaseFile::prepare_commit(bool may_renumber) {
   std::function<void()> report_move;
   if (may_renumber) {
     report_move = [this] {
-      abort_cause_ = std::make_exception_ptr(storage::Error(
+      cache_state_ = CacheState::stale;
+      transaction_.abort_cause = std::make_exception_ptr(storage::Error(
           storage::ErrorKind::conflict, "the commit has renumbered the transaction's pages"));
     };
   }
@@ -106,42 +90,37 @@ void DatabaseFile::prepare_commit(bool may_renumber) {
 void DatabaseFile::store_commit() {
   get_file().store_commit();
   schema_cookie_.record_commit(get_file().get_header_commit_id());
-  commit_state_ = CommitState::stored;
-  has_uncommitted_writes_ = false;
+  transaction_.phase = WritePhase::stored;
   change_counter_ = written_counter_;
 }
 
 void DatabaseFile::cancel_commit() {
   cancel_phase_two(*this);
-  if (commit_state_ == CommitState::prepared || commit_state_ == CommitState::optional) {
-    commit_state_ = CommitState::none;
+  if (transaction_.phase == WritePhase::prepared || transaction_.phase == WritePhase::optional) {
+    transaction_.phase = WritePhase::none;
     get_file().cancel_commit();
   }
 }
 
 void DatabaseFile::finish_commit() {
-  if (commit_state_ == CommitState::prepared) {
+  if (transaction_.phase == WritePhase::prepared) {
     throw_if_aborted();
     store_commit();
-  } else if (commit_state_ == CommitState::optional) {
+  } else if (transaction_.phase == WritePhase::optional) {
     store_initial_page();
   }
-  commit_state_ = CommitState::ended;
-  if (local_guard_) {
-    local_guard_->set_change_state(ChangeState::none);
-  }
+  transaction_.phase = WritePhase::ended;
 }
 
 // If it fails, the database stays empty, which equals the result.
 void DatabaseFile::store_initial_page() {
   // A prepared commit holds a log segment, and possibly the last free space.
-  for (File* const file : connection_.list_other_shared_files(*this)) {
-    if (auto& other = static_cast<DatabaseFile&>(*file);
-        other.commit_state_ == CommitState::prepared) {
+  for (DatabaseFile* const other : connection_.list_shared_files()) {
+    if (other->transaction_.phase == WritePhase::prepared) {
       try {
-        other.finish_commit();
+        other->finish_commit();
       } catch (const std::exception&) {
-        other.abort_transaction(std::current_exception());
+        other->abort_transaction(std::current_exception());
         throw;
       }
     }
@@ -151,7 +130,7 @@ void DatabaseFile::store_initial_page() {
     prepare_commit(/*may_renumber=*/false);
     store_commit();
   } catch (const storage::Error& error) {
-    is_cache_stale_ = true;
+    cache_state_ = CacheState::stale;
     if (error.get_kind() != storage::ErrorKind::full) {
       abort_transaction(std::current_exception());
     }
@@ -218,7 +197,6 @@ unsigned DatabaseFile::limit_vacuum(unsigned page_count, unsigned free_page_coun
   }
   return free_frame_count / 2 / frames_per_move;
 } catch (const std::exception&) {
-  is_cache_stale_ = true;
   abort_transaction(std::current_exception());
   return free_page_count;
 }

@@ -1,7 +1,7 @@
 #include "sqlite/database_image.hpp"
 
 #include "sqlite/big_endian.hpp"
-#include "sqlite/page_renumbering.hpp"
+#include "sqlite/btree_page.hpp"
 
 namespace interlock::sqlite {
 namespace {
@@ -31,25 +31,12 @@ constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite leaves the page at
 // With pages of 512 bytes, the free list has a trunk page for each 15 stored pages.
 constexpr std::uint32_t kSmallPageReserveDivisor = 12;
 
-using Header = std::array<std::byte, kHeaderSize>;
-
 std::uint64_t get_first_trunk_page(const storage::AllocationState& state) {
   return load_big_endian(state, 4);
 }
 
-Header read_header(storage::SharedFile& file) {
-  Header header;
-  file.read_bytes(0, header);
-  return header;
-}
-
 bool is_header_written(const storage::SharedFile& file) {
   return std::ranges::binary_search(file.list_written_offsets(), 0U);
-}
-
-std::uint64_t get_schema_id(const storage::SharedFile& file, std::span<const std::byte> header) {
-  const auto stored_id = storage::load_value<std::uint64_t>(header.subspan(kSchemaIdOffset));
-  return stored_id != 0 ? stored_id : file.get_header_commit_id();
 }
 
 std::uint64_t get_image_size(const storage::AllocationState& state, const Header& header) {
@@ -79,9 +66,8 @@ void renumber_pages(storage::SharedFile& file, std::uint64_t old_size, std::uint
   for (const std::uint64_t offset : file.list_written_offsets()) {
     if (offset % page.size() == 0) {
       file.read_bytes(offset, page);
-      renumber_references(
-          std::span(page).first(page.size() - load_big_endian(header, kReservedSizeOffset, 1)),
-          old_size / page.size(), distance / page.size());
+      renumber_references(std::span(page).first(get_usable_size(header)), old_size / page.size(),
+                          distance / page.size());
       file.write_bytes(offset, page);
     }
   }
@@ -178,6 +164,21 @@ void prepare_image_commit(storage::SharedFile& file, const std::function<void()>
   file.prepare_commit(move_handler);
 }
 
+Header read_header(storage::SharedFile& file) {
+  Header header;
+  file.read_bytes(0, header);
+  return header;
+}
+
+std::uint64_t get_schema_id(const storage::SharedFile& file, std::span<const std::byte> header) {
+  const auto stored_id = storage::load_value<std::uint64_t>(header.subspan(kSchemaIdOffset));
+  return stored_id != 0 ? stored_id : file.get_header_commit_id();
+}
+
+std::uint64_t get_usable_size(std::span<const std::byte> header) {
+  return get_page_size(header) - load_big_endian(header, kReservedSizeOffset, 1);
+}
+
 std::uint64_t get_page_size(std::span<const std::byte> header) {
   const std::uint32_t field = load_big_endian(header, kPageSizeOffset, 2);
   return field == 1 ? 65536 : field;
@@ -210,8 +211,7 @@ std::uint64_t count_used_pages(storage::SharedFile& file, std::uint64_t first, s
   }
   const Header header = read_header(file);
   const std::uint64_t page_size = get_page_size(header);
-  const std::uint64_t map_interval =
-      (page_size - load_big_endian(header, kReservedSizeOffset, 1)) / kEntrySize + 1;
+  const std::uint64_t map_interval = get_usable_size(header) / kEntrySize + 1;
   std::uint64_t used_count = 0;
   for (std::uint64_t page = first; page <= last; ++page) {
     std::uint64_t map_page = (page - 2) / map_interval * map_interval + 2;

@@ -7,6 +7,7 @@
 namespace interlock::sqlite {
 
 inline constexpr std::size_t kHeaderSize = 100;
+using Header = std::array<std::byte, kHeaderSize>;
 
 // Every transaction reads page 1, and every commit changes its header. So the changing fields are
 // not stored there. The page count and the free list's head are the file's allocation state, and
@@ -23,6 +24,12 @@ void write_image(storage::SharedFile& file, SchemaCookie& cookie, std::uint64_t 
 // conflict. It calls that function first, since SQLite's own copies of the pages become wrong.
 void prepare_image_commit(storage::SharedFile& file, const std::function<void()>& report_move);
 
+// Returns the stored form, without the changing fields.
+Header read_header(storage::SharedFile& file);
+// `header` is the result of read_header(). See SchemaCookie.
+std::uint64_t get_schema_id(const storage::SharedFile& file, std::span<const std::byte> header);
+// The page size without the bytes that an extension has reserved.
+std::uint64_t get_usable_size(std::span<const std::byte> header);
 // Whether `header` is as SQLite initializes it at the start of an empty file's write transaction.
 bool is_initial_header(std::span<const std::byte> header);
 bool is_in_wal_mode(std::span<const std::byte> header);

@@ -5,8 +5,6 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "storage/error.hpp"
-
 namespace interlock::sqlite {
 namespace {
 
@@ -28,11 +26,26 @@ int get_result_code(storage::ErrorKind kind, int io_code) {
 
 }  // namespace
 
+bool is_lock_refusal(const storage::Error& error) {
+  return error.get_kind() == storage::ErrorKind::busy ||
+         error.get_kind() == storage::ErrorKind::conflict;
+}
+
+storage::Error get_current_error() {
+  try {
+    throw;
+  } catch (const storage::Error& error) {
+    return error;
+  } catch (const std::exception& error) {
+    return {storage::ErrorKind::io, error.what()};
+  }
+}
+
 int report_error(int code, std::string_view database_name, std::string_view cause) noexcept try {
   const std::string message = fmt::format("interlock: database {:?}: {}", database_name, cause);
   sqlite3_log(code, "%s", message.c_str());
   const char* const log_level = std::getenv("INTERLOCK_LOG_LEVEL");
-  if ((code & 0xFF) != SQLITE_BUSY && code != kCommitConflictCode &&
+  if ((code & 0xFF) != SQLITE_BUSY && code != kRollbackConflictCode &&
       (log_level == nullptr || sqlite3_stricmp(log_level, "off") != 0)) {
     std::fprintf(stderr, "%s\n", message.c_str());
   }
@@ -44,6 +57,8 @@ int report_error(int code, std::string_view database_name, std::string_view caus
 int report_current_exception(int io_code, std::string_view database_name) noexcept {
   try {
     throw;
+  } catch (const ConfigurationError& error) {
+    return report_error(SQLITE_CANTOPEN, database_name, error.what());
   } catch (const storage::Error& error) {
     return report_error(get_result_code(error.get_kind(), io_code), database_name, error.what());
   } catch (const std::bad_alloc&) {

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "sqlite/api.hpp"
+#include "storage/error.hpp"
 
 namespace interlock::sqlite {
 
@@ -11,16 +12,28 @@ inline constexpr const char* kTwoFilesMessage =
     "a transaction that also changes another database file cannot commit atomically; "
     "change each in a transaction of its own";
 
-// The result of a COMMIT or RELEASE that a lock conflict has rolled back. Any kind of SQLITE_BUSY
-// would invite the caller to repeat only that statement. SQLite itself never returns this code.
-inline constexpr int kCommitConflictCode = SQLITE_IOERR_BLOCKED;
+inline constexpr const char* kForeignFileMessage =
+    "a writable file of another VFS cannot share a transaction with a shared database; "
+    "attach it without vfs=, or with mode=ro";
 
-// Replaces a code that the program would not get. SQLite ends only the nested statement for it, so
-// the transaction stays open, and a later call reports the cause.
-inline constexpr int kDeferredFailureCode = SQLITE_ABORT;
+inline constexpr const char* kReopenMessage =
+    "an earlier failure has disabled the connection; close it, and open a new one";
 
-// Ends a nested query like any error. Its caller gets the primary code, SQLITE_OK, and no row.
-inline constexpr int kIgnoredFailureCode = SQLITE_OK | (0x7F << 8);
+// The result of a lock conflict after which SQLite rolls back. Any kind of SQLITE_BUSY would invite
+// the caller to repeat only a COMMIT. SQLite itself never returns this code.
+inline constexpr int kRollbackConflictCode = SQLITE_IOERR_BLOCKED;
+
+// The connection has a combination of files that the VFS does not support. Its result is
+// SQLITE_CANTOPEN, which ends only the statement.
+class ConfigurationError : public storage::Error {
+ public:
+  explicit ConfigurationError(const std::string& message)
+      : Error(storage::ErrorKind::unsupported, message) {}
+};
+
+bool is_lock_refusal(const storage::Error& error);
+// Returns the exception that is being handled. Any other type becomes ErrorKind::io.
+storage::Error get_current_error();
 
 // A VFS cannot set the message of a result code. So the cause goes to SQLite's error log and,
 // unless `code` reports a lock conflict, to standard error. Returns `code`.

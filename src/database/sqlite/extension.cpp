@@ -1,17 +1,16 @@
 // The entry point of libinterlock_sqlite.so, and the VFS `interlock`.
 //
-// Temporary files go to the default VFS. So does a plain path in ATTACH or VACUUM INTO, which
-// reaches this VFS only because it inherits the connection's.
+// Temporary files go to the default VFS. So does, through a shim, a plain path in ATTACH or VACUUM
+// INTO, which inherits the connection's VFS, and a file with `vfs=interlock-local`.
 #include <fmt/core.h>
 
-#include <atomic>
 #include <charconv>
 
 #include "sqlite/database_file.hpp"
 #include "sqlite/errors.hpp"
 #include "sqlite/journal_file.hpp"
+#include "sqlite/local_file.hpp"
 #include "sqlite/super_journal.hpp"
-#include "sqlite/unix_vfs_hooks.hpp"
 
 SQLITE_EXTENSION_INIT1
 
@@ -81,8 +80,11 @@ int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flag
     return open_super_journal(get_local_vfs(vfs), path, handle, flags, output_flags);
   }
   if ((flags & kFileTypes) == 0 || !is_on_shared_disk(path)) {
-    return (flags & SQLITE_OPEN_MAIN_DB) != 0 && is_substitute_path(path)
-               ? SQLITE_CANTOPEN
+    if ((flags & SQLITE_OPEN_MAIN_DB) != 0 && is_substitute_path(path)) {
+      return SQLITE_CANTOPEN;
+    }
+    return (flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) != 0 && path != nullptr
+               ? open_local_file(get_local_vfs(vfs), path, handle, flags, output_flags)
                : get_local_vfs(vfs)->xOpen(get_local_vfs(vfs), path, handle, flags, output_flags);
   }
   try {
@@ -145,52 +147,58 @@ Result call_local_method(sqlite3_vfs* vfs, Arguments... arguments) {
 template <auto... kMethods>
 void forward_methods(sqlite3_vfs& vfs) {
   ((vfs.*kMethods =
-        vfs.*kMethods == nullptr
+        get_local_vfs(&vfs)->*kMethods == nullptr
             ? nullptr
             : std::remove_reference_t<decltype(vfs.*kMethods)>{call_local_method<kMethods>}),
    ...);
 }
 
-sqlite3_vfs make_vfs() {
-  install_unix_vfs_hooks();
-  sqlite3_vfs* const local_vfs = sqlite3_vfs_find(nullptr);
-  sqlite3_vfs vfs = *local_vfs;
-  vfs.szOsFile = std::max<int>(vfs.szOsFile, sizeof(FileHandle));
-  vfs.zName = "interlock";
-  vfs.pAppData = local_vfs;
-  vfs.xOpen = open_file;
-  vfs.xDelete = delete_file;
-  vfs.xAccess = check_access;
-  vfs.xFullPathname = get_full_path;
-  vfs.xSleep = sleep_thread;
+// The object `local_vfs` may end after the members of its version.
+sqlite3_vfs make_vfs(const char* name, sqlite3_vfs* local_vfs) {
+  sqlite3_vfs vfs{.iVersion = std::min(local_vfs->iVersion, 3),
+                  .szOsFile = std::max<int>(get_local_handle_size(*local_vfs), sizeof(FileHandle)),
+                  .mxPathname = local_vfs->mxPathname,
+                  .zName = name,
+                  .pAppData = local_vfs,
+                  .xOpen = open_file,
+                  .xDelete = delete_file,
+                  .xAccess = check_access,
+                  .xFullPathname = get_full_path,
+                  .xSleep = sleep_thread};
   forward_methods<&sqlite3_vfs::xDlOpen, &sqlite3_vfs::xDlError, &sqlite3_vfs::xDlSym,
                   &sqlite3_vfs::xDlClose, &sqlite3_vfs::xRandomness, &sqlite3_vfs::xCurrentTime,
-                  &sqlite3_vfs::xGetLastError, &sqlite3_vfs::xCurrentTimeInt64,
-                  &sqlite3_vfs::xSetSystemCall, &sqlite3_vfs::xGetSystemCall,
-                  &sqlite3_vfs::xNextSystemCall>(vfs);
+                  &sqlite3_vfs::xGetLastError>(vfs);
+  if (vfs.iVersion >= 2) {
+    forward_methods<&sqlite3_vfs::xCurrentTimeInt64>(vfs);
+  }
+  if (vfs.iVersion >= 3) {
+    forward_methods<&sqlite3_vfs::xSetSystemCall, &sqlite3_vfs::xGetSystemCall,
+                    &sqlite3_vfs::xNextSystemCall>(vfs);
+  }
   return vfs;
+}
+
+// "The same VFS can be registered multiple times without injury", as sqlite3.h says.
+int register_vfs_objects() {
+  static sqlite3_vfs shared_vfs = make_vfs(kSharedVfsName, sqlite3_vfs_find(nullptr));
+  static sqlite3_vfs local_vfs = make_vfs(kLocalVfsName, sqlite3_vfs_find(nullptr));
+  const int code = sqlite3_vfs_register(&shared_vfs, /*makeDflt=*/0);
+  return code != SQLITE_OK ? code : sqlite3_vfs_register(&local_vfs, /*makeDflt=*/0);
 }
 
 }  // namespace
 }  // namespace interlock::sqlite
 
 // SQLite derives this name from the library's.
-extern "C" INTERLOCK_API int sqlite3_interlocksqlite_init(
-    sqlite3* connection, char** message, const sqlite3_api_routines* routines) try {
+extern "C" INTERLOCK_API int sqlite3_interlocksqlite_init(sqlite3* /*connection*/, char** message,
+                                                          const sqlite3_api_routines* routines) {
   SQLITE_EXTENSION_INIT2(routines);
   if (sqlite3_libversion_number() < interlock::sqlite::kMinSqliteVersion) {
     *message =
         sqlite3_mprintf("vfs=interlock needs SQLite 3.39 or later, not %s", sqlite3_libversion());
     return SQLITE_ERROR;
   }
-  static sqlite3_vfs vfs = interlock::sqlite::make_vfs();
-  const int code = sqlite3_vfs_register(&vfs, /*makeDflt=*/0);
-  // As an automatic extension, this function runs again for each connection that it opens.
-  if (static std::atomic_flag was_loaded; !was_loaded.test_and_set()) {
-    interlock::sqlite::record_earlier_files(connection);
-  }
+  const int code = interlock::sqlite::register_vfs_objects();
   // The VFS outlives the connection that loaded it.
   return code == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : code;
-} catch (const std::exception&) {
-  return interlock::sqlite::report_current_exception(SQLITE_ERROR, "local");
 }

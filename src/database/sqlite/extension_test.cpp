@@ -84,14 +84,36 @@ TEST_F(ExtensionTest, ReceivesAGrantWhileTheProgramsOwnBusyHandlerSleeps) {
   EXPECT_EQ(waiter.run_script("INSERT INTO a VALUES (1)"), "");
 }
 
-TEST_F(ExtensionTest, AttachesAgainAfterItsNodeRestarts) {
+TEST_F(ExtensionTest, RefusesStatementsAfterAFailureUntilItIsReopened) {
   Database database = open_database(2);
+  Database idle = open_database(2);
   EXPECT_EQ(database.run_script("CREATE TABLE a AS SELECT 1 AS x; BEGIN; UPDATE a SET x = 2"), "");
   nodes_.pop_back();
   EXPECT_EQ(database.run_script("COMMIT"), "disk I/O error");
   EXPECT_EQ(database.run_script("SELECT x FROM a"), "disk I/O error");
   nodes_.push_back(get_value(Node::open(config_file_, 2)));
-  EXPECT_EQ(database.run_script("SELECT x FROM a"), "1");
+  EXPECT_EQ(database.run_script("SELECT x FROM a"), "disk I/O error");
+  EXPECT_EQ(database.run_script("CREATE TEMP TABLE b(x)"), "interrupted");
+  EXPECT_EQ(open_database(2).run_script("SELECT x FROM a"), "1");
+  EXPECT_EQ(idle.run_script("SELECT x FROM a"), "1");
+}
+
+TEST_F(ExtensionTest, ChecksTheWritesOfLocalFiles) {
+  const std::string directory = config_file_.parent_path();
+  for (const std::string journal_mode : {"delete", "wal"}) {
+    Database database = open_database(2);
+    EXPECT_EQ(database.run_script("CREATE VIRTUAL TABLE IF NOT EXISTS a USING fts5(x); ATTACH '" +
+                                  directory + "/" + journal_mode + ".db' AS local;" +
+                                  "PRAGMA local.journal_mode=" + journal_mode),
+              journal_mode);
+    EXPECT_EQ(database.run_script("CREATE TABLE local.b AS SELECT count(*) AS x FROM a;"
+                                  "BEGIN; UPDATE b SET x = (SELECT count(*) + 1 FROM a)"),
+              "");
+    nodes_.pop_back();
+    EXPECT_EQ(database.run_script("COMMIT"), "disk I/O error");
+    nodes_.push_back(get_value(Node::open(config_file_, 2)));
+    EXPECT_EQ(Database(directory + "/" + journal_mode + ".db").run_script("SELECT x FROM b"), "0");
+  }
 }
 
 }  // namespace

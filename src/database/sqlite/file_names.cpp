@@ -71,7 +71,8 @@ int resolve_name(sqlite3_vfs* local_vfs, const char* name, std::span<char> outpu
 }
 
 bool is_on_shared_disk(const char* path) {
-  return sqlite3_uri_parameter(path, "vfs") != nullptr ||
+  const char* const vfs_name = sqlite3_uri_parameter(path, "vfs");
+  return (vfs_name != nullptr && std::string_view(vfs_name) == kSharedVfsName) ||
          sqlite3_uri_parameter(path, "socket") != nullptr;
 }
 

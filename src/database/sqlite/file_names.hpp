@@ -14,6 +14,10 @@ namespace interlock::sqlite {
 
 class Connection;
 
+inline constexpr const char* kSharedVfsName = "interlock";
+// The same VFS under a name that needs no socket, for a local `main`.
+inline constexpr const char* kLocalVfsName = "interlock-local";
+
 // Implements xFullPathname, and records `name` for the xOpen that follows on this thread. The
 // result is the local file's path, beside which SQLite also creates a super-journal. If no local
 // file can have the name, it is a *substitute path* in the working directory. A shared database's

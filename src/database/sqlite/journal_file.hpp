@@ -26,7 +26,7 @@ class JournalFile : public File {
   void truncate_bytes(std::uint64_t size) override;
   std::uint64_t get_size() override;
   int handle_exception(int io_code) noexcept override {
-    return database_ != nullptr ? database_->handle_journal_exception(io_code)
+    return database_ != nullptr ? database_->handle_exception(io_code)
                                 : report_current_exception(io_code, database_name_);
   }
 

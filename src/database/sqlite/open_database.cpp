@@ -4,6 +4,7 @@
 
 #include "sqlite/big_endian.hpp"
 #include "sqlite/database_image.hpp"
+#include "sqlite/local_file.hpp"
 
 namespace interlock::sqlite {
 namespace {
@@ -36,35 +37,22 @@ bool OpenDatabase::is_writing() const {
   return sqlite3_txn_state(connection, schema) == SQLITE_TXN_WRITE;
 }
 
+// In some versions, a database of the VFS `memdb` has a file name.
 bool OpenDatabase::is_persistent() const {
-  return *sqlite3_db_filename(connection, schema) != '\0';
-}
-
-bool OpenDatabase::is_vacuum_target() const {
-  return std::string_view(schema).starts_with("vacuum_");
-}
-
-bool OpenDatabase::is_in_wal_mode() const {
-  return is_local_file() && sqlite::is_in_wal_mode(read_file_prefix<kHeaderSize>(handle));
-}
-
-// SQLite recognizes a file of the VFS `memdb` by the address of its method table.
-bool OpenDatabase::has_local_handle() const {
-  if (handle->pMethods == nullptr || find_file(handle) != nullptr) {
+  if (*sqlite3_db_filename(connection, schema) == '\0') {
     return false;
   }
   sqlite3_vfs* vfs = nullptr;
   sqlite3_file_control(connection, schema, SQLITE_FCNTL_VFS_POINTER, &vfs);
-  return vfs != nullptr && std::string_view(vfs->zName) != "memdb";
+  return vfs == nullptr || std::string_view(vfs->zName) != "memdb";
 }
 
-bool OpenDatabase::may_have_spilled() const {
-  if (!is_writing() || sqlite3_get_autocommit(connection) != 0) {
-    return false;
-  }
-  int level = SQLITE_LOCK_EXCLUSIVE;
-  sqlite3_file_control(connection, schema, SQLITE_FCNTL_LOCKSTATE, &level);
-  return level == SQLITE_LOCK_EXCLUSIVE;
+bool OpenDatabase::is_intercepted() const {
+  return find_file(handle) != nullptr || is_local_handle(handle);
+}
+
+bool OpenDatabase::is_in_wal_mode() const {
+  return is_local_file() && sqlite::is_in_wal_mode(read_file_prefix<kHeaderSize>(handle));
 }
 
 sqlite3_file* OpenDatabase::get_journal() const {

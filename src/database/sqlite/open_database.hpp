@@ -21,13 +21,11 @@ struct OpenDatabase {
   // It is neither temporary nor in memory.
   bool is_persistent() const;
   bool is_local_file() const { return is_persistent() && find_file(handle) == nullptr; }
-  bool is_vacuum_target() const;
+  // Whether its calls go through this extension.
+  bool is_intercepted() const;
+  bool is_foreign_file() const { return is_persistent() && !is_intercepted(); }
   bool is_in_wal_mode() const;
-  // Whether `handle` is an open file in the local file system, which may be temporary.
-  bool has_local_handle() const;
-  // Whether an earlier statement of the transaction may have written to the local file.
-  bool may_have_spilled() const;
-  // Whether the transaction has changed a page. Always false with journal_mode=OFF or WAL.
+  // Whether the transaction has changed a page. Always false without a rollback journal.
   bool has_active_journal() const { return read_original_page_count().has_value(); }
   // The same, but not for the page 1 that BEGIN IMMEDIATE gives an empty file. For such a file it
   // covers only the pages that SQLite has written, which are all after the file's phase one.

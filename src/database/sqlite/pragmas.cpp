@@ -13,66 +13,59 @@ bool is_journal_mode(const char* value, const char* mode) {
   return *value != '\0' && sqlite3_strnicmp(value, mode, static_cast<int>(std::strlen(value))) == 0;
 }
 
-bool is_exclusive_mode(const char* name, const char* value) {
-  return sqlite3_stricmp(name, "locking_mode") == 0 && sqlite3_stricmp(value, "exclusive") == 0;
+const char* get_pragma_name(void* argument) { return static_cast<char**>(argument)[1]; }
+
+bool has_name(void* argument, const char* name) {
+  return sqlite3_stricmp(get_pragma_name(argument), name) == 0;
 }
 
-// Returns null if the pragma can be honoured.
-const char* find_refusal_reason(const char* name, const char* value) {
-  if (sqlite3_stricmp(name, "journal_mode") == 0) {
-    if (is_journal_mode(value, "wal")) {
-      return "WAL needs memory that all connections share, and the VFS has its own redo log";
-    }
-    if (is_journal_mode(value, "off")) {
-      return "a transaction must be able to roll back after a conflict";
-    }
-  }
-  if (is_exclusive_mode(name, value)) {
-    return "the VFS locks pages, and never the whole database";
-  }
-  if (sqlite3_stricmp(name, "mmap_size") == 0 && std::strtoll(value, nullptr, 0) > 0) {
-    return "the shared disk cannot be mapped into memory";
-  }
-  return nullptr;
+// Returns the empty string for a query.
+const char* get_pragma_value(void* argument) {
+  const char* const value = static_cast<char**>(argument)[2];
+  return value != nullptr ? value : "";
+}
+
+int refuse_pragma(void* argument, const char* reason) {
+  *static_cast<char**>(argument) =
+      sqlite3_mprintf("vfs=interlock does not support PRAGMA %s=%s: %s", get_pragma_name(argument),
+                      get_pragma_value(argument), reason);
+  return SQLITE_ERROR;
 }
 
 }  // namespace
 
-int check_pragma(void* argument) {
-  char** const elements = static_cast<char**>(argument);
-  const char* const name = elements[1];
-  const char* const value = elements[2];
-  const char* const reason = value == nullptr ? nullptr : find_refusal_reason(name, value);
-  if (reason == nullptr) {
-    return SQLITE_NOTFOUND;
+int check_shared_pragma(void* argument) {
+  const char* const value = get_pragma_value(argument);
+  if (has_name(argument, "journal_mode") && is_journal_mode(value, "wal")) {
+    return refuse_pragma(
+        argument, "WAL needs memory that all connections share, and the VFS has its own redo log");
   }
-  elements[0] =
-      sqlite3_mprintf("vfs=interlock does not support PRAGMA %s=%s: %s", name, value, reason);
-  return SQLITE_ERROR;
+  if (has_name(argument, "mmap_size") && std::strtoll(value, nullptr, 0) > 0) {
+    return refuse_pragma(argument, "the shared disk cannot be mapped into memory");
+  }
+  return check_local_pragma(argument, /*is_main=*/true);
 }
 
-bool sets_exclusive_mode(void* argument) {
-  char** const elements = static_cast<char**>(argument);
-  return elements[2] != nullptr && is_exclusive_mode(elements[1], elements[2]);
-}
-
-bool is_integrity_check(const char* name) {
-  return sqlite3_stricmp(name, "integrity_check") == 0 || sqlite3_stricmp(name, "quick_check") == 0;
+int check_local_pragma(void* argument, bool is_main) {
+  const char* const value = get_pragma_value(argument);
+  if (has_name(argument, "journal_mode") && is_journal_mode(value, "off")) {
+    return refuse_pragma(argument, "a transaction must be able to roll back; use MEMORY");
+  }
+  if (is_main && has_name(argument, "locking_mode") && sqlite3_stricmp(value, "exclusive") == 0) {
+    return refuse_pragma(argument, "each transaction must release the locks of a shared database");
+  }
+  return SQLITE_NOTFOUND;
 }
 
 bool announces_full_scan(void* argument) {
-  const char* const name = static_cast<char**>(argument)[1];
-  return is_integrity_check(name) || sqlite3_stricmp(name, "page_count") == 0 ||
-         sqlite3_stricmp(name, "writable_schema") == 0;
+  return is_integrity_check(argument) || is_page_count(argument) ||
+         has_name(argument, "writable_schema");
 }
 
-bool may_start_serialization(void* argument, const char* running_sql) {
-  return std::strcmp(static_cast<char**>(argument)[1], "page_count") == 0 &&
-         sqlite3_strlike("%pragma_page_count%", running_sql, 0) != 0;
+bool is_integrity_check(void* argument) {
+  return has_name(argument, "integrity_check") || has_name(argument, "quick_check");
 }
 
-bool is_serialization_statement(const char* sql) {
-  return sqlite3_strglob("*PRAGMA \"*\".page_count*", sql) == 0;
-}
+bool is_page_count(void* argument) { return has_name(argument, "page_count"); }
 
 }  // namespace interlock::sqlite

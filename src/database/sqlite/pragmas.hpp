@@ -3,20 +3,15 @@
 
 namespace interlock::sqlite {
 
-// Handles SQLITE_FCNTL_PRAGMA. Returns SQLITE_ERROR with a message, or else SQLITE_NOTFOUND.
-int check_pragma(void* argument);
-bool sets_exclusive_mode(void* argument);
+// These handle SQLITE_FCNTL_PRAGMA. They return SQLITE_ERROR with a message, or SQLITE_NOTFOUND.
+// SQLite shows a pragma without a schema only to `main`, but can apply it to every database.
+int check_shared_pragma(void* argument);
+int check_local_pragma(void* argument, bool is_main);
 
 // Whether the pragma precedes a scan of the whole database that cannot report a conflict. The
-// shell's
-// `.dump` starts with writable_schema, and sqlite3_serialize() with page_count.
+// shell's `.dump` starts with writable_schema, and sqlite3_serialize() with page_count.
 bool announces_full_scan(void* argument);
-
-// Whether the pragma, or the statement `sql`, may be the one that sqlite3_serialize() runs first.
-// `running_sql` has the statements that are executing while the pragma is prepared.
-bool may_start_serialization(void* argument, const char* running_sql);
-bool is_serialization_statement(const char* sql);
-// `name` is that of a pragma or of its result column, and may be null.
-bool is_integrity_check(const char* name);
+bool is_integrity_check(void* argument);
+bool is_page_count(void* argument);
 
 }  // namespace interlock::sqlite

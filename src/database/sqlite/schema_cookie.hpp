@@ -15,15 +15,8 @@ namespace interlock::sqlite {
 class SchemaCookie {
  public:
   void record_reattachment() { is_unverified_ = schema_id_ != 0; }
-  // Call it before a transaction's first read. SQLite may have kept an uncommitted schema, whose
-  // cookie was never written, and is higher by the number of its DDL statements.
-  void force_schema_reload() {
-    constexpr std::uint32_t kIncrement = 1'000'000;
-    offset_ += kIncrement;
-    visible_value_ += kIncrement;
-  }
-
-  std::uint32_t get_committed_value() const { return visible_value_; }
+  // Call it before a transaction's first read.
+  void force_schema_reload() { ++offset_; }
 
   std::uint32_t translate_read(std::uint32_t stored_value, std::uint64_t schema_id) {
     if (std::exchange(is_unverified_, false) && schema_id != schema_id_ &&

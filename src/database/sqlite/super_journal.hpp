@@ -12,9 +12,9 @@ class Connection;
 // SQLite commits several files by deleting their super-journal, and discards all later errors. So
 // phase two of a shared file runs just before that deletion. These concern the calling thread.
 
-// The arguments are those of any xOpen.
+// The arguments are those of xOpen.
 void record_super_journal(const char* path, int flags);
-// `path` is the argument of SQLITE_FCNTL_SYNC. Returns false if its VFS is not intercepted.
+// `path` is the argument of SQLITE_FCNTL_SYNC. Returns false if this VFS has not created it.
 bool schedule_phase_two(const char* path, sqlite3_file* database);
 void cancel_phase_two(const File& database);
 // Implements xDelete with `delete_path`, after a scheduled phase two.

@@ -1,7 +1,7 @@
 # case: SQL-28
 """BEGIN IMMEDIATE cannot commit beside an unchanged empty database, as in SQL-21.
 
-Trigger: the transaction also changes a main in memory. --control leaves main unchanged.
+Trigger: the transaction also changes an earlier database in memory. --control omits that.
 """
 
 import sqlite3
@@ -12,12 +12,14 @@ from sqlite_fixture import open_backends
 
 
 def run_scenario():
-    with open_backends(2) as (_, backend):
-        connection = sqlite3.connect(":memory:", uri=True, isolation_level=None)
+    with open_backends(2) as (stock, backend):
+        connection = sqlite3.connect(
+            stock.get_uri() + "?vfs=interlock-local", uri=True, isolation_level=None)
+        connection.execute("ATTACH ':memory:' AS session")
         for name in ("shop", "unused"):
             connection.execute(f"ATTACH ? AS {name}", (backend.get_uri(0, name),))
         connection.executescript("""
-            CREATE TABLE main.cart(name); CREATE TABLE shop.sales(name);
+            CREATE TABLE session.cart(name); CREATE TABLE shop.sales(name);
             BEGIN IMMEDIATE; INSERT INTO sales VALUES (1)""")
         if "--control" not in sys.argv:
             connection.execute("INSERT INTO cart VALUES (1)")

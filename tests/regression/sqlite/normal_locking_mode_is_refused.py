@@ -5,6 +5,7 @@ Trigger: an unqualified locking_mode=EXCLUSIVE with a local main, then shop.lock
 --control qualifies the first pragma, which gives both files the same modes.
 """
 
+import contextlib
 import sqlite3
 import sys
 
@@ -14,11 +15,13 @@ from sqlite_fixture import open_backends
 
 def run_scenario():
     with open_backends(2) as (stock, shared):
-        connection = stock.open_connection()
+        connection = sqlite3.connect(
+            stock.get_uri() + "?vfs=interlock-local", uri=True, isolation_level=None)
         connection.execute("ATTACH ? AS shop", (shared.get_uri(),))
         prefix = "main." if "--control" in sys.argv else ""
-        connection.executescript(
-            f"PRAGMA {prefix}locking_mode=EXCLUSIVE; PRAGMA shop.locking_mode=NORMAL")
+        with contextlib.suppress(sqlite3.OperationalError):  # A refusal changes no mode.
+            connection.execute(f"PRAGMA {prefix}locking_mode=EXCLUSIVE")
+        connection.execute("PRAGMA shop.locking_mode=NORMAL").fetchall()
         try:
             connection.execute("CREATE TABLE shop.sales(name)")
             code = "SQLITE_OK"

@@ -14,7 +14,8 @@ from sqlite_fixture import open_backends, query_value
 
 def reproduce_fault():
     with open_backends(node_count=2, disk_size="16MiB") as (stock, interlock):
-        connection = stock.open_connection()
+        connection = sqlite3.connect(
+            stock.get_uri() + "?vfs=interlock-local", uri=True, isolation_level=None)
         journal_mode = "DELETE" if "--control" in sys.argv else "WAL"
         connection.executescript(
             f"PRAGMA journal_mode={journal_mode}; CREATE TABLE settings(value)"

@@ -65,7 +65,7 @@ def run_case(cluster, case):
         " SELECT n + 1 FROM numbers LIMIT 3000) INSERT INTO seats SELECT 0, zeroblob(2000) FROM"
         " numbers"
     )
-    writer = open_database("file::memory:")
+    writer = open_database(f"file:{cluster.directory}/{case}.db?vfs=interlock-local")
     writer.execute("ATTACH ? AS shared", [get_uri(cluster, 0, case)])
     schema = "shared." if "--control" in sys.argv else ""
     statements = [f"PRAGMA {schema}{pragma}" for pragma in pragmas] + statements

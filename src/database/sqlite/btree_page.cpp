@@ -1,6 +1,4 @@
-#include "sqlite/page_renumbering.hpp"
-
-#include <vector>
+#include "sqlite/btree_page.hpp"
 
 #include "sqlite/big_endian.hpp"
 
@@ -32,9 +30,16 @@ std::uint64_t read_varint(std::span<const std::byte> page, std::size_t& offset) 
   return value << 8 | load_big_endian(page, offset++, 1);
 }
 
-// `offset` is that of a cell's payload size. Returns the offset of its overflow page number.
-std::optional<std::size_t> find_overflow_reference(std::span<const std::byte> page, PageType type,
-                                                   std::size_t offset) {
+// The part of a cell's payload that is in its page.
+struct LocalPayload {
+  std::size_t offset = 0;
+  std::size_t size = 0;
+  bool has_overflow = false;  // The number of the first overflow page then follows it.
+};
+
+// `offset` is that of a cell's payload size.
+LocalPayload find_local_payload(std::span<const std::byte> page, PageType type,
+                                std::size_t offset) {
   const std::uint64_t payload_size = read_varint(page, offset);
   const bool is_table = type == PageType::leaf_table;
   if (is_table) {
@@ -43,12 +48,13 @@ std::optional<std::size_t> find_overflow_reference(std::span<const std::byte> pa
   const std::size_t max_local_size =
       is_table ? page.size() - 35 : (page.size() - 12) * 64 / 255 - 23;
   if (payload_size <= max_local_size) {
-    return std::nullopt;
+    return {offset, payload_size};
   }
   const std::size_t min_local_size = (page.size() - 12) * 32 / 255 - 23;
   const std::size_t local_size =
       min_local_size + (payload_size - min_local_size) % (page.size() - kPageNumberSize);
-  return offset + (local_size <= max_local_size ? local_size : min_local_size);
+  return {offset, local_size <= max_local_size ? local_size : min_local_size,
+          /*has_overflow=*/true};
 }
 
 // Returns the offsets of the page numbers in `page`.
@@ -66,8 +72,9 @@ std::vector<std::size_t> list_references(std::span<const std::byte> page) {
       offsets.push_back(cell);
     }
     if (type != PageType::interior_table) {
-      if (const auto offset = find_overflow_reference(page, type, cell + child_size)) {
-        offsets.push_back(*offset);
+      if (const LocalPayload payload = find_local_payload(page, type, cell + child_size);
+          payload.has_overflow) {
+        offsets.push_back(payload.offset + payload.size);
       }
     }
   }
@@ -75,6 +82,32 @@ std::vector<std::size_t> list_references(std::span<const std::byte> page) {
 }
 
 }  // namespace
+
+TablePage parse_table_page(std::span<const std::byte> page, std::size_t header_offset) {
+  const auto type = static_cast<PageType>(load_big_endian(page, header_offset, 1));
+  const bool is_interior = type == PageType::interior_table;
+  if (!is_interior && type != PageType::leaf_table) {
+    throw MalformedPageError("a table refers to a page of another type");
+  }
+  TablePage content;
+  const std::size_t cell_count = load_big_endian(page, header_offset + kCellCountOffset, 2);
+  const std::size_t pointers =
+      header_offset + kLeafHeaderSize + (is_interior ? kPageNumberSize : 0);
+  for (std::size_t index = 0; index < cell_count; ++index) {
+    const std::size_t cell = load_big_endian(page, pointers + 2 * index, 2);
+    if (is_interior) {
+      content.children.push_back(load_big_endian(page, cell));
+    } else {
+      const auto [offset, size, has_overflow] = find_local_payload(page, type, cell);
+      content.rows.push_back(
+          {get_field(page, offset, size), has_overflow ? load_big_endian(page, offset + size) : 0});
+    }
+  }
+  if (is_interior) {
+    content.children.push_back(load_big_endian(page, header_offset + kRightChildOffset));
+  }
+  return content;
+}
 
 void renumber_references(std::span<std::byte> page, std::uint32_t last_fixed_page,
                          std::uint32_t distance) {
