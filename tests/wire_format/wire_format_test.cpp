@@ -1,8 +1,10 @@
 // Fixes the bytes of every peer message, operator query and report, and of the membership record.
-// With INTERLOCK_UPDATE_TRANSCRIPTS set, rewrites expected_bytes.txt. docs/internals/wire-format.md
-// says which differences keep versions compatible.
+// With INTERLOCK_UPDATE_TRANSCRIPTS set, rewrites the files in versions/ that are not released.
+// docs/internals/wire-format.md says which differences keep versions compatible.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <xxhash.h>
 
 #include <boost/mp11/algorithm.hpp>
 #include <boost/type_index.hpp>
@@ -23,6 +25,9 @@ using namespace admin;
 using namespace deadlock;
 using codec_detail::kIsInstance;
 using Messages = boost::mp11::mp_list<INTERLOCK_MESSAGE_TYPES>;
+
+constexpr std::string_view kVersionDirectory =
+    INTERLOCK_SOURCE_DIRECTORY "/tests/wire_format/versions";
 
 std::string read_text(const std::filesystem::path& path) {
   std::ostringstream text;
@@ -52,7 +57,8 @@ std::string get_type_name() {
 }
 
 // The bytes alone would not show that two fields of one type have changed places.
-std::string list_field_names(const std::string& headers, const std::string& type_name) {
+std::string list_field_names(const std::string& headers, const std::string& type_name,
+                             std::uint32_t version) {
   const std::size_t name_index = type_name.rfind(':') + 1;
   const std::string scope = name_index == 0 ? "" : "::" + type_name.substr(0, name_index - 2);
   const std::size_t start =
@@ -62,6 +68,10 @@ std::string list_field_names(const std::string& headers, const std::string& type
   std::string names;
   for (std::string line; std::getline(lines, line);) {
     line = line.substr(0, std::min(line.find_first_of("{;"), line.find(" =")));
+    constexpr std::string_view kAddedPrefix = "  AddedField<";
+    if (line.starts_with(kAddedPrefix) && std::stoul(line.substr(kAddedPrefix.size())) > version) {
+      continue;
+    }
     if (line.find_first_not_of(' ') == 2 && line.find_first_of("(/}") == line.npos &&
         !line.starts_with("  static") && !line.starts_with("  using")) {
       names += line.substr(line.rfind(' '));
@@ -70,12 +80,17 @@ std::string list_field_names(const std::string& headers, const std::string& type
   return names;
 }
 
-// Numbers the fields of a value in order, and gives each list one element.
+// Numbers the fields that a value has at one version in order, and gives each list one element.
 class SampleBuilder {
  public:
+  explicit SampleBuilder(std::uint32_t version) : version_(version) {}
+
+  std::uint32_t get_version() const { return version_; }
+
   template <typename Type>
   Type make_sample() {
-    last_number_ = 0;
+    last_number_ = last_added_version_ = 0;
+    is_message_ = codec_detail::Message<Type>;
     Type value{};
     fill_value(value);
     return value;
@@ -98,12 +113,39 @@ class SampleBuilder {
       fill_value(value.emplace());
     } else if constexpr (kIsInstance<Type, std::vector>) {
       fill_value(value.emplace_back());
+      EXPECT_EQ(last_added_version_, 0U) << "an element with an AddedField has no size";
+    } else if constexpr (codec_detail::Added<Type>) {
+      if (Type::kAddedInVersion <= version_) {
+        fill_value(value.value);
+      }
+      last_added_version_ = Type::kAddedInVersion;
     } else if constexpr (!std::is_same_v<Type, UnknownFields>) {
-      aggregate_names_.insert(get_type_name<Type>());
-      boost::pfr::for_each_field(value, [this](auto& field) { this->fill_value(field); });
+      fill_aggregate(value);
     }
   }
 
+  // A decoder finds that an AddedField is absent by the end of the enclosing size.
+  template <typename Type>
+  void fill_aggregate(Type& value) {
+    aggregate_names_.insert(get_type_name<Type>());
+    last_added_version_ = 0;
+    boost::pfr::for_each_field(value, [this]<typename Field>(Field& field) {
+      if constexpr (codec_detail::Added<Field>) {
+        EXPECT_LE(last_added_version_, Field::kAddedInVersion) << get_type_name<Type>();
+      } else if constexpr (!std::is_same_v<Field, UnknownFields>) {
+        EXPECT_EQ(last_added_version_, 0U)
+            << "a field of " << get_type_name<Type>() << " follows an AddedField";
+      }
+      this->fill_value(field);
+    });
+    if (is_message_ || codec_detail::Extensible<Type>) {
+      last_added_version_ = 0;
+    }
+  }
+
+  std::uint32_t version_;
+  bool is_message_ = false;
+  std::uint32_t last_added_version_ = 0;
   std::uint32_t last_number_ = 0;
   std::set<std::string> aggregate_names_;
 };
@@ -118,24 +160,26 @@ std::string format_line(std::string_view name, std::string_view bytes) {
 
 template <typename Type>
 std::string format_sample(SampleBuilder& builder, std::string_view name) {
-  const std::string bytes = encode(builder.make_sample<Type>());
-  EXPECT_EQ(encode(decode<Type>(bytes)), bytes) << name;
+  const std::string bytes = encode(builder.make_sample<Type>(), builder.get_version());
+  EXPECT_EQ(encode(decode<Type>(bytes), builder.get_version()), bytes) << name;
   if constexpr (codec_detail::Message<Type>) {
-    EXPECT_EQ(encode(decode<Type>(bytes + "appended field")), bytes) << name;
+    const std::string all_bytes = encode(decode<Type>(bytes));
+    EXPECT_EQ(encode(decode<Type>(all_bytes + "appended field")), all_bytes) << name;
   }
   return format_line(name, bytes);
 }
 
-std::string format_encodings() {
-  SampleBuilder builder;
+std::string format_encodings(std::uint32_t version) {
+  SampleBuilder builder(version);
   std::string text =
-      fmt::format("protocol versions {} to {}, operator protocol version {}\n\n",
-                  kMinProtocolVersion, kMaxProtocolVersion, kOperatorProtocolVersion);
-  text += format_line("stored record", encode_record(builder.make_sample<MembershipRecord>()));
+      format_line("stored record", encode_record(builder.make_sample<MembershipRecord>()));
   text += format_sample<HeartbeatSlot>(builder, "heartbeat slot");
   text += format_sample<transport::Hello>(builder, "hello");
   text += format_sample<QueryHeader>(builder, "query header");
   boost::mp11::mp_for_each<Messages>([&]<typename Message>(const Message&) {
+    if (get_first_version<Message>() > version) {
+      return;
+    }
     const std::string name =
         fmt::format("{} {}", static_cast<int>(Message::kType), get_type_name<Message>());
     text += format_sample<Message>(builder, name);
@@ -146,19 +190,99 @@ std::string format_encodings() {
   text += "\n";
   const std::string headers = read_production_headers();
   for (const std::string& name : builder.get_aggregate_names()) {
-    text += fmt::format("{}:{}\n", name, list_field_names(headers, name));
+    text += fmt::format("{}:{}\n", name, list_field_names(headers, name, version));
   }
   return text;
 }
 
-TEST(WireFormatTest, EncodesEveryMessageAsRecorded) {
-  const char* const path = INTERLOCK_SOURCE_DIRECTORY "/tests/wire_format/expected_bytes.txt";
-  const std::string text = format_encodings();
-  if (std::getenv("INTERLOCK_UPDATE_TRANSCRIPTS") != nullptr) {
-    std::ofstream(path) << text;
+std::filesystem::path get_version_file(std::uint32_t version) {
+  return fmt::format("{}/{}.txt", kVersionDirectory, version);
+}
+
+// Returns the checksum of each released version's file.
+std::map<std::uint32_t, std::uint64_t> read_released_versions() {
+  std::map<std::uint32_t, std::uint64_t> checksums;
+  std::ifstream file(fmt::format("{}/released.txt", kVersionDirectory));
+  EXPECT_TRUE(file.is_open());
+  for (std::string line; std::getline(file, line);) {
+    if (std::uint32_t version = 0; !line.starts_with('#')) {
+      std::uint64_t checksum = 0;
+      EXPECT_TRUE(std::istringstream(line) >> version >> std::hex >> checksum) << line;
+      checksums[version] = checksum;
+    }
   }
-  EXPECT_EQ(text, read_text(path))
-      << "if the change is intended, run this test with INTERLOCK_UPDATE_TRANSCRIPTS=1";
+  return checksums;
+}
+
+TEST(WireFormatTest, EncodesEachSupportedVersionAsRecorded) {
+  const std::map<std::uint32_t, std::uint64_t> released_versions = read_released_versions();
+  for (std::uint32_t version = kMinProtocolVersion; version <= kMaxProtocolVersion; ++version) {
+    const std::string text = format_encodings(version);
+    const bool is_released = released_versions.contains(version);
+    if (!is_released && std::getenv("INTERLOCK_UPDATE_TRANSCRIPTS") != nullptr) {
+      std::ofstream(get_version_file(version)) << text;
+    }
+    EXPECT_EQ(text, read_text(get_version_file(version)))
+        << "version=" << version
+        << (is_released ? " is released: use an AddedField or a kFirstVersion of a later version"
+                        : ": if the change is intended, set INTERLOCK_UPDATE_TRANSCRIPTS=1");
+  }
+}
+
+TEST(WireFormatTest, SupportsLatestReleasedVersionUnchanged) {
+  const std::map<std::uint32_t, std::uint64_t> released_versions = read_released_versions();
+  for (const auto& [version, checksum] : released_versions) {
+    const std::string text = read_text(get_version_file(version));
+    EXPECT_EQ(XXH3_64bits(text.data(), text.size()), checksum) << "version=" << version;
+  }
+  EXPECT_LE(kMaxProtocolVersion, kMinProtocolVersion + 1);
+  for (std::uint32_t version = kMinProtocolVersion; version < kMaxProtocolVersion; ++version) {
+    EXPECT_TRUE(released_versions.contains(version)) << "version=" << version;
+  }
+  if (!released_versions.empty()) {
+    EXPECT_LE(kMinProtocolVersion, released_versions.rbegin()->first);
+  }
+}
+
+template <typename... NoFields>
+struct ExamplePart {
+  std::uint8_t number = 0;
+};
+template <typename Field>
+struct ExamplePart<Field> {
+  std::uint8_t number = 0;
+  Field new_field{};
+};
+template <typename... Fields>
+struct ExampleMessage {
+  static constexpr MessageType kType = 1;
+  ExamplePart<Fields...> part;
+  std::uint8_t last_number = 0;
+};
+template <typename... Fields>
+struct ExampleReport {
+  ExamplePart<Fields...> part;
+  std::uint8_t last_number = 0;
+};
+
+template <typename Type>
+std::string format_example(std::uint32_t version) {
+  SampleBuilder builder(version);
+  return format_sample<Type>(builder, "example");
+}
+
+TEST(WireFormatTest, DetectsFieldWithoutVersion) {
+  using VersionedMessage = ExampleMessage<AddedField<8, bool>>;
+  const std::string expected = format_example<ExampleMessage<>>(7);
+  EXPECT_NE(format_example<ExampleMessage<bool>>(7), expected);
+  EXPECT_NE((format_example<ExampleMessage<AddedField<7, bool>>>(7)), expected);
+  EXPECT_EQ(format_example<VersionedMessage>(7), expected);
+  EXPECT_NE(format_example<VersionedMessage>(8), expected);
+}
+
+TEST(WireFormatTest, DetectsAddedFieldThatOtherFieldsFollow) {
+  using Report = ExampleReport<AddedField<8, bool>>;
+  EXPECT_NONFATAL_FAILURE(SampleBuilder(8).make_sample<Report>(), "follows an AddedField");
 }
 
 TEST(WireFormatTest, CoversEveryDeclaredMessageType) {

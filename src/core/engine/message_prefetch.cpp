@@ -6,7 +6,7 @@ namespace {
 template <typename Field>
 Field read_first_field(const Frame& frame) {
   Field field{};
-  Decoder(frame.payload).read(field);
+  Decoder(frame.payload).read_message_field(field);
   return field;
 }
 

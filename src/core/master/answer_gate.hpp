@@ -24,7 +24,7 @@ class AnswerGate {
       context_.send(owner, message);
     } else if (context_.view.contains(owner)) {
       ByteQueue frame;
-      append_message(frame, message);
+      context_.outbox.append_message(frame, message);
       hold_frames(owner, frame.get_bytes());
     }
   }

@@ -31,7 +31,7 @@ class WitnessLink {
     }
     Link& link = links_[*witness];
     const std::size_t previous_size = link.answers.get_size();
-    append_message(link.answers, message);
+    context_.outbox.append_message(link.answers, message);
     link.answer_sizes.back() += link.answers.get_size() - previous_size;
   }
 

@@ -3,12 +3,12 @@
 // Integers, enumerations, durations and time points are little-endian and fixed-width. An optional
 // is a presence byte, then its value. Strings and vectors start with a LEB128 element count.
 //
-// A later version may append fields to two kinds of aggregate:
-//   - A message, which has a `kType`. Its frame gives its size, and decode() ignores the excess.
-//   - One whose last field is `UnknownFields unknown_fields`. It starts with its LEB128 size, and
-//     the excess is kept in that field.
-// The version that appends a field declares `kRequiredFieldCount`, the number of the original
-// fields. The decoder then leaves the others at their defaults if the input ends before them.
+// An aggregate that is nested in a message, which has a `kType`, starts with its LEB128 size. So a
+// later version may append an AddedField to each, and the decoder ignores the excess.
+//
+// Elsewhere, as in the stored formats, only an aggregate whose last field is `UnknownFields
+// unknown_fields` has a size, and the excess is kept in that field. If released versions stored it
+// with fewer fields, `kRequiredFieldCount` is their number, and the others keep their defaults.
 #pragma once
 
 #include <algorithm>
@@ -24,6 +24,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/check.hpp"
+#include "protocol/protocol_version.hpp"
 #include "protocol/unknown_fields.hpp"
 
 namespace interlock {
@@ -59,18 +61,23 @@ concept Extended = requires {
   Type::kRequiredFieldCount;
 };
 
+template <typename Type>
+concept Added = requires {
+  Type::kAddedInVersion;
+};
+
 struct SizeCounter {
   std::size_t size = 0;
 
   void operator()(const void* /*bytes*/, std::size_t piece_size) { size += piece_size; }
 };
 
-}  // namespace codec_detail
+template <bool IsInMessage, typename Sink>
+struct Encoder {
+  Sink& sink;
+  std::uint32_t version;
 
-// Passes the encoding of `value` to sink(const void* bytes, std::size_t size), piece by piece.
-template <typename Type, typename Sink>
-inline void encode_value(const Type& value, Sink&& sink) {
-  const auto encode_count = [&sink](std::size_t count) {
+  void write_count(std::size_t count) {
     for (; count > 0x7f; count >>= 7)
       [[unlikely]] {
         const auto byte = static_cast<std::uint8_t>(count | 0x80);
@@ -78,44 +85,89 @@ inline void encode_value(const Type& value, Sink&& sink) {
       }
     const auto last_byte = static_cast<std::uint8_t>(count);
     sink(&last_byte, 1);
-  };
-  if constexpr (codec_detail::Scalar<Type>) {
-    sink(&value, sizeof(value));
-  } else if constexpr (codec_detail::Text<Type>) {
-    encode_count(value.size());
-    if (!value.empty()) {
-      sink(value.data(), value.size());
+  }
+
+  template <typename Type>
+  void write_fields(const Type& value) {
+    boost::pfr::for_each_field(value, [this](const auto& field) { this->write_value(field); });
+  }
+
+  template <typename Type>
+  void write_value(const Type& value) {
+    if constexpr (Scalar<Type>) {
+      sink(&value, sizeof(value));
+    } else if constexpr (Text<Type>) {
+      write_count(value.size());
+      if (!value.empty()) {
+        sink(value.data(), value.size());
+      }
+    } else if constexpr (kIsInstance<Type, std::optional>) {
+      write_value(value.has_value());
+      if (value) {
+        write_value(*value);
+      }
+    } else if constexpr (kIsInstance<Type, std::vector>) {
+      write_count(value.size());
+      for (const auto& element : value) {
+        write_value(element);
+      }
+    } else if constexpr (std::is_same_v<Type, UnknownFields>) {
+      sink(value.bytes.data(), value.bytes.size());
+    } else if constexpr (Added<Type>) {
+      if (version >= Type::kAddedInVersion) {
+        write_value(value.value);
+      } else {
+        INTERLOCK_CHECK(value == Type{}, "a field of first_version={} is set at version={}",
+                        Type::kAddedInVersion, version);
+      }
+    } else {
+      write_aggregate(value);
     }
-  } else if constexpr (codec_detail::kIsInstance<Type, std::optional>) {
-    encode_value(value.has_value(), sink);
-    if (value) {
-      encode_value(*value, sink);
-    }
-  } else if constexpr (codec_detail::kIsInstance<Type, std::vector>) {
-    encode_count(value.size());
-    for (const auto& element : value) {
-      encode_value(element, sink);
-    }
-  } else if constexpr (std::is_same_v<Type, UnknownFields>) {
-    sink(value.bytes.data(), value.bytes.size());
-  } else {
-    if constexpr (codec_detail::Extensible<Type>) {
+  }
+
+  template <typename Type>
+  void write_aggregate(const Type& value) {
+    if constexpr (Extensible<Type>) {
       using LastField = boost::pfr::tuple_element_t<boost::pfr::tuple_size_v<Type> - 1, Type>;
       static_assert(std::is_same_v<LastField, UnknownFields>, "unknown_fields must be last");
-      codec_detail::SizeCounter counter;
-      boost::pfr::for_each_field(value, [&](const auto& field) { encode_value(field, counter); });
-      encode_count(counter.size);
     }
-    boost::pfr::for_each_field(value, [&sink](const auto& field) { encode_value(field, sink); });
+    if constexpr (IsInMessage || Extensible<Type>) {
+      SizeCounter counter;
+      Encoder<IsInMessage, SizeCounter>{counter, version}.write_fields(value);
+      write_count(counter.size);
+    }
+    write_fields(value);
+  }
+};
+
+}  // namespace codec_detail
+
+// For bytes that no other version reads.
+inline constexpr std::uint32_t kAllVersions = UINT32_MAX;
+
+// Passes the encoding of `value` at `version` to sink(const void* bytes, std::size_t size), piece
+// by piece.
+template <typename Type, typename Sink>
+inline void encode_value(const Type& value, Sink&& sink, std::uint32_t version = kAllVersions) {
+  constexpr bool kIsMessage = codec_detail::Message<Type>;
+  codec_detail::Encoder<kIsMessage, std::remove_reference_t<Sink>> encoder{sink, version};
+  if constexpr (kIsMessage) {
+    INTERLOCK_CHECK(get_first_version<Type>() <= version,
+                    "message_type={} of first_version={} is sent at version={}",
+                    static_cast<int>(Type::kType), get_first_version<Type>(), version);
+    encoder.write_fields(value);
+  } else {
+    encoder.write_value(value);
   }
 }
 
 template <typename Type>
-std::string encode(const Type& value) {
+std::string encode(const Type& value, std::uint32_t version = kAllVersions) {
   std::string bytes;
-  encode_value(value, [&bytes](const void* data, std::size_t size) {
+  const auto append = [&bytes](const void* data, std::size_t size) {
     bytes.append(static_cast<const char*>(data), size);
-  });
+  };
+  encode_value(value, append, version);
   return bytes;
 }
 
@@ -129,6 +181,21 @@ class Decoder {
 
   template <typename Type>
   void read(Type& value) {
+    if constexpr (codec_detail::Message<Type>) {
+      read_fields<true>(value);
+    } else {
+      read_value<false>(value);
+    }
+  }
+  // Reads the next field of a message's payload.
+  template <typename Type>
+  void read_message_field(Type& value) {
+    read_value<true>(value);
+  }
+
+ private:
+  template <bool IsInMessage, typename Type>
+  void read_value(Type& value) {
     if constexpr (std::is_same_v<Type, bool>) {
       value = read_byte_up_to(1) != 0;
     } else if constexpr (std::is_same_v<Type, Mode>) {
@@ -140,24 +207,28 @@ class Decoder {
     } else if constexpr (codec_detail::kIsInstance<Type, std::optional>) {
       value.reset();
       if (read_byte_up_to(1) != 0) {
-        read(value.emplace());
+        read_value<IsInMessage>(value.emplace());
       }
     } else if constexpr (codec_detail::kIsInstance<Type, std::vector>) {
       value.clear();
       for (std::size_t count = read_count(); count != 0; --count) {
-        read(value.emplace_back());
+        read_value<IsInMessage>(value.emplace_back());
       }
     } else if constexpr (std::is_same_v<Type, UnknownFields>) {
       value.bytes = take_bytes(bytes_.size());
-    } else if constexpr (codec_detail::Extensible<Type>) {
-      Decoder(take_bytes(read_count())).read_fields(value);
+    } else if constexpr (codec_detail::Added<Type>) {
+      value = {};
+      if (!is_exhausted()) {
+        read_value<IsInMessage>(value.value);
+      }
+    } else if constexpr (IsInMessage || codec_detail::Extensible<Type>) {
+      Decoder(take_bytes(read_count())).read_fields<IsInMessage>(value);
     } else {
-      read_fields(value);
+      read_fields<IsInMessage>(value);
     }
   }
 
- private:
-  template <typename Type>
+  template <bool IsInMessage, typename Type>
   void read_fields(Type& value) {
     boost::pfr::for_each_field(value, [this](auto& field, [[maybe_unused]] std::size_t index) {
       if constexpr (codec_detail::Extended<Type>) {
@@ -165,7 +236,7 @@ class Decoder {
           return;
         }
       }
-      this->read(field);
+      this->read_value<IsInMessage>(field);
     });
   }
 

@@ -10,9 +10,6 @@
 
 namespace interlock {
 
-inline constexpr std::uint32_t kMinProtocolVersion = 6;
-inline constexpr std::uint32_t kMaxProtocolVersion = 6;
-
 inline constexpr std::size_t kMessageHeaderSize = 4;
 inline constexpr std::size_t kMaxPayloadSize = 256 * 1024;
 

@@ -16,32 +16,36 @@ namespace interlock {
 
 inline constexpr MessageType kMessageTypeCount = 128;
 
-// Appends the frame of `message` to `bytes`.
-template <typename Message>
-[[gnu::flatten]] inline void append_message(ByteQueue& bytes, const Message& message) {
-  std::size_t payload_size = 0;
-  encode_value(message, [&payload_size](const void*, std::size_t size) { payload_size += size; });
-  INTERLOCK_CHECK(payload_size <= kMaxPayloadSize, "message_type={} payload_size={}",
-                  Message::kType, payload_size);
-  char* cursor = bytes.reserve(kMessageHeaderSize + payload_size);
-  bytes.commit(kMessageHeaderSize + payload_size);
-  const auto append = [&cursor](const void* data, std::size_t size) {
-    if (__builtin_constant_p(size)) {
-      std::memcpy(cursor, data, size);
-    } else {
-      copy_bytes({static_cast<const char*>(data), size}, cursor);
-    }
-    cursor += size;
-  };
-  encode_value(static_cast<std::uint32_t>(payload_size << 8 | Message::kType), append);
-  encode_value(message, append);
-}
-
 // A node's buffer belongs to its current incarnation. Messages to the local node take the same
 // path, and the engine delivers them before it returns, so no handler is ever re-entered.
 class Outbox {
  public:
   void set_local_node(NodeId node) { local_node_ = node; }
+  // The cluster's active version. To send a later message or field is a failed check.
+  void set_protocol_version(std::uint32_t version) { protocol_version_ = version; }
+
+  // Appends the frame of `message` to `bytes`.
+  template <typename Message>
+  [[gnu::flatten]] void append_message(ByteQueue& bytes, const Message& message) const {
+    std::size_t payload_size = 0;
+    encode_value(
+        message, [&payload_size](const void*, std::size_t size) { payload_size += size; },
+        protocol_version_);
+    INTERLOCK_CHECK(payload_size <= kMaxPayloadSize, "message_type={} payload_size={}",
+                    Message::kType, payload_size);
+    char* cursor = bytes.reserve(kMessageHeaderSize + payload_size);
+    bytes.commit(kMessageHeaderSize + payload_size);
+    const auto append = [&cursor](const void* data, std::size_t size) {
+      if (__builtin_constant_p(size)) {
+        std::memcpy(cursor, data, size);
+      } else {
+        copy_bytes({static_cast<const char*>(data), size}, cursor);
+      }
+      cursor += size;
+    };
+    encode_value(static_cast<std::uint32_t>(payload_size << 8 | Message::kType), append);
+    encode_value(message, append, protocol_version_);
+  }
 
   template <typename Message>
   void send(NodeId node, const Message& message) {
@@ -152,6 +156,7 @@ class Outbox {
   NodeMask addressed_nodes_ = 0;
   NodeMask awaited_nodes_ = 0;
   NodeId local_node_ = 0;
+  std::uint32_t protocol_version_ = kMinProtocolVersion;
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t sent_packet_count_ = 0;
   std::array<std::uint64_t, kMessageTypeCount> counts_by_type_{};

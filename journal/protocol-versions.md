@@ -1,0 +1,29 @@
+# Versions of messages and fields
+
+## Problem
+
+Five releases in a row needed a full stop. The members negotiated a version, but no sender read it. Four messages gained
+fields without saying so, three nested structures changed and had no size, and the file of expected bytes was regenerated
+at each change, so it recorded every break and prevented none.
+
+## Options for a field's first version
+
+| Option | For | Against |
+|---|---|---|
+| Tagged fields, as in Protocol Buffers | Any field can be added or removed anywhere. | A tag and a branch for each of an acquire's 10 fields. The decoder is now straight-line code. |
+| A table of messages, apart from the structs | One file shows each version. | It must be kept in step with the structs by position, and a forgotten entry is silent. |
+| A required-field count in each struct | It existed. | It says that a field is optional, but not since when, so the sender can assert nothing. |
+| **`AddedField<VERSION, TYPE>` in the struct** | The version is part of the type, so the encoder omits and asserts it with no further declaration. Plain fields cost nothing. | Users write `.value`. |
+
+A forgotten version cannot be a compile error, since a plain field is legal. The test finds it: it encodes a sample of
+every message at each supported version, and a released version's file has a checksum and is never rewritten.
+
+## Sizes of nested structures
+
+Without sizes, the decoder would need the sender's version. That is not the receiver's view: a message that was sent
+before the active version rose can arrive after it. A size makes each message self-describing.
+
+The same codec writes the membership record and the image's metadata, whose nested structures have no size and must stay
+readable. So the size belongs to the context, not the type: everything inside a message has one. Exempting `TransactionId`
+and `LockReference` would save a byte each, for one more rule; it was not done. An acquire grows from 31 to 33 bytes. A fixed
+structure's size is a constant, so the encoder's second pass folds away.
