@@ -29,6 +29,10 @@ class Admission {
   // Returns whether the unsent request of `lock` is refused. See RetryLimiter.
   bool try_refuse_retry(PoolIndex lock, const HashedName& name);
 
+  // For the unsent request of `lock`, and for the conflict of one that has_wait_limit.
+  void limit_wait(PoolIndex /*lock*/) {}
+  void record_refusal(PoolIndex /*lock*/) {}
+
   MonotonicTime get_next_deadline() const { return poll_time_; }
   void run_timers();
 

@@ -11,7 +11,8 @@ GrantKind get_grant_kind(GrantFlags flags) {
 }
 
 StatusCode get_refusal_status(const RequestRecord& request, const RefusedMessage& message) {
-  return message.is_uncertain ? StatusCode::retryable : request.conflict_status;
+  return message.is_uncertain || request.has_wait_limit ? StatusCode::retryable
+                                                        : request.conflict_status;
 }
 
 }  // namespace
@@ -128,7 +129,17 @@ void AnswerHandler::handle_refused(MemberId /*sender*/, const RefusedMessage& me
     return;
   } else if (message.is_retryable) {
     completer_.fail_request(lock, StatusCode::retryable);
-  } else if (record.held_mode) {
+  } else {
+    handle_conflict(lock, message);
+  }
+}
+
+void AnswerHandler::handle_conflict(LockIndex lock, const RefusedMessage& message) {
+  const LockRecord& record = table_[lock];
+  if (table_.get_request(lock).has_wait_limit) [[unlikely]] {
+    admission_.record_refusal(lock);
+  }
+  if (record.held_mode) {
     const bool needs_update =
         table_.get_request(lock).request.has_flag(kPersistent) && !record.is_persistent;
     const StatusCode status = get_refusal_status(table_.get_request(lock), message);

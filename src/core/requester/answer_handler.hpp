@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/retained_lock_messages.hpp"
+#include "requester/admission.hpp"
 #include "requester/request_completer.hpp"
 
 namespace interlock {
@@ -13,13 +14,15 @@ namespace interlock {
 class AnswerHandler {
  public:
   AnswerHandler(const NodeContext& context, LockTable& table, RevocableGrants& grants,
-                MasterLink& link, BlockingNotifier& notifier, RequestCompleter& completer)
+                MasterLink& link, BlockingNotifier& notifier, RequestCompleter& completer,
+                Admission& admission)
       : context_(context),
         table_(table),
         grants_(grants),
         link_(link),
         notifier_(notifier),
-        completer_(completer) {}
+        completer_(completer),
+        admission_(admission) {}
 
   void handle_granted(MemberId sender, const GrantedMessage& message);
   void handle_queued(MemberId sender, const QueuedMessage& message);
@@ -49,6 +52,7 @@ class AnswerHandler {
   // Returns whether `attempt` is the lock's request, and awaits an answer.
   bool accept_answer(LockIndex lock, MemberId sender, std::uint32_t attempt);
   void accept_grant(LockIndex lock, GrantKind kind);
+  void handle_conflict(LockIndex lock, const RefusedMessage& message);
   // Passes the value of `lock` to the grants that await it.
   void share_restored_value(PoolIndex lock);
   void end_value_wait(LockId id, const ValueField& value);
@@ -59,6 +63,7 @@ class AnswerHandler {
   MasterLink& link_;
   BlockingNotifier& notifier_;
   RequestCompleter& completer_;
+  Admission& admission_;
   bool are_departures_expired_ = false;  // Of the current view.
   std::uint64_t highest_sequence_ = 0;
   bool is_restoring_ = false;

@@ -98,6 +98,7 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     }
     table_.set_request_state(lock, RequestState::admitted);
     request.flags |= request.has_flag(kAdoption) ? 0 : predict_upgrade(request.mode);
+    admission_.limit_wait(lock);
     link_.send_acquire(lock, node);
     return {};
   }
@@ -372,6 +373,7 @@ void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& opti
   }
   table_.begin_request(lock, mode, options, target).request.flags |= predict_upgrade(mode);
   table_.set_request_state(lock, RequestState::admitted);
+  admission_.limit_wait(lock);
   link_.send_update(lock);
 }
 

@@ -115,10 +115,11 @@ class Requester {
   UnsentRequestIndex& unsent_requests_ = link_.get_unsent_requests();
   BlockingNotifier notifier_{context_, table_, grants_};
   RequestCompleter completer_{context_, table_, grants_, link_, notifier_};
-  AnswerHandler answer_handler_{context_, table_, grants_, link_, notifier_, completer_};
+  Admission admission_{context_, limits_, table_, completer_};
+  AnswerHandler answer_handler_{context_,  table_,     grants_,   link_,
+                                notifier_, completer_, admission_};
   Restorer restorer_{context_, table_, acknowledgements_, link_, notifier_, completer_};
   TransactionOperations transactions_{context_, limits_, table_, acknowledgements_, completer_};
-  Admission admission_{context_, limits_, table_, completer_};
   UpgradePredictor upgrade_predictor_;
 };
 
