@@ -7,6 +7,11 @@ file(GLOB command_sources CONFIGURE_DEPENDS *_command.cpp)
 add_executable(interlock_cli acceptance_survey.cpp accepted_record.cpp external_commands.cpp
                              operator_support.cpp ${command_sources})
 set_target_properties(interlock_cli PROPERTIES OUTPUT_NAME interlock)
+# CLI11 and JSON take about 15 s in each translation unit. See journal/test-time.md.
+if(NOT DEFINED CMAKE_UNITY_BUILD)
+  set_target_properties(interlock_cli PROPERTIES UNITY_BUILD ON)
+  target_compile_options(interlock_cli PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+endif()
 target_link_libraries(interlock_cli PRIVATE interlock_command_line interlock_admin_client
                       interlock_cluster interlock_disk interlock_server PkgConfig::hiredis)
 interlock_optimize_at_link_time(interlock_cli)
