@@ -6,6 +6,8 @@ if(PROJECT_IS_TOP_LEVEL)
     set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
   endif()
   set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+  # No object depends on the checkout's path, so that checkouts can share a compiler cache.
+  add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 else()
   # An including project without a build type would get an unoptimized lock manager.
   add_compile_options("$<$<CONFIG:>:-O2;-DNDEBUG>")

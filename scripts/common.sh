@@ -2,6 +2,7 @@
 # Shared by the scripts, which source it. Sets `root` to the top of the checkout.
 
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/interlock
 
 # Prints how many jobs can run at once, if each needs $1 cores and $2 MiB of memory.
 get_job_count() {
@@ -26,6 +27,12 @@ install_packages() {
   "${sudo[@]}" apt-get update -qq
   "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -y -qq --no-install-recommends "${missing[@]}"
+}
+
+# Makes new build directories use ccache, with results that do not depend on the checkout's path.
+enable_compiler_cache() {
+  export CCACHE_DIR=$cache_directory/ccache CCACHE_MAXSIZE=10G CCACHE_BASEDIR=$root \
+    CCACHE_NOHASHDIR=1 CMAKE_CXX_COMPILER_LAUNCHER=ccache
 }
 
 # Configures the build directory $1, relative to the checkout, with the CMake options that follow.

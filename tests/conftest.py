@@ -10,7 +10,8 @@ pytest.register_assert_rewrite("support")
 from support.cluster import TOLERANT_TIMING, Cluster  # noqa: E402
 from support.waiting import wait_until  # noqa: E402
 
-pytest_plugins = ["support.known_issues", "support.regression_scripts"]
+pytest_plugins = ["support.known_issues", "support.regression_scripts",
+                  "test_scheduler.pytest_plugin"]
 
 
 def pytest_configure():

@@ -14,6 +14,8 @@ import pytest
 from support.cluster import BINARY, reserve_port
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.exclusive_cpus
+
 TIMEOUT_S = 180
 SMALL_LOAD = "--nodes 3 --rate 1200 --resources 3000 --warmup 0.2"
 

@@ -8,6 +8,8 @@ import pytest
 from support.cluster import run_interlock
 from support.fault_cluster import FAULT_TIMING
 
+pytestmark = pytest.mark.exclusive_cpus
+
 BENCH_TIMEOUT = 180
 # The promises are about the default timing. Only a sanitizer's slowdown gets longer periods.
 SANITIZER_TIMING = [

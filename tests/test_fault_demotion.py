@@ -14,6 +14,8 @@ from support.operator_commands import (get_report, get_text, is_explained_by_sta
                                        record_membership_events, run_operator)
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.exclusive_cpus
+
 # No pause in these tests lasts until an eviction.
 NO_EVICTION_TIMING = "[timing]\nlease_period_ms = 5000\nsuspicion_timeout_ms = 120000\n"
 DEMOTION_OFF = "[policy]\nis_demotion_enabled = false\n"

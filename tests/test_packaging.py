@@ -44,9 +44,9 @@ def translate_to_c(cmake_text):
 
 def build_project(directory, *options):
     run_command("cmake", "-S", directory, "-B", directory / "build", "-G", "Ninja", *options)
-    # At idle priority, because other tests run their clusters meanwhile.
+    # At idle priority, because pytest-xdist's other workers run their clusters meanwhile.
     run_command("chrt", "--idle", 0, "cmake", "--build", directory / "build", "--parallel",
-                min(len(os.sched_getaffinity(0)), 16))
+                min(len(os.sched_getaffinity(0)), 16), CCACHE_BASEDIR=directory)
     return directory / "build/first_lock"
 
 

@@ -12,6 +12,8 @@ from support.cluster import BINARY
 from support.fault_cluster import create_fault_cluster
 from support.operator_commands import get_codes, get_report, wait_for_problems
 
+pytestmark = pytest.mark.exclusive_cpus
+
 FORBID_RESOURCE_CALLS = [BINARY.with_name("forbid_resource_calls")]
 ONE_CPU = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
 NO_PRIVILEGE = ["prlimit", "--rtprio=0",

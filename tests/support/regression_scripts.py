@@ -19,7 +19,7 @@ MODULE_PATH = ":".join(str(REPOSITORY / name) for name in
 CPUS_PER_WORKER = 4
 TIMEOUT_S = 300
 MANUAL_TIMEOUT_S = 1200
-TAGS = {"@race", "@manual", "@slow", "@loop"}
+TAGS = {"@race", "@manual", "@slow", "@loop", "@exclusive"}
 
 
 @dataclasses.dataclass
@@ -85,6 +85,8 @@ class ScriptItem(pytest.Item):
         self.case = case
         self.add_marker(pytest.mark.release_only)
         self.add_marker(pytest.mark.regression_script)
+        if "@exclusive" in case.tags:
+            self.add_marker(pytest.mark.exclusive_cpus)
         if "@manual" in case.tags:
             self.add_marker(pytest.mark.manual)
 
