@@ -2,6 +2,7 @@
 // the workload has no deadlock. See journal/national-workload.md.
 #include "bench/workloads/national.hpp"
 
+#include "bench/clock.hpp"
 #include "bench/workloads/arrivals.hpp"
 #include "bench/workloads/distinct_indexes.hpp"
 
