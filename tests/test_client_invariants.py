@@ -31,30 +31,16 @@ def test_oversized_argument_is_refused_and_keeps_the_locks(cluster, name):
         assert client.query_resource(name)[0].held_mode is Mode.EX
 
 
-def test_expired_wait_for_grant_leaves_no_cycle(cluster, name):
-    with (interlock.Client(cluster.get_socket_file(0)) as client,
-          interlock.Client(cluster.get_socket_file(1)) as rival,
-          rival.begin_transaction() as transaction):
-        transaction.acquire(f"{name}/inner", "EX")
-        with client.acquire(f"{name}/outer", "EX"):
-            pending = client.request_lock(f"{name}/inner", "EX")
-            assert pending.wait_until_queued() and not pending.wait_for_grant(0.05)
-            client.get_disk_size()
-            waiter = transaction.request_lock(f"{name}/outer", "EX")
-            assert not waiter.wait_for_grant(1)
-        assert waiter.wait_for_grant() and not pending.wait_for_grant(0)
-
-
+@pytest.mark.bug("CLIENT-13")
 @pytest.mark.parametrize("detaching_command", ["TXN.DETACH", "TXN.END"])
-def test_detached_lock_stays_in_its_group(cluster, name, detaching_command):
+def test_detached_lock_returns_to_its_owner(cluster, name, detaching_command):
     client, rival = cluster.connect(0), cluster.connect(1)
     client.run_command("HELLO", 3)
-    held_id = client.acquire_lock(f"{name}/x", "EX", "NOTXN")
+    held_id = client.acquire_lock(f"{name}/x", "EX", "OWNER", 1)
     rival.run_command("TXN.COST", 9)
     rival.acquire_lock(f"{name}/y", "EX")
     client.run_command("TXN.ATTACH", held_id)
-    pending_id = client.run_command("LOCK", f"{name}/y", "EX", "NOTXN", "ASYNC")
-    assert client.run_command("LOCK.GROUP", pending_id, held_id) == 1
+    pending_id = client.run_command("LOCK", f"{name}/y", "EX", "OWNER", 1, "ASYNC")
     client.run_command(detaching_command, *[held_id] * (detaching_command == "TXN.DETACH"))
     rival.send_command("LOCK", f"{name}/x", "EX")
     while (push := client.read_push())[0] != "failed":
@@ -78,6 +64,25 @@ def test_python_exchange_keeps_the_prior_mode_until_it_is_reported(cluster, name
         pytest.raises(interlock.ConflictError, rival.acquire, name, mode, no_wait=True)
         assert lock.wait_for_grant() and lock.mode == mode
         rival.acquire(name, mode, timeout=10)
+
+
+@pytest.mark.parametrize("ending", ["LOCK.CONFIRM", "LOCK.REVERT"])
+@pytest.mark.parametrize("prior_mode, mode", [("CW", "PR"), ("PR", "CW")])
+def test_kept_mode_lasts_until_the_client_ends_it(cluster, name, prior_mode, mode, ending):
+    client, rival, name = cluster.connect(0, protocol=3), cluster.connect(1), f"@2/{name}"
+    cluster.connect(2).acquire_lock(name, "NL")
+    lock_id = client.acquire_lock(name, prior_mode)
+    assert client.run_command("CONVERT", lock_id, mode, "KEEP").message == "KEEP needs ASYNC"
+    assert client.run_command("CONVERT", lock_id, mode, "ASYNC", "KEEP") == "OK"
+    assert client.read_outcome() == ("granted", lock_id, mode)
+    client.run_command("LOCK.ATLEAST", f"{name}/other", "NL")
+    assert not rival.can_lock(name, mode) and not rival.can_lock(name, prior_mode)
+    assert client.run_command(ending, lock_id) == "OK"
+    final_mode, ended_mode = (mode, prior_mode) if ending == "LOCK.CONFIRM" else (prior_mode, mode)
+    assert rival.can_lock(name, final_mode) and not rival.can_lock(name, ended_mode)
+    assert client.run_command("LOCK.CONFIRM", lock_id) == "OK"
+    assert client.run_command("LOCK.REVERT", lock_id).code == "ERR"
+    assert client.run_command("LOCK.ATLEAST", name, "CR")[1].decode() == final_mode
 
 
 def test_refused_begin_leaves_no_victim_cost():

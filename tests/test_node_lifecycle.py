@@ -86,7 +86,8 @@ def test_empty_disk_stops_the_node(create_cluster):
     assert cluster.stop_node(0) == 0
 
 
-def test_fenced_connections_stay_fenced_and_the_node_rejoins(create_cluster):
+@pytest.mark.bug("API-59")
+def test_connections_that_lose_locks_stay_fenced_and_the_node_rejoins(create_cluster):
     cluster = create_cluster(2).start()
     survivor = cluster.connect(1, protocol=3)
     holder, waiter, idle = cluster.connect(0), cluster.connect(0), cluster.connect(0)
@@ -96,6 +97,10 @@ def test_fenced_connections_stay_fenced_and_the_node_rejoins(create_cluster):
     survivor.acquire_lock("awaited", "EX")
     waiter.send_command("LOCK", "awaited", "EX")
     async_lock = listener.queue_lock("awaited", "PR")
+    unguarded, cache, part = (cluster.connect(0) for _ in range(3))
+    unguarded.allow_unguarded_writes()
+    cache.acquire_lock("page", "NL", "NOTXN")
+    assert part.run_command("TXN.JOIN", survivor.run_command("TXN.ID")) == "OK"
     cluster.wait_for_pending_requests(0, 2)
 
     cluster.pause_node(0)
@@ -114,9 +119,12 @@ def test_fenced_connections_stay_fenced_and_the_node_rejoins(create_cluster):
     assert listener.read_push() == ("failed", async_lock, "FENCED")
     assert listener.read_push() == ("fenced",)
     cluster.wait_for_members([0, 1])
-    for client in (holder, waiter, idle, listener):
+    for client in (holder, unguarded, cache):
         assert set(map(get_error_code, client.run_pipeline(commands))) == {"FENCED"}
         assert client.run_command("PING") == "PONG"
+    assert get_error_code(part.run_command("LOCK", "new", "EX")) == "FENCED"
+    for client in (waiter, idle, listener, part):
+        assert not client.can_lock("@0/row") and client.can_lock("new")
     assert reconnected.get_info()["incarnation"] > first_incarnation
     assert not reconnected.can_lock("@0/row") and reconnected.can_lock("new")
     assert reconnected.run_command("DISK.READ", 0, 4) == bytes(4)

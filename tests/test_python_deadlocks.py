@@ -1,10 +1,11 @@
-"""Deadlocks through the `with` blocks of the Python clients."""
+"""Deadlocks through the owners of locks in the Python clients."""
 
 import asyncio
 import concurrent.futures
 import contextlib
 import gc
 import threading
+import time
 
 import pytest
 
@@ -21,6 +22,17 @@ def hold_lock(client, name, kind):
     elif kind == "conversion":
         with client.acquire(name, "NL") as lock:
             yield lock.convert("EX", timeout=10)
+    elif kind == "no_block":
+        lock = client.acquire(name, "EX", timeout=10)
+        try:
+            yield
+        finally:
+            lock.release()
+    elif kind == "polling":
+        with client.request_lock(name, "EX", timeout=10) as lock:
+            while not lock.wait_for_grant(0):
+                time.sleep(0.001)
+            yield
     else:
         with client.acquire(name, "EX", timeout=10):
             yield
@@ -28,7 +40,8 @@ def hold_lock(client, name, kind):
 
 @pytest.mark.parametrize("outer_kind, inner_kind, client_count", [
     ("lock", "lock", 2), ("lock", "lock", 1), ("lock", "conversion", 2),
-    ("lock", "transaction", 2), ("transaction", "lock", 2)])
+    ("lock", "transaction", 2), ("transaction", "lock", 2), ("no_block", "no_block", 1),
+    ("no_block", "transaction", 2), ("polling", "polling", 2)])
 def test_opposite_nesting_has_one_victim(cluster, name, outer_kind, inner_kind, client_count):
     def is_victim(index):
         client = clients[index % client_count]
@@ -48,14 +61,74 @@ def test_opposite_nesting_has_one_victim(cluster, name, outer_kind, inner_kind, 
 
 @pytest.mark.parametrize("is_in_block", [False, True])
 def test_lock_that_another_thread_releases_closes_no_cycle(cluster, name, is_in_block):
+    """The worker never owns the lock, or the main thread takes it over by its block."""
     with (concurrent.futures.ThreadPoolExecutor(1) as executor,
           interlock.Client(cluster.get_socket_file(0)) as client):
-        lock = executor.submit(client.acquire, name, "EX").result()
+        lock = executor.submit(client.acquire, name, "EX", owned=is_in_block).result()
         with lock if is_in_block else contextlib.nullcontext():
             waiter = executor.submit(client.acquire, name, "EX")
             assert not concurrent.futures.wait([waiter], timeout=0.3).done
         lock.release()
         assert waiter.result(TIMEOUT).mode == "EX"
+
+
+@pytest.mark.parametrize("is_owned", [False, True])
+def test_request_closes_a_cycle_once_it_is_awaited(cluster, name, is_owned):
+    rival = cluster.connect(1, protocol=3)
+    rival.run_command("TXN.COST", 1)
+    rival.acquire_lock(f"{name}/inner", "EX")
+    with (interlock.Client(cluster.get_socket_file(0)) as client,
+          client.acquire(f"{name}/outer", "EX")):
+        pending = client.request_lock(f"{name}/inner", "EX", owned=is_owned)
+        assert rival.read_push()[0] == "blocking"
+        rival.queue_lock(f"{name}/outer", "EX")
+        time.sleep(0.3)
+        assert pending.wait_until_queued()
+        if is_owned:
+            pytest.raises(interlock.DeadlockError, pending.wait_for_grant, TIMEOUT)
+        else:
+            assert not pending.wait_for_grant(0.3)
+
+
+def test_requested_lock_joins_its_owner_at_its_grant(cluster, name):
+    with interlock.Client(cluster.get_socket_file(0)) as client:
+        assert not client.request_lock(name, "EX").wait_until_queued()
+        pytest.raises(interlock.DeadlockError, client.acquire, name, "EX", timeout=10)
+
+
+def test_block_takes_over_a_transaction_that_another_thread_began(cluster, name):
+    with (concurrent.futures.ThreadPoolExecutor(1) as executor,
+          interlock.Client(cluster.get_socket_file(0)) as client):
+        executor.submit(client.acquire, f"{name}/worker", "EX").result()
+        client.acquire(f"{name}/main", "EX")
+        with executor.submit(client.begin_transaction).result() as transaction:
+            with pytest.raises(interlock.LockTimeoutError):
+                transaction.acquire(f"{name}/worker", "EX", timeout=0.2)
+            with pytest.raises(interlock.DeadlockError):
+                transaction.acquire(f"{name}/main", "EX", timeout=10)
+
+
+@pytest.mark.bug("CLIENT-55")
+@pytest.mark.parametrize("prior_mode, mode", [("CW", "PR"), ("PR", "CW")])
+def test_conversion_between_cw_and_pr_closes_no_false_cycle(cluster, name, prior_mode, mode):
+    """The reader's request is compatible with the conversion's target, but not with PW."""
+    blocker, reader = cluster.connect(1), cluster.connect(2, protocol=3)
+    blocker.acquire_lock(name, prior_mode)
+    reader.acquire_lock(f"{name}/row", "EX")
+    with (interlock.Client(cluster.get_socket_file(0)) as client,
+          client.begin_transaction() as transaction):
+        table = transaction.acquire(name, prior_mode)
+        table.request_conversion(mode)
+        row = transaction.request_lock(f"{name}/row", "EX")
+        assert table.wait_until_queued() and row.wait_until_queued()
+        table_id = reader.acquire_lock(name, mode, "ASYNC")
+        assert reader.read_outcome() == ("queued", table_id, mode)
+        assert not table.wait_for_grant(0.3)
+        blocker.run_command("UNLOCKALL")
+        assert table.wait_for_grant() and table.mode == mode
+        assert reader.read_outcome() == ("granted", table_id, mode)
+        reader.run_command("UNLOCKALL")
+        assert row.wait_for_grant()
 
 
 async def await_in_task_group(coroutine):
@@ -77,16 +150,18 @@ async def await_with_wait(coroutine):
     task.result()
 
 
+@pytest.mark.parametrize("is_transactional", [False, True])
 @pytest.mark.parametrize("await_child", [
     await_in_task_group, await_after_delay, await_with_wait, asyncio.shield,
     lambda coroutine: next(iter(asyncio.as_completed([coroutine]))),
     lambda coroutine: asyncio.wait_for(asyncio.gather(coroutine), TIMEOUT)])
-def test_deadlock_through_an_awaited_task_has_a_victim(cluster, name, await_child):
-    """An earlier sibling of the task waits too, and is on no cycle."""
+def test_deadlock_through_an_awaited_task_has_a_victim(cluster, name, await_child,
+                                                       is_transactional):
+    """The task is given the transaction. An earlier sibling waits too, and is on no cycle."""
     async def run_test():
         async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
                     client.begin_transaction() as transaction,
-                    transaction.acquire(name, "EX")):
+                    (transaction if is_transactional else client).acquire(name, "EX")):
             rival.queue_lock(name, "EX")
             with pytest.raises(interlock.DeadlockError):
                 await asyncio.gather(client.acquire(f"{name}/busy", "EX"),
@@ -111,7 +186,6 @@ def test_task_that_is_not_awaited_closes_no_cycle(cluster, name, was_awaited):
                 if was_awaited:
                     await asyncio.wait([task], timeout=0.3)
                     await asyncio.sleep(0.3)
-                    await client.get_info()  # Its reply follows the end of the group.
                 lock_id = rival.acquire_lock(name, "EX", "ASYNC")
                 assert rival.read_outcome() == ("queued", lock_id, "EX")
                 await asyncio.sleep(0.5)
@@ -162,7 +236,7 @@ def test_many_blocks_around_many_children_have_one_victim_per_cycle(cluster, nam
         async with (asyncio.timeout(TIMEOUT), aio.connect(cluster.get_socket_file(0)) as client,
                     client.begin_transaction() as transaction):
             for index in range(400):
-                await transaction.acquire(f"{name}/{index}", "EX")
+                await client.acquire(f"{name}/{index}", "EX")
             asyncio.get_running_loop().call_later(0.5, rival.queue_lock, f"{name}/7", "EX")
             return await asyncio.gather(*(transaction.acquire(name, "PR") for _ in range(400)),
                                         return_exceptions=True)

@@ -5,14 +5,14 @@ import pytest
 from interlock import FencedError, Mode
 from interlock.core import lock_calls
 from interlock.core.protocol import Protocol
-from interlock.core.state import Delivery, LockState, RequestState, Scope
+from interlock.core.state import Delivery, LockState, RequestState
 
 
 def test_conversion_after_a_fenced_cancel_raises_fenced_error():
     def start_conversion():
         request = lock_calls.Request("EX", no_wait=False, timeout=None, persistent=False,
                                      fail_if_retained=False)
-        call = lock_calls.request_conversion(lock, request, Scope())
+        call = lock_calls.request_conversion(lock, request, awaits_grant=True)
         protocol.start_call(call)
         return call
 

@@ -8,6 +8,8 @@ import pytest
 from support.resp import Push, RespClient, get_error_code
 
 MODES = ["NL", "CR", "CW", "PR", "PW", "EX"]
+# After a stall, a random command can pass for the repeat of one on a closed connection.
+EXPECTED_ERROR_CODES = ("CONFLICT", "TIMEOUT", "DEADLOCK", "ERR", "LOCKSLOST")
 
 
 class ProtocolChecker:
@@ -31,7 +33,7 @@ class ProtocolChecker:
 
     def check_reply(self, command, reply):
         if get_error_code(reply):
-            assert reply.code in ("CONFLICT", "TIMEOUT", "DEADLOCK", "ERR"), (command, reply)
+            assert reply.code in EXPECTED_ERROR_CODES, (command, reply)
         elif command[0] == "UNLOCKALL":
             assert reply == len(self.held) and not self.pending
             self.held.clear()

@@ -62,3 +62,22 @@ def test_python_redis_client(cluster, name):
     finally:
         for client in (holder, other):
             client.connection_pool.disconnect()
+
+
+@pytest.mark.bug("API-57")
+@pytest.mark.parametrize("has_unknown_command", [False, True])
+def test_default_pipeline_of_redis_py_works_or_changes_nothing(cluster, name, has_unknown_command):
+    observer = cluster.connect(1).allow_unguarded_writes()
+    observer.run_command("DISK.WRITE", 8192, "none")
+    client = redis.Redis(unix_socket_path=str(cluster.get_socket_file(0)))
+    pipeline = client.pipeline().execute_command("LOCK", name, "EX", "TIMEOUT", 1000)
+    pipeline.execute_command("DISK.WRITE", 8192, "4500", name).execute_command("UNLOCKALL")
+    try:
+        if has_unknown_command:
+            pytest.raises(redis.ResponseError, pipeline.set("key", 1).execute)
+        else:
+            assert pipeline.execute()[1:] == [b"OK", 1]
+    finally:
+        client.connection_pool.disconnect()
+    expected = b"none" if has_unknown_command else b"4500"
+    assert observer.run_command("DISK.READ", 8192, 4) == expected

@@ -17,7 +17,7 @@ MAX_ATOMIC_SEND_SIZE = 2048
 class Channel:
     """Moves bytes between a non-blocking socket and its Protocol. Not thread-safe.
 
-    A child process closes its copy of the socket when it is forked, so that the node sees the end
+    A child process drops its copy of the socket when it is forked, so that the node sees the end
     of the parent.
     """
 
@@ -43,6 +43,16 @@ class Channel:
             raise ConnectionClosedError(
                 f"this client belongs to process {self._owner_pid}, and was inherited through "
                 f"fork(); open a new Client in process {os.getpid()}")
+
+    def has_input(self) -> bool:
+        """Whether read_input() has data or an end to report. Any thread may call it."""
+        try:
+            self.socket.recv(1, socket.MSG_PEEK)
+        except BlockingIOError:
+            return False
+        except OSError:
+            pass
+        return True
 
     def read_input(self) -> None:
         """Dispatches up to RECEIVE_SIZE bytes, so that a large reply delays no timer."""
@@ -83,13 +93,18 @@ class Channel:
                 self.socket.shutdown(socket.SHUT_RDWR)
 
 
-def _close_inherited_sockets() -> None:
-    for inherited_socket in list(_sockets):
-        inherited_socket.close()
-    _sockets_mutex.release()
+def _disconnect_inherited_sockets() -> None:
+    """Keeps their descriptors valid, since gevent aborts if one that it watches is closed."""
+    try:
+        for descriptor in [inherited.fileno() for inherited in _sockets]:
+            if descriptor >= 0:
+                with socket.socket(socket.AF_UNIX) as placeholder:
+                    os.dup2(placeholder.fileno(), descriptor, inheritable=False)
+    finally:
+        _sockets_mutex.release()
 
 
 _sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 _sockets_mutex = threading.RLock()
 os.register_at_fork(before=_sockets_mutex.acquire, after_in_parent=_sockets_mutex.release,
-                    after_in_child=_close_inherited_sockets)
+                    after_in_child=_disconnect_inherited_sockets)

@@ -9,7 +9,7 @@ from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
 from interlock.core.protocol import NoticeState
 from interlock.core.query_calls import LockDetails
-from interlock.core.state import Scope
+from interlock.core.state import NO_OWNER
 from interlock.interrupts import protect_entry
 from interlock.locks import BlockingNotice, Lock
 from interlock.modes import Mode
@@ -46,28 +46,36 @@ class Client:
     def begin_transaction(self, *, join_id: str | None = None, victim_cost: int = 0) -> Transaction:
         """Begins a transaction, or takes part in the one whose `id` is join_id, on any node."""
         # On a paused node, the caller must reach its first request, which may have a timeout.
-        call = client_calls.begin_transaction(join_id, victim_cost, lock_calls.ANSWER_GRACE_PERIOD)
+        call = client_calls.begin_transaction(join_id, victim_cost, self._connection.get_owner(),
+                                              lock_calls.ANSWER_GRACE_PERIOD)
         return self._connection.create_handle(call, Transaction)
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None, persistent: bool = False,
-                     fail_if_retained: bool = False) -> Lock:
+                     fail_if_retained: bool = False, owned: bool = True) -> Lock:
         """Requests a lock outside any transaction, and returns at once."""
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, None)
+        call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
+                                       awaits_grant=False)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                 timeout: float | None = None, persistent: bool = False,
-                fail_if_retained: bool = False) -> Lock:
-        """Blocks until a lock outside any transaction is granted. `timeout` is in seconds."""
+                fail_if_retained: bool = False, owned: bool = True) -> Lock:
+        """Blocks until a lock outside any transaction is granted. `timeout` is in seconds.
+
+        Deadlock detection takes the calling thread to keep the lock while it waits for another.
+        Pass owned=False for a lock that another thread releases, such as a cached one.
+        """
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, None, self._connection.get_scope())
+        call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
+                                       awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
         """Takes over an orphan, outside any transaction, or raises ConflictError."""
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, Scope())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), None,
+                                       self._connection.get_owner(), awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def list_orphans(self, name: str | bytes | None = None, *,
@@ -114,6 +122,9 @@ class Client:
     def get_info(self) -> dict[str, str]:
         """Returns the fields of INFO."""
         return self._connection.run_call(client_calls.get_info())
+
+    def _get_owner(self, owned: bool) -> int:
+        return self._connection.get_owner() if owned else NO_OWNER
 
 
 def _make_notice(connection: Connection, notice: NoticeState | None) -> Notice | None:

@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import contextlib
 import math
 import os
-import queue
 import sys
 import threading
 import time
@@ -17,12 +15,12 @@ from interlock.core import client_calls
 from interlock.core.call import Call, Result
 from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
 from interlock.core.protocol import Protocol
-from interlock.core.state import Scope
 from interlock.errors import ConnectionClosedError, FencedError, InterlockError
 from interlock.exit_commands import run_exit_command
 from interlock.exit_globals import FinalizerSupport
 from interlock.interrupts import protect_entry
 from interlock.io_thread import CLOSE_REASON, IoThread, Task
+from interlock.owners import get_thread_owner
 
 Handle = TypeVar("Handle")
 
@@ -30,9 +28,21 @@ Handle = TypeVar("Handle")
 MAX_WAIT_INTERVAL = 0.1
 
 
-class _ThreadState(threading.local):
+class _Completion:
+    """One wake-up of one caller. An Event has a mutex that a signal handler could find held."""
+
     def __init__(self) -> None:
-        self.scope = Scope()
+        self._lock = threading.Lock()
+        self._lock.acquire()
+
+    def notify(self, *_arguments: object) -> None:
+        try:
+            self._lock.release()
+        except RuntimeError:
+            pass  # After the connection has ended, two threads can end one call.
+
+    def wait(self, timeout: float = -1) -> None:
+        self._lock.acquire(timeout=timeout)
 
 
 class _ThreadCloser:
@@ -51,12 +61,11 @@ class Connection(FinalizerSupport):
     def __init__(self, socket_file: str | os.PathLike[str], name: str) -> None:
         self._channel = Channel(socket_file)
         self._thread = IoThread(self._channel)
-        self._thread_state = _ThreadState()
         call = client_calls.open_session(name)
         try:
-            completions = self._submit_call(call)
+            completion = self._submit_call(call)
             self._thread.start()
-            completions.get()
+            completion.wait()
             call.get_result()
         except BaseException:
             self._thread.request_close()
@@ -69,8 +78,12 @@ class Connection(FinalizerSupport):
             self.restore_globals()
             self._closer = _ThreadCloser(self._thread)
 
-    def get_scope(self) -> Scope:
-        return self._thread_state.scope
+    def get_owner(self) -> int:
+        return get_thread_owner()
+
+    def post_task(self, task: Task) -> None:
+        if not self._channel.is_inherited():
+            self._thread.post_task(task)
 
     def run_call(self, call: Call[Result]) -> Result:
         return self.create_handle(call, lambda _, result: result)
@@ -139,12 +152,12 @@ class Connection(FinalizerSupport):
         if sys.is_finalizing():
             self._channel.shut_down()
         elif self._thread.can_be_awaited() and not self._channel.is_inherited():
-            completions: queue.SimpleQueue[object] = queue.SimpleQueue()
             self._thread.wait_for_finalizer_calls()
             self._thread.post_task(lambda protocol: protocol.close(CLOSE_REASON))
             while not self._thread.has_ended:
-                self._run_task(completions.put)
-                completions.get()
+                completion = _Completion()
+                self._run_task(completion.notify)
+                completion.wait()
 
     def _run_task(self, task: Task) -> None:
         """Runs `task` once: on the I/O thread, or else here, where every call ends at once."""
@@ -158,20 +171,19 @@ class Connection(FinalizerSupport):
         if self._thread.has_ended:
             run_once(self._channel.protocol)
 
-    def _submit_call(self, call: Call[Any], may_wait: bool = False) -> "queue.SimpleQueue[None]":
-        completions: queue.SimpleQueue[None] = queue.SimpleQueue()
-        call.notify_caller = lambda: completions.put(None)
+    def _submit_call(self, call: Call[Any], may_wait: bool = False) -> _Completion:
+        completion = _Completion()
+        call.notify_caller = completion.notify
         if not (may_wait and self._thread.try_start_directly(call)):
             self._run_task(lambda protocol: protocol.start_call(call))
-        return completions
+        return completion
 
     def _await_call(self, call: Call[Any]) -> None:
         deadline = math.inf if call.timeout is None else time.monotonic() + call.timeout
-        completions = self._submit_call(call, may_wait=True)
+        completion = self._submit_call(call, may_wait=True)
         while not call.is_done:
             remaining = deadline - time.monotonic()
             if remaining <= 0:
                 self._run_task(lambda protocol: protocol.expire_call(call))
                 deadline = remaining = math.inf
-            with contextlib.suppress(queue.Empty):
-                completions.get(timeout=min(MAX_WAIT_INTERVAL, remaining))
+            completion.wait(min(MAX_WAIT_INTERVAL, remaining))

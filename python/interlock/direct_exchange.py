@@ -5,6 +5,8 @@ meanwhile. So the caller holds no mutex and does not change the Protocol. It onl
 calls, and the client's thread can take over at any time. See journal/python-client.md.
 """
 
+from __future__ import annotations
+
 import contextlib
 import itertools
 import os
@@ -43,7 +45,7 @@ class ExchangeSlot:
     def is_free(self) -> bool:
         return not self._owners
 
-    def claim_socket(self, exchange: "DirectExchange | None") -> "DirectExchange | None":
+    def claim_socket(self, exchange: DirectExchange | None) -> DirectExchange | None:
         """Returns the argument of the first call. None stands for the client's thread."""
         self._owners.append(exchange)
         return self._owners[0]

@@ -1,11 +1,24 @@
 """What the lock and transaction objects of the two clients have in common."""
 
 import weakref
+from collections.abc import Callable
 from typing import Generic, Self, TypeVar
+from typing import Protocol as Interface
 
+from interlock.core.owner_calls import transfer_lock, transfer_transaction
+from interlock.core.protocol import Protocol
 from interlock.core.state import LockState, TransactionState
 
-ConnectionType = TypeVar("ConnectionType")
+
+class OwnerSource(Interface):
+    def get_owner(self) -> int:
+        """Returns the owner ID of the calling thread or task."""
+
+    def post_task(self, task: Callable[[Protocol], object]) -> None:
+        """Runs `task` before any later call, and does not wait for the node."""
+
+
+ConnectionType = TypeVar("ConnectionType", bound=OwnerSource)
 
 
 class LockHandle(Generic[ConnectionType]):
@@ -21,6 +34,11 @@ class LockHandle(Generic[ConnectionType]):
     @classmethod
     def _get_handle(cls, connection: ConnectionType, state: LockState) -> Self:
         return state.find_handle() or cls(connection, state)
+
+    def _claim_ownership(self) -> None:
+        lock = self._state
+        if lock.transaction is None and (owner := self._connection.get_owner()) != lock.owner:
+            self._connection.post_task(lambda protocol: transfer_lock(protocol, lock, owner))
 
     def __repr__(self) -> str:
         return f"Lock(id={self.id}, name={self.name!r}, mode={self._state.get_held_mode()})"
@@ -41,3 +59,9 @@ class TransactionHandle(Generic[ConnectionType]):
     @property
     def has_ended(self) -> bool:
         return self._state.has_ended
+
+    def _claim_ownership(self) -> None:
+        transaction, owner = self._state, self._connection.get_owner()
+        if owner != transaction.owner:
+            self._connection.post_task(
+                lambda protocol: transfer_transaction(protocol, transaction, owner))

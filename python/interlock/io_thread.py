@@ -2,7 +2,6 @@
 
 import atexit
 import os
-import select
 import signal
 import sys
 import threading
@@ -18,6 +17,7 @@ from interlock.direct_exchange import MAX_CHAIN_LENGTH, DirectExchange, Exchange
 from interlock.event_descriptor import EVENT_INCREMENT, EventDescriptor
 from interlock.exit_commands import EXIT_COMMAND_TIMEOUT
 from interlock.interrupts import protect_entry
+from interlock.poller import EpollPoller, create_poller
 
 Task = Callable[[Protocol], object]
 
@@ -30,6 +30,8 @@ class IoThread:
 
     No signal handler runs on this thread, so nothing interrupts a change of the protocol's state.
     Other threads share no mutex with it. While no call is running, they may borrow the socket.
+
+    Under gevent or eventlet it is a greenlet. A switch to it is cheap, so nobody borrows then.
     """
 
     def __init__(self, channel: Channel) -> None:
@@ -38,12 +40,13 @@ class IoThread:
         self._tasks: deque[Task] = deque()
         self._is_reading = self._is_lending = self._is_closing = False
         self._finalizer_calls: deque[Call[Any]] = deque()
-        self._poller = select.epoll()
         self._takeover_event = EventDescriptor()
         self._slot = ExchangeSlot()  # Free only while nobody uses the socket.
         self._slot.claim_socket(None)
         wakeup = EventDescriptor()
         self._wakeup: EventDescriptor | None = wakeup
+        self._poller = create_poller(channel.socket.fileno(), wakeup.value)
+        self._creator_native_id = threading.get_native_id()
         self._thread = threading.Thread(target=self._run, args=(wakeup,), name="interlock",
                                         daemon=True)
 
@@ -79,15 +82,15 @@ class IoThread:
 
     def try_start_directly(self, call: Call[Any]) -> bool:
         """Returns whether `call` has started. It is then done, or this thread continues it."""
-        slot = self._slot
+        slot, poller = self._slot, self._poller
         if (call.fast_path is None or self._tasks or not slot.is_free()
-                or slot.index == MAX_CHAIN_LENGTH):
+                or slot.index == MAX_CHAIN_LENGTH or not isinstance(poller, EpollPoller)):
             return False
         exchange = DirectExchange(self._channel, self._takeover_event, call, call.fast_path,
                                   slot.index)
         if slot.claim_socket(exchange) is not exchange:
             return False
-        if exchange.try_complete_call(self._poller):
+        if exchange.try_complete_call(poller.epoll):
             self._slot = exchange.next_slot
         else:
             self.post_task(lambda protocol: None)
@@ -99,38 +102,37 @@ class IoThread:
                                       or sys.is_finalizing())
 
     def has_undispatched_input(self) -> bool:
-        descriptor, poller = self._channel.socket.fileno(), select.poll()
-        if descriptor >= 0:
-            poller.register(descriptor, select.POLLIN)
         # Input moves in this order, so none is missed.
-        return (bool(poller.poll(0)) or (self._is_lending and not self._slot.is_free())
+        return (self._channel.has_input() or (self._is_lending and not self._slot.is_free())
                 or self._is_reading)
 
     def _run(self, wakeup: EventDescriptor) -> None:
-        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        if threading.get_native_id() != self._creator_native_id:  # Else this is a greenlet.
+            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         _running_threads.add(self)
         try:
             self._serve_channel(wakeup)
         finally:
             _running_threads.remove(self)
             self._channel.shut_down()
-            self._channel.socket.close()
             self._poller.close()
+            self._channel.socket.close()
             self._channel.protocol.close("the client's thread failed")
             self.has_ended = True
             self._wakeup = None
             self._run_tasks(len(self._tasks))
+        if self._channel.is_inherited():
+            threading.Event().wait()  # threading has forgotten this thread, whose end would raise.
 
     def _serve_channel(self, wakeup: EventDescriptor) -> None:
         channel, poller = self._channel, self._poller
         descriptor = channel.socket.fileno()
-        poller.register(wakeup.value, select.EPOLLIN)
-        poller.register(descriptor)
         self._run_tasks(len(self._tasks))  # The node's refusal of a connection answers HELLO.
         while channel.protocol.close_reason is None:
-            output_events = select.EPOLLOUT if channel.protocol.output else 0
-            poller.modify(descriptor, select.EPOLLIN | output_events)
+            poller.watch_socket(has_output=bool(channel.protocol.output))
             events = self._wait_for_events()
+            if channel.is_inherited():
+                return  # fork() copies a greenlet, which must not consume the parent's wake-ups.
             if wakeup.value in events:
                 wakeup.clear_readable()
             if descriptor in events:
@@ -147,13 +149,13 @@ class IoThread:
         if self._is_closing and not self._finalizer_calls:
             self._channel.protocol.close(CLOSE_REASON)
 
-    def _wait_for_events(self) -> dict[int, int]:
+    def _wait_for_events(self) -> list[int]:
         slot = ExchangeSlot()
         if self._channel.protocol.is_idle():
             self._is_lending = True
             self._slot = slot
         try:
-            return dict(self._poller.poll(maxevents=2))
+            return self._poller.wait_for_descriptors()
         finally:
             slot.take_over_chain()
             self._is_lending = False

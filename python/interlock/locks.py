@@ -12,12 +12,16 @@ from interlock.modes import Mode
 
 
 class Lock(LockHandle[Connection]):
-    """A lock that is held or requested. Leaving its `with` block releases it. Thread-safe."""
+    """A lock that is held or requested. Thread-safe.
+
+    Entering its `with` block makes the caller its owner, unless it is a transaction's. Leaving the
+    block releases it.
+    """
 
     @protect_entry
     def __enter__(self) -> Self:
         try:
-            self._state.enter_scope(self._connection.get_scope())
+            self._claim_ownership()
             return self
         except BaseException as error:
             self.__exit__(None, error, None)
@@ -42,7 +46,7 @@ class Lock(LockHandle[Connection]):
         Returns False if it is still pending after `timeout` seconds, and does not cancel it.
         """
         is_granted = self._connection.run_call(
-            lock_calls.wait_for_grant(self._state, timeout, self._connection.get_scope()))
+            lock_calls.wait_for_grant(self._state, timeout))
         if is_granted:
             self._finish_exchange()
         return is_granted
@@ -57,7 +61,8 @@ class Lock(LockHandle[Connection]):
         """Starts a conversion, and returns at once."""
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         self._finish_exchange()
-        self._connection.run_call(lock_calls.request_conversion(self._state, request))
+        self._connection.run_call(
+            lock_calls.request_conversion(self._state, request, awaits_grant=False))
 
     def convert(self, mode: Mode | str, *, no_wait: bool = False,
                 timeout: float | None = None, persistent: bool = False,
@@ -69,7 +74,7 @@ class Lock(LockHandle[Connection]):
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         self._finish_exchange()
         self._connection.run_call(lock_calls.request_conversion(
-            self._state, request, self._connection.get_scope()))
+            self._state, request, awaits_grant=True))
         self._finish_exchange()
 
     def cancel(self) -> bool:

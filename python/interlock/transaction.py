@@ -6,7 +6,6 @@ from interlock.connection import Connection
 from interlock.core import client_calls, lock_calls
 from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
-from interlock.core.state import Scope
 from interlock.handles import TransactionHandle
 from interlock.interrupts import protect_entry
 from interlock.locks import Lock
@@ -14,7 +13,10 @@ from interlock.modes import Mode
 
 
 class Transaction(TransactionHandle[Connection]):
-    """A client's current transaction. Leaving its `with` block ends it. Thread-safe."""
+    """A client's current transaction. Leaving its `with` block ends it. Thread-safe.
+
+    The other locks of the thread that began it, or last entered its block, count as its own.
+    """
 
     @property
     def id(self) -> str:
@@ -25,7 +27,7 @@ class Transaction(TransactionHandle[Connection]):
     @protect_entry
     def __enter__(self) -> Self:
         try:
-            self._state.enter_scope(self._connection.get_scope())
+            self._claim_ownership()
             return self
         except BaseException as error:
             self.__exit__(None, error, None)
@@ -43,7 +45,7 @@ class Transaction(TransactionHandle[Connection]):
                      fail_if_retained: bool = False) -> Lock:
         """Requests a new lock, and returns at once."""
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, self._state)
+        call = lock_calls.request_lock(name, request, self._state, awaits_grant=False)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
@@ -51,7 +53,7 @@ class Transaction(TransactionHandle[Connection]):
                 fail_if_retained: bool = False) -> Lock:
         """Blocks until a new lock is granted. `timeout` is in seconds."""
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, self._state, self._connection.get_scope())
+        call = lock_calls.request_lock(name, request, self._state, awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
@@ -59,13 +61,14 @@ class Transaction(TransactionHandle[Connection]):
                       fail_if_retained: bool = False) -> tuple[Lock, Mode | None]:
         """Reuses or converts the transaction's lock on `name`. Returns it and its prior mode."""
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.hold_at_least(name, request, self._state, self._connection.get_scope())
+        call = lock_calls.hold_at_least(name, request, self._state)
         return self._connection.create_handle(
             call, lambda connection, hold: (Lock._get_handle(connection, hold[0]), hold[1]))
 
     def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
         """Takes over an orphan, by preference one of this ID, or raises ConflictError."""
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, Scope())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state,
+                                       awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def create_savepoint(self) -> int:

@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 
 #include <charconv>
+#include <cstdlib>
 
 #include "fuzzer.hpp"
 #include "live_cluster.hpp"
@@ -114,6 +115,7 @@ class Client {
     if (type == '$' && number >= 0) {
       end += 2 + number;
     } else if (type == ':') {
+      INTERLOCK_CHECK(std::llabs(number) < 1LL << 53, "a double rounds the reply {}", number);
       integers.push_back(number);
     }
     if (end + 2 > replies_.size()) {

@@ -13,7 +13,7 @@ from interlock.core import client_calls, lock_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
 from interlock.core.query_calls import LockDetails
-from interlock.core.state import Scope
+from interlock.core.state import NO_OWNER
 from interlock.modes import Mode
 from interlock.notices import AbortNotice, FencedNotice
 
@@ -38,30 +38,32 @@ class Client:
     @allow_async_with
     async def begin_transaction(self, *, join_id: str | None = None,
                                 victim_cost: int = 0) -> Transaction:
-        call = client_calls.begin_transaction(join_id, victim_cost)
+        call = client_calls.begin_transaction(join_id, victim_cost, self._connection.get_owner())
         return Transaction(self._connection, await self._connection.run_call(call))
 
     @allow_async_with
     async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                            timeout: float | None = None, persistent: bool = False,
-                           fail_if_retained: bool = False) -> Lock:
+                           fail_if_retained: bool = False, owned: bool = True) -> Lock:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, None)
+        call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
+                                       awaits_grant=False)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     @allow_async_with
     async def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                       timeout: float | None = None, persistent: bool = False,
-                      fail_if_retained: bool = False) -> Lock:
+                      fail_if_retained: bool = False, owned: bool = True) -> Lock:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, None,
-                                       self._connection.get_scope())
+        call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
+                                       awaits_grant=True)
         lock = await self._connection.run_call(call)
         return Lock._get_handle(self._connection, lock)
 
     @allow_async_with
     async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), None, Scope())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), None,
+                                       self._connection.get_owner(), awaits_grant=True)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def list_orphans(self, name: str | bytes | None = None, *,
@@ -103,6 +105,9 @@ class Client:
 
     async def get_info(self) -> dict[str, str]:
         return await self._connection.run_call(client_calls.get_info())
+
+    def _get_owner(self, owned: bool) -> int:
+        return self._connection.get_owner() if owned else NO_OWNER
 
 
 @allow_async_with

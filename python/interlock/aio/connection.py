@@ -1,15 +1,17 @@
 """Calls on a connection that an event loop serves."""
 
 import asyncio
+import itertools
 import select
 import time
 import weakref
+from collections.abc import Callable
 
 from interlock.channel import Channel
 from interlock.core import client_calls
 from interlock.core.call import Call, Result
 from interlock.core.lock_calls import ANSWER_GRACE_PERIOD
-from interlock.core.state import Scope
+from interlock.core.protocol import Protocol
 from interlock.errors import ConnectionClosedError, FencedError
 
 
@@ -59,11 +61,18 @@ class Connection:
     def __init__(self, channel: Channel) -> None:
         self._channel = channel
         self._watcher = _ChannelWatcher(channel)
-        self._scopes: weakref.WeakKeyDictionary[object, Scope] = weakref.WeakKeyDictionary()
+        self._owners: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
+        self._owner_ids = itertools.count(1)
         weakref.finalize(self, channel.shut_down)
 
-    def get_scope(self) -> Scope:
-        return self._scopes.setdefault(asyncio.current_task(), Scope())
+    def get_owner(self) -> int:
+        task = asyncio.current_task()
+        return self._owners.get(task) or self._owners.setdefault(task, next(self._owner_ids))
+
+    def post_task(self, task: Callable[[Protocol], object]) -> None:
+        if not self._channel.is_inherited():
+            task(self._channel.protocol)
+            self._watcher.flush_output()
 
     async def run_call(self, call: Call[Result]) -> Result:
         """Starts `call` before it suspends. Cancellation reverts the call."""

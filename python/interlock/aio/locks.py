@@ -14,7 +14,7 @@ class Lock(LockHandle[Connection]):
     """As interlock.Lock, with coroutines."""
 
     async def __aenter__(self) -> Self:
-        self._state.enter_scope(self._connection.get_scope())
+        self._claim_ownership()
         return self
 
     async def __aexit__(self, _type: object, error: BaseException | None,
@@ -30,7 +30,7 @@ class Lock(LockHandle[Connection]):
 
     async def wait_for_grant(self, timeout: float | None = None) -> bool:
         is_granted = await self._connection.run_call(
-            lock_calls.wait_for_grant(self._state, timeout, self._connection.get_scope()))
+            lock_calls.wait_for_grant(self._state, timeout))
         if is_granted:
             self._finish_exchange()
         return is_granted
@@ -44,7 +44,7 @@ class Lock(LockHandle[Connection]):
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         self._finish_exchange()
         await self._connection.run_call(
-            lock_calls.request_conversion(self._state, request))
+            lock_calls.request_conversion(self._state, request, awaits_grant=False))
 
     async def convert(self, mode: Mode | str, *, no_wait: bool = False,
                       timeout: float | None = None, persistent: bool = False,
@@ -52,7 +52,7 @@ class Lock(LockHandle[Connection]):
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         self._finish_exchange()
         await self._connection.run_call(lock_calls.request_conversion(
-            self._state, request, self._connection.get_scope()))
+            self._state, request, awaits_grant=True))
         self._finish_exchange()
 
     async def cancel(self) -> bool:

@@ -8,7 +8,6 @@ from interlock.aio.locks import Lock
 from interlock.core import client_calls, lock_calls
 from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
-from interlock.core.state import Scope
 from interlock.handles import TransactionHandle
 from interlock.modes import Mode
 
@@ -21,7 +20,7 @@ class Transaction(TransactionHandle[Connection]):
         return self._state.id
 
     async def __aenter__(self) -> Self:
-        self._state.enter_scope(self._connection.get_scope())
+        self._claim_ownership()
         return self
 
     async def __aexit__(self, _type: object, error: BaseException | None,
@@ -35,7 +34,7 @@ class Transaction(TransactionHandle[Connection]):
                            timeout: float | None = None, persistent: bool = False,
                            fail_if_retained: bool = False) -> Lock:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, self._state)
+        call = lock_calls.request_lock(name, request, self._state, awaits_grant=False)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     @allow_async_with
@@ -43,8 +42,7 @@ class Transaction(TransactionHandle[Connection]):
                       timeout: float | None = None, persistent: bool = False,
                       fail_if_retained: bool = False) -> Lock:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
-        call = lock_calls.request_lock(name, request, self._state,
-                                       self._connection.get_scope())
+        call = lock_calls.request_lock(name, request, self._state, awaits_grant=True)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
@@ -52,12 +50,13 @@ class Transaction(TransactionHandle[Connection]):
                             fail_if_retained: bool = False) -> tuple[Lock, Mode | None]:
         request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
         state, prior_mode = await self._connection.run_call(lock_calls.hold_at_least(
-            name, request, self._state, self._connection.get_scope()))
+            name, request, self._state))
         return Lock._get_handle(self._connection, state), prior_mode
 
     @allow_async_with
     async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state, Scope())
+        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state,
+                                       awaits_grant=True)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def create_savepoint(self) -> int:

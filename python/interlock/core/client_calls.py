@@ -12,7 +12,7 @@ from typing import Any
 from interlock.core.call import Call, FastPath, Result, Steps
 from interlock.core.protocol import NoticeState, Protocol, read_lease_clock
 from interlock.core.resp import Argument
-from interlock.core.state import TransactionState
+from interlock.core.state import NO_OWNER, TransactionState
 from interlock.errors import (
     CommandError,
     ConnectionClosedError,
@@ -176,12 +176,13 @@ def _restore_notice(key: object, notice: NoticeState) -> Call[None]:
     return Call(make_steps)
 
 
-def begin_transaction(join_id: str | None, victim_cost: int,
+def begin_transaction(join_id: str | None, victim_cost: int, owner: int = NO_OWNER,
                       timeout: float | None = None) -> Call[TransactionState]:
     """After `timeout` it continues in the background, and later calls raise its error."""
     if not (isinstance(victim_cost, int) and 0 <= victim_cost < 1 << 32):
         raise CommandError(f"victim_cost={victim_cost!r} is not an integer from 0 to 2^32 - 1")
     transaction = TransactionState()
+    transaction.owner = owner
 
     def make_steps(protocol: Protocol, _call: Call[TransactionState]) -> Steps[TransactionState]:
         try:
@@ -197,12 +198,19 @@ def begin_transaction(join_id: str | None, victim_cost: int,
                 yield ("TXN.JOIN", join_id)
             if victim_cost != 0:
                 yield ("TXN.COST", victim_cost)
+            if owner != NO_OWNER:
+                protocol.send_command(("TXN.OWNER", owner))
             try:
                 transaction.id = join_id.lower() if join_id else (yield ("TXN.BEGIN",)).decode()
             except TryAgainError:
+                # The node keeps its transaction for the next attempt.
+                if owner != NO_OWNER:
+                    protocol.send_command(("TXN.OWNER", NO_OWNER))
                 if victim_cost != 0:
-                    yield ("TXN.COST", 0)  # The node keeps its transaction for the next attempt.
+                    yield ("TXN.COST", 0)
                 raise
+            if transaction.owner != owner:
+                protocol.send_command(("TXN.OWNER", transaction.owner))
         except Exception as error:
             transaction.begin_error = copy.copy(error)
             # The end of a transaction that is in use reports the loss of the client's locks.
@@ -236,7 +244,6 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
     is_prepared = False
 
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
-        transaction.leave_scope()
         if not transaction.has_ended or is_prepared:
             transaction.has_ended = True
             yield from wait_for_begin(transaction)
@@ -246,7 +253,6 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
 
     def prepare_command() -> tuple[Argument, ...] | None:
         nonlocal is_prepared
-        transaction.leave_scope()
         is_prepared = not transaction.has_ended
         transaction.has_ended = True
         return ("TXN.END",) if is_prepared and not transaction.has_undelivered_adoption() else None

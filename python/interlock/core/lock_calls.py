@@ -17,11 +17,12 @@ from interlock.core.client_calls import (
     send_bulk_release,
     send_release,
 )
-from interlock.core.grant_waits import await_grant
 from interlock.core.protocol import Protocol
 from interlock.core.request_order import (
+    await_grant,
     begin_request,
     can_lower_mode,
+    confirm_exchange,
     prepare_undo,
     send_request,
     wait_to_convert,
@@ -29,15 +30,15 @@ from interlock.core.request_order import (
 )
 from interlock.core.resp import Argument
 from interlock.core.state import (
+    NO_OWNER,
     Conversion,
     Delivery,
     LockState,
     RequestState,
-    Scope,
     TransactionState,
 )
 from interlock.errors import CommandError, InterlockError, LockTimeoutError, UnacknowledgedError
-from interlock.modes import Mode, intersect_modes, is_at_least, is_exchange, parse_optional_mode
+from interlock.modes import Mode, intersect_modes, is_at_least, parse_optional_mode
 
 # Seconds by which the node's answer may be late. A node that is paused reports no timeout.
 ANSWER_GRACE_PERIOD = 0.5
@@ -94,11 +95,13 @@ class _LockAcquisition:
     delivery: Delivery  # Of the call, a reference to which would be cyclic.
 
     def __init__(self, name: str | bytes, request: Request, transaction: TransactionState | None,
-                 scope: Scope | None) -> None:
-        self._name, self._transaction, self._scope = name, transaction, scope
+                 owner: int, awaits_grant: bool) -> None:
+        self._name, self._transaction = name, transaction
+        self._owner, self._awaits_grant = owner, awaits_grant
+        self._sent_owner = owner if awaits_grant else NO_OWNER
         self._is_adoption = request.adopt_orphan
-        self._command = ("LOCK", name, *request.encode_arguments(),
-                         *([] if transaction else ["NOTXN"]))
+        owner_arguments: list[Argument] = [] if transaction else ["OWNER", self._sent_owner]
+        self._command = ("LOCK", name, *request.encode_arguments(), *owner_arguments)
 
     def make_steps(self, protocol: Protocol, call: Call[LockState]) -> Steps[LockState]:
         transaction = self._transaction
@@ -109,25 +112,30 @@ class _LockAcquisition:
             transaction.adoptions[call.delivery] = None
         lock = yield from send_request(protocol, transaction, self._name, self._command,
                                        functools.partial(self._add_requested_lock, protocol, call))
-        if self._scope is not None:
-            yield from await_grant(protocol, lock, self._scope)
+        if self._awaits_grant:
+            yield from await_grant(protocol, lock)
         return lock
 
     def prepare_command(self) -> tuple[Argument, ...] | None:
         return None if self._transaction and self._transaction.has_ended else self._command
 
     def make_granted_lock(self, reply: tuple[bytes, ...]) -> LockState:
-        return LockState(int(reply[0]), self._name, self._transaction,
-                         RequestState(self.delivery, is_pending=False), Mode(reply[1].decode()))
+        return self._create_lock(int(reply[0]), RequestState(self.delivery, is_pending=False),
+                                 Mode(reply[1].decode()))
 
     def add_lock(self, protocol: Protocol, call: Call[LockState], lock: LockState) -> None:
         protocol.add_lock(lock)
         call.undo = (prepare_undo(lock, functools.partial(release_lock, orphan=True))
                      if self._is_adoption else prepare_undo(lock, release_lock))
 
+    def _create_lock(self, lock_id: int, request: RequestState, mode: Mode | None) -> LockState:
+        lock = LockState(lock_id, self._name, self._transaction, request, mode)
+        lock.owner, lock.sent_owner = self._owner, self._sent_owner
+        return lock
+
     def _add_requested_lock(self, protocol: Protocol, call: Call[LockState],
                             lock_id: int) -> LockState:
-        lock = LockState(lock_id, self._name, self._transaction, RequestState(call.delivery))
+        lock = self._create_lock(lock_id, RequestState(call.delivery), None)
         self.add_lock(protocol, call, lock)
         if self._transaction and self._is_adoption:
             self._transaction.adoptions[call.delivery] = lock
@@ -135,10 +143,10 @@ class _LockAcquisition:
 
 
 def request_lock(name: str | bytes, request: Request, transaction: TransactionState | None,
-                 scope: Scope | None = None) -> Call[LockState]:
-    """With the caller's `scope`, also waits for the grant."""
-    acquisition = _LockAcquisition(name, request, transaction, scope)
-    fast_path = None if scope is None or request.adopt_orphan else FastPath(
+                 owner: int = NO_OWNER, *, awaits_grant: bool) -> Call[LockState]:
+    """`owner` is for a lock outside any transaction."""
+    acquisition = _LockAcquisition(name, request, transaction, owner, awaits_grant)
+    fast_path = None if not awaits_grant or request.adopt_orphan else FastPath(
         acquisition.prepare_command, GRANT_PATTERN, acquisition.make_granted_lock,
         acquisition.add_lock)
     call = Call(acquisition.make_steps, timeout=request.get_call_timeout(),
@@ -147,10 +155,10 @@ def request_lock(name: str | bytes, request: Request, transaction: TransactionSt
     return call
 
 
-def request_conversion(lock: LockState, request: Request, scope: Scope | None = None) -> Call[None]:
-    """With the caller's `scope`, also waits for the grant."""
+def request_conversion(lock: LockState, request: Request, *, awaits_grant: bool) -> Call[None]:
     conversion = Conversion(request.parse_mode())
-    options = request.encode_arguments()[1:]
+    # Any conversion can be between CW and PR, once the node has run an earlier rollback.
+    options = [*request.encode_arguments()[1:], "KEEP"]
 
     def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
         conversion.lowers_mode = can_lower_mode(lock, conversion.mode)
@@ -158,17 +166,15 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
         lock.conversions.append(conversion)
         try:
             yield from wait_to_convert(protocol, lock, conversion)
-            mode = Mode.PW if is_exchange(lock.mode, conversion.mode) else conversion.mode
             # A TIMEOUT would end only the wait for the acknowledgement of a down-conversion.
             sent_options: list[Argument] = ["ASYNC"] if conversion.cannot_fail else options
-            yield ("CONVERT", lock.id, mode, *sent_options)
-            begin_request(protocol, lock, call, mode)
-            lock.request.exchange_mode = None if mode == conversion.mode else conversion.mode
+            yield ("CONVERT", lock.id, conversion.mode, *sent_options)
+            begin_request(protocol, lock, call, conversion.mode)
         finally:
             lock.conversions.remove(conversion)
             protocol.wake_waiters(lock.waiters)
-        if scope is not None:
-            yield from await_grant(protocol, lock, scope)
+        if awaits_grant:
+            yield from await_grant(protocol, lock)
 
     def get_timeout_result(protocol: Protocol) -> None:
         if not conversion.lowers_mode:
@@ -184,28 +190,20 @@ def request_conversion(lock: LockState, request: Request, scope: Scope | None = 
 
 
 def finish_exchange(lock: LockState) -> Call[None] | None:
-    """Follows each report of a grant. Returns the down-conversion from PW, if one is due."""
-    request = lock.request
-    mode = lock.get_unreported_mode()
-    if mode is None or request is not lock.request:
-        return None
-    call = request_conversion(lock, Request(mode, no_wait=False, timeout=None, persistent=False,
-                                            fail_if_retained=False), Scope())
-    make_conversion_steps = call.make_steps
-
-    def make_steps(protocol: Protocol, call: Call[None]) -> Steps[None]:
-        if not request.is_reused and mode and can_lower_mode(lock, mode):
+    """Follows each report of a grant. Returns the call that ends the prior mode, if one is due."""
+    def make_steps(_protocol: Protocol, _call: Call[None]) -> Steps[None]:
+        if lock.request is request and request.delivery.is_complete and lock.accept_exchange():
             with contextlib.suppress(InterlockError):  # The grant was the outcome.
-                yield from make_conversion_steps(protocol, call)
+                yield ("LOCK.CONFIRM", lock.id)
 
-    call.make_steps = make_steps
-    call.timeout = EXCHANGE_TIMEOUT
-    call.is_cancellable = False
-    return call
+    request = lock.request
+    if lock.get_unreported_mode() is None:
+        return None
+    return Call(make_steps, timeout=EXCHANGE_TIMEOUT, is_cancellable=False, is_deferrable=False)
 
 
-def hold_at_least(name: str | bytes, request: Request, transaction: TransactionState,
-                  scope: Scope) -> Call[HoldResult]:
+def hold_at_least(name: str | bytes, request: Request,
+                  transaction: TransactionState) -> Call[HoldResult]:
     command = ("LOCK.ATLEAST", name, *request.encode_arguments())
 
     def make_steps(protocol: Protocol, call: Call[HoldResult]) -> Steps[HoldResult]:
@@ -223,33 +221,34 @@ def hold_at_least(name: str | bytes, request: Request, transaction: TransactionS
             return new_lock, prior_mode
 
         yield from check_active(transaction)
-        locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait, scope)
+        locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
         if any(lock.get_unreported_mode() for lock in locks):
             lease_call = check_lease()
             yield from lease_call.make_steps(protocol, lease_call)
-            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait,
-                                            scope)
+            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
         yield from check_active(transaction)
         for lock in locks:
-            # The node would report the PW that the lock is about to give up.
+            # A command would end the prior mode, and could then fail without reporting that.
             mode = lock.get_unreported_mode()
-            if mode and lock.get_held_mode() == Mode.PW and protocol.has_valid_lease():
+            if (mode and lock.request.delivery.is_complete and lock.get_held_mode() == lock.mode
+                    and protocol.has_valid_lease()):
                 if request.persistent or not is_at_least(mode, request.parse_mode()):
                     raise CommandError(f"lock {lock.id} already has a pending request")
                 return lock, mode
         for lock in locks:
             lock.request.is_reused = True
+            confirm_exchange(protocol, lock)
         hold = yield from send_request(protocol, transaction, name, command, record_hold)
-        yield from await_grant(protocol, hold[0], scope)
+        yield from await_grant(protocol, hold[0])
         return hold
 
     return Call(make_steps, timeout=request.get_call_timeout(),
                 get_timeout_result=request.raise_timeout)
 
 
-def wait_for_grant(lock: LockState, timeout: float | None, scope: Scope) -> Call[bool]:
-    def make_steps(protocol: Protocol, call: Call[bool]) -> Steps[bool]:
-        yield from await_grant(protocol, lock, scope if call.timeout != 0 else Scope())
+def wait_for_grant(lock: LockState, timeout: float | None) -> Call[bool]:
+    def make_steps(protocol: Protocol, _call: Call[bool]) -> Steps[bool]:
+        yield from await_grant(protocol, lock)
         return True
 
     return Call(make_steps, timeout=timeout, get_timeout_result=lambda protocol: False)
@@ -286,7 +285,6 @@ def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False
             yield make_command(protocol)
 
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
-        lock.leave_scope()
         if lock.id in protocol.locks:
             yield from send_release(send_command(protocol), lambda: protocol.remove_lock(lock),
                                     is_block_exit)
@@ -294,7 +292,6 @@ def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False
     def prepare_command() -> tuple[Argument, ...] | None:
         if lock.get_held_mode() is None:
             return None
-        lock.leave_scope()
         lock.is_release_sent = True
         return ("UNLOCK", lock.id)
 

@@ -2,12 +2,11 @@
 
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable
 from typing import Any
 
 from interlock.core.call import Call, Steps
 from interlock.core.resp import Argument, MessageParser, Push, encode_command
-from interlock.core.state import LockState, ScopeMember, TransactionState, Waiters
+from interlock.core.state import BlockState, LockState, TransactionState, Waiters
 from interlock.errors import (
     CancelledError,
     ConnectionClosedError,
@@ -20,7 +19,6 @@ from interlock.notices import AbortNotice, FencedNotice
 
 # The tuple is a lock and the mode that it blocks.
 NoticeState = tuple[LockState, Mode] | AbortNotice | FencedNotice
-ErrorHandler = Callable[[InterlockError], None]
 
 
 def read_lease_clock() -> float:
@@ -47,7 +45,7 @@ class Protocol:
         self.close_reason: str | None = None
         self._running_call_count = 0
         self._parser = MessageParser()
-        self._calls_awaiting_replies: deque[Call[Any] | ErrorHandler] = deque()
+        self._calls_awaiting_replies: deque[Call[Any] | None] = deque()
         self._reverting_calls: set[Call[Any]] = set()
         self._deferred_calls: Waiters = {}
 
@@ -57,9 +55,9 @@ class Protocol:
     def has_valid_lease(self) -> bool:
         return read_lease_clock() < self.lease_expiry
 
-    def get_release_options(self, member: ScopeMember, has_failed: bool, orphan: bool) -> list[str]:
+    def get_release_options(self, block: BlockState, has_failed: bool, orphan: bool) -> list[str]:
         """A block that raises after a disk write may have left an update incomplete."""
-        has_written = self.write_count > member.initial_write_count
+        has_written = self.write_count > block.initial_write_count
         flags = {"INVALIDATE": has_failed and has_written, "ORPHAN": orphan}
         return [keyword for keyword, is_set in flags.items() if is_set]
 
@@ -68,13 +66,17 @@ class Protocol:
             self._run_call(call, self._make_deferrable_steps(call) if call.is_deferrable
                            else call.make_steps(self, call))
 
-    def send_command(self, command: tuple[Argument, ...],
-                     handle_error: ErrorHandler = lambda error: None) -> None:
-        """For a command that nothing awaits. Thousands of Calls would start a full collection."""
+    def send_command(self, command: tuple[Argument, ...]) -> None:
+        """For a command whose reply is ignored."""
         if self.close_reason is None:
             self._running_call_count += 1
             self.output += encode_command(*command)
-            self._calls_awaiting_replies.append(handle_error)
+            self._calls_awaiting_replies.append(None)
+
+    def send_lock_owner(self, lock: LockState) -> None:
+        if lock.sent_owner != lock.owner:
+            lock.sent_owner = lock.owner
+            self.send_command(("LOCK.OWNER", lock.id, lock.owner))
 
     def find_revert_waiters(self) -> Waiters | None:
         """Returns the Waiters to wait among while an abandoned call is being reverted."""
@@ -145,7 +147,7 @@ class Protocol:
 
     def apply_rollback(self, lock_id: int, mode_name: bytes | None) -> None:
         if lock := self.locks.get(lock_id):
-            lock.mode = parse_optional_mode(mode_name)
+            lock.mode, lock.request.exchange_mode = parse_optional_mode(mode_name), None
             if lock.mode is None:
                 self.remove_lock(lock)
 
@@ -159,13 +161,10 @@ class Protocol:
         self._resume_call(call, None)
 
     def _dispatch_reply(self, reply: Any) -> None:
-        receiver = self._calls_awaiting_replies.popleft()
-        if isinstance(receiver, Call):
-            self._resume_call(receiver, reply)
-            return
-        if isinstance(reply, InterlockError):
-            receiver(reply)
-        self._running_call_count -= 1
+        if call := self._calls_awaiting_replies.popleft():
+            self._resume_call(call, reply)
+        else:
+            self._running_call_count -= 1
 
     def _resume_call(self, call: Call[Any], reply: Any) -> None:
         steps, call.waiters = call.steps, None
@@ -215,6 +214,7 @@ class Protocol:
                 self.locks[lock_id].request.is_queued = True
                 self.wake_waiters(self.locks[lock_id].waiters)
             case (b"granted", [lock_id, mode_name]):
+                self.send_lock_owner(self.locks[lock_id])
                 self._end_request(self.locks[lock_id], Mode(mode_name.decode()), None)
             case (b"failed", [lock_id, code, *causes]):
                 lock = self.locks[lock_id]
@@ -244,7 +244,6 @@ class Protocol:
         lock.end_request(mode, error)
         if mode is None:
             self.locks.pop(lock.id, None)
-            lock.leave_scope()
             if lock.transaction is not None:
                 lock.transaction.get_resource(lock.name).locks.discard(lock)
                 lock.transaction.discard_unused_resource(lock.name)

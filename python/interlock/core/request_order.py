@@ -5,12 +5,12 @@ reverted. No other request for that lock is sent meanwhile, so none depends on a
 """
 
 import contextlib
+import copy
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
 from interlock.core.call import Call, Result, Steps
-from interlock.core.grant_waits import await_grant, await_request_end
 from interlock.core.protocol import Protocol
 from interlock.core.resp import Argument, encode_command
 from interlock.core.state import (
@@ -18,12 +18,31 @@ from interlock.core.state import (
     LockState,
     RequestState,
     ResourceState,
-    Scope,
     TransactionState,
     Waiters,
 )
 from interlock.errors import CommandError, ConflictError, FencedError
 from interlock.modes import Mode, intersect_modes, is_at_least
+
+
+def await_request_end(protocol: Protocol, lock: LockState) -> Steps[None]:
+    request = lock.request
+    while request.is_pending:
+        protocol.send_lock_owner(lock)
+        yield lock.waiters
+
+
+def await_grant(protocol: Protocol, lock: LockState) -> Steps[None]:
+    request = lock.request
+    yield from await_request_end(protocol, lock)
+    if request.error is not None:
+        raise copy.copy(request.error)
+
+
+def confirm_exchange(protocol: Protocol, lock: LockState) -> None:
+    """Precedes a further request for `lock`, which starts from the new mode."""
+    if lock.accept_exchange():
+        protocol.send_command(("LOCK.CONFIRM", lock.id))
 
 
 def send_request(protocol: Protocol, transaction: TransactionState | None, name: str | bytes,
@@ -43,7 +62,7 @@ def send_request(protocol: Protocol, transaction: TransactionState | None, name:
 
 
 def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionState,
-                 name: str | bytes, no_wait: bool, scope: Scope) -> Steps[set[LockState]]:
+                 name: str | bytes, no_wait: bool) -> Steps[set[LockState]]:
     """Waits until each request of `transaction` for `name` is settled, and returns its locks.
 
     Raises for a queued one that no call awaits, since the caller may be the one to cancel it.
@@ -73,7 +92,7 @@ def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionSt
 
     while (obstacle := find_obstacle()) is not None:
         if isinstance(obstacle, LockState):
-            yield from await_request_end(protocol, obstacle, scope)
+            yield from await_request_end(protocol, obstacle)
         else:
             yield obstacle
     return _find_resource(transaction, name).locks
@@ -100,6 +119,7 @@ def wait_to_convert(protocol: Protocol, lock: LockState, conversion: Conversion)
             yield lock.waiters
         else:
             lock.request.is_reused = True
+            confirm_exchange(protocol, lock)
             return
 
 
@@ -157,7 +177,8 @@ def _restore_mode(lock: LockState) -> Call[None]:
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:
         with contextlib.suppress(FencedError):  # A push then ends the request.
             yield ("CANCEL", lock.id)
-        yield from await_grant(protocol, lock, Scope())
+        yield from await_grant(protocol, lock)
+        request.exchange_mode = None
         lower_mode()
         try:
             yield ("LOCK.REVERT", lock.id)

@@ -8,34 +8,21 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from interlock.core.resp import encode_command
-from interlock.errors import CancelledError, InterlockError
+from interlock.errors import InterlockError
 from interlock.modes import Mode, intersect_modes, is_exchange
 
 # The calls that wait for a change of some state, as keys in arrival order.
 Waiters = dict[Any, None]
 
+NO_OWNER = 0
 
-class ScopeMember:
-    """A lock or transaction that a `with` block can own."""
 
-    _scope: Scope | None = None
+class BlockState:
+    """A lock or transaction, either of which can be the subject of a `with` block."""
+
     initial_write_count = 0  # Protocol.write_count when it began.
-
-    def enter_scope(self, scope: Scope) -> None:
-        self.leave_scope()
-        self._scope = scope
-        scope.members.add(self)
-
-    def leave_scope(self) -> None:
-        if self._scope is not None:
-            self._scope.members.discard(self)
-
-
-class Scope:
-    """What the open `with` blocks of one thread or task own. It keeps them while it waits."""
-
-    def __init__(self) -> None:
-        self.members: set[ScopeMember] = set()
+    # The thread or task whose other locks it joins in deadlock detection. See owner_calls.py.
+    owner = NO_OWNER
 
 
 @dataclass(eq=False)
@@ -60,7 +47,7 @@ class ResourceState:
 
 
 @dataclass(eq=False)
-class TransactionState(ScopeMember):
+class TransactionState(BlockState):
     id: str = ""
     has_ended: bool = False
     is_beginning: bool = True
@@ -91,14 +78,12 @@ class RequestState:
     prior_mode: Mode | None = None  # Both modes are None for a new lock.
     target_mode: Mode | None = None
     is_down_conversion: bool = False
-    # A conversion between CW and PR first requests PW, and then this mode once the application has
-    # received that grant.
+    # The granted mode of a conversion between CW and PR, while the node keeps the prior one too.
     exchange_mode: Mode | None = None
     is_pending: bool = True
     is_queued: bool = False
     is_reused: bool = False  # A later request may rely on its grant.
     error: InterlockError | None = None
-    cancel_reason: InterlockError | None = None  # Replaces CancelledError.
 
 
 @dataclass(eq=False)
@@ -111,18 +96,19 @@ class Conversion:
 
 
 @dataclass(eq=False)
-class LockState(ScopeMember):
+class LockState(BlockState):
     """Invariant: the node holds at least get_held_mode(), now and until a later call lowers it."""
 
     id: int
     name: str | bytes
     transaction: TransactionState | None
     request: RequestState  # The latest one that the node has accepted.
-    mode: Mode | None = None  # As of the node's latest message.
+    mode: Mode | None = None  # As of the node's latest message, apart from exchange_mode.
     conversions: list[Conversion] = field(default_factory=list)  # In call order.
     # By the latest savepoint at the time: the lowest mode to which a rollback can return it.
     rollback_modes: dict[int, Mode | None] = field(default_factory=dict)
     is_release_sent: bool = False
+    sent_owner: int = NO_OWNER  # The owner that the node knows.
     waiters: Waiters = field(default_factory=dict)
     # Returns the application's object for this lock, if it still exists.
     find_handle: Callable[[], Any] = lambda: None
@@ -149,13 +135,17 @@ class LockState(ScopeMember):
         return None if self.is_release_sent else mode
 
     def get_unreported_mode(self) -> Mode | None:
-        """Returns exchange_mode while the lock has that PW, and no down-conversion is sent."""
-        request = self.request
-        if request.is_pending or request.error or request.is_reused or self.mode != Mode.PW:
-            return None
-        return request.exchange_mode
+        """Returns exchange_mode while the lock is held."""
+        return self.mode and self.request.exchange_mode
+
+    def accept_exchange(self) -> bool:
+        """Gives up the prior mode, if the node keeps one. LOCK.CONFIRM must then follow."""
+        mode = self.get_unreported_mode()
+        if mode is not None:
+            self.mode, self.request.exchange_mode = mode, None
+        return mode is not None
 
     def end_request(self, mode: Mode | None, error: InterlockError | None) -> None:
-        if isinstance(error, CancelledError):
-            error = self.request.cancel_reason or error
+        if mode is not None and is_exchange(self.mode, mode):
+            mode, self.request.exchange_mode = self.mode, mode
         self.mode, self.request.is_pending, self.request.error = mode, False, error

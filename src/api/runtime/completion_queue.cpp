@@ -397,13 +397,20 @@ LockRollback restore_lock_snapshot(CompletionQueue& queue, LockId lock,
                                    const LockSnapshot& snapshot, void* context) {
   detail::Client& client = HandleAccess::get_queue(queue).get_client();
   bool was_persistent = false;
+  std::optional<std::uint32_t> exchange_number;
   client.get_lock_states().update_state(lock, [&](detail::LockState& state) {
+    if (!is_at_least(state.mode, snapshot.mode) && !is_at_least(snapshot.mode, state.mode)) {
+      exchange_number = state.request_number;
+      state.mode = Mode::PW;  // As in the engine, until the exchange is confirmed.
+    }
     was_persistent = state.is_persistent;
     state.is_persistent = snapshot.is_persistent;
     state.explicit_mode = snapshot.explicit_mode;
     state.explicit_ticket_end = snapshot.explicit_ticket_end;
   });
-  if (was_persistent && !snapshot.is_persistent && !client.is_stopped()) {
+  if (exchange_number && !client.is_stopped()) {
+    detail::withdraw_conversion(*client.get_session(), lock, *exchange_number);
+  } else if (was_persistent && !snapshot.is_persistent && !client.is_stopped()) {
     const detail::Client::FailureGuard failure_guard(client);
     client.get_session()->submit_operation({.type = OperationType::withdraw_conversion,
                                             .lock = static_cast<detail::Handle>(lock),

@@ -70,7 +70,8 @@ struct LockSnapshot {
   bool is_persistent = false;
 };
 LockSnapshot get_lock_snapshot(CompletionQueue& queue, LockId lock);
-// Returns `lock`, which has no pending request, to `snapshot`, but never raises its mode.
+// Returns `lock`, which has no pending request, to `snapshot`, but never raises its mode. If
+// that request was between CW and PR, it must be unconfirmed.
 LockRollback restore_lock_snapshot(CompletionQueue& queue, LockId lock,
                                    const LockSnapshot& snapshot, void* context);
 

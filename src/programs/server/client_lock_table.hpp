@@ -18,6 +18,10 @@ namespace interlock::server {
 // Counts from 1, and is never reused.
 using ConnectionId = std::uint64_t;
 
+// A client's own name for one of its threads or tasks. See LockOwners.
+using OwnerId = std::uint64_t;
+inline constexpr OwnerId kNoOwner = 0;
+
 // A list with these hooks is cleared and destroyed in constant time.
 using LockListHook =
     boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
@@ -26,12 +30,16 @@ using LockListHook =
 struct ClientLock : LockListHook {
   LockId lock = LockId::none;
   ConnectionId connection = 0;
+  OwnerId owner = kNoOwner;
   StoredName name;
   bool is_transactional = true;
   bool is_adoption = false;
   std::optional<Mode> held_mode;
   bool permits_writes = false;  // It can guard a DISK.WRITE.
   bool is_indexed = false;      // It is in the table's index of names.
+  // LockOwners sets these two, and only for a NOTXN lock.
+  bool is_queued = false;
+  bool has_blocked = false;
 };
 
 // The locks of several connections, by ID, and some of them also by connection and name.

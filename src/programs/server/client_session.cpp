@@ -111,6 +111,12 @@ TransactionOptions ClientSession::make_transaction_options() {
 }
 
 Result<Transaction*> ClientSession::get_transaction() {
+  Result<Transaction*> transaction = get_implicit_transaction();
+  is_transaction_explicit_ = transaction.is_ok();
+  return transaction;
+}
+
+Result<Transaction*> ClientSession::get_implicit_transaction() {
   if (!transaction_) {
     Result<Transaction> transaction =
         get_service().node.begin_transaction(make_transaction_options());
@@ -134,6 +140,7 @@ Status ClientSession::join_transaction(TransactionId id) {
     reset_transaction();
     transaction_ = std::move(*transaction);
     ++transaction_count_;
+    is_transaction_explicit_ = true;
   }
   return transaction.get_status();
 }
@@ -142,7 +149,8 @@ void ClientSession::reset_transaction() {
   transaction_.reset();
   transaction_label_.reset();
   savepoints_ = {};
-  locks_.get_groups().record_transaction_end();
+  is_transaction_explicit_ = false;
+  locks_.get_owners().record_transaction_end();
 }
 
 void ClientSession::begin_release(ClientLock& record, bool is_ended_with_transaction,
@@ -211,23 +219,31 @@ void ClientSession::close() {
   run_task_slice();
 }
 
-void ClientSession::fence() {
-  if (std::exchange(is_fenced_, true)) {
+void ClientSession::fence(bool has_unstarted_command) {
+  if (is_fenced_) {
     return;
   }
+  // Unguarded writes may rely on the locks of another connection.
+  is_fenced_ = is_closed_ || allows_unguarded_writes_ ||
+               locks_.has_held_lock(reply_ ? reply_->lock : LockId::none);
+  fenced_lock_count_ = is_fenced_ ? locks_.get_size() : 0;
+  has_unreported_fence_ |= (has_unstarted_command || is_transaction_explicit_) && !reply_;
   if (reply_) {
     writer_.write_error(StatusCode::fenced);
     get_service().abandoned_buffers.push_back(std::move(reply_->bytes));
     reply_.reset();
   }
   locks_.clear();
+  if (!is_fenced_) {
+    reset_transaction();
+  }
   unconfirmed_exchanges_.clear();
   task_ = Task::report_fence;
   run_fence_report_slice();
 }
 
 // Unacknowledged releases are bounded, so that they fill neither the links nor the event queue.
-bool ClientSession::has_runnable_task() const {
+bool ClientSession::has_runnable_lock_task() const {
   if (task_ == Task::none || server_.now < task_start_time_) [[likely]] {
     return false;
   }
@@ -237,8 +253,19 @@ bool ClientSession::has_runnable_task() const {
   return !reply_ || reply_->awaited_event_count < kMaxUnacknowledgedReleaseCount;
 }
 
+void ClientSession::run_owner_slice() {
+  locks_.get_owners().run_slice(get_service().node, [this](std::uint64_t number) {
+    return TransactionOptions{.label = default_label_,
+                              .notice_queue = &get_service().queue,
+                              .notice_context = make_owner_context(id_, number)};
+  });
+}
+
 void ClientSession::run_task_slice() {
-  if (!has_runnable_task()) {
+  if (locks_.has_owner_work()) [[unlikely]] {
+    run_owner_slice();
+  }
+  if (!has_runnable_lock_task()) {
     return;
   }
   if (task_ == Task::report_fence) {
@@ -350,7 +377,8 @@ void ClientSession::handle_event(const Event& event) {
       handle_request_outcome(event);
       break;
     case EventType::blocking:
-      if (locks_.find_lock(event.lock) != nullptr) {
+      if (ClientLock* const record = locks_.find_lock(event.lock)) {
+        locks_.get_owners().record_blocking_event(*record);
         push_lock_event("blocking", event.lock, get_mode_name(event.mode));
       }
       break;
@@ -376,19 +404,21 @@ void ClientSession::handle_event(const Event& event) {
 }
 
 void ClientSession::handle_abort_request(const Event& event) {
-  std::optional<TransactionId> id = get_transaction_id();
-  if (event.context != make_event_context(id_, transaction_count_)) {
-    const std::optional<TransactionId> group_id = locks_.get_groups().find_transaction_id(
-        [&](std::uint64_t number) { return event.context == make_group_context(id_, number); });
-    // The connection's transaction gets an event of its own.
-    id = group_id != id ? group_id : std::nullopt;
-  }
-  if (id && begin_push("abort", 1)) {
-    writer_.write_string(format_transaction_id(*id));
+  const std::optional<TransactionId> id =
+      event.context == make_event_context(id_, transaction_count_)
+          ? get_transaction_id()
+          : locks_.get_owners().find_transaction_id([&](std::uint64_t number) {
+              return event.context == make_owner_context(id_, number);
+            });
+  if (RespWriter* const writer = id ? begin_push("abort", 1) : nullptr) {
+    writer->write_string(format_transaction_id(*id));
   }
 }
 
 void ClientSession::handle_queued_event(const Event& event) {
+  if (ClientLock* const record = locks_.find_lock(event.lock)) {
+    locks_.get_owners().record_queued_event(*record);
+  }
   if (locks_.get_async_requests().contains(event.lock)) {
     push_lock_event("queued", event.lock, get_mode_name(event.mode));
   } else if (reply_ && reply_->lock == event.lock) {
@@ -396,28 +426,36 @@ void ClientSession::handle_queued_event(const Event& event) {
   }
 }
 
-void ClientSession::handle_request_outcome(const Event& event) {
+void ClientSession::handle_request_outcome(Event event) {
   ClientLock* record = locks_.find_lock(event.lock);
   if (record == nullptr) {
     return;
   }
   record_activity();
-  const bool is_granted = event.type == EventType::granted;
-  if (is_granted && !is_closed_ && record->held_mode &&
-      !is_at_least(*record->held_mode, event.mode) &&
-      !is_at_least(event.mode, *record->held_mode)) {
-    if (locks_.get_async_requests().contains(event.lock)) {
-      unconfirmed_exchanges_.emplace(record->name.get_view(), event.lock);
-    } else {
-      confirm_exchange(get_service().queue, event.lock);
+  if (const RetryCause cause = locks_.get_owners().record_request_end(*record);
+      cause != RetryCause::none && event.status == StatusCode::cancelled) [[unlikely]] {
+    event.status = StatusCode::retryable;
+    event.retry_cause = cause;
+    if (reply_ && reply_->lock == event.lock) {
+      reply_->retry_cause = cause;
     }
   }
+  const bool is_granted = event.type == EventType::granted;
+  const bool has_exchanged =
+      is_granted && record->held_mode && is_exchange(*record->held_mode, event.mode);
   if (const std::optional<Mode> mode = is_granted ? event.mode : record->held_mode) {
     locks_.set_held_mode(*record, *mode);
   } else {
     locks_.remove_lock(*record);
   }
   const bool is_async = locks_.end_async_request(event.lock);
+  if (has_exchanged && !is_closed_ && !locks_.keeps_prior_mode(event.lock)) {
+    if (is_async) {
+      unconfirmed_exchanges_.emplace(record->name.get_view(), event.lock);
+    } else {
+      confirm_exchange(get_service().queue, event.lock);
+    }
+  }
   if (is_async) {
     const bool is_ok = event.status == StatusCode::ok;
     push_lock_event(is_ok ? "granted" : "failed", event.lock,
@@ -452,30 +490,32 @@ void ClientSession::count_awaited_event(StatusCode status) {
 
 void ClientSession::push_changed_locks(const PendingReply& reply) {
   for (const auto& [lock, mode] : reply.changed_locks) {
-    if (begin_push("rolled_back", 2)) {
-      writer_.write_lock_id(lock);
-      write_mode(mode, writer_);
+    if (RespWriter* const writer = begin_push("rolled_back", 2)) {
+      writer->write_lock_id(lock);
+      write_mode(mode, *writer);
     }
   }
 }
 
-bool ClientSession::begin_push(std::string_view name, std::int64_t argument_count) {
+RespWriter* ClientSession::begin_push(std::string_view name, std::int64_t argument_count) {
   if (!writer_.is_resp3() || is_closed_) {
-    return false;
+    return nullptr;
   }
-  writer_.begin_push(name, argument_count);
+  RespWriter& writer = block_.is_executing() ? block_.get_push_writer() : writer_;
+  writer.set_resp3(true);
+  writer.begin_push(name, argument_count);
   has_new_push_ = true;
-  return true;
+  return &writer;
 }
 
 void ClientSession::push_lock_event(std::string_view name, LockId lock, std::string_view argument,
                                     RetryCause cause) {
   const bool has_cause = pushes_causes_ && cause != RetryCause::none;
-  if (begin_push(name, has_cause ? 3 : 2)) {
-    writer_.write_lock_id(lock);
-    writer_.write_string(argument);
+  if (RespWriter* const writer = begin_push(name, has_cause ? 3 : 2)) {
+    writer->write_lock_id(lock);
+    writer->write_string(argument);
     if (has_cause) {
-      writer_.write_string(get_retry_cause_name(cause));
+      writer->write_string(get_retry_cause_name(cause));
     }
   }
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "lock/savepoint_log.hpp"
+#include "server/command_block.hpp"
 #include "server/lock_set.hpp"
 #include "server/pending_reply.hpp"
 #include "server/resp_writer.hpp"
@@ -30,9 +31,9 @@ inline void* make_event_context(ConnectionId id, std::uint64_t transaction_numbe
   return reinterpret_cast<void*>(id | transaction_number << (kConnectionIdBitCount + 1));
 }
 
-// The same for the transaction of a LOCK.GROUP, which has a sequence of numbers of its own.
-inline void* make_group_context(ConnectionId id, std::uint64_t group_number) {
-  return make_event_context(id | ConnectionId{1} << kConnectionIdBitCount, group_number);
+// The same for the transaction of an owner, which has a sequence of numbers of its own.
+inline void* make_owner_context(ConnectionId id, std::uint64_t transaction_number) {
+  return make_event_context(id | ConnectionId{1} << kConnectionIdBitCount, transaction_number);
 }
 
 // Returns the connection that `event` concerns, or 0 if it concerns none.
@@ -48,6 +49,8 @@ inline ConnectionId get_event_connection(const Event& event) {
 //      its grant.
 //   2. No lock is released while a disk operation is in flight.
 //   3. A fenced session has no locks and no pending reply.
+//   4. A fence ends nothing without the client's knowledge: a session that had a granted lock stays
+//      fenced, and any other that had a command or transaction in progress gets FENCED once.
 //
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
 class ClientSession {
@@ -66,7 +69,12 @@ class ClientSession {
   LockSet& get_locks() { return locks_; }
   SavepointLog& get_savepoints() { return savepoints_; }
   RespWriter& get_writer() { return writer_; }
+  CommandBlock& get_block() { return block_; }
   bool is_fenced() const { return is_fenced_; }
+  // The locks that the client believes it has, which include those that a fence has ended.
+  std::size_t get_client_lock_count() const { return locks_.get_size() + fenced_lock_count_; }
+  // Returns whether a command that needs the node must get FENCED, and records that it has.
+  bool report_fence() { return is_fenced_ || std::exchange(has_unreported_fence_, false); }
 
   // What operators see.
 
@@ -127,6 +135,8 @@ class ClientSession {
 
   // Begins the transaction if this is its first use.
   Result<Transaction*> get_transaction();
+  // The same for a lock request, after which the client knows nothing of the transaction but that.
+  Result<Transaction*> get_implicit_transaction();
   Status join_transaction(TransactionId id);
   // These reply once the releases are acknowledged.
   void release_lock(ClientLock& record, ReleaseOptions options);
@@ -134,8 +144,8 @@ class ClientSession {
   // After an error there is no reply.
   Status roll_back_to(Savepoint savepoint, ReleaseOptions options);
 
-  // After an ASYNC conversion between CW and PR, the lock keeps both modes until the client has
-  // read the grant's push, or has sent another request for that name.
+  // After an ASYNC conversion between CW and PR without KEEP, the lock keeps both modes until the
+  // client has read the grant's push, or has sent another request for that name.
   bool has_unconfirmed_exchanges() const { return !unconfirmed_exchanges_.empty(); }
   void confirm_exchanges(std::optional<std::string_view> name = std::nullopt);
 
@@ -143,13 +153,13 @@ class ClientSession {
 
   void handle_event(const Event& event);
   // Whether run_task_slice() would make progress.
-  bool has_runnable_task() const;
+  bool has_runnable_task() const { return has_runnable_lock_task() || locks_.has_owner_work(); }
   // Continues the work on all of the connection's locks, for up to kMaxLocksPerSlice of them.
   void run_task_slice();
   // Returns whether a push was written since the last call.
   bool take_push_flag() { return std::exchange(has_new_push_, false); }
   // Ends every pending request with FENCED, and forgets the locks. Needs the fenced service.
-  void fence();
+  void fence(bool has_unstarted_command);
   // The client has been told that its locks are in force until `expiry`.
   void record_lease_expiry(MonotonicTime expiry) { lease_expiry_ = expiry; }
   // Precedes a close() that the client has not asked for. No task runs until the returned time.
@@ -166,6 +176,8 @@ class ClientSession {
   // Returns those of the next transaction.
   TransactionOptions make_transaction_options();
   void reset_transaction();
+  bool has_runnable_lock_task() const;
+  void run_owner_slice();
   bool has_disk_operation() const { return reply_ && !reply_->bytes.empty(); }
   // Removes `record`, and releases its lock unless the end of the transaction will.
   void begin_release(ClientLock& record, bool is_ended_with_transaction, PendingReply& reply);
@@ -178,12 +190,13 @@ class ClientSession {
 
   void handle_abort_request(const Event& event);
   void handle_queued_event(const Event& event);
-  void handle_request_outcome(const Event& event);
+  void handle_request_outcome(Event event);
   // Writes the pending reply if this was the last event that it awaited.
   void count_awaited_event(StatusCode status);
   // An error reply has no room for what a rollback has changed.
   void push_changed_locks(const PendingReply& reply);
-  bool begin_push(std::string_view name, std::int64_t argument_count);
+  // Returns the writer of the arguments, or null if the connection gets no push.
+  RespWriter* begin_push(std::string_view name, std::int64_t argument_count);
   void push_lock_event(std::string_view name, LockId lock, std::string_view argument,
                        RetryCause cause = RetryCause::none);
 
@@ -196,12 +209,14 @@ class ClientSession {
   MonotonicTime lease_expiry_;
   MonotonicTime task_start_time_;
   RespWriter writer_;
+  CommandBlock block_;
   std::string client_name_;
   std::string default_label_;
   std::optional<std::string> transaction_label_;
   std::optional<Transaction> transaction_;
   std::uint64_t transaction_count_ = 0;
   LockSet locks_;
+  std::size_t fenced_lock_count_ = 0;
   SavepointLog savepoints_;
   std::multimap<std::string, LockId, std::less<>> unconfirmed_exchanges_;  // By name.
   std::optional<PendingReply> reply_;
@@ -212,6 +227,8 @@ class ClientSession {
   bool has_new_push_ = false;
   bool has_input_ended_ = false;
   bool is_attaching_ = false;
+  bool is_transaction_explicit_ = false;  // A TXN command has used it.
+  bool has_unreported_fence_ = false;
   bool is_fenced_ = false;
   bool is_closed_ = false;
 };

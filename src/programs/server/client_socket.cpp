@@ -50,6 +50,7 @@ void ClientSocket::record_readiness(std::uint32_t epoll_events) {
   is_readable_ |= (epoll_events & (EPOLLIN | EPOLLRDHUP)) != 0;
   has_peer_shut_down_ |= (epoll_events & EPOLLRDHUP) != 0;
   has_peer_closed_ |= (epoll_events & (EPOLLHUP | EPOLLERR)) != 0;
+  has_peer_reset_ |= (epoll_events & EPOLLERR) != 0;
   if ((epoll_events & EPOLLOUT) != 0 && !is_writable_) {
     is_writable_ = true;
     watch_socket(EPOLL_CTL_MOD);
@@ -64,6 +65,7 @@ void ClientSocket::read_input(ByteQueue& input) {
   const ssize_t result =
       ::recv(socket_.get(), buffer.data(), capacity, expects_short_input_ ? MSG_PEEK : 0);
   has_peer_closed_ |= result < 0 && errno != EAGAIN;
+  has_peer_reset_ |= result < 0 && errno == ECONNRESET;
   const std::size_t size = std::max<ssize_t>(result, 0);
   // A short read has drained a stream socket; see epoll(7).
   is_readable_ = size == capacity;
@@ -72,6 +74,12 @@ void ClientSocket::read_input(ByteQueue& input) {
     peeked_size_ = expects_short_input_ ? size : 0;
     expects_short_input_ = size < kPeekSize;
   }
+}
+
+bool ClientSocket::has_new_input() const {
+  int size = 0;
+  return is_open() && ::ioctl(socket_.get(), SIOCINQ, &size) == 0 &&
+         std::cmp_greater(size, peeked_size_);
 }
 
 void ClientSocket::discard_peeked_input() {

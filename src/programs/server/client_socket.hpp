@@ -25,6 +25,8 @@ class ClientSocket {
   // The peer sends no more, but may still read.
   bool has_peer_shut_down() const { return has_peer_shut_down_; }
   bool has_peer_closed() const { return has_peer_closed_; }
+  // It has closed with unread input.
+  bool has_peer_reset() const { return has_peer_reset_; }
   std::uint32_t get_peer_process_id() const;
 
   void record_readiness(std::uint32_t epoll_events);
@@ -34,6 +36,8 @@ class ClientSocket {
   // a peer that sleeps in recv(). write_output() removes it, so that the reply shares that wake-up.
   void read_input(ByteQueue& input);
   bool has_peeked_input() const { return peeked_size_ != 0; }
+  // Whether the socket has input that read_input() has not returned. Makes a system call.
+  bool has_new_input() const;
   // Sends as much of `output` as the socket accepts.
   void write_output(ByteQueue& output);
   // As write_output(), but leaves a copy of a short `output` to the thread pool. Until end_write(),
@@ -74,6 +78,7 @@ class ClientSocket {
   bool is_writable_ = true;
   bool has_peer_shut_down_ = false;
   bool has_peer_closed_ = false;
+  bool has_peer_reset_ = false;
 };
 
 }  // namespace interlock::server

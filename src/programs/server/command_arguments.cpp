@@ -19,6 +19,15 @@ Status parse_timeout(std::string_view text, RequestOptions& options) {
   return timeout_ms.get_status();
 }
 
+Status parse_owner(std::string_view text, RequestArguments& request) {
+  const Result<std::int64_t> owner = parse_integer("OWNER", text);
+  if (owner.is_ok()) {
+    request.owner = *owner;
+    request.is_transactional = false;
+  }
+  return owner.get_status();
+}
+
 Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments& request) {
   if (matches_keyword(text, "NOWAIT")) {
     request.options.no_wait = true;
@@ -28,18 +37,21 @@ Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments&
     request.options.persistent = true;
   } else if (matches_keyword(text, "FAILRETAINED")) {
     request.options.fail_if_retained = true;
-  } else if (syntax.allows_notxn && matches_keyword(text, "NOTXN")) {
+  } else if (syntax.is_new_lock && matches_keyword(text, "NOTXN")) {
     request.is_transactional = false;
-  } else if (syntax.allows_adopt && matches_keyword(text, "ADOPT")) {
+  } else if (syntax.is_new_lock && matches_keyword(text, "ADOPT")) {
     request.options.adopt_orphan = request.options.persistent = true;
+  } else if (syntax.is_conversion && matches_keyword(text, "KEEP")) {
+    request.keeps_prior_mode = true;
   } else if (matches_keyword(text, "ASYNC")) {
     request.is_async = true;
   } else {
     return {StatusCode::invalid_argument,
-            fmt::format("unknown option {}: expected {}ASYNC, FAILRETAINED, {}NOWAIT, NOTIFY, "
-                        "PERSISTENT or TIMEOUT ms",
-                        quote_argument(text), syntax.allows_adopt ? "ADOPT, " : "",
-                        syntax.allows_notxn ? "NOTXN, " : "")};
+            fmt::format("unknown option {}: expected {}ASYNC, FAILRETAINED, {}{}NOWAIT, NOTIFY, "
+                        "{}PERSISTENT or TIMEOUT ms",
+                        quote_argument(text), syntax.is_new_lock ? "ADOPT, " : "",
+                        syntax.is_conversion ? "KEEP, " : "", syntax.is_new_lock ? "NOTXN, " : "",
+                        syntax.is_new_lock ? "OWNER owner, " : "")};
   }
   return {};
 }
@@ -79,14 +91,22 @@ Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyn
   }
   RequestArguments request{.mode = *mode};
   for (std::size_t index = 1; index < arguments.size(); ++index) {
-    const bool is_timeout = matches_keyword(arguments[index], "TIMEOUT");
-    const Status status =
-        is_timeout
-            ? parse_timeout(++index < arguments.size() ? arguments[index] : "", request.options)
-            : parse_flag(arguments[index], syntax, request);
+    const std::string_view option = arguments[index];
+    const auto take_value = [&] { return ++index < arguments.size() ? arguments[index] : ""; };
+    Status status;
+    if (matches_keyword(option, "TIMEOUT")) {
+      status = parse_timeout(take_value(), request.options);
+    } else if (syntax.is_new_lock && matches_keyword(option, "OWNER")) {
+      status = parse_owner(take_value(), request);
+    } else {
+      status = parse_flag(option, syntax, request);
+    }
     if (!status.is_ok()) {
       return status;
     }
+  }
+  if (request.keeps_prior_mode && !request.is_async) {
+    return Status(StatusCode::invalid_argument, "KEEP needs ASYNC");
   }
   return request;
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/text.hpp"
+#include "server/client_lock_table.hpp"
 #include "server/resp_parser.hpp"
 
 namespace interlock::server {
@@ -22,14 +23,16 @@ Result<TransactionId> parse_transaction_argument(std::string_view text);
 struct RequestArguments {
   Mode mode = Mode::NL;
   RequestOptions options;
+  OwnerId owner = kNoOwner;
   bool is_transactional = true;
   bool is_async = false;
+  bool keeps_prior_mode = false;
 };
 
 // The options that only some commands accept.
 struct RequestSyntax {
-  bool allows_notxn = false;
-  bool allows_adopt = false;
+  bool is_new_lock = false;    // ADOPT, NOTXN and OWNER.
+  bool is_conversion = false;  // KEEP.
 };
 
 // Parses `mode [option]...`.

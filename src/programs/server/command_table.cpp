@@ -37,12 +37,14 @@ constexpr std::size_t kLockCommandCount = 8;
 constexpr auto kCommands = std::to_array<Command>({
     {"LOCK",
      " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [NOTXN] [ASYNC]"
-     " [ADOPT]",
+     " [ADOPT] [OWNER owner]",
      2, kAny, run_lock, Requirement::request, prefetch_lock},
     {"UNLOCK", " lock_id [INVALIDATE] [ORPHAN]", 1, 3, run_unlock, Requirement::member,
      prefetch_unlock},
     {"UNLOCKALL", " [INVALIDATE] [ORPHAN]", 0, 2, run_unlock_all},
-    {"CONVERT", " lock_id mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]",
+    {"CONVERT",
+     " lock_id mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]"
+     " [KEEP]",
      2, kAny, run_convert, Requirement::request},
     {"LOCK.ATLEAST",
      " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]", 2, kAny,
@@ -51,8 +53,9 @@ constexpr auto kCommands = std::to_array<Command>({
     {"VALUE.SET", " lock_id bytes", 2, 2, run_value_set},
     {"TXN.END", " [INVALIDATE] [ORPHAN]", 0, 2, run_transaction_end},
     {"PING", " [message]", 0, 1, run_ping, Requirement::none},
-    {"LOCK.GROUP", " pending_lock_id [TXN] [lock_id]...", 1, kAny, run_lock_group},
-    {"LOCK.UNGROUP", " pending_lock_id [lock_id]...", 1, kAny, run_lock_ungroup},
+    {"TXN.OWNER", " owner", 1, 1, run_transaction_owner},
+    {"LOCK.OWNER", " lock_id owner", 2, 2, run_lock_owner},
+    {"LOCK.CONFIRM", " lock_id", 1, 1, run_lock_confirm},
     {"LOCK.TOKEN", " lock_id", 1, 1, run_lock_token},
     {"CANCEL", " lock_id", 1, 1, run_cancel},
     {"LOCK.REVERT", " lock_id", 1, 1, run_lock_revert},
@@ -74,6 +77,9 @@ constexpr auto kCommands = std::to_array<Command>({
     {"TXN.COST", " cost", 1, 1, run_transaction_cost},
     {"TXN.ATTACH", " lock_id", 1, 1, run_transaction_attach},
     {"TXN.DETACH", " lock_id", 1, 1, run_transaction_detach},
+    {"MULTI", "", 0, 0, run_multi, Requirement::none},
+    {"EXEC", "", 0, 0, run_exec, Requirement::none},
+    {"DISCARD", "", 0, 0, run_discard, Requirement::none},
     {"HELLO", " [2|3 [SETNAME name]]", 0, kAny, run_hello, Requirement::none},
     {"INFO", " [section]...", 0, kAny, run_info, Requirement::none},
     {"ECHO", " message", 1, 1, run_ping, Requirement::none},
@@ -101,6 +107,19 @@ Progress refuse_command(ClientSession& session, StatusCode code,
 
 }  // namespace
 
+Status validate_command(Arguments arguments) {
+  const Command* command = find_command(arguments.front());
+  if (command == nullptr) {
+    return {StatusCode::invalid_argument,
+            fmt::format("unknown command {}", quote_argument(arguments.front()))};
+  }
+  if (!command->accepts_argument_count(arguments.size() - 1)) {
+    return {StatusCode::invalid_argument,
+            fmt::format("wrong number of arguments: expected {}{}", command->name, command->usage)};
+  }
+  return {};
+}
+
 bool is_lock_command(Arguments arguments) {
   const Command* command = arguments.empty() ? nullptr : find_command(arguments.front());
   return command != nullptr && command < &kCommands[kLockCommandCount];
@@ -116,16 +135,12 @@ void prefetch_command(ClientSession& session, Arguments arguments) {
 
 Progress run_command(ClientSession& session, Arguments arguments) {
   const Command* command = find_command(arguments.front());
-  if (command == nullptr) {
-    return session.reply_with_error("unknown command " + quote_argument(arguments.front()));
-  }
-  if (!command->accepts_argument_count(arguments.size() - 1)) {
-    return session.reply_with_error(
-        fmt::format("wrong number of arguments: expected {}{}", command->name, command->usage));
+  if (command == nullptr || !command->accepts_argument_count(arguments.size() - 1)) {
+    return session.reply_with_status(validate_command(arguments));
   }
   if (command->requirement != Requirement::none) {
     const ServerState& server = session.get_server();
-    if (session.is_fenced()) {
+    if (session.report_fence()) {
       return refuse_command(session, StatusCode::fenced);
     }
     // The process may have been paused since this iteration began. The next one updates the flags,

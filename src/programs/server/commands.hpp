@@ -7,6 +7,8 @@ namespace interlock::server {
 
 // Runs the command that arguments[0] names. Bad input gets an error reply.
 Progress run_command(ClientSession& session, Arguments arguments);
+// Returns the error of run_command() for an unknown name or a wrong number of arguments.
+Status validate_command(Arguments arguments);
 // Whether it is a short command on locks, which may run on the engine's thread.
 bool is_lock_command(Arguments arguments);
 // Makes the round trip of a later command in advance, if it has one that no client can observe.
@@ -24,6 +26,7 @@ Progress run_unlock(ClientSession& session, Arguments arguments);
 Progress run_value_get(ClientSession& session, Arguments arguments);
 Progress run_value_set(ClientSession& session, Arguments arguments);
 Progress run_lock_revert(ClientSession& session, Arguments arguments);
+Progress run_lock_confirm(ClientSession& session, Arguments arguments);
 Progress run_lock_token(ClientSession& session, Arguments arguments);
 Progress run_lease(ClientSession& session, Arguments arguments);
 Progress run_locate(ClientSession& session, Arguments arguments);
@@ -46,8 +49,8 @@ Progress run_transaction_label(ClientSession& session, Arguments arguments);
 Progress run_transaction_cost(ClientSession& session, Arguments arguments);
 Progress run_transaction_attach(ClientSession& session, Arguments arguments);
 Progress run_transaction_detach(ClientSession& session, Arguments arguments);
-Progress run_lock_group(ClientSession& session, Arguments arguments);
-Progress run_lock_ungroup(ClientSession& session, Arguments arguments);
+Progress run_transaction_owner(ClientSession& session, Arguments arguments);
+Progress run_lock_owner(ClientSession& session, Arguments arguments);
 
 // query_commands.cpp
 Progress run_lock_query(ClientSession& session, Arguments arguments);
@@ -67,6 +70,9 @@ Progress run_select(ClientSession& session, Arguments arguments);
 Progress run_config(ClientSession& session, Arguments arguments);
 Progress run_command_documentation(ClientSession& session, Arguments arguments);
 Progress run_attach(ClientSession& session, Arguments arguments);
+Progress run_multi(ClientSession& session, Arguments arguments);
+Progress run_exec(ClientSession& session, Arguments arguments);
+Progress run_discard(ClientSession& session, Arguments arguments);
 Progress run_quit(ClientSession& session, Arguments arguments);
 
 // client_command.cpp

@@ -31,9 +31,19 @@ void Connection::read_input() {
   }
 }
 
+void Connection::queue_command(Arguments arguments, std::size_t size) {
+  session_.record_activity();
+  if (const std::size_t discarded_size =
+          session_.get_block().queue_command(arguments, size, session_.get_writer())) {
+    input_.consume(discarded_size);
+    prefetch_cursor_ = {};
+  }
+}
+
 Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_command) {
   ServerState& server = session_.get_server();
   const ByteQueue& output = session_.get_writer().get_buffer();
+  CommandBlock& block = session_.get_block();
   const std::size_t initial_input_size = input_.get_size();
   const std::size_t initial_output_size = output.get_size();
   for (std::size_t count = 0;
@@ -49,7 +59,8 @@ Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_co
     if (output.get_size() >= kMaxUnsentOutputSize) {
       return Pause::output_full;
     }
-    const ParseResult result = server.parser.parse_command(input_.get_bytes());
+    const ParseResult result =
+        server.parser.parse_command(input_.get_bytes().substr(block.get_queued_size()));
     if (result == ParseResult::incomplete) {
       return Pause::input_needed;
     }
@@ -59,10 +70,18 @@ Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_co
       continue;
     }
     const Arguments arguments = server.parser.get_arguments();
+    if (block.is_queueing()) [[unlikely]] {
+      queue_command(arguments, server.parser.get_command_size());
+      continue;
+    }
     if (is_wrong_thread(arguments)) {
       return Pause::wrong_thread;
     }
-    const Progress progress = arguments.empty() ? Progress::done : run_command(session_, arguments);
+    const Progress progress =
+        arguments.empty() ? Progress::done
+                          : repeat_guard_.run_command(
+                                session_, arguments,
+                                input_.get_bytes().substr(0, server.parser.get_command_size()));
     if (progress != Progress::done) {
       return progress == Progress::blocked ? Pause::command_blocked : Pause::slice_used;
     }
@@ -94,7 +113,7 @@ void Connection::run_time_slice(bool may_use_engine_thread) {
     return;
   }
   if (session_.has_unconfirmed_exchanges() && session_.get_writer().get_buffer().is_empty() &&
-      socket_.is_output_read()) {
+      !session_.get_block().is_executing() && socket_.is_output_read()) {
     session_.confirm_exchanges();
   }
   ServerState& server = session_.get_server();
@@ -221,21 +240,35 @@ bool Connection::has_work() const {
           (pause_ == Pause::slice_used || should_read() || socket_.has_peer_closed()));
 }
 
+void Connection::fence() {
+  end_write();
+  session_.fence(/*has_unstarted_command=*/!input_.is_empty() || socket_.has_new_input());
+}
+
 bool Connection::terminate(std::string_view reason) {
   if (!socket_.is_open()) {
     return false;
   }
-  if (RespWriter& writer = session_.get_writer(); writer.is_resp3()) {
+  if (RespWriter& writer = session_.get_writer();
+      writer.is_resp3() && !session_.get_block().is_executing()) {
     writer.begin_push("terminated", 1);
     writer.write_string(reason);
   }
   session_.get_server().registry->mark_closed(session_.get_id());  // The push ends its requests.
   write_output();
-  close_connection();
+  close_connection(/*is_termination=*/true);
   return true;
 }
 
-void Connection::close_connection() {
+// Unread output of RESP3 may be a push.
+bool Connection::has_undelivered_reply() {
+  RespWriter& writer = session_.get_writer();
+  return session_.has_pending_reply() ||
+         (!writer.is_resp3() && (!writer.get_buffer().is_empty() || socket_.has_peer_reset()));
+}
+
+void Connection::close_connection(bool is_termination) {
+  repeat_guard_.record_close(session_, has_undelivered_reply(), is_termination);
   session_.get_server().registry->mark_closed(session_.get_id());
   close_socket();
   session_.close();

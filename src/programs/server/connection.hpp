@@ -6,6 +6,7 @@
 #include "base/wake_queue.hpp"
 #include "server/client_session.hpp"
 #include "server/client_socket.hpp"
+#include "server/repeat_guard.hpp"
 
 namespace interlock::server {
 
@@ -19,7 +20,12 @@ class Connection {
 
   ClientSession& get_session() { return session_; }
 
-  void record_readiness(std::uint32_t epoll_events) { socket_.record_readiness(epoll_events); }
+  void record_readiness(std::uint32_t epoll_events) {
+    socket_.record_readiness(epoll_events);
+    if (socket_.has_peer_shut_down()) [[unlikely]] {
+      repeat_guard_.record_hang_up(session_);
+    }
+  }
   // Makes one system call, if input is due.
   void read_input();
   // Runs up to kMaxCommandsPerSlice commands. With `may_use_engine_thread`, a pipeline of lock
@@ -39,6 +45,8 @@ class Connection {
   void close_if_ended();
   // Whether another time slice would make progress without any new event.
   bool has_work() const;
+  // See ClientSession::fence().
+  void fence();
   // Closes the socket, and leaves the locks alone.
   void close_socket() { release_socket(); }
   // Closes the connection as its client could. Returns false if it was closed already.
@@ -67,6 +75,7 @@ class Connection {
   };
 
   bool should_read() const;
+  void queue_command(Arguments arguments, std::size_t size);
   // Stops before a command for which is_wrong_thread(arguments). Calls end_command() after each.
   Pause run_commands(auto&& is_wrong_thread, auto&& end_command);
   Pause run_commands_on_engine_thread();
@@ -76,12 +85,14 @@ class Connection {
   void resume_after_write();
   posix::FileDescriptor release_socket();
   bool has_ended();
-  void close_connection();
+  bool has_undelivered_reply();
+  void close_connection(bool is_termination = false);
 
   ClientSocket socket_;
   ClientSession session_;
   ByteQueue input_;
   InputCursor prefetch_cursor_;
+  RepeatGuard repeat_guard_;
   Pause pause_ = Pause::input_needed;
 };
 

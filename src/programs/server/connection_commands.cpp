@@ -83,7 +83,7 @@ Progress run_config(ClientSession& session, Arguments arguments) {
   return Progress::done;
 }
 
-// An interactive redis-cli asks for COMMAND DOCS. The empty answer time slices its Redis hints off.
+// An interactive redis-cli asks for COMMAND DOCS. The empty answer turns its Redis hints off.
 Progress run_command_documentation(ClientSession& session, Arguments /*arguments*/) {
   session.get_writer().begin_array(0);
   return Progress::done;
@@ -95,6 +95,24 @@ Progress run_attach(ClientSession& session, Arguments /*arguments*/) {
   }
   session.request_attachment();
   return Progress::done;
+}
+
+Progress run_multi(ClientSession& session, Arguments /*arguments*/) {
+  session.get_block().begin_queueing();
+  return session.reply_with_status({});
+}
+
+// The reply to the EXEC of a block has been written by now.
+Progress run_exec(ClientSession& session, Arguments /*arguments*/) {
+  if (!session.get_block().is_executing()) {
+    return session.reply_with_error("EXEC without MULTI");
+  }
+  session.get_block().end_execution(session.get_writer());
+  return Progress::done;
+}
+
+Progress run_discard(ClientSession& session, Arguments /*arguments*/) {
+  return session.reply_with_error("DISCARD without MULTI");
 }
 
 Progress run_quit(ClientSession& session, Arguments /*arguments*/) {

@@ -119,7 +119,7 @@ void ConnectionSet::schedule_all() {
 void ConnectionSet::fence_all() {
   has_fence_event_ = false;
   for (auto& [id, connection] : connections_) {
-    connection->get_session().fence();
+    connection->fence();
   }
   schedule_all();
 }
@@ -172,6 +172,7 @@ void ConnectionSet::terminate_idle_transactions(Duration timeout) {
 }
 
 void ConnectionSet::run_round() {
+  server_.interrupted_commands.record_time(server_.now);
   while (!terminated_.empty() && terminated_.begin()->first <= server_.now) {
     if (Connection* connection =
             find_connection(terminated_.extract(terminated_.begin()).mapped())) {

@@ -10,7 +10,7 @@
 namespace interlock::server {
 namespace {
 
-constexpr RequestSyntax kLockSyntax{.allows_notxn = true, .allows_adopt = true};
+constexpr RequestSyntax kLockSyntax{.is_new_lock = true};
 
 Status make_lock_id_error(LockId lock, std::string_view problem) {
   return {StatusCode::invalid_argument,
@@ -53,7 +53,8 @@ Result<Transaction*> prepare_new_lock(ClientSession& session, const RequestArgum
     return Status(RetryCause::limit,
                   fmt::format("the connection has the limit of {} locks", kMaxLocksPerConnection));
   }
-  return request.is_transactional ? session.get_transaction() : Result<Transaction*>(nullptr);
+  return request.is_transactional ? session.get_implicit_transaction()
+                                  : Result<Transaction*>(nullptr);
 }
 
 Progress submit_lock(ClientSession& session, std::string_view name,
@@ -71,6 +72,7 @@ Progress submit_lock(ClientSession& session, std::string_view name,
   ClientLock& record =
       session.get_locks().add_lock(service.locks, *lock, name, request.is_transactional);
   record.is_adoption = request.options.adopt_orphan;
+  record.owner = request.owner;
   if (request.is_transactional) {
     session.get_savepoints().record_request({*lock}, request.mode);
   }
@@ -79,12 +81,14 @@ Progress submit_lock(ClientSession& session, std::string_view name,
 
 // Returns nothing unless LOCK.REVERT can undo the conversion of `lock` to `mode`.
 std::optional<LockSnapshot> prepare_revert(ClientSession& session, LockId lock, Mode mode,
-                                           bool is_async) {
-  if (!is_async) {
+                                           const RequestArguments& request) {
+  if (!request.is_async) {
     return std::nullopt;
   }
   const LockSnapshot snapshot = get_lock_snapshot(session.get_service().queue, lock);
-  return is_at_least(mode, snapshot.mode) ? std::optional(snapshot) : std::nullopt;
+  const bool can_revert = is_at_least(mode, snapshot.mode) ||
+                          (request.keeps_prior_mode && is_exchange(mode, snapshot.mode));
+  return can_revert ? std::optional(snapshot) : std::nullopt;
 }
 
 Progress submit_hold(ClientSession& session, std::string_view name,
@@ -111,9 +115,12 @@ Progress submit_hold(ClientSession& session, std::string_view name,
     session.get_locks().add_lock(service.locks, hold->lock, name,
                                  /*is_transactional=*/true);
   } else {
+    if (session.get_locks().keeps_prior_mode(hold->lock)) {
+      confirm_exchange(service.queue, hold->lock);
+    }
     // The request changes the state only when its grant is polled.
     session.get_locks().set_snapshot(hold->lock,
-                                     prepare_revert(session, hold->lock, mode, request.is_async));
+                                     prepare_revert(session, hold->lock, mode, request));
   }
   return session.await_request({.type = ReplyType::hold_result,
                                 .lock = hold->lock,
@@ -133,7 +140,7 @@ Progress submit_conversion(ClientSession& session, std::string_view lock_id,
     return session.reply_with_status(make_lock_id_error(*lock, "already has a pending request"));
   }
   session.confirm_exchanges(locks.find_lock(*lock)->name.get_view());
-  const auto snapshot = prepare_revert(session, *lock, request.mode, request.is_async);
+  const auto snapshot = prepare_revert(session, *lock, request.mode, request);
   const Status status = session.get_service().queue.request_conversion(
       *lock, request.mode, request.options, session.get_context());
   if (!status.is_ok()) {
@@ -188,7 +195,7 @@ Progress run_lock_at_least(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_convert(ClientSession& session, Arguments arguments) {
-  return run_request(session, arguments, {}, submit_conversion);
+  return run_request(session, arguments, {.is_conversion = true}, submit_conversion);
 }
 
 Progress run_cancel(ClientSession& session, Arguments arguments) {
@@ -227,7 +234,7 @@ Progress run_lock_revert(ClientSession& session, Arguments arguments) {
   const std::optional<LockSnapshot> snapshot = locks.take_snapshot(*lock);
   if (!snapshot) {
     return session.reply_with_status(make_lock_id_error(
-        *lock, "has no ASYNC conversion to the same or a higher mode to revert"));
+        *lock, "has no ASYNC conversion to revert that has kept its prior mode"));
   }
   const LockRollback rollback =
       restore_lock_snapshot(session.get_service().queue, *lock, *snapshot, session.get_context());
@@ -237,6 +244,19 @@ Progress run_lock_revert(ClientSession& session, Arguments arguments) {
   }
   locks.begin_conversion(*locks.find_lock(*lock), snapshot->mode);
   return session.await_request({.lock = *lock}, /*is_async=*/false);
+}
+
+Progress run_lock_confirm(ClientSession& session, Arguments arguments) {
+  const Result<LockId> lock = parse_own_lock(session, arguments[0]);
+  if (!lock.is_ok() || !session.get_locks().keeps_prior_mode(*lock)) {
+    return session.reply_with_status(lock.get_status());
+  }
+  // Any conversion ends the prior mode. That to the held one does nothing else, and is
+  // acknowledged.
+  return submit_conversion(
+      session, arguments[0],
+      {.mode = session.get_locks().find_lock(*lock)->held_mode.value_or(Mode::NL),
+       .options = {.acknowledge = true}});
 }
 
 Progress run_unlock(ClientSession& session, Arguments arguments) {

@@ -1,6 +1,7 @@
 #include "server/lock_set.hpp"
 
-#include "lock/mode.hpp"
+#include <algorithm>
+
 #include "server/limits.hpp"
 
 namespace interlock::server {
@@ -15,6 +16,15 @@ bool needs_indexing(const ClientLock& record) {
 ClientLock* LockSet::find_lock(LockId lock) {
   ClientLock* record = table_ == nullptr ? nullptr : table_->find_record(lock);
   return record != nullptr && record->connection == connection_ ? record : nullptr;
+}
+
+bool LockSet::has_held_lock(LockId blocking_request) {
+  if (get_size() > async_requests_.size() + (blocking_request == LockId::none ? 0 : 1)) {
+    return true;
+  }
+  const auto is_held = [](const ClientLock& record) { return record.held_mode.has_value(); };
+  return std::ranges::any_of(transaction_locks_, is_held) ||
+         std::ranges::any_of(notxn_locks_, is_held);
 }
 
 ClientLock* LockSet::find_any_lock(bool is_transactional) {
@@ -33,7 +43,7 @@ ClientLock& LockSet::add_lock(ClientLockTable& table, LockId lock, std::string_v
 
 void LockSet::remove_lock(ClientLock& record) {
   get_list(record.is_transactional).erase(List::s_iterator_to(record));
-  groups_.remove_lock(record.lock);
+  owners_.remove_lock(record);
   snapshots_.erase(record.lock);
   table_->erase_record(record);
 }
@@ -46,7 +56,6 @@ void LockSet::add_async_request(LockId lock) {
 }
 
 bool LockSet::end_async_request(LockId lock) {
-  groups_.end_group(lock);
   const auto request = async_requests_.extract(lock);
   if (request && request.mapped()) {
     async_names_.erase(*request.mapped());
@@ -73,7 +82,15 @@ std::optional<LockSnapshot> LockSet::take_snapshot(LockId lock) {
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
+bool LockSet::keeps_prior_mode(LockId lock) {
+  const auto entry = snapshots_.find(lock);
+  return entry != snapshots_.end() &&
+         is_exchange(entry->second.mode, find_lock(lock)->held_mode.value_or(Mode::NL));
+}
+
 void LockSet::clear() {
+  owners_ = {};
+  snapshots_.clear();
   transaction_locks_.clear();
   notxn_locks_.clear();
   table_ = nullptr;

@@ -6,11 +6,17 @@
 #include <set>
 #include <string>
 
+#include "lock/mode.hpp"
 #include "runtime/server_hooks.hpp"
 #include "server/client_lock_table.hpp"
-#include "server/lock_groups.hpp"
+#include "server/lock_owners.hpp"
 
 namespace interlock::server {
+
+// Whether a conversion between the two modes both gains and loses rights.
+constexpr bool is_exchange(Mode mode, Mode other) {
+  return !is_at_least(mode, other) && !is_at_least(other, mode);
+}
 
 // The locks of one connection.
 //
@@ -19,13 +25,16 @@ namespace interlock::server {
 //   2. Only records that permit writes are indexed. Those that are not indexed yet are at the back
 //      of their list, so a connection that never writes pays nothing for the index.
 //
-// No operation takes time that grows with the number of locks, beyond a logarithm. Not thread-safe.
+// No operation takes time that grows with the number of held locks, beyond a logarithm.
+// Not thread-safe.
 class LockSet {
  public:
   explicit LockSet(ConnectionId connection) : connection_(connection) {}
 
   std::size_t get_size() const { return transaction_locks_.size() + notxn_locks_.size(); }
   std::size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
+  // Whether any lock has been granted. `blocking_request` is the lock of a request without ASYNC.
+  bool has_held_lock(LockId blocking_request);
   // Returns null if the lock is unknown or another connection's.
   ClientLock* find_lock(LockId lock);
   // Returns null if there is no lock of that kind.
@@ -52,15 +61,19 @@ class LockSet {
   // Whether a lock of the transaction on `name` has one.
   bool has_async_request(std::string_view name) const { return async_names_.contains(name); }
   void add_async_request(LockId lock);
-  // Also ends the request's group. Returns whether there was such a request.
+  // Returns whether there was such a request.
   bool end_async_request(LockId lock);
   // Ends one of the requests, of which there must be some, and returns its lock.
   LockId take_async_request();
-  LockGroups& get_groups() { return groups_; }
+
+  LockOwners& get_owners() { return owners_; }
+  bool has_owner_work() const { return owners_.has_work(); }
 
   // `snapshot` is the state before the lock's latest request, if LOCK.REVERT can undo that.
   void set_snapshot(LockId lock, const std::optional<LockSnapshot>& snapshot);
   std::optional<LockSnapshot> take_snapshot(LockId lock);
+  // Whether a conversion of `lock` with KEEP may still keep the mode that preceded it.
+  bool keeps_prior_mode(LockId lock);
 
  private:
   using Names = std::multiset<std::string, std::less<>>;
@@ -78,7 +91,7 @@ class LockSet {
   List notxn_locks_;
   Names async_names_;
   std::map<LockId, std::optional<Names::iterator>> async_requests_;
-  LockGroups groups_;
+  LockOwners owners_;
   std::map<LockId, LockSnapshot> snapshots_;
 };
 

@@ -256,15 +256,22 @@ class NodeServer {
   }
 
   void accept_connections() {
-    for (std::size_t count = 0; count < kMaxAcceptsPerIteration && listener_ && can_accept();
-         ++count) {
+    std::vector<posix::FileDescriptor> sockets;
+    while (sockets.size() < kMaxAcceptsPerIteration && listener_ && can_accept()) {
       posix::FileDescriptor socket = listener_->accept_connection();
       if (socket.is_open()) {
-        connections_.add_connection(std::move(socket));
+        sockets.push_back(std::move(socket));
       } else {
         // Without descriptors or memory, the client stays in the backlog until the next attempt.
         next_accept_time_ = errno == EAGAIN ? kNever : now_ + kIdleInterval;
       }
+    }
+    // A connection that its client has replaced must close before the new one runs a command.
+    if (!sockets.empty()) {
+      poll_sockets(Duration::zero());
+    }
+    for (posix::FileDescriptor& socket : sockets) {
+      connections_.add_connection(std::move(socket));
     }
   }
 

@@ -2,11 +2,15 @@
 
 #include <cstdint>
 #include <interlock/types.hpp>
+#include <string>
 #include <string_view>
 
 #include "base/byte_queue.hpp"
 
 namespace interlock::server {
+
+// JavaScript and Lua parse an integer reply as a double, which rounds any greater one.
+inline constexpr std::int64_t kMaxExactInteger = (std::int64_t{1} << 53) - 1;
 
 // Returns the first word of an error reply, such as "DEADLOCK".
 std::string_view get_error_code(StatusCode code);
@@ -26,7 +30,14 @@ class RespWriter {
   // Writes the error of `code` with its standard sentence.
   void write_error(StatusCode code, RetryCause cause = RetryCause::none);
   void write_error(const Status& status);
-  void write_integer(std::int64_t value) { write_number(':', value); }
+  // Beyond kMaxExactInteger, it writes the decimal digits as a string instead.
+  void write_integer(std::int64_t value) {
+    if (value >= -kMaxExactInteger && value <= kMaxExactInteger) [[likely]] {
+      write_number(':', value);
+    } else {
+      write_string(std::to_string(value));
+    }
+  }
   void write_lock_id(LockId lock) { write_integer(static_cast<std::int64_t>(lock)); }
   void write_string(std::string_view bytes);
   void write_null() { buffer_.append(is_resp3_ ? "_\r\n" : "$-1\r\n"); }

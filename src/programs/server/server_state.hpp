@@ -12,6 +12,7 @@
 #include "admin/connection_registry.hpp"
 #include "base/time.hpp"
 #include "server/client_lock_table.hpp"
+#include "server/interrupted_commands.hpp"
 #include "server/resp_parser.hpp"
 
 namespace interlock::server {
@@ -39,6 +40,7 @@ struct ServerState {
   ConnectionSet* connections = nullptr;
   std::unique_ptr<LockService> service;  // Null while the node rejoins.
   RespParser parser;
+  InterruptedCommands interrupted_commands;
 
   // These three are updated once per event-loop iteration.
   MonotonicTime now;

@@ -1,4 +1,6 @@
-// The commands on a connection's transaction.
+// The commands on a connection's transaction, and on the owners of its other locks.
+#include <fmt/core.h>
+
 #include "runtime/server_hooks.hpp"
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
@@ -28,27 +30,14 @@ Progress end_transaction(ClientSession& session, Arguments arguments, bool inclu
   return Progress::done;
 }
 
-// Begins the transaction of a group, which is a part of the connection's if `is_part`.
-Result<Transaction> begin_group(ClientSession& session, bool is_part, std::uint64_t number) {
-  Node& node = session.get_service().node;
-  const TransactionOptions options{.label = session.get_label(),
-                                   .notice_queue = &session.get_service().queue,
-                                   .notice_context = make_group_context(session.get_id(), number)};
-  if (!is_part) {
-    return node.begin_transaction(options);
-  }
-  const Result<Transaction*> transaction = session.get_transaction();
-  return transaction.is_ok() ? node.join_transaction((*transaction)->get_id(), options)
-                             : transaction.get_status();
-}
-
 Progress change_attachment(ClientSession& session, std::string_view lock_id,
-                           Status (LockGroups::*method)(Transaction&, LockId)) {
+                           Status (LockOwners::*method)(Transaction&, ClientLock&)) {
+  LockSet& locks = session.get_locks();
   const Result<LockId> lock = parse_own_lock(session, lock_id);
   const Result<Transaction*> transaction =
       lock.is_ok() ? session.get_transaction() : lock.get_status();
   return session.reply_with_status(
-      transaction.is_ok() ? (session.get_locks().get_groups().*method)(**transaction, *lock)
+      transaction.is_ok() ? (locks.get_owners().*method)(**transaction, *locks.find_lock(*lock))
                           : transaction.get_status());
 }
 
@@ -121,66 +110,36 @@ Progress run_transaction_cost(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_transaction_attach(ClientSession& session, Arguments arguments) {
-  return change_attachment(session, arguments[0], &LockGroups::attach_lock);
+  return change_attachment(session, arguments[0], &LockOwners::attach_lock);
 }
 
 Progress run_transaction_detach(ClientSession& session, Arguments arguments) {
-  return change_attachment(session, arguments[0], &LockGroups::detach_lock);
+  return change_attachment(session, arguments[0], &LockOwners::detach_lock);
 }
 
-Progress run_lock_group(ClientSession& session, Arguments arguments) {
-  LockSet& locks = session.get_locks();
-  std::optional<LockId> request_lock;
-  std::vector<LockId> notxn_locks;
-  bool is_part = false;
-  for (const std::string_view argument : arguments) {
-    if (request_lock && matches_keyword(argument, "TXN")) {
-      is_part = true;
-      continue;
-    }
-    const Result<LockId> lock = parse_own_lock(session, argument);
-    if (!lock.is_ok()) {
-      return session.reply_with_status(lock.get_status());
-    }
-    request_lock = request_lock.value_or(*lock);
-    if (locks.find_lock(*lock)->is_transactional) {
-      is_part = true;
-    } else {
-      notxn_locks.push_back(*lock);
-    }
+Progress run_transaction_owner(ClientSession& session, Arguments arguments) {
+  const Result<std::int64_t> owner = parse_integer("owner", arguments[0]);
+  const Result<Transaction*> transaction =
+      owner.is_ok() ? session.get_transaction() : owner.get_status();
+  if (transaction.is_ok()) {
+    session.get_locks().get_owners().set_transaction_owner(**transaction, *owner);
   }
-  const bool is_pending = locks.get_async_requests().contains(*request_lock);
-  if (is_pending) {
-    const Status status = locks.get_groups().extend_group(
-        *request_lock, notxn_locks, is_part, std::bind_front(begin_group, std::ref(session)));
-    if (!status.is_ok()) {
-      return session.reply_with_status(status);
-    }
-  }
-  session.get_writer().write_integer(is_pending ? 1 : 0);
-  return Progress::done;
+  return session.reply_with_status(transaction.get_status());
 }
 
-Progress run_lock_ungroup(ClientSession& session, Arguments arguments) {
-  const Result<LockId> request_lock = parse_own_lock(session, arguments[0]);
-  if (!request_lock.is_ok()) {
-    return session.reply_with_status(request_lock.get_status());
+Progress run_lock_owner(ClientSession& session, Arguments arguments) {
+  const Result<LockId> lock = parse_own_lock(session, arguments[0]);
+  const Result<std::int64_t> owner =
+      lock.is_ok() ? parse_integer("owner", arguments[1]) : lock.get_status();
+  if (!owner.is_ok()) {
+    return session.reply_with_status(owner.get_status());
   }
-  std::vector<LockId> locks;
-  for (const std::string_view argument : arguments.subspan(1)) {
-    // The lock may have ended since the client listed it.
-    const Result<LockId> lock = parse_lock_id(argument);
-    if (!lock.is_ok()) {
-      return session.reply_with_status(lock.get_status());
-    }
-    locks.push_back(*lock);
+  ClientLock& record = *session.get_locks().find_lock(*lock);
+  if (record.is_transactional) {
+    return session.reply_with_error(fmt::format(
+        "lock {} belongs to the transaction; only a NOTXN lock has an owner", arguments[0]));
   }
-  LockGroups& groups = session.get_locks().get_groups();
-  if (locks.empty()) {
-    groups.end_group(*request_lock);
-  } else {
-    groups.reduce_group(*request_lock, locks);
-  }
+  session.get_locks().get_owners().set_owner(record, *owner);
   return session.reply_with_status({});
 }
 

@@ -23,7 +23,7 @@ async def count_victims(cluster, wrapper_name):
         try:
             async with (interlock.aio.connect(cluster.directory / f"node-{index}.sock") as client,
                         asyncio.timeout(4), client.begin_transaction() as transaction,
-                        transaction.acquire(f"{wrapper_name}/{index}", "EX")):
+                        client.acquire(f"{wrapper_name}/{index}", "EX")):
                 await barrier.wait()
                 await WRAPPERS[wrapper_name](
                     transaction.acquire(f"{wrapper_name}/{1 - index}", "EX"))

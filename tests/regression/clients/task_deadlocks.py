@@ -138,8 +138,7 @@ async def run_missed_transaction_block(client, rival, holder, prefix):
             pass
 
     async def run_parent():
-        async with (client.begin_transaction() as transaction,
-                    transaction.acquire(prefix + "a", "EX")):
+        async with client.acquire(prefix + "a", "EX"), client.begin_transaction() as transaction:
             await asyncio.sleep(0.2)
             await asyncio.gather(run_child(transaction))
 
@@ -154,7 +153,7 @@ async def run_missed_later_block(client, rival, holder, prefix):
             await asyncio.sleep(0.2)
             child = asyncio.create_task(transaction.acquire(prefix + "b", "EX"))
             await (asyncio.sleep(0.23) if IS_CONTROL else asyncio.wait([child], timeout=0.23))
-            async with transaction.acquire(prefix + "a", "EX"):
+            async with client.acquire(prefix + "a", "EX"):
                 await child
 
     return await check_victim(run_parent(),
@@ -165,7 +164,7 @@ async def run_missed_lockstep(client, rival, holder, prefix):
     """Two parents have two children each. Control: only the children on the cycle."""
     async def run_parent(owner, held_name, names):
         async with (owner.begin_transaction() as transaction,
-                    transaction.acquire(prefix + held_name, "EX")):
+                    owner.acquire(prefix + held_name, "EX")):
             await asyncio.sleep(0.2)
             await asyncio.gather(*(transaction.acquire(prefix + name, "EX") for name in names
                                    if not IS_CONTROL or name != "busy"))
@@ -180,8 +179,7 @@ async def run_missed_lockstep(client, rival, holder, prefix):
 async def run_missed_as_completed(client, rival, holder, prefix):
     """as_completed() of one task. Control: gather()."""
     async def run_parent():
-        async with (client.begin_transaction() as transaction,
-                    transaction.acquire(prefix + "a", "EX")):
+        async with client.acquire(prefix + "a", "EX"), client.begin_transaction() as transaction:
             await asyncio.sleep(0.2)
             request = transaction.acquire(prefix + "b", "EX")
             futures = [asyncio.gather(request)] if IS_CONTROL else asyncio.as_completed([request])

@@ -1,6 +1,6 @@
 # case: CLIENT-49 repeat_hold
 # case: CLIENT-49 mix_children
-# case: CLIENT-51 poll_in_child @race
+# case: CLIENT-49 poll_in_child @race
 # case: CLIENT-49 enter_in_child
 """Real cycles through Python `with` blocks that outlast 2 s. Usage: VARIANT [--control]"""
 import asyncio

@@ -5,7 +5,7 @@ The expensive transaction has two parts. Its original part has TXN.COST 1000 and
 a queued request. Its joined part has no cost and waits. The cheap transaction has TXN.COST 5.
 
 Case `same_node`: both parts are on one node. The cycle consists of two new requests.
-Case `group`: the joined part is a `LOCK.GROUP lock_id TXN` on the same connection.
+Case `owner`: the waiting part is a lock of the `TXN.OWNER` on the same connection.
 Case `conversion`: the parts are on two nodes. The cycle consists of two conversions from PR to EX.
 --control: the parts are on two nodes, and the cycle consists of two new requests.
 """
@@ -33,7 +33,7 @@ def find_victim(cluster, case):
     assert original.execute("TXN.COST", 1000) == cheap.execute("TXN.COST", 5) == "OK"
     original.acquire_lock(f"{case}/a", "EX")
     joined = original
-    if case != "group":
+    if case != "owner":
         joined = cluster.connect(1 if case == "same_node" else 2)
         assert joined.execute("TXN.JOIN", original.execute("TXN.ID")) == "OK"
     if case == "conversion":
@@ -45,11 +45,9 @@ def find_victim(cluster, case):
             wait_for_queued_push(client)
     else:
         cheap.acquire_lock(f"{case}/b", "EX")
-        if case == "group":
-            assert (
-                joined.execute("LOCK.GROUP", queue_request(joined, f"{case}/b", "NOTXN"), "TXN")
-                == 1
-            )
+        if case == "owner":
+            assert joined.execute("TXN.OWNER", 1) == "OK"
+            queue_request(joined, f"{case}/b", "OWNER", 1)
         else:
             queue_request(joined, f"{case}/b")
         time.sleep(0.2)
@@ -65,7 +63,7 @@ def find_victim(cluster, case):
 
 
 def reproduce():
-    cases = ["control"] if "--control" in sys.argv else ["same_node", "group", "conversion"]
+    cases = ["control"] if "--control" in sys.argv else ["same_node", "owner", "conversion"]
     with Cluster(3) as cluster:
         victim_costs = {case: find_victim(cluster, case) for case in cases}
     return (

@@ -1,7 +1,7 @@
 # case: REC-25
-"""A persistent NOTXN lock that is granted inside a LOCK.GROUP keeps that transaction's ID.
+"""A persistent NOTXN lock that is granted as a lock of the TXN.OWNER keeps that transaction's ID.
 
-A purge of the ended transaction then releases its orphan. --control omits LOCK.GROUP.
+A purge of the ended transaction then releases its orphan. --control omits TXN.OWNER.
 """
 
 import sys
@@ -14,10 +14,10 @@ def run_scenario():
         owner, observer = cluster.connect(0), cluster.connect(1)
         observer.acquire_lock("cache", "EX")
         other_id = owner.execute("TXN.ID")
-        lock = owner.acquire_lock("cache", "EX", "NOTXN", "PERSISTENT", "ASYNC")
+        owner.acquire_lock("cache", "EX", "OWNER", 1, "PERSISTENT", "ASYNC")
         assert owner.read_push()[0] == "queued"
         if "--control" not in sys.argv:
-            assert owner.execute("LOCK.GROUP", lock, "TXN", lock) == 1
+            assert owner.execute("TXN.OWNER", 1) == "OK"
         assert observer.execute("UNLOCKALL") == 1
         assert owner.read_push()[0] == "granted"
         assert owner.execute("TXN.END") == 0

@@ -1,0 +1,22 @@
+"""The owner of the locks that the blocking client requests outside a transaction."""
+
+import contextvars
+import itertools
+import threading
+
+_owner_ids = itertools.count(1)
+# The ID of the thread that has set it, and the owner.
+_current_owner = contextvars.ContextVar("interlock_owner", default=(0, 0))
+
+
+def get_thread_owner() -> int:
+    """Returns the owner ID of the calling thread or greenlet, each of which has its own context.
+
+    A worker thread that runs a copy of a task's context, as for asyncio.to_thread(), is a new owner
+    for each such call. So tasks that happen to share a worker share no owner.
+    """
+    thread_id, owner = _current_owner.get()
+    if thread_id != threading.get_ident():
+        owner = next(_owner_ids)
+        _current_owner.set((threading.get_ident(), owner))
+    return owner
