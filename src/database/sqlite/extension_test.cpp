@@ -99,20 +99,19 @@ TEST_F(ExtensionTest, RefusesStatementsAfterAFailureUntilItIsReopened) {
 }
 
 TEST_F(ExtensionTest, ChecksTheWritesOfLocalFiles) {
-  const std::string directory = config_file_.parent_path();
   for (const std::string journal_mode : {"delete", "wal"}) {
+    const std::string path = config_file_.parent_path() / (journal_mode + ".db");
     Database database = open_database(2);
-    EXPECT_EQ(database.run_script("CREATE VIRTUAL TABLE IF NOT EXISTS a USING fts5(x); ATTACH '" +
-                                  directory + "/" + journal_mode + ".db' AS local;" +
-                                  "PRAGMA local.journal_mode=" + journal_mode),
-              journal_mode);
+    EXPECT_EQ(database.run_script("CREATE VIRTUAL TABLE IF NOT EXISTS a USING fts5(x)"), "");
+    EXPECT_EQ(database.run_script("ATTACH '" + path + "' AS local"), "");
+    EXPECT_EQ(database.run_script("PRAGMA local.journal_mode=" + journal_mode), journal_mode);
     EXPECT_EQ(database.run_script("CREATE TABLE local.b AS SELECT count(*) AS x FROM a;"
                                   "BEGIN; UPDATE b SET x = (SELECT count(*) + 1 FROM a)"),
               "");
     nodes_.pop_back();
     EXPECT_EQ(database.run_script("COMMIT"), "disk I/O error");
     nodes_.push_back(get_value(Node::open(config_file_, 2)));
-    EXPECT_EQ(Database(directory + "/" + journal_mode + ".db").run_script("SELECT x FROM b"), "0");
+    EXPECT_EQ(Database(path).run_script("SELECT x FROM b"), "0");
   }
 }
 
