@@ -8,6 +8,6 @@
 
 **Fix:** Each update states whether the lock is persistent, and such a refusal is followed by an update.
 
-**Test:** `tests/regression/recovery/refused_conversion_retains_read_lock.py`, `FailedConversionLeavesNoPersistentLockAtMaster`.
+**Test:** `tests/regression/recovery/failed_conversion_retains_read_lock.py`, `FailedConversionLeavesNoPersistentLockAtMaster`.
 
 **Cost:** One byte in each update.

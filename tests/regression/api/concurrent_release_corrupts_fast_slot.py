@@ -17,34 +17,6 @@ from client_program import LibraryClient
 IS_CONTROL = "--control" in sys.argv
 CLIENT_SOURCE = r"""
 #include <random>
-#include <atomic>
-#include <cstdlib>
-#include <interlock/interlock.hpp>
-#include <iostream>
-#include <thread>
-
-using namespace interlock;
-using namespace std::chrono_literals;
-
-void require_ok(const Status& status) {
-  if (!status.is_ok()) {
-    std::cout << "SETUP_ERROR " << status.get_message() << std::endl;
-    std::_Exit(2);
-  }
-}
-
-template <typename Value>
-Value require_value(Result<Value> result) {
-  require_ok(result.get_status());
-  return *std::move(result);
-}
-
-// Prints `message`, and blocks until the script writes a line to standard input.
-void report_step(std::string_view message) {
-  std::cout << message << std::endl;
-  std::string line;
-  std::getline(std::cin, line);
-}
 
 template <typename Predicate>
 void spin_until(Predicate is_ready) {

@@ -1,4 +1,4 @@
-# case: API-4 @race @slow
+# case: API-4 @race
 """A down-conversion of an attached process returns ok during a short pause of its node, and never
 takes effect.
 

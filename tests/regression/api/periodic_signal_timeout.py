@@ -1,4 +1,4 @@
-# case: API-26 @race @slow
+# case: API-26 @race
 """attach and leave must time out on a hung node, also in a process that handles a periodic signal.
 
 The client has a 1 s interval timer with an empty SA_RESTART handler. Its node is paused with

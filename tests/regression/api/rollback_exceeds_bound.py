@@ -1,4 +1,4 @@
-# case: API-27 @race @slow
+# case: API-27 @race
 """In a disk outage, roll_back_to() waits 7.5 s for each lock that it converts down.
 
 A transaction raises 4 locks from PR to EX after a savepoint. The disk service is paused, and the

@@ -1,4 +1,4 @@
-# case: CLIENT-32 @race @slow
+# case: CLIENT-32 @race
 """The manual's book_seat() repeats a transaction that has committed, and denies its own booking.
 
 The network fails for 10 s just after write_disk() has returned. Nobody is evicted. The exit of the

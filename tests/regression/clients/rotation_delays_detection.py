@@ -5,51 +5,16 @@ The argument is the round trip of node 2 in ms. With --control, the parents have
 """
 
 import asyncio
-import itertools
-import subprocess
 import sys
 import time
 
 import harness
-from harness import BINARY, Cluster, DelayProxy
 import interlock.aio
+from link_fixture import SlowLinkCluster
 from packet_filter import enter_private_namespace
 
 ROUND_TRIP_MS = int(sys.argv[1])
 TRIAL_COUNT = 30
-
-
-class SlowLinkCluster(Cluster):
-    """Redirects each peer connection through a DelayProxy. The group ID of a node identifies its
-    connections."""
-
-    FIRST_GROUP_ID = 60000
-
-    def __init__(self, node_count):
-        super().__init__(node_count)
-        self.proxies = {}
-        rules = [
-            "add table ip proxy",
-            "flush table ip proxy",
-            "add chain ip proxy out { type nat hook output priority 0; }",
-        ]
-        for source_id, target_id in itertools.permutations(range(node_count), 2):
-            proxy = self.proxies[source_id, target_id] = DelayProxy(self.node_ports[target_id])
-            rules.append(
-                f"add rule ip proxy out meta skgid {self.FIRST_GROUP_ID + source_id} "
-                f"tcp dport {proxy.target_port} dnat to 127.0.0.1:{proxy.port}"
-            )
-        subprocess.run(["nft", "; ".join(rules)], check=True)
-
-    def start_node(self, node_id):
-        command = (BINARY, "node", "--config", self.get_config_path(node_id), "--id", node_id)
-        self.nodes[node_id] = self.start_process(
-            f"node-{node_id}", *command, group=self.FIRST_GROUP_ID + node_id
-        )
-
-    def delay_links(self, slow_ids, round_trip_s):
-        for endpoint_ids, proxy in self.proxies.items():
-            proxy.round_trip_s = round_trip_s if slow_ids & set(endpoint_ids) else 0.0
 
 
 async def run_trial(cluster, index):

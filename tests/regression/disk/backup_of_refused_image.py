@@ -18,17 +18,13 @@ import shutil
 import sys
 import time
 
+from disk_fixture import stop_disk
 from harness import Cluster, run_reproduction, wait_until
 
 DATA_OFFSET = 128 << 10
 IS_CONTROL = "--control" in sys.argv
 IS_STALE = "--stale" in sys.argv
 IS_REVERTED = "--reverted" in sys.argv or "--stopped" in sys.argv or IS_STALE
-
-
-def stop_disk(cluster):
-    cluster.disk.terminate()
-    cluster.disk.wait()
 
 
 def has_lease(cluster, node_id):

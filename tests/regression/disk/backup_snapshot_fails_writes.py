@@ -17,14 +17,11 @@ import subprocess
 import sys
 
 from harness import BINARY, Cluster, run_reproduction
+from operator_fixture import run_command
 
 CLONE_NEWNS = 0x20000
 MIB = 1 << 20
 OVERWRITE_SIZE = 64 << 10
-
-
-def run_command(*arguments):
-    subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.DEVNULL)
 
 
 def reproduce_bug():

@@ -6,11 +6,11 @@ fails to start 70 times, since its port is in use. Nodes 0 and 1 never regain th
 --control: the image is never renamed.
 """
 import socket
-import time
 
 from disk_fixture import IS_CONTROL, access_seat, start_disk, stop_disk
 from harness import Cluster, run_reproduction
 from operator_fixture import edit_configs
+from recovery_fixture import wait_for_eviction
 
 
 def restart_after_failed_starts():
@@ -23,7 +23,7 @@ def restart_after_failed_starts():
         for node_id in range(3):
             assert access_seat(cluster, node_id, "sold") == "sold"
         cluster.stop_node(2)
-        time.sleep(3)
+        wait_for_eviction(cluster, 2)
         assert access_seat(cluster, 0, "sold") == "sold"
         stop_disk(cluster)
         with socket.create_server(("127.0.0.1", cluster.disk_port)):

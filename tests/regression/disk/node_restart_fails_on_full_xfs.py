@@ -9,27 +9,14 @@ The script needs root, a loop device and mkfs.xfs. It mounts in a private mount 
 
 import contextlib
 import ctypes
-import os
 import signal
-import subprocess
 import sys
 
+from disk_fixture import fill_file_system
 from harness import Cluster, run_reproduction, wait_until
+from operator_fixture import run_command
 
 CLONE_NEWNS = 0x20000
-
-
-def run_command(*arguments):
-    subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.DEVNULL)
-
-
-def fill_file_system(directory):
-    with open(directory / "filler", "ab", buffering=0) as filler:
-        for write_size in (1 << 20, 4096) * 3:
-            with contextlib.suppress(OSError):
-                while True:
-                    filler.write(b"x" * write_size)
-            os.fsync(filler.fileno())
 
 
 def is_granting(cluster):

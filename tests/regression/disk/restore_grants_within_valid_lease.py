@@ -12,14 +12,10 @@ import signal
 import sys
 import time
 
+from disk_fixture import run_checked_command
 from harness import Cluster, run_reproduction, wait_until
 
 TIMING = "[timing]\nlease_period_ms = 10000\n"
-
-
-def run_checked_command(cluster, *arguments):
-    result = cluster.run_operator_command(*arguments)
-    assert result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
 
 
 def try_acquire_seat(cluster):

@@ -10,12 +10,8 @@ the backup. After the restore, node 2 joins without `admit`, and node 1 does not
 import sys
 import time
 
+from disk_fixture import run_checked_command
 from harness import Cluster, run_reproduction, wait_until
-
-
-def run_checked_command(cluster, *arguments):
-    result = cluster.run_operator_command(*arguments)
-    assert result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
 
 
 def can_write(cluster, node_id):

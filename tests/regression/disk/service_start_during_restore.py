@@ -22,6 +22,7 @@ import sys
 import time
 from pathlib import Path
 
+from disk_fixture import stop_disk
 from harness import BINARY, ErrorReply, run_reproduction, wait_until
 from sqlite_fixture import create_cluster
 
@@ -39,11 +40,6 @@ def execute_under_lock(cluster, *command):
 
     assert wait_until(try_command, 30), f"{command}: {replies[-1:]}"
     return replies[-1]
-
-
-def stop_disk(cluster):
-    cluster.disk.terminate()
-    cluster.disk.wait()
 
 
 def wait_for_disk_exit(cluster):

@@ -10,45 +10,13 @@ and meanwhile blocks every membership change. The delay is random, so there are 
 import sys
 import time
 
+from disk_fixture import WRITER_SOURCE
 from harness import Cluster, run_reproduction, wait_until
 
 WRITER_COUNT = 6
 ROUND_COUNT = 3
 STOP_TIMEOUT_S = 40
 MAX_DELAY_S = 10
-
-WRITER_SOURCE = r"""
-#include <interlock/interlock.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-
-enum { kWriteSize = 1 << 20, kQueueDepth = 64, kBlocksPerNode = 40 };
-
-int main(int argc, char** argv) {
-  const int node_id = atoi(argv[2]);
-  interlock_node* node;
-  interlock_queue* queue;
-  if (interlock_node_open(argv[1], node_id, NULL, &node) ||
-      interlock_node_create_queue(node, &queue))
-    return 2;
-  const char* bytes = memset(malloc(kWriteSize), 1, kWriteSize);
-  puts("ready");
-  fflush(stdout);
-  getchar();
-  for (size_t pending_count = 0, event_count = 0;; pending_count -= event_count) {
-    for (; pending_count < kQueueDepth; ++pending_count) {
-      const uint64_t offset =
-          (uint64_t)(node_id * kBlocksPerNode + rand() % kBlocksPerNode) * kWriteSize;
-      if (interlock_queue_write_disk(queue, offset, bytes, kWriteSize, false, NULL))
-        return 3;
-    }
-    interlock_event events[kQueueDepth];
-    if (interlock_queue_poll(queue, events, sizeof events[0], kQueueDepth, -1, &event_count))
-      return 4;
-  }
-}
-"""
 
 
 def reproduce_bug():

@@ -22,58 +22,12 @@ import os
 import signal
 import subprocess
 import sys
-from pathlib import Path
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction, start_thread, wait_until
+from client_program import AttachedProcess
+from harness import Cluster, run_reproduction, start_thread, wait_until
 
 OFFSET = 1 << 20
 CASES = ["other-program", "killed", "private-shm"]
-
-
-class AttachedProcess:
-    """A process that runs attached_driver.cpp on the socket of node_id."""
-
-    def __init__(self, cluster, node_id):
-        program = cluster.directory / "attached_driver"
-        if not program.exists():
-            library_directory = BUILD_DIRECTORY / "lib"
-            subprocess.run(
-                [
-                    "c++",
-                    "-std=c++20",
-                    Path(__file__).parents[1] / "fixtures/attached_driver.cpp",
-                    "-Iinclude",
-                    f"-L{library_directory}",
-                    f"-Wl,-rpath,{library_directory}",
-                    "-linterlock",
-                    "-o",
-                    program,
-                ],
-                check=True,
-            )
-        self.process = cluster.start_process(
-            "attached",
-            program,
-            cluster.directory / f"node-{node_id}.sock",
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            bufsize=1,
-        )
-        assert self.process.stdout.readline() == "ready\n", cluster.read_log("attached")
-
-    def execute(self, *words):
-        print(*words, file=self.process.stdin, flush=True)
-        return self.process.stdout.readline().strip()
-
-    def wait_for_event(self, event_types, timeout_ms):
-        """Return the first event whose type is in event_types, or "none" after timeout_ms without
-        an event."""
-        while (event := self.execute("poll_event", timeout_ms)) != "none" and event.split()[
-            0
-        ] not in event_types:
-            pass
-        return event
 
 
 class VolumeCluster(Cluster):

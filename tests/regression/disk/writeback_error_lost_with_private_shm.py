@@ -13,10 +13,10 @@ The script needs root, a loop device and mkfs.ext4. It mounts in a private mount
 import contextlib
 import ctypes
 import select
-import subprocess
 import sys
 
 from harness import Cluster, run_reproduction
+from operator_fixture import run_command
 
 CLONE_NEWNS = 0x20000
 
@@ -36,10 +36,6 @@ int main(int argc, char** argv) {
   getchar();
 }
 """
-
-
-def run_command(*arguments):
-    subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.DEVNULL)
 
 
 def mount_file_system(stack, *arguments):

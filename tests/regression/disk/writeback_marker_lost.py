@@ -14,6 +14,7 @@ import subprocess
 import sys
 
 from harness import Cluster, run_reproduction
+from operator_fixture import run_command
 
 CLIENT_SOURCE = r"""
 #include <interlock/interlock.h>
@@ -43,10 +44,6 @@ int main(int argument_count, char** arguments) {
 }
 """
 TIMING = "[timing]\nlease_period_ms = 2000\nsuspicion_timeout_ms = 10000\n"
-
-
-def run_command(*command):
-    subprocess.run(list(map(str, command)), check=True)
 
 
 def run_operation(client, command, offset=0):

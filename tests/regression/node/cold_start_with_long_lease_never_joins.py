@@ -1,4 +1,4 @@
-# case: NODE-2 @race @slow
+# case: NODE-2 @race
 """With lease_period_ms of 30,000 or more, no node starts after a crash of the whole cluster.
 
 The documented range ends at 60,000. The script restarts each node whenever it exits, as the systemd

@@ -1,4 +1,4 @@
-# case: NODE-39 @race @slow
+# case: NODE-39 @race
 """A node that starts beside a silent member never grants while the disk stalls now and then.
 
 Default timing. Node 1 hangs, as a host without power, and node 0 is killed and started again.

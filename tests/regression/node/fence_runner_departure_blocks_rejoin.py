@@ -1,4 +1,4 @@
-# case: NODE-2 @race @slow
+# case: NODE-2 @race
 """A node never rejoins if a member departed while it ran that node's fence agent.
 
 Node 2 is evicted. Node 0 starts its fence agent, which takes 3 s, and is restarted (SIGTERM)

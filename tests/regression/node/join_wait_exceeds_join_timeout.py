@@ -1,5 +1,5 @@
-# case: NODE-2 @race @slow
-# case: NODE-2 --cold-start @race @slow
+# case: NODE-2 @race
+# case: NODE-2 --cold-start @race
 """A node never joins if its join wait exceeds the 30 s after which an attempt restarts.
 
 Default: with suspicion_timeout_ms = 16000, node 2 is evicted once for a slow disk path, which is

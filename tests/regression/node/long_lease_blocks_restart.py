@@ -1,4 +1,4 @@
-# case: NODE-2 @race @slow
+# case: NODE-2 @race
 """With lease_period_ms above 30,000, no node can join after all nodes have crashed.
 
 The nodes are restarted whenever they exit with a failure, as the systemd unit does.

@@ -1,4 +1,4 @@
-# case: NODE-35 @slow
+# case: NODE-35
 """With a lease of 5 s, a node that pauses during a disk outage is evicted when the disk returns.
 
 It resumes up to 0.2 s after the disk. --control omits the node's pause.

@@ -1,4 +1,4 @@
-# case: NODE-6 @race @slow
+# case: NODE-6 @race
 """If firewalls reject connections, a four-way partition evicts the largest connected group.
 
 Eight nodes split into {0, 1}, {2, 3}, {4} and {5, 6, 7}. All keep the disk. Expected: 5, 6 and 7

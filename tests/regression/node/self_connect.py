@@ -1,4 +1,4 @@
-# case: NODE-13 @race @slow
+# case: NODE-13 @race
 """The disk service must restart after an outage when its port is in the ephemeral range of the
 nodes' host.
 

@@ -1,4 +1,4 @@
-# case: NODE-18 @race @slow
+# case: NODE-18 @race
 """F9: a network outage of 0.66 s on one node's disk path evicts it. F9 promises 750 ms.
 
 Default settings, no load. --control shortens the outage to 0.4 s. --outage-s=N sets it.

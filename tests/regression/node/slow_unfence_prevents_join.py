@@ -1,4 +1,4 @@
-# case: NODE-2 @race @slow
+# case: NODE-2 @race
 """A node never joins if its fence agent's `action=on` takes 35 s, although fence_timeout_ms is
 60,000.
 

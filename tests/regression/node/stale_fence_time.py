@@ -1,4 +1,4 @@
-# case: NODE-17 @race @slow
+# case: NODE-17 @race
 """B12, F2, F3: a paused node counts an evicted node's lease from before the fence took effect.
 
 Default settings. Node 1 holds "row" in PR and keeps reading LEASE, and node 0 waits

@@ -1,4 +1,4 @@
-# case: OPS-6 @race @slow
+# case: OPS-6 @race
 """After 16 MiB of history, `waits` silently omits long waits.
 
 12 resources have waiters with long binary labels, which only shorten the run. Once the history file

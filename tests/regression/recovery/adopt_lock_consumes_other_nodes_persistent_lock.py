@@ -11,54 +11,14 @@ node 2, it only calls complete_recovery(). Node 2's lock must then be an orphan,
 --control repairs node 1 without adopt_lock().
 """
 
-import subprocess
 import sys
 import time
-from pathlib import Path
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction, wait_until
+from harness import Cluster, run_reproduction, wait_until
+from recovery_fixture import RecoveryHandler
 
 IS_CONTROL = "--control" in sys.argv
 HANDLER_CONFIG = "[sessions]\nhas_recovery_handler = true\n"
-
-
-class RecoveryHandler:
-    """Runs recovery_handler.cpp as a process that is attached to node_id."""
-
-    def __init__(self, cluster, node_id):
-        program = cluster.directory / "recovery_handler"
-        if not program.exists():
-            library_directory = BUILD_DIRECTORY / "lib"
-            subprocess.run(
-                [
-                    "c++",
-                    "-std=c++20",
-                    Path(__file__).parents[1] / "fixtures/recovery_handler.cpp",
-                    "-Iinclude",
-                    f"-L{library_directory}",
-                    f"-Wl,-rpath,{library_directory}",
-                    "-linterlock",
-                    "-o",
-                    program,
-                ],
-                check=True,
-            )
-        self.process = cluster.start_process(
-            f"handler-{node_id}",
-            program,
-            cluster.directory / f"node-{node_id}.sock",
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            bufsize=1,
-        )
-        assert (
-            self.process.stdout.readline() == "ready\n"
-        ), f"the handler of node {node_id} did not attach"
-
-    def run_commands(self, line):
-        self.process.stdin.write(line + "\n")
-        return self.process.stdout.readline().strip()
 
 
 def reproduce():

@@ -1,4 +1,4 @@
-# case: REC-8 @race @slow
+# case: REC-8 @race
 """F8, F31: REC-8 for the persistent locks of a failed node, which a survivor sends on demand.
 
 Node 1 has 600,000 persistent locks with long names and labels. It is killed and restarted while

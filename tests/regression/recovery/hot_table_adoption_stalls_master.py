@@ -1,4 +1,4 @@
-# case: REC-19 @race @slow
+# case: REC-19 @race
 """B3, B9, F26: adopting the orphans of a hot table takes quadratic time, and stalls its master.
 
 Default settings, and no fault of a node. A process on node 1 holds one persistent CW lock on a

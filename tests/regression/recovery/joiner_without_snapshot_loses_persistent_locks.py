@@ -14,28 +14,12 @@ import sys
 import time
 
 from harness import Cluster, run_reproduction, wait_until
+from link_fixture import acquire_persistent_locks
 
 IS_CONTROL = "--control" in sys.argv
 STOP_SIGNAL, LOCK_COUNT = (
     (signal.SIGKILL, 220_000) if "--sigkill" in sys.argv else (signal.SIGTERM, 800_000)
 )
-BATCH_SIZE = 2000
-
-
-def acquire_persistent_locks(client, prefix, lock_count):
-    """Pipelines ASYNC requests, and counts the pushes without parsing them."""
-    for first_index in range(0, lock_count, BATCH_SIZE):
-        indexes = range(first_index, first_index + BATCH_SIZE)
-        client.socket.sendall(
-            b"".join(b"LOCK %s%d EX PERSISTENT ASYNC\r\n" % (prefix, index) for index in indexes)
-        )
-        output = b""
-        while output.count(b"\r\nEX\r\n") < BATCH_SIZE:
-            data = client.socket.recv(1 << 20)
-            output += data
-            assert (
-                data and b"-" not in data and b"failed" not in output
-            ), f"a request failed: {data[:200]}"
 
 
 def reproduce():

@@ -1,4 +1,4 @@
-# case: REC-27 @race @slow
+# case: REC-27 @race
 """Label changes of a transaction with many persistent locks get its healthy node evicted.
 
 No fault. Each TXN.LABEL starts another scan that sends every persistent lock to every member,

@@ -1,4 +1,4 @@
-# case: REC-8 @race @slow
+# case: REC-8 @race
 """No node can join once a member's persistent locks take more than 256 MiB to send.
 
 Node 0 keeps 600,000 orphans with names and labels of about 240 bytes, all within the documented
@@ -13,28 +13,12 @@ import sys
 import time
 
 from harness import Cluster, run_reproduction
+from link_fixture import acquire_persistent_locks
 
 IS_CONTROL = "--control" in sys.argv
 LOCK_COUNT = 600_000
-BATCH_SIZE = 500
 NAME_PREFIX = b"s" * 235
 JOIN_TIMEOUT_S = 45
-
-
-def acquire_persistent_locks(client, prefix, lock_count):
-    """Pipelines ASYNC requests, and counts the pushes without parsing them."""
-    for first_index in range(0, lock_count, BATCH_SIZE):
-        indexes = range(first_index, first_index + BATCH_SIZE)
-        client.socket.sendall(
-            b"".join(b"LOCK %s%d EX PERSISTENT ASYNC\r\n" % (prefix, index) for index in indexes)
-        )
-        output = b""
-        while output.count(b"\r\nEX\r\n") < BATCH_SIZE:
-            data = client.socket.recv(1 << 20)
-            output += data
-            assert (
-                data and b"-" not in data and b"failed" not in output
-            ), f"a request failed: {data[:200]}"
 
 
 def reproduce():
@@ -42,7 +26,7 @@ def reproduce():
         cluster.stop_node(1, signal.SIGTERM)
         client = cluster.connect(0)
         assert client.execute("TXN.LABEL", "l" * (1 if IS_CONTROL else 240)) == "OK"
-        acquire_persistent_locks(client, NAME_PREFIX, LOCK_COUNT)
+        acquire_persistent_locks(client, NAME_PREFIX, LOCK_COUNT, batch_size=500)
         assert client.execute("TXN.END", "ORPHAN", timeout_s=60) == LOCK_COUNT
 
         cluster.start_node(1)

@@ -1,4 +1,4 @@
-# case: REC-14 @race @slow
+# case: REC-14 @race
 """After a crash loop of its recovery handler, the ticketing example never starts again.
 
 One server of `interlock demo` is killed in a booking, and then CRASH_COUNT times in the recovery of

@@ -1,4 +1,4 @@
-# case: SQL-17 @race @slow
+# case: SQL-17 @race
 """With a paused node, a statement waits 8 s for each call of the busy handler.
 
 The connection has Python's default busy_timeout of 5 s, for which SQLite calls the handler about 60

@@ -17,7 +17,7 @@ import sys
 import time
 
 from harness import run_reproduction, start_thread
-from sqlite_fixture import open_backends, query_value
+from sqlite_fixture import open_backends, query_rows, query_value
 
 DOCUMENT_COUNT = 2200  # 9 MB of the disk's 16 MiB, so that they cannot be rewritten in one commit.
 EXTENT_UNIT = 64
@@ -27,14 +27,6 @@ TICKET_SIZE = 100_000
 def open_concurrent(backend, node_id):
     uri = backend.get_uri(node_id) + "&concurrent=1"
     return sqlite3.connect(uri, uri=True, timeout=20, isolation_level=None, check_same_thread=False)
-
-
-def query_rows(connection, sql, parameters=()):
-    """Returns the rows, or the name of the result code."""
-    try:
-        return connection.execute(sql, parameters).fetchall()
-    except sqlite3.Error as error:
-        return error.sqlite_errorname
 
 
 def create_tables(connection):

@@ -5,25 +5,16 @@ The import is `local.backup(shared)`, as in the manual. With --control, the sour
 journal.
 """
 
-import sqlite3
 import sys
 
 from harness import run_reproduction
-from sqlite_fixture import open_backends
+from sqlite_fixture import open_backends, query_rows
 
 STATEMENTS = (
     "SELECT seat FROM tickets",
     "INSERT INTO tickets VALUES (2)",
     "SELECT count(*) FROM tickets",
 )
-
-
-def query_rows(connection, sql):
-    """Returns the rows, or the name of the result code."""
-    try:
-        return connection.execute(sql).fetchall()
-    except sqlite3.Error as error:
-        return error.sqlite_errorname
 
 
 def run_scenario(source, backend):

@@ -24,6 +24,7 @@ import sys
 import time
 
 from harness import run_reproduction, wait_until
+from operator_fixture import run_command
 from sqlite_fixture import EXTENSION_PATH, Backend, create_cluster, load_extension, query_value
 
 CLONE_NEWNS = 0x20000
@@ -38,10 +39,6 @@ library.sqlite3_enable_load_extension(handle, 1)
 assert library.sqlite3_load_extension(handle, sys.argv[1].encode(), None, None) == 0
 sqlite3.connect(sys.argv[2], uri=True)
 """
-
-
-def run_command(*arguments):
-    subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.DEVNULL)
 
 
 def has_superblock(image_path):

@@ -10,23 +10,14 @@ With --control, the temporary file has no size limit.
 import os
 import resource
 import signal
-import sqlite3
 import sys
 
 from harness import run_reproduction
-from sqlite_fixture import open_backends
+from sqlite_fixture import open_backends, query_rows
 
 TICKET_COUNT = 50
 FILE_SIZE_LIMIT = 4 << 20
 TEMPORARY_ROW_COUNT = 1250  # 5 MB, of which 2 MB stay in SQLite's cache until COMMIT.
-
-
-def query_rows(connection, sql):
-    """Returns the rows, or the name of the result code."""
-    try:
-        return connection.execute(sql).fetchall()
-    except sqlite3.Error as error:
-        return error.sqlite_errorname
 
 
 def run_scenario(backend):

@@ -10,34 +10,10 @@ Control: the default mode, and for fts5 no conflict.
 """
 
 import argparse
-import sqlite3
 import threading
 
-from harness import BUILD_DIRECTORY, Cluster, run_reproduction
-
-
-def load_extension():
-    loader = sqlite3.connect(":memory:")
-    loader.enable_load_extension(True)
-    loader.load_extension(str(BUILD_DIRECTORY / "lib/libinterlock_sqlite"))
-
-
-def get_uri(cluster, node_id, name, options=""):
-    return f"file:{name}?vfs=interlock&socket={cluster.directory}/node-{node_id}.sock{options}"
-
-
-def open_database(uri):
-    return sqlite3.connect(
-        uri, uri=True, timeout=0.1, isolation_level=None, check_same_thread=False
-    )
-
-
-def get_result_code(function, *arguments):
-    try:
-        function(*arguments)
-        return "SQLITE_OK"
-    except sqlite3.Error as error:
-        return error.sqlite_errorname
+from harness import Cluster, run_reproduction
+from sqlite_fixture import get_result_code, get_uri, load_extension, open_database
 
 
 def run_timeout_case(cluster, case, is_control):

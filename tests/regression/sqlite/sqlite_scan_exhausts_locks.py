@@ -1,4 +1,4 @@
-# case: SQL-25 @slow
+# case: SQL-25
 """A default-mode query cannot read more pages than max_lock_count.
 
 Trigger: no fault. A scan of 12,000 pages with max_lock_count = 10,000. With the default limit the

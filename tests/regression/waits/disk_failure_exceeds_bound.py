@@ -1,4 +1,4 @@
-# case: WAIT-2 @race @slow
+# case: WAIT-2 @race
 """A disk failure delays a queued request by over 10 s, through a holder's pending write.
 
 A session on node 1 holds a row in EX, and pipelines DISK.WRITE and UNLOCKALL. A session on node 0

@@ -1,4 +1,4 @@
-# case: WAIT-3 @race @slow
+# case: WAIT-3 @race
 """A grant that waits for an unreachable witness has no bound before the eviction.
 
 With suspicion_timeout_ms = 30000, node 0 has queued requests on names that it masters. The link

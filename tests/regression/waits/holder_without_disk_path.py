@@ -1,4 +1,4 @@
-# case: WAIT-2 @race @slow
+# case: WAIT-2 @race
 """A node that has lost its path to the disk delays other nodes' requests beyond 10 s.
 
 With suspicion_timeout_ms = 30000, a client of node 2 holds a row in EX, and the proxy between

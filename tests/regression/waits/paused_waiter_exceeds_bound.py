@@ -1,4 +1,4 @@
-# case: WAIT-3 @race @slow
+# case: WAIT-3 @race
 """A request that is queued behind the request of a paused node waits for over 10 s.
 
 suspicion_timeout_ms is 30,000, which is in the documented range. A session on node 0 holds the

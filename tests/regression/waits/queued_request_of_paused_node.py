@@ -1,4 +1,4 @@
-# case: WAIT-3 @race @slow
+# case: WAIT-3 @race
 """The queued request of a paused node delays other nodes' requests beyond 10 s.
 
 With suspicion_timeout_ms = 30000, node 0 holds a table in CW, and node 2 queues EX with
