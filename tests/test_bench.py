@@ -233,13 +233,14 @@ def test_failed_node_is_recovered_and_rejoins(tmp_path, fault, undo, eviction_co
 
 
 def test_trace_measures_waits_deadlocks_and_its_window(tmp_path):
+    """A handoff counts only if its waiter saw `queued`, so the survivor waits 200 ms earlier."""
     trace = write_trace(
         tmp_path,
         """nodes 2
         # measurement_window_us 1000 2000000
         txn 0 0 0 L:EX:held W:1000000
         txn 1000 0 1 L:EX:a W:1000000 L:EX:b
-        txn 1000 1 1 L:EX:b W:1000000 L:EX:a
+        txn 101000 1 1 L:EX:b W:1100000 L:EX:a
         txn 500000 1 2 T:PR:held C:EX:held U:held L:PR:held C:EX:held U:held W:10
         txn 2000000 1 3 L:EX:late
         """,

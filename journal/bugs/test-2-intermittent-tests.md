@@ -9,6 +9,10 @@ the manual lets outlast a client, and no assertion changed.
 It is nearly always the deadlock's handoff that is missing. That request counts only if it is made within 2 s, so a stall of 1 s would explain it,
 and such stalls occurred. This is unconfirmed: 32 runs on the same CPUs without other load all passed, and 32 at once starved the disk services.
 
+That guess was probably wrong. Both requests of the cycle were made at the same instant, and the checker counts a handoff only if its waiter recorded `queued`
+before the release. A survivor that is descheduled for the few milliseconds of a detection records it too late. The younger transaction now closes the
+cycle 200 ms later, with the same assertions. With 16 runs at once on four CPUs, 21 of 280 runs failed before, and none of 280 after.
+
 ## Failures with 30 to 58% CPU steal
 
 Two were bugs of `bench`: [OPS-28](ops-28-partial-usage-samples.md) and [OPS-29](ops-29-leave-drops-arrivals.md). Two tests were wrong:
