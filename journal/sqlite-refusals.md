@@ -80,3 +80,36 @@ schema copies the database. SQLite's trunk returns null after a failed read ther
 - A program or a connection pool must reopen after a failure, and loses its temporary tables.
 - A shared database cannot be attached to a `main` in memory, and a local `main` needs a URI parameter.
 - With `concurrent=1`, a database with a virtual table has one writer.
+
+The adapter's sources went from 4,321 to 3,586 lines: 2,091 deleted, and 1,357 added.
+
+## Checks
+
+`scripts/check-sqlite read-faults` is new. It fails each disk read of 104 programs, which combine 26 statements with 4 kinds of transaction.
+
+| Check | Result |
+|---|---|
+| `read-faults`, SQLite 3.40.1 and 3.54.1 | No violation in 1,897 and 2,100 failed reads |
+| The same with 0.3.2, on 40 programs | 10 wrong results in 773 failed reads. The first is a `table_list` without columns. |
+| `kills`, `histories`, `growth` and `io-faults` with 2 seeds each, `random-sql` with 7 | No violation. `random-sql` often creates an FTS5 table, so fewer of its transactions are concurrent now. |
+| `mptest` of 3.40.1 on 3 nodes, without the refused pragmas | No error in `multiwrite01`, `crash01`, `config01` and `config02` |
+| Django 3.2.25 | 2,007 tests pass, with the 162 skips and 2 expected failures of stock SQLite. |
+| The tests of attached files, virtual tables and disabled connections, with the adapter under ASan and UBSan | No report |
+
+Django's own `tests/runtests.py --parallel=1` ran with file names as its test databases, and a preloaded `sqlite3_open_v2` turned each into a URI of `vfs=interlock`. The labels were
+`transactions transaction_hooks backends migrations schema basic queries multiple_database fixtures introspection bulk_create delete update get_or_create aggregation constraints indexes`.
+
+## Speed
+
+The `disjoint` workload of `tools/measurement/sqlite_commits.py` ran for 4 s on 3 CPUs of a busy host, alternately. Both extensions used the nodes and the library of 0.3.2.
+
+| Commits/s | Image | 0.3.2 | With refusals |
+|---|---|---|---|
+| 1 node | tmpfs | 444, 833, 565 | 705, 622, 502 |
+| 3 nodes | tmpfs | 299, 264, 282 | 288, 306, 284 |
+| 3 nodes, `concurrent=1` | tmpfs | 803, 632, 994 | 740, 800, 896 |
+| 1 node | Shared with other jobs | 301, 291, 56 | 292, 273, 264 |
+| 3 nodes | The same | 172, 136, 26 | 124, 96, 110 |
+| 3 nodes, `concurrent=1` | The same | 348, 367, 324 | 368, 383, 398 |
+
+No difference exceeds the spread of the runs, except perhaps in the last row. A commit makes the same lock requests and disk operations as before.
