@@ -59,7 +59,8 @@ struct Flush {
   std::uint64_t write_count = 0;
   std::size_t missing_reply_count = 0;  // Its own, and those of the writes that it was sent behind.
   int error = 0;
-  std::string reply = std::string(sizeof(disk::ImagePosition), '\0');
+  std::string reply = encode(disk::FlushReply{});
+  std::uint64_t store_number = 0;  // Of the reply's position.
 };
 
 // The host may fail right after a confirmation, so the state file is written first.
@@ -292,33 +293,45 @@ class DiskDataClient::Implementation {
     for (const OperationHandle& operation : sent_writes) {
       operation->flush = flush;
     }
-    const auto complete = [this, flush](int error) {
-      if (error == 0) {
-        positions_->record_position(decode<disk::ImagePosition>(flush->reply));
-      }
-      flush->error = error;
-      count_reply(*flush);
-    };
     channel_.submit({sent_writes.empty() ? NbdCommand::Type::read : NbdCommand::Type::ordered_flush,
                      disk::kFlushOffset, std::as_writable_bytes(std::span(flush->reply)),
-                     complete});
+                     std::bind_front(&Implementation::receive_flush_reply, this, flush)});
+  }
+
+  // This node stores the position while the other members learn it.
+  void receive_flush_reply(const std::shared_ptr<Flush>& flush, int error) {
+    const auto complete = [this, flush](int final_error) {
+      flush->error = final_error;
+      count_reply(*flush);
+    };
+    const auto reply = error == 0 ? decode<disk::FlushReply>(flush->reply) : disk::FlushReply{};
+    if (error == 0) {
+      positions_->record_position(reply.position);
+      flush->store_number = positions_->request_store();
+    }
+    if (reply.has_witnesses) {
+      channel_.submit({NbdCommand::Type::read,
+                       disk::kAcknowledgementOffset + reply.position.flush_count,
+                       std::as_writable_bytes(std::span(flush->reply)), complete});
+    } else {
+      complete(error);
+    }
   }
 
   void count_reply(Flush& flush) {
     if (--flush.missing_reply_count == 0) {
-      finish_flush(flush.waiters, flush.write_count, flush.error);
+      finish_flush(flush);
     }
   }
 
-  void finish_flush(const std::vector<OperationHandle>& waiters, std::uint64_t write_count,
-                    int error) {
+  void finish_flush(const Flush& flush) {
     --flush_count_;
-    const std::uint64_t store_number = error == 0 ? positions_->request_store() : 0;
+    const int error = flush.error;
     if (error == 0) {
       detect_lost_writes();
-      flushed_write_count_ = std::max(flushed_write_count_, write_count);
+      flushed_write_count_ = std::max(flushed_write_count_, flush.write_count);
     }
-    for (const OperationHandle& operation : waiters) {
+    for (const OperationHandle& operation : flush.waiters) {
       const bool is_write = operation->type == OperationType::write;
       record_attempt(*operation, error);
       if (is_write && (must_retry(error) || has_reconnected(operation))) {
@@ -333,7 +346,7 @@ class DiskDataClient::Implementation {
       } else if (error != 0) {
         complete_operation(operation, make_status(error));
       } else {
-        flushed_operations_.push_back({operation, store_number});
+        flushed_operations_.push_back({operation, flush.store_number});
       }
     }
   }

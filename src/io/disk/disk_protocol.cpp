@@ -50,7 +50,7 @@ std::optional<ExportName> parse_export_name(std::string_view text) {
 }
 
 std::string format_identity(const ServiceIdentity& identity) {
-  return fmt::format("{}3 position {} cache {:016x} size {:016x} relocated {:d} {}",
+  return fmt::format("{}4 position {} cache {:016x} size {:016x} relocated {:d} {}",
                      kIdentityPrefix, format_position(identity.position), identity.cache_id,
                      identity.data_size, identity.is_relocated, kVersionNotice);
 }

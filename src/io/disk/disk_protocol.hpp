@@ -75,12 +75,21 @@ inline constexpr std::uint64_t kWitnessOffset = std::uint64_t{1} << 59;
 inline constexpr std::uint64_t kControlExportSize = 2 * kWitnessOffset;
 
 // On a member's export of an area, a read at this offset flushes, and returns the encoded
-// ImagePosition. NBD_CMD_FLUSH cannot return a value. The offset is beyond the largest disk. A read
+// FlushReply. NBD_CMD_FLUSH cannot return a value. The offset is beyond the largest disk. A read
 // at kFlushOffset + N first waits until N writes of the connection have ended. The client sends no
 // further write until those N are answered, so they are exactly the first N.
 inline constexpr std::uint64_t kFlushOffset = std::uint64_t{1} << 60;
 inline constexpr std::uint64_t kMemberExportSize = 2 * kFlushOffset;
 static_assert(kControlExportSize <= kFlushOffset, "a control read would wait for writes");
+// There, a read at this offset plus N waits until the other members know the flush count N. It is
+// separate from the flush, so that the writer can store its own state file meanwhile.
+inline constexpr std::uint64_t kAcknowledgementOffset = kFlushOffset / 2;
+
+struct FlushReply {
+  ImagePosition position;
+  // The flush may be confirmed only after a read at kAcknowledgementOffset.
+  bool has_witnesses = false;
+};
 
 // In a write, `revision` is the expected revision.
 struct Record {

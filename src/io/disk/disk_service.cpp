@@ -112,12 +112,23 @@ int DiskService::read(const ExportName& connection, std::uint64_t offset, std::s
     return gate_.is_fenced(connection.member) ? kFencedError
                                               : read_control(connection.member, offset, buffer);
   }
-  if (offset < kFlushOffset) {
+  if (offset < kAcknowledgementOffset) {
     return read_area(connection, offset, buffer);
   }
-  const int error = flush(connection);
-  encode(image_->get_position()).copy(buffer.data(), buffer.size());
-  return error;
+  std::ranges::fill(buffer, '\0');
+  if (offset < kFlushOffset) {
+    witnesses_.wait_for_acknowledgement(
+        connection.member,
+        std::min(offset - kAcknowledgementOffset, image_->get_position().flush_count));
+    return 0;
+  }
+  if (const int error = flush_area(connection)) {
+    return error;
+  }
+  const ImagePosition position = image_->get_position();
+  encode(FlushReply{position, witnesses_.announce_flush(connection.member, position.flush_count)})
+      .copy(buffer.data(), buffer.size());
+  return 0;
 }
 
 int DiskService::read_area(const ExportName& connection, std::uint64_t offset,
@@ -203,16 +214,21 @@ int DiskService::read_owner_signature() {
   return error;
 }
 
-// A flush changes no data, so a fence need not drain it.
 int DiskService::flush(const ExportName& connection) {
-  if (gate_.is_fenced(connection.member)) {
-    return kFencedError;
-  }
-  const int error = connection.kind == ExportKind::log ? image_->flush_log() : image_->flush_data();
+  const int error = flush_area(connection);
   if (error == 0) {
     witnesses_.wait_for_acknowledgement(connection.member, image_->get_position().flush_count);
   }
-  return translate_file_error(error);
+  return error;
+}
+
+// A flush changes no data, so a fence need not drain it.
+int DiskService::flush_area(const ExportName& connection) {
+  if (gate_.is_fenced(connection.member)) {
+    return kFencedError;
+  }
+  return translate_file_error(connection.kind == ExportKind::log ? image_->flush_log()
+                                                                 : image_->flush_data());
 }
 
 int DiskService::read_control(MemberId issuer, std::uint64_t offset, std::span<char> buffer) {

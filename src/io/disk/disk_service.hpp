@@ -49,6 +49,7 @@ class DiskService {
 
  private:
   Status verify_backup(const ImagePosition& seen);
+  int flush_area(const ExportName& connection);
   int read_area(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
   int write_data(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
   int write_log(const ExportName& connection, std::uint64_t offset, std::string_view bytes);

@@ -30,6 +30,12 @@ void FlushWitnesses::wait_for_flush(MemberId member, std::uint64_t seen_flush_co
   witness.response_deadline = std::chrono::steady_clock::now() + response_timeout_;
 }
 
+bool FlushWitnesses::announce_flush(MemberId writer, std::uint64_t flush_count) {
+  const std::lock_guard lock(mutex_);
+  return request_acknowledgements(std::chrono::steady_clock::now(), get_node(writer),
+                                  flush_count) != 0;
+}
+
 void FlushWitnesses::wait_for_acknowledgement(MemberId writer, std::uint64_t flush_count) {
   std::unique_lock lock(mutex_);
   const MonotonicTime start_time = std::chrono::steady_clock::now();
@@ -69,10 +75,13 @@ NodeMask FlushWitnesses::request_acknowledgements(MonotonicTime now, NodeId writ
   });
   visit_nodes(nodes, [&](NodeId node) {
     Witness& witness = witnesses_[node];
+    if (witness.requested_flush_count >= flush_count) {
+      return;
+    }
     if (witness.requested_flush_count <= witness.seen_flush_count) {
       witness.request_time = now;
     }
-    witness.requested_flush_count = std::max(witness.requested_flush_count, flush_count);
+    witness.requested_flush_count = flush_count;
     witness.flush_requested.notify_all();
   });
   return nodes;

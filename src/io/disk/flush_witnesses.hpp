@@ -26,6 +26,8 @@ class FlushWitnesses {
   // `member` acknowledges `seen_flush_count`. Returns when it must learn a later one, or after a
   // timeout. Each member calls this in a loop.
   void wait_for_flush(MemberId member, std::uint64_t seen_flush_count);
+  // Passes `flush_count` to the witnesses other than `writer`. Returns whether there is one.
+  bool announce_flush(MemberId writer, std::uint64_t flush_count);
   // Returns when each witness that is not slow, and at least one, has acknowledged `flush_count`,
   // or after the response timeout. `writer` does not count. Returns at once without a witness.
   void wait_for_acknowledgement(MemberId writer, std::uint64_t flush_count);

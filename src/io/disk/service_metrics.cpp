@@ -29,7 +29,10 @@ CommandType classify_command(ExportKind kind, bool is_write, std::uint64_t offse
   if (is_write) {
     return CommandType::write;
   }
-  return offset < kFlushOffset ? CommandType::read : CommandType::flush;
+  if (offset >= kFlushOffset) {
+    return CommandType::flush;
+  }
+  return offset < kAcknowledgementOffset ? CommandType::read : CommandType::other;
 }
 
 void ServiceMetrics::record_latency(CommandType type, Duration latency) {
