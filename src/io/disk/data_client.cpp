@@ -7,9 +7,10 @@
 // A durable write is a plain write followed by a flush. One flush covers every write that waits for
 // it, so any number of durable writes share one fdatasync and occupy no worker of the service.
 // Unless transfers are backlogged, that flush is sent together with the writes, which saves a round
-// trip.
+// trip. Small writes that wait together share one command.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <atomic>
 #include <list>
 #include <mutex>
@@ -27,7 +28,10 @@ using disk::NbdChannel;
 using disk::NbdCommand;
 
 constexpr std::size_t kMaxCommandSize = 1 << 20;
+constexpr std::size_t kMaxBatchedWriteSize = 32 << 10;
+constexpr std::size_t kMaxBatchLength = 16;
 constexpr std::size_t kMaxConcurrentFlushCount = 4;
+constexpr int kFailedBatchError = ECANCELED;  // NBD has no such error number.
 constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
 // While an operation is stalled. A large reply that the path drops has this time to precede it.
 constexpr Duration kStallProbeDelay = std::chrono::milliseconds(100);
@@ -48,7 +52,8 @@ struct Operation {
   std::shared_ptr<Flush>
       flush;  // Sent behind the last command of a durable write, until its reply.
   MonotonicTime start_time;
-  bool is_stalled = false;  // See DiskDataClient::is_stalled().
+  bool has_failed_in_batch = false;  // It is repeated alone, which gives its own status.
+  bool is_stalled = false;           // See DiskDataClient::is_stalled().
 };
 
 using OperationHandle = std::list<Operation>::iterator;
@@ -78,6 +83,11 @@ Status make_status(int error) {
   }
   return {StatusCode::io_error,
           "the disk service reports: " + std::generic_category().message(error)};
+}
+
+bool can_join_batch(OperationHandle operation) {
+  return operation->type == OperationType::write && !operation->has_failed_in_batch &&
+         operation->buffer.size() <= kMaxBatchedWriteSize;
 }
 
 bool must_retry(int error) {
@@ -196,13 +206,17 @@ class DiskDataClient::Implementation {
     }
     std::vector<OperationHandle> durable_writes;
     while (!transfer_queue_.empty() && can_start_transfer(*transfer_queue_.front())) {
-      const OperationHandle operation = transfer_queue_.front();
-      transfer_queue_.pop_front();
-      start_transfer(operation);
-      if (operation->is_durable &&
-          operation->buffer.size() - operation->transferred_size <= kMaxCommandSize) {
-        durable_writes.push_back(operation);
+      const std::vector<OperationHandle> operations = take_transfers();
+      if (operations.size() == 1) {
+        start_transfer(operations.front());
+      } else {
+        start_batch(operations);
       }
+      std::ranges::copy_if(
+          operations, std::back_inserter(durable_writes), [](OperationHandle operation) {
+            return operation->is_durable &&
+                   operation->buffer.size() - operation->transferred_size <= kMaxCommandSize;
+          });
     }
     if (!durable_writes.empty() && transfer_queue_.empty() &&
         flush_count_ < kMaxConcurrentFlushCount) {
@@ -210,6 +224,17 @@ class DiskDataClient::Implementation {
       are_writes_held_ = true;
     }
     return {&channel_};
+  }
+
+  // Returns the next operation, and the writes that share its command.
+  std::vector<OperationHandle> take_transfers() {
+    std::vector<OperationHandle> operations;
+    do {
+      operations.push_back(transfer_queue_.front());
+      transfer_queue_.pop_front();
+    } while (!transfer_queue_.empty() && operations.size() < kMaxBatchLength &&
+             can_join_batch(operations.front()) && can_join_batch(transfer_queue_.front()));
+    return operations;
   }
 
   bool can_start_transfer(const Operation& operation) const {
@@ -227,6 +252,27 @@ class DiskDataClient::Implementation {
          [this, operation, size](int error) { finish_transfer(operation, size, error); }});
   }
 
+  void start_batch(const std::vector<OperationHandle>& operations) {
+    std::vector<disk::BatchedWrite> writes;
+    writes.reserve(operations.size());
+    for (const OperationHandle& operation : operations) {
+      writes.push_back(
+          {operation->offset,
+           {reinterpret_cast<const char*>(operation->buffer.data()), operation->buffer.size()}});
+    }
+    const auto payload = std::make_shared<std::string>(encode(writes));
+    unanswered_write_count_ += operations.size();
+    const auto complete = [this, operations, payload](int error) {
+      for (const OperationHandle& operation : operations) {
+        operation->has_failed_in_batch = error != 0 && !must_retry(error);
+        finish_transfer(operation, operation->buffer.size(),
+                        operation->has_failed_in_batch ? kFailedBatchError : error);
+      }
+    };
+    channel_.submit({NbdCommand::Type::write, disk::kBatchOffset,
+                     std::as_writable_bytes(std::span(*payload)), complete});
+  }
+
   void finish_transfer(OperationHandle operation, std::size_t size, int error) {
     if (operation->type == OperationType::write && --unanswered_write_count_ == 0) {
       are_writes_held_ = false;
@@ -241,7 +287,8 @@ class DiskDataClient::Implementation {
   void advance_transfer(OperationHandle operation, std::size_t size, int error,
                         std::vector<OperationHandle>& flush_waiters) {
     record_attempt(*operation, error);
-    if (must_retry(error) || (operation->transferred_size != 0 && has_reconnected(operation))) {
+    if (must_retry(error) || error == kFailedBatchError ||
+        (operation->transferred_size != 0 && has_reconnected(operation))) {
       restart_transfer(operation);
       return;
     }

@@ -85,6 +85,15 @@ static_assert(kControlExportSize <= kFlushOffset, "a control read would wait for
 // separate from the flush, so that the writer can store its own state file meanwhile.
 inline constexpr std::uint64_t kAcknowledgementOffset = kFlushOffset / 2;
 
+// There, a write at this offset carries an encoded std::vector<BatchedWrite>. They run in order, up
+// to the first error. nbdkit wakes a worker for each command, which costs more than a small write.
+inline constexpr std::uint64_t kBatchOffset = kFlushOffset;
+
+struct BatchedWrite {
+  std::uint64_t offset = 0;
+  std::string_view bytes;
+};
+
 struct FlushReply {
   ImagePosition position;
   // The flush may be confirmed only after a read at kAcknowledgementOffset.

@@ -154,6 +154,25 @@ int DiskService::write(const ExportName& connection, std::uint64_t offset, std::
   if (is_observer(connection.member)) {
     return kFencedError;
   }
+  return offset == kBatchOffset ? write_batch(connection, bytes)
+                                : write_area(connection, offset, bytes);
+}
+
+int DiskService::write_batch(const ExportName& connection, std::string_view bytes) try {
+  for (const BatchedWrite& write : decode<std::vector<BatchedWrite>>(bytes)) {
+    if (const int error = write.offset < kFlushOffset
+                              ? write_area(connection, write.offset, write.bytes)
+                              : EINVAL) {
+      return error;
+    }
+  }
+  return 0;
+} catch (const ProtocolError&) {
+  return kMalformedRequestError;
+}
+
+int DiskService::write_area(const ExportName& connection, std::uint64_t offset,
+                            std::string_view bytes) {
   return connection.kind == ExportKind::log ? write_log(connection, offset, bytes)
                                             : write_data(connection, offset, bytes);
 }

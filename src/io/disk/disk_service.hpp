@@ -51,6 +51,8 @@ class DiskService {
   Status verify_backup(const ImagePosition& seen);
   int flush_area(const ExportName& connection);
   int read_area(const ExportName& connection, std::uint64_t offset, std::span<char> buffer);
+  int write_batch(const ExportName& connection, std::string_view bytes);
+  int write_area(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
   int write_data(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
   int write_log(const ExportName& connection, std::uint64_t offset, std::string_view bytes);
   int allocate_log_chunk(std::uint64_t index);
