@@ -41,3 +41,14 @@ A lookup for each connection, as the peers had, is not enough even on another th
 failed node may be opened only then, and a rejoin opens all of them. So one cache serves the process, and answers with
 old addresses while it refreshes them. Each user tries every address. The disk client moves the one that worked to the
 front, since a silent address costs it 0.5 to 2 s for each connection.
+
+## The assumptions, compared with their sources
+
+These were compared with the NBD specification (`doc/proto.md`) and the source of nbdkit 1.32.5 and 1.33.11.
+
+| Assumption | Finding | Change |
+|---|---|---|
+| nbdkit calls the replaced functions. | True in both, but `raw_recv` already has a `recv` variant for Windows. A switch would silently remove the input limit. | The service refuses connections unless it has seen six of them called, and the package needs the series it was built with. `close`, `gnutls_bye` and the sending functions come too late for that check, as its first version showed by refusing every connection. |
+| The greeting's flags are 3. | Wrong. A client should ignore unknown flags, and must not set `NO_ZEROES` unless the server has. | Only `FIXED_NEWSTYLE` is required and sent. |
+| The flags, `STARTTLS` and the ClientHello may precede the replies. | The specification orders them after the replies. nbdkit reads exact sizes, so it works. | Kept, and stated in the header: the early proof of the key is what protects a node from [a flood](bugs/ops-2-idle-connections.md). |
+| Only one thread at a time has deferred ciphertext. | nbdkit holds its write lock around each reply. No GnuTLS contract says that a receive sends nothing. | One queue for each session orders all output. With two senders, the earlier code corrupted the stream in its first run. |

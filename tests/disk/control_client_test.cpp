@@ -78,6 +78,23 @@ TEST_F(ControlClientTest, KeepsRecordAndFenceAcrossRestart) {
   EXPECT_EQ(client_.write_heartbeat(make_member_id(1, 6)), ControlOutcome::ok);
 }
 
+TEST_F(ControlClientTest, MemberReachesRestartedServiceWithoutRequest) {
+  const auto positions = std::make_shared<PositionTracker>();
+  DiskControlClient client(config_, positions);
+  client.submit_request({.operation = Operation::write_heartbeat, .issuer = kSurvivor},
+                        [](const ControlReply&) {});
+  std::uint64_t run_id = 0;
+  for (int round = 0; round < 3; ++round) {
+    for (int count = 0; positions->get_connected_run_id() == run_id; ++count) {
+      ASSERT_LT(count, 60'000) << "the client did not connect in round " << round;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    run_id = positions->get_connected_run_id();
+    kill_service();
+    start_service();
+  }
+}
+
 TEST_F(ControlClientTest, ReportsPausedServiceAsUnavailable) {
   config_.timing = {};
   TestControlClient client(config_);

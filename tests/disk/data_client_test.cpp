@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "disk/flush_witnesses.hpp"
 #include "disk/image_metadata.hpp"
 #include "testing/holding_proxy.hpp"
 #include "testing/service_fixture.hpp"
@@ -150,6 +151,49 @@ TEST_F(DataClientTest, ReportsFullDiskWhileMembershipWorks) {
   EXPECT_EQ(control_.run_request(ControlOperation::swap_record, {.bytes = "record"}).outcome,
             ControlOutcome::ok);
   EXPECT_FALSE(can_access_after_fence());
+}
+
+// The writes wait for the connection, and so share commands.
+TEST_F(DataClientTest, GivesEachBatchedWriteItsOwnStatus) {
+  constexpr std::uint64_t kWritableSize = 1 << 20;
+  constexpr std::size_t kWriteCount = 400;
+  const rlimit limit{kDataOffset + kWritableSize, kDataOffset + kWritableSize};
+  ASSERT_EQ(::prlimit(get_service().get_pid(), RLIMIT_FSIZE, &limit, nullptr), 0);
+  pause_service();
+  std::string expected;
+  std::vector<std::future<Status>> results;
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    const bool is_writable = index % 37 != 5;
+    results.push_back(
+        client_.start_write(is_writable ? index : kWritableSize, "w", index % 2 == 0));
+    expected += is_writable ? 'w' : '\0';
+  }
+  get_service().send_signal(SIGCONT);
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    EXPECT_EQ(wait_for_value(std::move(results[index])).get_code(),
+              expected[index] == 'w' ? StatusCode::ok : StatusCode::io_error)
+        << "index=" << index;
+  }
+  EXPECT_EQ(client_.read_text(0, kWriteCount), expected);
+}
+
+// A witness stays one for 250 ms after its last answer, which a busy host may exceed.
+TEST_F(DataClientTest, DurableWriteWaitsForWitness) {
+  HoldingProxy proxy(config_.disk.address.port);
+  ClusterConfig proxied_config = config_;
+  proxied_config.disk.address = proxy.get_address();
+  TestControlClient witness(proxied_config);
+  Duration write_duration{};
+  for (int count = 0; count < 20 && write_duration < FlushWitnesses::kDefaultResponseTimeout;
+       ++count) {
+    proxy.release_connections();
+    ASSERT_EQ(witness.write_heartbeat(kSurvivor), ControlOutcome::ok);
+    proxy.hold_connections();
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    ASSERT_EQ(client_.write_text(0, "sold"), StatusCode::ok);
+    write_duration = std::chrono::steady_clock::now() - start_time;
+  }
+  EXPECT_GE(write_duration, FlushWitnesses::kDefaultResponseTimeout);
 }
 
 TEST_F(DataClientTest, NeverWritesToReplacedImage) {

@@ -151,13 +151,16 @@ class DiskControlClient::Implementation {
     }
   }
 
-  // Each read acknowledges the result of the previous one. An error ends the loop.
+  // Each read acknowledges the result of the previous one. The loop outlasts a connection, so a
+  // member learns of a restarted service and its size at once, whatever its renewal interval.
   void witness_flushes(ControlConnection& connection) {
     const auto buffer = std::make_shared<std::string>(sizeof(disk::ImagePosition), '\0');
     const auto complete = [this, &connection, buffer](int error) {
       connection.is_witness = false;
       if (error == 0) {
         positions_->record_position(decode<disk::ImagePosition>(*buffer));
+      }
+      if (error == 0 || error == disk::kDisconnectedError) {
         witness_flushes(connection);
       }
     };
