@@ -292,15 +292,16 @@ def test_prefetch_of_a_departed_node_may_not_conflict(tmp_path, ending):
 @pytest.mark.parametrize("logging_node, second, is_violation",
                          [(0, 15, False), (1, 15, True), (0, 9, True), (0, 21, True)])
 @pytest.mark.parametrize("has_cause", [False, True])
-def test_queued_request_is_refused_only_in_a_logged_period(tmp_path, logging_node, second,
-                                                           is_violation, has_cause):
+def test_only_an_unqueued_request_is_refused_in_a_logged_period(tmp_path, logging_node, second,
+                                                                is_violation, has_cause):
     (tmp_path / f"host-{logging_node}.log").write_text("".join(
         f"1970-01-01T00:00:{time}.000000Z warning interlock node {logging_node}: "
         f"thrashing period {change}\n" for time, change in [(10, "began"), (20, "ended")]))
     submit = second * 1_000_000
     record = (f"thrashing_refusal {submit + 9} {submit} row" if has_cause else
               format_request(submit + 9, 1, "EX", submit, queued=submit + 1, outcome="retryable"))
-    assert ("refusal_in_period" in check_histories(tmp_path, [[record]])) == is_violation
+    violations = check_histories(tmp_path, [[record]])
+    assert ("refusal_in_period" in violations) == (is_violation or not has_cause)
 
 
 def test_disk_outage_excuses_no_late_grant(tmp_path):

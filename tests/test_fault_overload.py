@@ -23,6 +23,8 @@ NO_DEMOTION = "[policy]\nis_demotion_enabled = false\n"
 # An unbounded queue of this many requests would take several times MAX_GROWTH.
 REFUSAL_COUNT = 1_000_000
 MAX_GROWTH = 16 << 20
+# Seconds. A failure must last 7.5 s before any request expires.
+SHORT_OVERLOAD_TIME = 3
 # The resolver runs at most 8 rounds at once, and a graph of 40,000 waits takes up to 25 MiB.
 MAX_GRAPH_SIZE = 8 * 25 << 20
 
@@ -108,3 +110,25 @@ def test_excess_requests_are_refused_in_bounded_memory_and_nobody_is_evicted(
         with CounterLoad(cluster) as load:
             load.verify(cluster.node_ids)
         assert cluster.get_incarnations(cluster.node_ids) == incarnations
+
+
+@pytest.mark.release_only
+def test_overload_shorter_than_the_wait_bound_loses_no_queued_request():
+    """The flood ends after a fixed time, so no request may expire, however slow the host is."""
+    with start_fault_cluster(3, FAULT_TIMING + SMALL_LIMITS) as cluster:
+        resource = create_queued_resources(cluster, MASTER_ID, FLOODED_IDS)[-1]
+        blocker = acquire_lock(cluster, MASTER_ID, NAME, "EX")
+        with flood_nodes(cluster, ["LOCK", NAME, "EX", "ASYNC"]):
+            wait_until(lambda: all(cluster.get_info(node_id)["retryable_count"] > 0
+                                   for node_id in FLOODED_IDS), "each flooded node refuses")
+            end_time = time.monotonic() + SHORT_OVERLOAD_TIME
+            while time.monotonic() < end_time:
+                cluster.pause_node(MASTER_ID)
+                time.sleep(0.09)
+                cluster.resume_node(MASTER_ID)
+                time.sleep(0.01)
+
+        assert blocker.client.run_command("UNLOCKALL") == 1
+        prober = cluster.connect(MASTER_ID)
+        wait_until(lambda: prober.can_lock(NAME), "the requests of the flood are gone")
+        resource.verify()

@@ -1,11 +1,10 @@
 """A thrashing period, as socket clients, the Python client and operators see it."""
 
 import interlock
-import pytest
 
 from support.cluster import TOLERANT_TIMING
 from support.operator_commands import connect_session, get_report
-from support.waiting import TIMEOUT, wait_until
+from support.waiting import wait_until
 
 CHAIN_LENGTH = 40
 
@@ -21,32 +20,55 @@ def test_period_names_its_cause_and_its_deadlock(create_cluster):
     chain = [connect_session(cluster, 0, "chain") for _ in range(CHAIN_LENGTH)]
     for index, session in enumerate(chain):
         session.acquire_lock(f"row/{index + 1}", "EX")
-    chain[0].send_command("LOCK", "row/0", "EX")
+    partner.acquire_lock("fare", "EX")
     chain[1].run_command("CLIENT", "CAUSES")
-    lock_ids = {index: chain[index].queue_lock(f"row/{index}", "EX")
-                for index in range(1, CHAIN_LENGTH)}
+    for index, session in enumerate(chain):
+        session.queue_lock(f"row/{index}", "EX")
 
     def close_cycle():
         head.run_command("LOCK", "partner", "EX")
-        return head.get_info()["thrashing_period_count"] == 1
+        return head.get_info()["thrashing_refusal_count"] == 1
+
+    def wait_for_refusal(session):
+        """A master's confirmation that `session` blocks a request can be late on a busy host."""
+        def request_fare():
+            lock_id = session.run_command("LOCK", "fare", "EX", "ASYNC")
+            if (outcome := session.read_outcome())[0] == "failed":
+                return [outcome[0], *outcome[2:]]
+            session.run_command("CANCEL", lock_id)
+            session.read_outcome()
+            return None
+
+        return wait_until(request_fare, "a blocking transaction is refused")
+
+    def request_fare_synchronously():
+        reply = chain[0].run_command("LOCK", "fare", "EX", "TIMEOUT", 50)
+        return reply.code != "TIMEOUT" and reply
+
+    def request_fare_in_python():
+        try:
+            transaction.acquire("fare", interlock.Mode.EX, timeout=0.05)
+        except interlock.LockTimeoutError:
+            return None
+        except interlock.TryAgainError as error:
+            return error
 
     with interlock.Client(cluster.get_socket_file(0)) as client:
         with client.begin_transaction() as transaction:
             transaction.acquire("python", interlock.Mode.EX)
             chain[-1].queue_lock("python", "EX")
-            request = transaction.request_lock("row/1", interlock.Mode.EX)
+            transaction.request_lock("row/1", interlock.Mode.EX)
             wait_until(close_cycle, "a thrashing period begins")
-            with pytest.raises(interlock.TryAgainError) as refusal:
-                request.wait_for_grant(TIMEOUT)
-            assert refusal.value.cause == "thrashing"
+            assert wait_until(request_fare_in_python, "a refusal").cause == "thrashing"
         with client.begin_transaction(victim_cost=1) as transaction:
             assert len(transaction.id) == 32
             transaction.acquire("unrelated", interlock.Mode.EX)
 
-    reply = chain[0].read_reply()
+    reply = wait_until(request_fare_synchronously, "a refusal")
     assert reply.code == "TRYAGAIN" and reply.message.startswith("thrashing: ")
-    assert chain[1].read_outcome() == ("failed", lock_ids[1], "TRYAGAIN", "thrashing")
-    assert chain[2].read_outcome() == ("failed", lock_ids[2], "TRYAGAIN")
+    assert wait_for_refusal(chain[1]) == ["failed", "TRYAGAIN", "thrashing"]
+    assert wait_for_refusal(chain[2]) == ["failed", "TRYAGAIN"]
+    assert head.get_info()["thrashing_refusal_count"] == 5  # No queued request is among them.
     victim = f'victim transaction={head.transaction} label="head" name="partner"'
     assert any(warning["code"] == "thrashing" and victim in warning["message"]
                for warning in get_report(cluster, "status")["warnings"])

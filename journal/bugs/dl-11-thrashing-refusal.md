@@ -1,4 +1,4 @@
-# DL-11: a thrashing period ends deadlocks with `retryable` (open)
+# DL-11: a thrashing period ends deadlocks with `retryable`
 
 **Found by** an independent model's review of the manual and the journal. In `deadlock/thrashing_refuses_closed_cycle.py`, a cycle of 40
 lost all its requests, 39 of them to `retryable`.
@@ -35,3 +35,38 @@ in thousands and two runs each:
 
 **It was also incomplete,** by reading the code. A cycle that closes between a round's reports and its notices can lose requests that were chained
 before. And a round traces only some cycles of a dense component, so the survivors of the others can be refused later.
+
+## The fix: refuse a wait before it begins
+
+The attempt asked which queued requests are on no cycle. No node can know that, since a cycle may close while the answer is in flight. But a request that is never
+queued is on none. So the wait-depth limit now acts on new requests: while many transactions are chained, one that blocks another sends its request as a try-lock,
+and a conflict gives `retryable`. It needs no message from the resolver.
+
+No cycle can close meanwhile, since the closing request always belongs to a transaction that blocks another. The existing cycles lose one victim each.
+Then the chains dissolve from their heads: each transaction that gets its lock either commits or is refused, and frees the next.
+
+**Wrong guess: that the chains must be cut in the middle to dissolve in time.** In virtual time, every test of `thrashing_test.cpp` passes with its old limits.
+A stall of 8,000 sessions ends within 250 ms of the period's start, after about 3,100 refusals.
+
+| Variant, in `RecoversWithZipfRowsAndDoesNotRelapse` | Commits in the period's first 250 ms | Refusals in its first second |
+|---|--:|--:|
+| The limit begins after 20 ms of many chained transactions (chosen) | 1,358 | 582 |
+| It begins at once | 3,627 | 569 |
+| It lasts 1 or 100 ms longer instead of 20 | 1,358 | 582 |
+| It applies to every transaction that holds a lock | 1,356 | 1,236, and the test fails |
+
+The last variant also never finished `RecoversFromBurstWithImmediateRetries`. The 20 ms let a burst of requests reach the queues as a whole, so that a cycle in it is seen as one.
+
+Three real nodes on four CPUs, built with `-O1`, old and new alternately, in thousands. No run had a violation. The time sufficed for two runs, and one of the last case.
+
+| Case | Commits before | After | Refusals before | After |
+|---|---|---|---|---|
+| `thrashing`, 20,000 sessions, 15,000 rows: 5 s at 112,000 requests/s, with a pause of 0.7 s | 166, 165 | 160, 154 | 20, 21 | 26, 32 |
+| The same for 4 s at 900,000, without a pause | 1,113, 1,001 | 1,085, 1,123 | 87, 199 | 115, 77 |
+| `ticketing` on 1,000 seats, whose deadlocks are conversions, with a pause of 0.6 s | 93 | 110 | 141 | 95 |
+
+**Cost.** The recovery from the pause loses 5% more of that run's commits, and refuses 40% more. On the hot train 27,000 requests became victims instead of 79, as they were on cycles.
+Outside a period, a request costs one comparison. A request that would close a cycle while the limit applies gets `retryable`, without a `queued` event.
+
+**Tests.** That script, `CycleInPeriodLosesOneRequestToDeadlockError` and `RefusesEachBlockingTransactionOnceAndNoQueuedRequest`. The simulator, `interlock-check`
+and the audit now reject every refusal of a queued request for thrashing.

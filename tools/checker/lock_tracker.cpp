@@ -155,6 +155,10 @@ void LockTracker::apply_outcome(const Record& record, TrackedLock& lock) {
   if (!is_grant && record.status == StatusCode::ok) {
     throw history::HistoryError(survey_.path, "a `failed` record has the status ok");
   }
+  if (!is_grant && record.is_thrashing_refusal && lock.request_state == RequestState::queued) {
+    report_violation(Promise::deadlock, record.time, record.lock, lock.name,
+                     "was refused for thrashing although it was queued");
+  }
   check_answer_delay(record.time, record.lock, lock);
   LockEvent event = make_event(LockEventType::request_ended, record.time, record.lock, lock);
   event.status = is_grant ? StatusCode::ok : record.status;

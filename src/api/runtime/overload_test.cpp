@@ -93,13 +93,14 @@ class ThrashingPeriodTest : public JoinedClusterFixture {
                                        {}, nullptr));
       }
     }
-    ASSERT_TRUE(wait_until([this] {
-      static_cast<void>(transactions_[0].acquire("1", Mode::EX, {.timeout = 200ms}));
+    skip_to_event(*queue_, EventType::queued);  // A thread that polls never blocks for admission.
+    Status refusal;
+    ASSERT_TRUE(wait_until([&] {
+      refusal = transactions_[0].acquire("1", Mode::EX, {.timeout = 200ms}).get_status();
       return nodes_[0].get_statistics().thrashing_refusal_count != 0;
     }));
-    const Event refusal = skip_to_event(*queue_, EventType::failed);
-    EXPECT_EQ(refusal.status, StatusCode::retryable);
-    EXPECT_EQ(refusal.retry_cause, RetryCause::thrashing);
+    EXPECT_EQ(refusal.get_code(), StatusCode::retryable);
+    EXPECT_EQ(refusal.get_retry_cause(), RetryCause::thrashing);
   }
 
   void request_admissions(int count) {

@@ -236,6 +236,35 @@ TEST(DeadlockPropertyTest, EachVictimIsTheCheapestOnACycleThatTheOtherCancelsLea
   });
 }
 
+// The invariant of the selector, over all the rounds that a deadlock needs.
+TEST(DeadlockPropertyTest, EachVictimBreaksACycleThatHasNoVictimOfAnyRound) {
+  check_property([](Scenario scenario) {
+    // The cancel of a conversion that gives up its mode adds edges, and so can close new cycles.
+    for (LockSpec& lock : scenario) {
+      if (lock.held_mode && lock.requested_mode) {
+        const Mode mode = combine_modes(*lock.held_mode, *lock.requested_mode);
+        lock.requested_mode = mode != lock.held_mode ? std::optional(mode) : std::nullopt;
+      }
+    }
+    std::map<std::size_t, Scenario> states;  // By victim: the locks at the start of its round.
+    IndexSet victims;
+    for (auto cycles = Analysis(scenario).select_cycles(); !cycles.empty();
+         cycles = Analysis(scenario).select_cycles()) {
+      for (const auto& cycle : cycles) {
+        states[cycle.front()] = scenario;
+        victims.insert(cycle.front());
+      }
+      scenario = cancel_victims(scenario, cycles);
+    }
+    RC_ASSERT(list_requests_on_cycles(scenario).empty());
+    for (const auto& [victim, state] : states) {
+      IndexSet other_victims = victims;
+      other_victims.erase(victim);
+      RC_ASSERT(list_requests_on_cycles(state, other_victims).contains(victim));
+    }
+  });
+}
+
 TEST(DeadlockPropertyTest, VictimsBreakEveryCycleIfEachTransactionHasOneRequest) {
   check_property([](Scenario scenario) {
     keep_one_request_per_transaction(scenario);

@@ -1,7 +1,8 @@
 // Selects the requests to cancel in one WaitForGraph.
 //
-// Each victim has a cycle that contains no other victim and no lower victim cost. The victims break
-// every cycle, except some that depend on the requested mode of another request.
+// Invariant: each victim breaks a cycle that no other victim breaks, and that has no lower victim
+// cost. The victims break every cycle, except some that depend on the requested mode of another
+// request.
 //
 // A strongly connected component loses one request if one lies on all its cycles.
 // Other components are left to BulkSelector. Both prefer the lowest victim cost, then

@@ -17,6 +17,9 @@ constexpr Duration kPollInterval = 1ms;
 // A blocking notice or a BlockingProbeReply counts for this long, since its request may have ended.
 constexpr Duration kBlockingLifetime = 100ms;
 constexpr Duration kProbeInterval = 25ms;  // For each transaction.
+// Waits are limited once many transactions have been chained for this long, and until as long
+// after. A poll sees only one slice of the waits, so shorter gaps do not count.
+constexpr Duration kCongestionTime = 20ms;
 // Below this priority, a transaction soon meets no conflict by chance. See compute_priority().
 constexpr std::uint64_t kMinExemptPriority = 64;
 // An admitted transaction counts as running until it ends, waits for a lock, or is this old.
@@ -76,10 +79,11 @@ void Admission::run_timers() {
     period_.reset();
     running_.clear();
     probes_.clear();
+    wait_limit_end_time_ = MonotonicTime::min();
     retry_limiter_.end_period();
   }
   if (period_) {
-    refuse_chained_waits();
+    update_wait_limit();
     update_running_transactions();
   }
   if (!retry_backlog_.empty()) {  // So that first attempts starve no retry.
@@ -90,7 +94,8 @@ void Admission::run_timers() {
   retry_limiter_.run_poll([this](LockId id) {
     if (const PoolIndex lock = table_.find_lock(id);
         lock != 0 && !completer_.finish_cancellation(lock)) {
-      report_refusal(lock);
+      table_.get_request(lock).is_refused_for_thrashing = true;
+      completer_.fail_request(lock, StatusCode::retryable);
     }
   });
   poll_time_ = period_ || has_backlog() || retry_limiter_.has_backlog()
@@ -98,7 +103,7 @@ void Admission::run_timers() {
                    : kNever;
 }
 
-bool Admission::is_chained(PoolIndex transaction) const {
+bool Admission::has_blocked(PoolIndex transaction) const {
   return table_.get_wait_index().find_strong_blocking_lock(transactions_[transaction].id) != 0;
 }
 
@@ -137,8 +142,7 @@ std::vector<PoolIndex> Admission::list_chained_waits() {
   for (std::uint32_t count = 0; count < context_.slice_size && wait != waits.end();
        ++count, ++wait) {
     const PoolIndex transaction = table_[*wait].transaction;
-    if (transaction != 0 && !transactions_[transaction].is_refused && !table_.is_cancelled(*wait) &&
-        is_chained(transaction)) {
+    if (transaction != 0 && !table_.is_cancelled(*wait) && has_blocked(transaction)) {
       locks.push_back(*wait);
     }
   }
@@ -146,7 +150,7 @@ std::vector<PoolIndex> Admission::list_chained_waits() {
   return locks;
 }
 
-void Admission::refuse_chained_waits() {
+void Admission::update_wait_limit() {
   std::vector<PoolIndex> locks = list_chained_waits();
   const auto are_few = [&] {
     return locks.size() * std::popcount(context_.view.nodes) < deadlock::kThrashingChainedCount;
@@ -158,27 +162,48 @@ void Admission::refuse_chained_waits() {
   if (are_few()) {
     return;
   }
-  const auto get_transaction = [this](PoolIndex lock) -> TransactionRecord& {
-    return transactions_[table_[lock].transaction];
+  const auto get_priority = [this](PoolIndex lock) {
+    return compute_priority(transactions_[table_[lock].transaction]);
   };
-  const TransactionRecord& highest = get_transaction(std::ranges::max(
-      locks, {}, [&](PoolIndex lock) { return compute_priority(get_transaction(lock)); }));
-  const TransactionRecord* const exempt =
-      compute_priority(highest) >= kMinExemptPriority ? &highest : nullptr;
-  for (const PoolIndex lock : locks) {
-    if (TransactionRecord& transaction = get_transaction(lock);
-        &transaction != exempt && !std::exchange(transaction.is_refused, true)) {
-      record_refusal(transaction);
-      report_refusal(lock);
-    }
+  highest_priority_ = get_priority(std::ranges::max(locks, {}, get_priority));
+  if (context_.now > std::exchange(congestion_end_time_, context_.now + kCongestionTime)) {
+    congestion_start_time_ = context_.now;
   }
-  if (has_backlog()) {
-    period_end_time_ = context_.now + kPeriodLength;
+  if (context_.now - congestion_start_time_ >= kCongestionTime) {
+    wait_limit_end_time_ = congestion_end_time_;
   }
 }
 
-void Admission::record_refusal(const TransactionRecord& transaction) {
+// The holders get their notices, since they may release a cached lock only then.
+[[gnu::noinline]] void Admission::limit_wait_of_blocking_transaction(PoolIndex lock) {
+  const PoolIndex index = table_[lock].transaction;
+  RequestRecord& request = table_.get_request(lock);
+  if (index == 0 || request.request.has_flag(kNoWait | kFailIfRetained) ||
+      transactions_[index].is_refused || !has_blocked(index) ||
+      context_.now - transactions_[index].blocking_time >= kBlockingLifetime) {
+    return;
+  }
+  if (const std::uint64_t priority = compute_priority(transactions_[index]);
+      priority >= kMinExemptPriority && priority > highest_priority_) {
+    highest_priority_ = priority;
+    return;
+  }
+  request.request.flags |= kNoWait | kNotifyBlockers;
+  request.has_wait_limit = true;
+}
+
+void Admission::record_refusal(PoolIndex refused_lock) {
+  table_.get_request(refused_lock).is_refused_for_thrashing = true;
+  const PoolIndex index = table_[refused_lock].transaction;
+  if (index == 0 || !period_) {
+    return;
+  }
+  TransactionRecord& transaction = transactions_[index];
+  transaction.is_refused = true;
   running_limit_ -= 1;
+  if (has_backlog()) {
+    period_end_time_ = context_.now + kPeriodLength;
+  }
   PoolIndex lock = transaction.has_requested_admission ? 0 : transaction.granted_locks.get_front();
   for (std::uint64_t count = 0; lock != 0 && count < kMinExemptPriority; ++count) {
     if (table_[lock].has_blocked && table_[lock].held_mode >= Mode::PR) {
@@ -186,11 +211,6 @@ void Admission::record_refusal(const TransactionRecord& transaction) {
     }
     lock = transaction.granted_locks.get_next(table_.get_locks(), lock);
   }
-}
-
-void Admission::report_refusal(PoolIndex lock) {
-  table_.get_request(lock).is_refused_for_thrashing = true;
-  completer_.fail_request(lock, StatusCode::retryable);
 }
 
 void Admission::update_running_transactions() {

@@ -11,10 +11,10 @@
 namespace interlock {
 
 // Does nothing outside a *thrashing period*, which begins once ThrashingNotices have kept arriving.
-// During one, it refuses the requests of all but a few chained transactions, and admits
-// transactions while fewer than a limit run. Each refusal lowers that limit, and
-// each other end raises it. It polls the tables, so requests and releases have no cost from it.
-// Not thread-safe.
+// During one, while many transactions are chained, a transaction that blocks another is refused
+// instead of queued. A queued request is never refused, so a cycle ends only with `deadlock`.
+// It also admits transactions while fewer than a limit run. Each refusal lowers that limit, and
+// each other end raises it. Not thread-safe.
 class Admission {
  public:
   Admission(NodeContext& context, const RequesterLimits& limits, LockTable& table,
@@ -29,9 +29,14 @@ class Admission {
   // Returns whether the unsent request of `lock` is refused. See RetryLimiter.
   bool try_refuse_retry(PoolIndex lock, const HashedName& name);
 
-  // For the unsent request of `lock`, and for the conflict of one that has_wait_limit.
-  void limit_wait(PoolIndex /*lock*/) {}
-  void record_refusal(PoolIndex /*lock*/) {}
+  // Makes the unsent request of `lock` a try-lock if its transaction must not wait.
+  void limit_wait(PoolIndex lock) {
+    if (context_.now < wait_limit_end_time_) [[unlikely]] {
+      limit_wait_of_blocking_transaction(lock);
+    }
+  }
+  // The master has found a conflict for such a request. The caller ends it with `retryable`.
+  void record_refusal(PoolIndex lock);
 
   MonotonicTime get_next_deadline() const { return poll_time_; }
   void run_timers();
@@ -50,14 +55,14 @@ class Admission {
     MonotonicTime next_send_time = MonotonicTime::min();
   };
 
-  bool is_chained(PoolIndex transaction) const;
+  // Whether a lock of `transaction` in PR, PW or EX has had a blocking notice.
+  bool has_blocked(PoolIndex transaction) const;
   // Returns whether `transaction` has recently blocked a request. Asks a master before that
   // expires.
   bool confirm_blocking(PoolIndex transaction);
   std::vector<PoolIndex> list_chained_waits();
-  void refuse_chained_waits();
-  void record_refusal(const TransactionRecord& transaction);
-  void report_refusal(PoolIndex lock);
+  void update_wait_limit();
+  void limit_wait_of_blocking_transaction(PoolIndex lock);
   void update_running_transactions();
   bool has_backlog() const { return !backlog_.empty() || !retry_backlog_.empty(); }
   void admit_transactions();
@@ -74,6 +79,11 @@ class Admission {
   MonotonicTime period_end_time_;
   MonotonicTime poll_time_ = kNever;
   PoolIndex scan_cursor_ = 0;
+  // The latest interval in which many transactions were chained.
+  MonotonicTime congestion_start_time_;
+  MonotonicTime congestion_end_time_ = MonotonicTime::min();
+  MonotonicTime wait_limit_end_time_ = MonotonicTime::min();
+  std::uint64_t highest_priority_ = 0;  // Of the chained transactions.
   std::deque<WaitingTransaction> backlog_;
   // Those with a victim cost. They are probably retries, and so not unrelated to the thrashing.
   std::deque<WaitingTransaction> retry_backlog_;

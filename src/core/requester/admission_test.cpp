@@ -23,10 +23,6 @@ class AdmissionTest : public testing::Test {
       chain_.push_back(&cluster_.begin_transaction(0));
       cluster_.acquire_lock(*chain_.back(), fmt::format("row/{}", index + 1), Mode::EX);
     }
-    queue_chain();
-  }
-  void queue_chain() {
-    waits_.clear();
     for (ClientTransaction* transaction : chain_) {
       waits_.push_back(
           &cluster_.queue_lock(*transaction, fmt::format("row/{}", waits_.size()), Mode::EX));
@@ -38,6 +34,19 @@ class AdmissionTest : public testing::Test {
                 StatusCode::deadlock);
       cluster_.run_for(interval);
     }
+  }
+  // Node 1 then holds "fare".
+  void begin_period() {
+    cluster_.acquire_lock(cluster_.begin_transaction(1), "fare", Mode::EX);
+    close_cycles(11);
+    ASSERT_TRUE(cluster_.get_engine(0).get_thrashing_period());
+  }
+  // Returns whether a request for "fare" is queued. Otherwise it has been refused.
+  bool try_queue_request(ClientTransaction& transaction) {
+    const ClientLock& lock = cluster_.request_lock(transaction, "fare", Mode::PR);
+    cluster_.run_for(2ms);
+    EXPECT_TRUE(lock.is_queued() || lock.outcome == StatusCode::retryable);
+    return lock.is_queued();
   }
   Statistics get_statistics() { return cluster_.get_engine(0).get_statistics(); }
 
@@ -61,40 +70,52 @@ TEST_F(AdmissionTest, DeadlocksThatBlockFewTransactionsBeginNoPeriod) {
   EXPECT_EQ(get_statistics().thrashing_period_count, 0);
 }
 
-TEST_F(AdmissionTest, RefusesEachChainedTransactionOnce) {
+TEST_F(AdmissionTest, RefusesEachBlockingTransactionOnceAndNoQueuedRequest) {
   create_chain(kChainLength);
-  close_cycles(11);
+  begin_period();
   EXPECT_EQ(cluster_.get_engine(1).get_thrashing_period().value_or(ThrashingPeriod()).notice.name,
             "partner");
-  EXPECT_EQ(get_statistics().thrashing_refusal_count, kChainLength - 1);
-  EXPECT_TRUE(waits_.back()->is_queued());  // It blocks nobody.
-
-  chain_.pop_back();
-  queue_chain();
+  for (ClientTransaction* transaction : chain_) {
+    cluster_.acquire_lock(*transaction, "free", Mode::CR);
+    EXPECT_EQ(try_queue_request(*transaction), transaction == chain_.back());  // It blocks nobody.
+    EXPECT_TRUE(try_queue_request(*transaction));
+  }
   cluster_.run_for(11s);
+  EXPECT_TRUE(std::ranges::all_of(waits_, &ClientLock::is_queued));
+  EXPECT_EQ(get_statistics().thrashing_refusal_count, kChainLength - 1);
   EXPECT_EQ(get_statistics().retryable_count, kChainLength - 1);
   EXPECT_FALSE(cluster_.get_engine(0).get_thrashing_period());
 }
 
-TEST_F(AdmissionTest, RefusesNoTransactionWhoseWaiterHasTimedOut) {
-  std::vector<ClientTransaction*> unchained;
-  ClientTransaction& holder = cluster_.begin_transaction(1);
-  cluster_.acquire_lock(holder, "fare", Mode::EX);
-  for (int index = 0; index < kChainLength; ++index) {
-    const std::string name = fmt::format("seat/{}", index);
-    unchained.push_back(&cluster_.begin_transaction(0));
-    cluster_.acquire_lock(*unchained.back(), name, Mode::EX);
-    ASSERT_EQ(
-        cluster_.wait_for_outcome(cluster_.request_lock(holder, name, Mode::PR, {.timeout = 5ms})),
-        StatusCode::timeout);
-  }
+TEST_F(AdmissionTest, CycleInPeriodLosesOneRequestToDeadlockError) {
   create_chain(kChainLength);
-  close_cycles(11);
-  for (ClientTransaction* transaction : unchained) {
-    cluster_.request_lock(*transaction, "fare", Mode::PR);
+  begin_period();
+  for (ClientLock* wait : waits_) {
+    cluster_.get_client().cancel_request(*wait);
   }
+  cluster_.run_for(200ms);
+  const std::uint64_t deadlock_count = get_statistics().deadlock_count;
+  for (int index = 0; index < kChainLength; ++index) {
+    cluster_.request_lock(*chain_[index], fmt::format("row/{}", (index + 1) % kChainLength + 1),
+                          Mode::EX);
+  }
+  cluster_.run_for(2s);
+  EXPECT_EQ(get_statistics().deadlock_count, deadlock_count + 1);
+  EXPECT_EQ(get_statistics().retryable_count, 0);
+}
+
+TEST_F(AdmissionTest, RefusesNoTransactionWhoseWaiterHasTimedOut) {
+  ClientTransaction& unchained = cluster_.begin_transaction(0);
+  cluster_.acquire_lock(unchained, "seat", Mode::EX);
+  ASSERT_EQ(cluster_.wait_for_outcome(cluster_.request_lock(cluster_.begin_transaction(1), "seat",
+                                                            Mode::PR, {.timeout = 5ms})),
+            StatusCode::timeout);
+  create_chain(kChainLength);
+  begin_period();
+  EXPECT_TRUE(try_queue_request(unchained));
+  EXPECT_FALSE(try_queue_request(*chain_[0]));
   cluster_.run_for(1s);
-  EXPECT_EQ(get_statistics().thrashing_refusal_count, kChainLength - 1);
+  EXPECT_EQ(get_statistics().thrashing_refusal_count, 1);
 }
 
 TEST_F(AdmissionTest, ExemptsLargeTransaction) {
@@ -102,19 +123,19 @@ TEST_F(AdmissionTest, ExemptsLargeTransaction) {
   for (int index = 0; index < 64; ++index) {
     cluster_.acquire_lock(*chain_[5], fmt::format("batch/{}", index), Mode::EX);
   }
-  close_cycles(11);
-  EXPECT_TRUE(waits_[5]->is_queued());
-  EXPECT_EQ(get_statistics().thrashing_refusal_count, kChainLength - 2);
+  begin_period();
+  EXPECT_FALSE(try_queue_request(*chain_[4]));
+  EXPECT_TRUE(try_queue_request(*chain_[5]));
 }
 
 TEST_F(AdmissionTest, ExemptsOnlyTheTransactionWithTheMostRetries) {
   create_chain(kChainLength);
   for (const ClientTransaction* transaction : chain_) {
-    cluster_.get_client().describe_transaction(*transaction, transaction == chain_[7] ? 101 : 100);
+    cluster_.get_client().describe_transaction(*transaction, transaction == chain_[7] ? 200 : 100);
   }
-  close_cycles(11);
-  EXPECT_TRUE(waits_[7]->is_queued());
-  EXPECT_EQ(get_statistics().thrashing_refusal_count, kChainLength - 2);
+  begin_period();
+  EXPECT_FALSE(try_queue_request(*chain_[6]));
+  EXPECT_TRUE(try_queue_request(*chain_[7]));
 }
 
 }  // namespace

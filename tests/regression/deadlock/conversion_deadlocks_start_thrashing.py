@@ -1,10 +1,11 @@
-# case: DL-14 @race
+# case: DL-11 @race
+# case: DL-14 --period @race
 """Conversion deadlocks on one seat start a thrashing period, which refuses waiters on no cycle.
 
 Every transaction locks its seats in ascending order. Two PR holders of the last seat convert to EX,
 and the victim retries, while 40 transactions with a contended seat each wait for that one.
 
---control leaves the victim's conversions out.
+--period checks that no period begins. --control leaves the victim's conversions out.
 """
 
 import sys
@@ -31,6 +32,9 @@ def reproduce() -> tuple[bool, str]:
             if "--control" not in sys.argv:
                 assert victim.execute("CONVERT", lock_id, "EX") != "OK"
             time.sleep(0.01)
+        if "--period" in sys.argv:
+            has_period = "thrashing" in cluster.run_operator_command("status").stdout
+            return has_period, f"expected no thrashing period; actual has_period={has_period}"
         refused_count = sum(
             str(waiter.read_reply(0.01)).startswith("TRYAGAIN") for waiter in waiters
         )

@@ -8,7 +8,8 @@ The resolver is paused meanwhile, so that all cycles exist together.
 
 By default, a ring of three overlaps with two pairs.
 --readers: two writers wait for each other, and each is on cycles with two readers.
---triangle: each of three transactions waits for the other two.
+--triangle: each of three transactions waits for the other two. No set of victims then has one on
+each cycle, so each must have a cycle without another.
 --control: the first cycle is left out.
 """
 
@@ -48,6 +49,8 @@ def reproduce() -> tuple[bool, str]:
                 if push[-1] == "DEADLOCK":
                     victims.add(index)
     victim_counts = [len(victims.intersection(cycle)) for cycle in cycles]
+    if "--triangle" in sys.argv:
+        return sorted(victim_counts) != [1, 1, 2], f"victims per cycle: {victim_counts}"
     return set(victim_counts) != {1}, f"victims per cycle: expected 1, actual {victim_counts}"
 
 

@@ -1,4 +1,4 @@
-"""A queued request is refused only in a fault, or in a thrashing period that its node logged."""
+"""A queued request is refused only in a fault, and another for thrashing only in a period."""
 
 import math
 
@@ -43,5 +43,4 @@ def check_thrashing_refusals(report: Report) -> None:
         if request.queued and request.outcome == "retryable":
             start, end = map(request.owner.get_unix_time, (request.submit, request.end))
             has_fault = any(report.run.find_faults(start, end, margin=3 * report.time_scale))
-            is_in_period = overlaps_period(request.owner, request.submit, request.end)
-            report.verify("refusal_in_period", has_fault or is_in_period, request)
+            report.verify("refusal_in_period", has_fault, request)

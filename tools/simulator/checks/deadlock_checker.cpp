@@ -45,6 +45,7 @@ class DeadlockChecker : public Checker {
     if (status == StatusCode::deadlock && lock.owner->is_live()) {
       check_victim(lock, cycle_states_[request.submitted.step]);
       victims_.insert(request.submitted.step);
+      check_simultaneous_victims(lock, request);
     }
     cycle_states_.erase(request.submitted.step);
   }
@@ -70,6 +71,13 @@ class DeadlockChecker : public Checker {
   struct CycleState {
     std::shared_ptr<const WaitGraph> graph;
     std::size_t vertex = 0;
+  };
+
+  struct Victim {
+    const Member* owner = nullptr;
+    TrueTime time;
+    std::string description;
+    std::vector<CycleState> states;
   };
 
   // The submissions of a request and of one that it waits for.
@@ -119,17 +127,37 @@ class DeadlockChecker : public Checker {
         })) {
       throw Violation("deadlock", "the victim {} was never on a cycle", format_lock(lock));
     }
-    const auto has_unbroken_cycle = [this](const CycleState& state) {
-      VertexMask victims = 0;
-      for (std::size_t index = 0; index < state.graph->vertices.size(); ++index) {
-        victims[index] = victims_.contains(state.graph->vertices[index].request_step);
-      }
-      return state.graph->is_on_cycle(state.vertex, victims);
-    };
-    if (std::none_of(states.rbegin(), states.rend(), has_unbroken_cycle)) {
+    if (!has_cycle_without_other_victim(states)) {
       throw Violation("deadlock", "each cycle of the victim {} had already lost a request",
                       format_lock(lock));
     }
+  }
+
+  bool has_cycle_without_other_victim(const std::vector<CycleState>& states) const {
+    return std::any_of(states.rbegin(), states.rend(), [this](const CycleState& state) {
+      VertexMask victims = 0;
+      for (std::size_t index = 0; index < state.graph->vertices.size(); ++index) {
+        victims[index] =
+            index != state.vertex && victims_.contains(state.graph->vertices[index].request_step);
+      }
+      return state.graph->is_on_cycle(state.vertex, victims);
+    });
+  }
+
+  // Victims that one node cancels at one time were selected together, so none may make another
+  // redundant. A later one may be needed for a cycle that has closed since.
+  void check_simultaneous_victims(const Lock& lock, const Request& request) {
+    std::erase_if(simultaneous_victims_, [&](const Victim& victim) {
+      return victim.owner != lock.owner || victim.time != model_.now.time;
+    });
+    for (const Victim& victim : simultaneous_victims_) {
+      if (!has_cycle_without_other_victim(victim.states)) {
+        throw Violation("deadlock", "the victim {} breaks no cycle that the others leave",
+                        victim.description);
+      }
+    }
+    simultaneous_victims_.push_back({lock.owner, model_.now.time, format_lock(lock),
+                                     std::move(cycle_states_[request.submitted.step])});
   }
 
   // Guards the oracle itself: the graph has a cycle exactly when a request can never be granted.
@@ -153,6 +181,7 @@ class DeadlockChecker : public Checker {
   std::shared_ptr<const WaitGraph> latest_graph_;
   std::map<Step, std::vector<CycleState>> cycle_states_;  // By pending request.
   std::set<Step> victims_;
+  std::vector<Victim> simultaneous_victims_;   // The latest, all of one node and one time.
   std::map<Edge, TrueTime> edge_start_times_;  // Of the requests that can reach a cycle now.
 };
 

@@ -125,7 +125,7 @@ class OutcomeChecker : public Checker {
         return request.can_wait();
       case StatusCode::retryable:
         if (request.retry_cause == RetryCause::thrashing) {
-          return is_thrashing_period();
+          return !request.queued && is_thrashing_period();
         }
         return request.retry_cause != RetryCause::none &&
                (!stable_since || !model_.has_propagated(*stable_since, model_.now.time));

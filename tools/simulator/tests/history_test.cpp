@@ -233,22 +233,42 @@ TEST_F(HistoryTest, RejectsFailureWithoutCause) {
   }
 }
 
-TEST_F(HistoryTest, AcceptsRefusalForThrashingOnlyWithinAPeriod) {
+// The request of transaction 2 is on both cycles.
+TEST_F(HistoryTest, RejectsVictimThatASimultaneousOneMakesRedundant) {
+  hold_lock(kFirst, Mode::PR, 1, "a");
+  hold_lock(kFirst, Mode::PR, 3, "a");
+  hold_lock(kFirst, Mode::EX, 2, "b");
+  hold_lock(kFirst, Mode::EX, 2, "c");
+  Lock& redundant = queue_lock(kFirst, Mode::EX, 1, "b");
+  queue_lock(kFirst, Mode::EX, 3, "c");
+  Lock& common = queue_lock(kFirst, Mode::EX, 2, "a");
+  history_.record_failure(redundant, StatusCode::deadlock);
+  EXPECT_VIOLATION(history_.record_failure(common, StatusCode::deadlock), "breaks no cycle");
+}
+
+TEST_F(HistoryTest, AcceptsRefusalForThrashingOnlyWithinAPeriodAndBeforeQueueing) {
   const auto refuse_request = [this](Lock& lock) {
     history_.record_failure(lock, StatusCode::retryable, RetryCause::thrashing);
   };
+  const auto expect_rejected_refusal = [&] {
+    Lock& lock = request_lock(kFirst, Mode::EX);
+    EXPECT_VIOLATION(refuse_request(lock), "without a cause");
+    history_.record_cancel(lock);
+    history_.record_failure(lock, StatusCode::cancelled);
+  };
   const auto cycle = close_cycle();
   const auto waiter = std::get<0>(cycle);  // Clang 14 cannot capture a structured binding.
-  EXPECT_VIOLATION(refuse_request(*waiter), "without a cause");
+  expect_rejected_refusal();
   history_.record_failure(*std::get<1>(cycle), StatusCode::deadlock);
   for (int count = 0; count < 2; ++count) {
     advance_time(500ms);
-    EXPECT_VIOLATION(refuse_request(*waiter), "without a cause");
+    expect_rejected_refusal();
     history_.record_failure(queue_lock(kSecond, Mode::EX, 2, "a"), StatusCode::deadlock);
   }
-  EXPECT_NO_THROW(refuse_request(queue_lock(kSecond, Mode::EX, 2, "a")));
-  advance_time(11s);
+  EXPECT_NO_THROW(refuse_request(request_lock(kFirst, Mode::EX)));
   EXPECT_VIOLATION(refuse_request(*waiter), "without a cause");
+  advance_time(11s);
+  expect_rejected_refusal();
 }
 
 TEST_F(HistoryTest, RejectsLateTimeout) {

@@ -37,8 +37,9 @@ struct RowOptions {
   bool is_hashed = false;  // The names are binary, with no common pattern.
 };
 
-// Fails the test at a wrong grant, at a refusal outside a thrashing period, and when a request is
-// granted after a conflicting one that was submitted over kMaxOvertakingTime later.
+// Fails the test at a wrong grant, at a refusal outside a thrashing period or of a queued request,
+// and when a request is granted after a conflicting one that was submitted over kMaxOvertakingTime
+// later.
 class SessionApplication : public ClusterObserver {
  public:
   static constexpr Duration kMaxOvertakingTime = 5ms;
@@ -274,6 +275,7 @@ class SessionApplication : public ClusterObserver {
       } else {
         EXPECT_EQ(event.retry_cause, RetryCause::thrashing);
         EXPECT_TRUE(cluster_.get_engine(session.node).get_thrashing_period());
+        EXPECT_FALSE(session.is_queued);
         ++group.retryable_count;
       }
       session.has_failed = true;
