@@ -17,3 +17,7 @@ Under `hidepid`, so does a killed process that hangs in the kernel. `confirm-fen
 
 **Failed attempts.** Finding children by a variable in `/proc/PID/environ` can block on a process whose storage hangs. `posix_spawn` cannot make a
 subreaper, and under ThreadSanitizer agents that `vfork` started never finished. The child now comes from `__clone`, which no sanitizer replaces.
+
+**The list of children.** A review found that the shell trusted `/proc/PID/task/TID/children` to be complete, which proc(5) denies while children exit. No failure was reproduced.
+The shell now ends only after it has read an empty list with no `SIGCHLD` meanwhile, which equals `ECHILD` for a subreaper. That replaces the special case for `hidepid`, and
+makes its cost general. `cgroup.kill` needs a delegated cgroup, and `waitpid` needs a helper program that the library would have to find at run time.

@@ -31,11 +31,12 @@ constexpr const char* kSupervisorScript =
     R"(trap '' PIPE; echo; read -r _ && { (trap - PIPE; exec "$0" >&2); echo $?; }; kill -KILL 0)";
 
 // Leads the session as a child subreaper, and runs its arguments. When they end, or at SIGTERM, it
-// kills its descendants, which may have their own process groups or sessions. It repeats the scan
-// until that finds no new process. It waits for a process of another user, which it cannot kill.
-// Its list of children has those that the scan misses: just forked, or hidden by hidepid. A
-// process enters that list only when its parent has exited, so under hidepid the list must be
-// empty.
+// kills its descendants, which may have their own process groups or sessions, until it has no
+// child. A subreaper without a child has no descendant, so it also waits for those of another user.
+//
+// Neither the scan of /proc nor the list of children is complete while processes fork or exit, so
+// they only select what to kill. proc(5) makes the list reliable if no child exits during the read,
+// and has_no_child tests that with SIGCHLD.
 constexpr const char* kSessionLeaderScript = R"sh(
 kill_descendants() {
   killed=$$ previous= children= status=0
@@ -47,16 +48,22 @@ kill_descendants() {
     for file in $children $files; do
       id=${file%/stat}
       case "|$killed|" in *"|$id|"*) continue ;; esac
-      if kill -KILL "$id"; then killed="$killed|$id"; continue; fi
-      case " $children " in *" $id "*) status=1 ;; *) [ ! -e "/proc/$id" ] || status=1 ;; esac
+      if kill -KILL "$id"; then killed="$killed|$id"; elif [ -e "/proc/$id" ]; then status=1; fi
     done
   done
-  if [ -n "$children" ] && grep -qs ' /proc .*hidepid=' /proc/self/mounts; then status=1; fi
   return $status
+}
+has_no_child() {
+  has_child_exited=
+  children=
+  read -r children < /proc/$$/task/$$/children
+  [ -z "$children$has_child_exited" ]
 }
 kill_session() {
   trap '' TERM
-  until kill_descendants; do sleep 0.2; done
+  trap has_child_exited=1 CHLD
+  delay=0.01
+  until kill_descendants && has_no_child; do sleep $delay; delay=0.2; done
   exit
 }
 trap kill_session TERM
