@@ -17,14 +17,14 @@ import pytest
 
 from support.cluster import TOLERANT_TIMING, run_interlock
 from support.disk_access import create_volume, read_bytes, verify_refused_rejoins, write_bytes
+from support.disk_images import (DATA_SIZE, run_successfully, save_disk_files, set_small_disk,
+                                 stop_processes, wait_for_lease, wait_for_log)
 from support.fault_cluster import FAULT_TIMING, create_fault_cluster
-from support.known_issues import BugReproducedError
 from support.namespaces import Namespace
 from support.operator_commands import record_membership_events
 from support.resp import get_error_code
 from support.waiting import TIMEOUT, wait_until
 
-DATA_SIZE = 16 << 20
 ACCEPT_COMMAND = re.compile(r"`interlock (accept-image [^`]+)`")
 
 
@@ -32,12 +32,6 @@ ACCEPT_COMMAND = re.compile(r"`interlock (accept-image [^`]+)`")
 def start_cluster(create_cluster):
     return lambda node_count, settings=FAULT_TIMING: set_small_disk(
         create_cluster(node_count, settings)).start()
-
-
-def set_small_disk(cluster):
-    cluster.write_settings(f'[disk]\naddress = "{cluster.addresses[0]}"\nsize = {DATA_SIZE}\n')
-    cluster.image_file = cluster.directory / "disk.img"
-    return cluster
 
 
 def create_staging_cluster(create_cluster, production):
@@ -50,12 +44,6 @@ def create_staging_cluster(create_cluster, production):
     return staging
 
 
-def stop_processes(*processes, signal_number=signal.SIGKILL):
-    for process in processes:
-        process.send_signal(signal_number)
-        process.wait(TIMEOUT)
-
-
 def verify_refusal(cluster, cause, status=2):
     """Returns the arguments of the command that the refusal names."""
     result = run_interlock("disk", "--config", cluster.config_file, timeout=20)
@@ -63,21 +51,10 @@ def verify_refusal(cluster, cause, status=2):
     return shlex.split(ACCEPT_COMMAND.search(result.stderr)[1])
 
 
-def run_successfully(*arguments):
-    result = run_interlock(*arguments)
-    assert result.returncode == 0, result
-
-
 def verify_node_stops(cluster, node_id, cause):
     assert cluster.nodes[node_id].wait(20) == 1
     last_line = cluster.read_log(f"node-{node_id}").splitlines()[-1]
     assert cause in last_line and ACCEPT_COMMAND.search(last_line), last_line
-
-
-def save_disk_files(cluster):
-    """Returns a function that reverts the disk's host in place, as a snapshot of it would."""
-    contents = {path: path.read_bytes() for path in cluster.directory.glob("disk.[is]*")}
-    return lambda: [path.write_bytes(content) for path, content in contents.items()]
 
 
 def get_transaction_id(cluster):
@@ -269,18 +246,6 @@ def start_second_service(staging, cluster, node_ids):
     cluster.config_files.update({f"node-{node_id}": config_file for node_id in node_ids})
 
 
-def wait_for_log(cluster, node_id, text):
-    wait_until(lambda: text in cluster.read_log(f"node-{node_id}"), f"node {node_id} logs {text}")
-
-
-def wait_for_lease(cluster, node_id):
-    def has_lease():
-        with contextlib.suppress(OSError):
-            return cluster.get_info(node_id).get("lease_valid")
-
-    wait_until(has_lease, f"node {node_id} has a lease")
-
-
 def start_node_beside_kept_out_node(cluster):
     """Starts node 1 on the copy, where it waits until an operator states that node 0 is stopped."""
     cluster.spawn_node(1)
@@ -314,6 +279,9 @@ def test_nodes_that_start_at_once_on_two_copies_do_not_both_serve(start_cluster,
     stop_processes(*cluster.nodes.values(), signal_number=signal.SIGTERM)
     start_service_on_copy(create_cluster, cluster, [1])
     processes = [cluster.spawn_node(node_id) for node_id in range(2)]
+    for node_id in range(2):
+        wait_for_log(cluster, node_id, "which has reached another run of a disk service")
+    cluster.confirm_image()
     wait_until(lambda: 1 in [process.poll() for process in processes], "a node is refused", 20)
     assert "uses another copy" in cluster.read_log("node-0") + cluster.read_log("node-1")
     stop_processes(*processes)
@@ -372,8 +340,7 @@ def test_one_node_continues_where_no_second_copy_exists(start_cluster, command):
 
 
 @pytest.mark.parametrize("is_new_host", [False, True])
-def test_node_without_state_waits_only_after_the_restore_of_a_foreign_backup(start_cluster,
-                                                                             is_new_host):
+def test_only_the_restore_of_a_foreign_backup_counts_as_a_copy(start_cluster, is_new_host):
     cluster = start_cluster(2)
     backup_file = cluster.directory / "backup"
     run_successfully("backup", backup_file, "--config", cluster.config_file)
@@ -396,6 +363,8 @@ def test_node_without_state_waits_only_after_the_restore_of_a_foreign_backup(sta
     if is_new_host:
         wait_for_log(cluster, 1, "may still use the original")
     else:
+        wait_for_log(cluster, 1, "no running member vouches for the image")
+        cluster.confirm_image()
         wait_for_lease(cluster, 1)
     stop_processes(*cluster.nodes.values())
 
@@ -459,8 +428,9 @@ def test_state_file_of_a_stopped_node_invalidates_no_image(start_cluster):
     (cluster.directory / "node-0.state").unlink()
     cluster.start_disk()
     cluster.spawn_node(0)
-    wait_for_log(cluster, 0, "this node has no state file, and node 1")
+    wait_for_log(cluster, 0, "no running member vouches for the image, and node 1")
     (cluster.directory / "node-1.state").unlink()
+    cluster.confirm_image()
     wait_for_lease(cluster, 0)
     run_successfully("backup", cluster.directory / "backup", "--config", cluster.config_file)
 
@@ -504,13 +474,16 @@ def test_refused_connection_of_another_host_is_no_agreement_on_a_new_image():
         cluster.wait_for_members([0, 1])
 
 
-# The starting node has the same evidence as the sole survivor of a crash, which must continue.
-INDISTINGUISHABLE_FROM_A_CRASH = pytest.mark.xfail(
-    reason="docs/reference/disk-format.md states this limit", raises=BugReproducedError,
-    strict=True)
+def start_node_or_see_it_wait(cluster, node_id):
+    """Returns whether the node serves."""
+    log_size = len(cluster.read_log(f"node-{node_id}"))
+    cluster.spawn_node(node_id)
+    wait_until(lambda: cluster.get_info(node_id) or "`interlock confirm-image`"
+               in cluster.read_log(f"node-{node_id}")[log_size:], f"node {node_id} serves or waits")
+    return bool(cluster.get_info(node_id))
 
 
-@INDISTINGUISHABLE_FROM_A_CRASH
+@pytest.mark.bug("DISK-31")
 def test_node_on_the_original_notices_a_copy_whose_nodes_are_silent(start_cluster, create_cluster):
     cluster = start_cluster(2)
     for node_id in (0, 1):
@@ -518,18 +491,12 @@ def test_node_on_the_original_notices_a_copy_whose_nodes_are_silent(start_cluste
     start_service_on_copy(create_cluster, cluster, [1])
     start_node_beside_kept_out_node(cluster)
     cluster.pause_node(1)
-    cluster.start_node(0)
+    is_serving = start_node_or_see_it_wait(cluster, 0)
     cluster.resume_node(1)
-    for node_id in (0, 1):
-        wait_for_lease(cluster, node_id)
-    cluster.connect(0).acquire_lock("seat", "EX")
-    is_granted_twice = cluster.connect(1).can_lock("seat")
-    cluster.stop_node(1)
-    if is_granted_twice:
-        raise BugReproducedError("two nodes hold EX")
+    assert not is_serving, "two nodes can hold EX"
 
 
-@INDISTINGUISHABLE_FROM_A_CRASH
+@pytest.mark.bug("DISK-32")
 def test_node_notices_a_reverted_host_whose_only_writer_is_silent(start_cluster):
     cluster = start_cluster(2)
     cluster.stop_node(1)
@@ -541,9 +508,7 @@ def test_node_notices_a_reverted_host_whose_only_writer_is_silent(start_cluster)
     revert_host()
     (cluster.directory / "disk.state").unlink()  # It may have been saved later than the image.
     cluster.start_disk()
-    cluster.start_node(1)
-    if read_bytes(cluster, 1) == bytes(4):
-        raise BugReproducedError("the image lacks a confirmed write")
+    assert not start_node_or_see_it_wait(cluster, 1), "the image lacks a confirmed write"
 
 
 def write_counters(cluster, node_id, offsets, stop_event):

@@ -74,6 +74,8 @@ def test_cold_start_keeps_the_data_and_reuses_no_transaction_id():
             for node_id in node_ids:
                 cluster.spawn_node(node_id)
             cluster.start_disk()
+            if node_ids != cluster.node_ids:
+                cluster.confirm_image()
             cluster.wait_for_members(node_ids)
             assert cluster.connect(1).can_lock("held")
             transaction_ids += list_transaction_ids(cluster, node_ids)

@@ -12,7 +12,7 @@ NAMES = [f"{prefix}page/{index}" for prefix in ("", "@0/", "@1/") for index in r
 def kill_cluster(cluster, writer):
     for node_id in (1, 0):
         cluster.stop_node(node_id, signal.SIGKILL)
-    cluster.start_node(1)
+    cluster.start_node(1, confirms_image=True)
 
 
 @pytest.mark.parametrize("end_writer", [

@@ -66,7 +66,7 @@ def test_node_starts_with_other_timing_after_a_crash():
     with start_fault_cluster(2) as cluster:
         cluster.kill_nodes(0, 1)
         cluster.write_settings(FAULT_TIMING.replace("600", "700"))
-        cluster.start_node(0)
+        cluster.start_node(0, confirms_image=True)
         cluster.wait_for_members([0])
 
 

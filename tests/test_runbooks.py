@@ -99,6 +99,17 @@ def test_upgrade_with_a_full_stop(hosts):
     hosts.run_section("Upgrade with a full stop")
 
 
+def test_cluster_starts_without_a_node(hosts):
+    for name in ("db0", "db1", "db2"):
+        hosts.kill_services(name)
+    hosts.run_script("db0", "systemctl start interlock-node@0")
+    hosts.run_section("Start without a node")
+    wait_until(lambda: json.loads(hosts.run_script("db0", "interlock status --json || true"))[
+        "members"] == [0], "node 0 has evicted the others")
+    for node_id in (1, 2):
+        hosts.run_script(f"db{node_id}", f"systemctl start interlock-node@{node_id}")
+
+
 def test_key_is_rotated_and_replaced(hosts):
     def read_key():
         [key] = {path.read_text() for path in key_files}

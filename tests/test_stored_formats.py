@@ -67,7 +67,7 @@ def test_cluster_starts_on_image_of_earlier_release(create_cluster, format_name)
     # The second start reads what this version has stored.
     for _ in range(2):
         cluster.start_disk()
-        cluster.start_node(0)
+        cluster.start_node(0, confirms_image=format_name == "format-1")
         wait_until(lambda: str(cluster.get_info(0)["member_ids"]) == "0", "node 3 is evicted")
         verify_content(cluster, fixture_directory)
         for process in (cluster.nodes[0], cluster.disk):
@@ -88,7 +88,7 @@ def test_keep_out_evicts_stopped_members_of_an_incompatible_version(create_clust
     report = get_report(cluster, "status", status=1)
     assert (report["members"], report["kept_out_nodes"]) == ([], [3, 4])
     assert {entry["node"] for entry in report["departures"] if entry["needs_recovery"]} >= {0, 3}
-    cluster.start_node(0)
+    cluster.start_node(0, confirms_image=True)
     assert cluster.connect(0).run_command("DISK.READ", 0, 11) == b"first bytes"
 
 

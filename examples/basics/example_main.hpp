@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdlib>
+#include <future>
 #include <interlock/interlock.hpp>
 #include <iostream>
 
@@ -20,14 +21,23 @@ Value get_or_exit(interlock::Result<Value> result) {
   return *std::move(result);
 }
 
+// While no member runs, Node::open() waits for the other nodes. So one process opens its nodes on
+// separate threads.
+inline std::future<interlock::Node> start_node_open(const char* config_file, interlock::NodeId id) {
+  return std::async(std::launch::async, [config_file, id] {
+    return get_or_exit(interlock::Node::open(config_file, id));
+  });
+}
+
 inline int run_example(int argument_count, char** arguments,
                        void (*example)(interlock::Node& first, interlock::Node& second)) {
   if (argument_count != 2) {
     std::cerr << "usage: " << arguments[0] << " CONFIG_FILE\n";
     return 2;
   }
+  std::future<interlock::Node> second_open = start_node_open(arguments[1], 1);
   interlock::Node first = get_or_exit(interlock::Node::open(arguments[1], 0));
-  interlock::Node second = get_or_exit(interlock::Node::open(arguments[1], 1));
+  interlock::Node second = second_open.get();
   example(first, second);
   return EXIT_SUCCESS;
 }

@@ -48,6 +48,7 @@ void share_page(Node& writer, Node& reader) {
 
 // Node 1 leaves while it holds EX, so the survivor must recover it before it gets that lock.
 void recover_node(const char* config_file) {
+  std::future<Node> other_open = start_node_open(config_file, 1);
   exit_on_error(run_server(config_file, 0, [&](Node& node) {
     std::future<Status> handler = std::async(std::launch::async, [&node] {
       return handle_recoveries(node, [](Incarnation incarnation) {
@@ -55,7 +56,7 @@ void recover_node(const char* config_file) {
         return Status();
       });
     });
-    Node other = get_or_exit(Node::open(config_file, 1));
+    Node other = other_open.get();
     const Lock abandoned = get_or_exit(other.acquire("row", Mode::EX));
     exit_on_error(other.leave());
     get_or_exit(node.acquire("row", Mode::EX));

@@ -1,10 +1,13 @@
-# DISK-47: a keep-out that no node has read is lost with the image (open)
+# DISK-47: a keep-out that no node had read was reported as stored, and lost with the image
 
 **Found by.** The analysis of what the fix of DISK-35 leaves.
 
-**Symptom.** All nodes are paused from before `evict --keep-out` until the image is lost. The command succeeds after 2 s, and `restore` forgets it.
+**Symptom.** All nodes were paused from before `evict --keep-out` until the image was lost. The command succeeded after 2 s, and `restore` forgot it.
 
-**Why no fix is possible.** The disk's host then has the only copy, as of any write since the last backup. The command could fail instead, but it
-cannot tell paused nodes from hosts that are off. The runbooks need it in just that case, to let one node start alone on a moved image.
+**The wrong argument.** This note said that the command cannot fail, since the runbooks need it to let one node start alone. That node can run and wait meanwhile.
 
-**Test.** `tests/regression/disk/image_loss_forgets_keep_out.py evict --silent` is an expected failure.
+**Fix.** `evict --keep-out`, `admit`, `drain` and `undrain` say that the change is not safely stored unless a node has read it, and then exit with 1 if one may be running. A [waiting node](../image-vouching.md) reads it too, and gives it to `restore`.
+
+**Test.** `tests/regression/operations/image_loss_forgets_keep_out.py evict --silent`, and `tests/test_disk_vouching.py`.
+
+**Cost.** If every node's host is off, these commands exit with 1 although the change is in effect.

@@ -106,9 +106,20 @@ class Cluster:
                                                  prefix=prefix)
         return self.nodes[node_id]
 
-    def start_node(self, node_id, prefix=()):
+    def confirm_image(self):
+        """Lets the nodes that have been spawned start without the stopped ones."""
+        result = run_interlock("confirm-image", "--config", self.config_file, "--timeout",
+                               round(TIMEOUT * 1000), prefix=self.get_operator_prefix())
+        assert result.returncode == 0, result
+
+    def get_operator_prefix(self):
+        return ()
+
+    def start_node(self, node_id, prefix=(), confirms_image=False):
         """Starts a node, and waits until it serves its socket."""
         process = self.spawn_node(node_id, prefix)
+        if confirms_image:
+            self.confirm_image()
         self._wait_for_pid_file(f"node-{node_id}", process)
         wait_until(lambda: self.get_info(node_id), f"node {node_id} serves its socket")
         return process

@@ -42,6 +42,9 @@ class FaultCluster(Cluster):
     def spawn_node(self, node_id, prefix=()):
         return super().spawn_node(node_id, self._get_host_prefix(node_id) + prefix)
 
+    def get_operator_prefix(self):
+        return self._get_host_prefix(DISK)
+
     def write_node_config(self, node_id, text):
         """Gives a node a configuration file of its own, from its next start."""
         config_file = self.directory / f"node-{node_id}.toml"

@@ -75,6 +75,8 @@ class Demo {
     sale_.run_for(options_.duration / 3);
     sale_.stop_servers();
     print_line_("the servers have left; auditing the disk against the buyers' confirmations");
+    const interlock::ChildProcess confirmation = require_value(interlock::start_image_confirmation(
+        get_config_file(), directory_.get_path() / "confirm-image.log"));
     interlock::Node node = require_value(interlock::Node::open(get_config_file(), 0));
     return {sale_.get_statistics(), audit_disk(node, sale_.get_confirmed_bookings())};
   }

@@ -356,15 +356,23 @@ static void release_retained_lock(const interlock_retained_lock* lock, void* cou
   ++*(int*)count;
 }
 
+static const interlock_node_options recovering_node_options = {
+    .size = sizeof recovering_node_options, .has_recovery_handler = true};
+
+static void* open_second_node(void* config_file) {
+  EXPECT_OK(interlock_node_open(config_file, 1, &recovering_node_options, &nodes[1]));
+  return NULL;
+}
+
 /* A node that leaves with a persistent lock needs a recovery. */
-static void test_retained_locks(const char* config_file) {
-  const interlock_node_options node_options = {.size = sizeof node_options,
-                                               .has_recovery_handler = true};
+static void test_retained_locks(char* config_file) {
   interlock_request_options options = {
       .size = sizeof options, .padding = UINT32_MAX, .persistent = true, .fail_if_retained = true};
-  for (uint32_t index = 0; index < 2; ++index) {
-    EXPECT_OK(interlock_node_open(config_file, index, &node_options, &nodes[index]));
-  }
+  /* No member runs, so each node waits for the other. */
+  pthread_t thread;
+  EXPECT(pthread_create(&thread, NULL, open_second_node, config_file) == 0);
+  EXPECT_OK(interlock_node_open(config_file, 0, &recovering_node_options, &nodes[0]));
+  EXPECT(pthread_join(thread, NULL) == 0);
   interlock_transaction* reader = begin_transaction(1);
   interlock_transaction* writer = begin_transaction(0);
   interlock_lock_id lock = 0;

@@ -144,6 +144,7 @@ TEST_F(HostProcessTest, FileSizeLimitBoundsAttachedProcessWithoutSignal) {
 TEST_F(HostProcessTest, ClosedStandardDescriptorIsNotReused) {
   const posix::FileDescriptor original_input(dup(STDIN_FILENO));
   nodes_.clear();  // Their threads could take the number first.
+  const ChildProcess confirmation = get_value(start_image_confirmation(config_file_));
   close(STDIN_FILENO);
   nodes_.push_back(get_value(Node::open(config_file_, 2)));
   EXPECT_EQ(std::filesystem::read_symlink("/proc/self/fd/0"), "/dev/null");

@@ -15,7 +15,7 @@ std::shared_ptr<disk::PositionTracker> make_position_tracker(const NodeResources
         log.get_logger().warn("a restart of this node will not notice an older disk image: {}",
                               error.get_message());
       },
-      resources.previous_disk_state);
+      resources.previous_disk_position);
 }
 
 }  // namespace

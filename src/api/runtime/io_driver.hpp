@@ -21,7 +21,7 @@ struct NodeResources {
   posix::FileDescriptor listening_socket;
   NodeLog& log;
   std::function<void(posix::FileDescriptor)> adopt_operator_connection;
-  disk::StoredState previous_disk_state;  // Of the previous incarnation in this process.
+  disk::ImagePosition previous_disk_position;  // Of the previous incarnation in this process.
 };
 
 // The storage back end and the fence agents have threads of their own, and pass their results

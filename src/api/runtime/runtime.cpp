@@ -39,7 +39,8 @@ std::shared_ptr<SavedRegistry> update_saved_registry(const std::string& cluster_
 
 // What a node has learnt from the disk. Its state file may be lost or reverted with the image.
 struct SeenDiskState {
-  disk::StoredState state;
+  disk::ImagePosition position;
+  disk::Continuity continuity;
   admin::StoredRecord record;
   std::uint64_t revision = 0;  // A rejoin refuses a disk with a lower one.
   bool has_left = false;       // The latest incarnation that joined has left.
@@ -215,7 +216,7 @@ Runtime::Runtime(ClusterConfig config, const EngineConfig& engine_config,
              [this](posix::FileDescriptor socket) {
                operator_endpoint_.adopt_connection(std::move(socket));
              },
-             update_seen_disk_state(config_, engine_config.membership.node, {}).state},
+             update_seen_disk_state(config_, engine_config.membership.node, {}).position},
             get_page(*page_), channel_),
       inspector_(make_inspector(engine_config.membership.node)),
       operator_endpoint_(inspector_, std::move(keys), log_.get_logger()),
@@ -239,6 +240,8 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
       throw std::runtime_error("the node has stopped");  // This ends the endpoint's thread.
     }
   };
+  SeenDiskState seen = update_seen_disk_state(config_, node, {});
+  loop_.get_driver().get_disk_positions().get_run_gate()->set_continuity(seen.continuity);
   admin::JoinDelay join_delay = connections_ ? connections_->get_join_delay() : admin::JoinDelay();
   return {config_,
           node,
@@ -250,7 +253,7 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
           [this] { return connections_ || has_published_socket_; },
           std::bind_front(&NodeLog::log_operator_action, &log_),
           find_cpu_protection(!connections_),
-          update_seen_disk_state(config_, node, {}).record,
+          std::move(seen.record),
           std::move(join_delay)};
 }
 
@@ -295,8 +298,9 @@ void Runtime::start_attach_listener(const std::filesystem::path& socket_file) {
 }
 
 Status Runtime::join(const NodeOptions& options) {
-  const auto deadline = posix::add_timeout(std::chrono::steady_clock::now(), options.join_timeout);
+  MonotonicTime start_time = std::chrono::steady_clock::now();
   const auto wait_for_end = [&](Duration extension) {
+    const auto deadline = posix::add_timeout(start_time, options.join_timeout);
     std::unique_lock lock(join_mutex_);
     return join_ended_.wait_until(lock, options.stop_token, posix::add_timeout(deadline, extension),
                                   [this] { return has_join_ended_; });
@@ -305,6 +309,12 @@ Status Runtime::join(const NodeOptions& options) {
     if (options.stop_token.stop_requested()) {
       return {StatusCode::cancelled, "the join was cancelled"};
     }
+    // `interlock node` awaits other nodes without a limit, since they need its answers in turn.
+    if (const MonotonicTime await_time = inspector_.image_wait->get_last_await_time();
+        connections_ && await_time > start_time) {
+      start_time = await_time;
+      continue;
+    }
     std::string reason;
     const Duration previous_extension = extension;
     run_on_engine_thread([&](EngineLoop& loop) {
@@ -312,9 +322,10 @@ Status Runtime::join(const NodeOptions& options) {
       extension = loop.get_engine().get_membership().get_required_join_duration();
     });
     if (extension == previous_extension) {
-      return {StatusCode::timeout,
-              fmt::format("not a member after join_timeout={} ms: {}",
-                          options.join_timeout / std::chrono::milliseconds(1), reason)};
+      const std::optional<admin::ImageWait> wait = inspector_.image_wait->get_wait();
+      return {StatusCode::timeout, fmt::format("not a member after join_timeout={} ms: {}",
+                                               options.join_timeout / std::chrono::milliseconds(1),
+                                               wait ? wait->reason : reason)};
     }
   }
   const NodeStatus status = client_->get_status();
@@ -462,8 +473,10 @@ void Runtime::save_seen_disk_state() try {
     if (membership.get_self() != MemberId::none) {
       seen.has_left = final_status_.state == NodeState::left;
     }
-    seen.state = {inspector_.disk_positions.get_position(),
-                  inspector_.disk_positions.is_move_pending()};
+    seen.position = inspector_.disk_positions.get_position();
+    seen.continuity = final_status_.state == NodeState::left
+                          ? disk::Continuity()
+                          : inspector_.disk_positions.get_run_gate()->get_continuity();
     if (membership.get_record().epoch != 0) {
       seen.record = {membership.get_record_revision(),
                      membership.get_record().copy_without_events()};

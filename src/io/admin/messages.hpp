@@ -79,6 +79,17 @@ struct NamedCount {
 // What keeps a node's threads running while its sessions use all its CPUs.
 enum class CpuProtection : std::uint8_t { none, scheduling_group, realtime };
 
+// Why a node does not use the run of the disk service that it has reached.
+struct ImageWait {
+  std::string reason;
+  NodeMask awaited_nodes = 0;  // They may have used a newer image.
+  // The image that the run serves, and its record, without events. The revision is 0 until read.
+  std::uint64_t image_id = 0;
+  std::uint64_t record_revision = 0;
+  MembershipRecord record;
+  bool is_confirmed = false;  // By StatusQuery::confirmed_disk_run_id of this query.
+};
+
 struct NodeReport {
   std::string version;
   MonotonicTime time;                       // By the node's own clock.
@@ -114,6 +125,7 @@ struct NodeReport {
   std::string missing_socket_file;  // Empty unless it should have a socket file, and has none.
   Duration disk_operation_age{};    // Of its oldest outstanding read, write or flush.
   std::string next_address;         // Its own address in its current file. Empty if unreadable.
+  std::optional<ImageWait> image_wait;
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }
@@ -129,6 +141,9 @@ struct StatusQuery {
   // Unless 0, the asking node is about to use this run of the disk service. A node without a lease
   // then repeats its split check before it uses another run.
   std::uint64_t claimed_disk_run_id = 0;
+  // Unless 0, an operator states that this run serves the newest image. It affects only a node that
+  // awaits other nodes for this run.
+  std::uint64_t confirmed_disk_run_id = 0;
 };
 
 struct ResourceActivity {

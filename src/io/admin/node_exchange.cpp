@@ -137,7 +137,7 @@ std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& 
                                                    const std::vector<PresharedKey>& keys,
                                                    const std::vector<NodeRequest>& requests,
                                                    Duration timeout,
-                                                   const std::stop_token& stop_token) {
+                                                   const std::function<bool()>& should_stop) {
   spdlog::logger silent_logger("operator");
   transport::TlsContext tls(key_file, keys, silent_logger);
   transport::Poller poller;
@@ -146,13 +146,15 @@ std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& 
     exchanges.emplace_back(request, poller, tls);
   }
   std::vector<Result<std::string>> results;
+  bool is_stopped = false;
   for (NodeExchange& awaited : exchanges) {
     std::optional<Result<std::string>>& result = awaited.get_result();
     while (!result) {
+      is_stopped = is_stopped || (should_stop && should_stop());
       const MonotonicTime now = std::chrono::steady_clock::now();
       poller.dispatch(now);
       for (NodeExchange& exchange : exchanges) {
-        exchange.run_timers(now, stop_token.stop_requested() ? Duration::zero() : timeout);
+        exchange.run_timers(now, is_stopped ? Duration::zero() : timeout);
       }
       poller.wait_until(result ? now : now + kPollInterval);
     }

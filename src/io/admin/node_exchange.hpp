@@ -1,7 +1,7 @@
 // Sends one message to each of several nodes in parallel, and collects their answers.
 #pragma once
 
-#include <stop_token>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -21,13 +21,14 @@ struct NodeRequest {
 inline constexpr StatusCode kConnectionRefusedCode = StatusCode::cancelled;
 
 // Returns one result per request, in order. A node fails when it makes no progress for `timeout`;
-// one that is scanning reports progress. A stop request ends the wait like a timeout.
-// Blocks the calling thread. Throws std::system_error.
+// one that is scanning reports progress. `should_stop` is called about every 10 ms, unless it is
+// empty, and its first true result ends the wait like a timeout. Blocks the calling thread. Throws
+// std::system_error.
 std::vector<Result<std::string>> exchange_messages(const std::filesystem::path& key_file,
                                                    const std::vector<PresharedKey>& keys,
                                                    const std::vector<NodeRequest>& requests,
                                                    Duration timeout,
-                                                   const std::stop_token& stop_token = {});
+                                                   const std::function<bool()>& should_stop = {});
 
 // Returns whether messages to `node` stay on this host. Blocks. Throws std::system_error.
 bool is_local_node(const NodeConfig& node);

@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
 
 #include "admin/client/record_client.hpp"
 #include "admin/connection_registry.hpp"
@@ -16,6 +18,32 @@ namespace interlock::admin {
 // Calls its argument on the engine's thread, with the engine's time set. All locking on the node
 // waits meanwhile. Thread-safe.
 using EngineRunner = std::function<void(const std::function<void(Engine&)>&)>;
+
+// Passes the split check's wait to the status reports. Thread-safe.
+class ImageWaitSlot {
+ public:
+  std::optional<ImageWait> get_wait() const {
+    const std::lock_guard lock(mutex_);
+    return wait_;
+  }
+  // Returns when a wait last had awaited nodes.
+  MonotonicTime get_last_await_time() const {
+    const std::lock_guard lock(mutex_);
+    return last_await_time_;
+  }
+  void set_wait(std::optional<ImageWait> wait) {
+    const std::lock_guard lock(mutex_);
+    if (wait && wait->awaited_nodes != 0) {
+      last_await_time_ = std::chrono::steady_clock::now();
+    }
+    wait_ = std::move(wait);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::optional<ImageWait> wait_;
+  MonotonicTime last_await_time_;
+};
 
 // Thread-safe. `config` and `disk_positions` outlive it.
 struct NodeInspector {
@@ -35,6 +63,7 @@ struct NodeInspector {
   // Of the previous incarnation in this process. It is reported until the node has read a record.
   StoredRecord previous_record;
   JoinDelay join_delay;
+  std::shared_ptr<ImageWaitSlot> image_wait = std::make_shared<ImageWaitSlot>();
 
   // Occupies that thread for a time that depends only on the number of members.
   NodeReport make_report(const StatusQuery& query) const;

@@ -1,6 +1,6 @@
 #include "admin/split_check.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <bit>
 
@@ -8,7 +8,6 @@
 #include "admin/node_exchange.hpp"
 #include "base/status_macros.hpp"
 #include "config/key_file.hpp"
-#include "disk/blocking_read.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
 #include "transport/socket.hpp"
@@ -24,36 +23,24 @@ constexpr Duration kRequiredAnswerTimeout = 2s;
 // A running node reaches a restarted service within this time, and proves an older image older.
 constexpr Duration kReconnectionTime = 1s;
 constexpr Duration kQueryInterval = 10ms;
+constexpr Duration kDiskPollInterval = 50ms;
 constexpr Duration kWaitLogDelay = 2s;
-
-Result<disk::StoredState> load_node_state(const ClusterConfig& config, const NodeConfig& node) {
-  return disk::StateFile(disk::get_state_file(node.pid_file), config.cluster_id).load_state();
-}
 
 // Returns whether `node` belongs to this host, is stopped, and has never used an image. A refused
 // connection proves none of that: a firewall also causes it.
-bool is_unused_local_node(const ClusterConfig& config, const NodeConfig& node) {
-  if (!transport::is_free_loopback_address(node.address)) {
+bool is_unused_local_node(const ClusterConfig& config, const NodeConfig& node,
+                          const MembershipRecord& record) {
+  const bool has_all_events = record.events.empty() || record.events.front().epoch == 1;
+  const auto is_own_event = [&node](const MembershipEvent& event) {
+    return get_node(event.member) == node.id && event.type == MembershipEventType::joined;
+  };
+  if (!has_all_events || std::ranges::any_of(record.events, is_own_event) ||
+      !transport::is_free_loopback_address(node.address)) {
     return false;
   }
-  const Result<disk::StoredState> state = load_node_state(config, node);
-  return state.is_ok() && state->position.image_id == 0;
-}
-
-// Returns whether the served image continues `position`, which `node` has seen, without a
-// relocation.
-Result<bool> is_position_continued(const ClusterConfig& config, NodeId node,
-                                   const disk::ImagePosition& position) {
-  disk::PositionTracker positions;
-  positions.record_position(position);
-  disk::NbdChannel channel(config, disk::ExportKind::data, make_member_id(node, 0),
-                           kRequiredAnswerTimeout, positions);
-  std::array<char, 1> buffer{};
-  const int error = disk::run_blocking_read(channel, 0, buffer);
-  if (error == disk::kDisconnectedError) {
-    return Status(StatusCode::retryable, channel.get_failure_cause());
-  }
-  return error == 0 && !channel.get_identity().is_relocated;
+  const Result<disk::ImagePosition> position =
+      disk::StateFile(disk::get_state_file(node.pid_file), config.cluster_id).load_position();
+  return position.is_ok() && position->image_id == 0;
 }
 
 // Returns the other nodes, with an entry for each address that one may have. The current file
@@ -90,16 +77,9 @@ class RunVerifier {
   Duration get_age() const { return std::chrono::steady_clock::now() - start_time_; }
 
   Status find_verdict() {
-    if (request_.identity.is_relocated && get_seen_image_id() != 0) {
-      inspector_.disk_positions.record_pending_move();
-    }
-    if (inspector_.disk_positions.get_agreed_run_id() != get_run_id()) {
-      return {StatusCode::retryable, "this node's state file is being written"};
-    }
-    query_nodes(undecided_nodes_ | unadmitted_members_ | (is_run_in_use_ ? 0 : requesting_nodes_),
-                0);
+    query_nodes(undecided_nodes_ | unadmitted_members_, 0);
     INTERLOCK_RETURN_IF_ERROR(verify_reports());
-    INTERLOCK_RETURN_IF_ERROR(verify_required_answers());
+    INTERLOCK_RETURN_IF_ERROR(verify_awaited_nodes());
     INTERLOCK_RETURN_IF_ERROR(verify_member_admissions());
     // These nodes have no lease, and must not get one from their run without finding this node.
     NodeMask reporting_nodes = 0;
@@ -110,29 +90,46 @@ class RunVerifier {
     return verify_reports();
   }
 
- private:
-  std::uint64_t get_run_id() const { return request_.identity.position.run_id; }
-  std::uint64_t get_seen_image_id() const {
-    return inspector_.disk_positions.get_position().image_id;
+  // Shows `verdict` in the node's status reports.
+  void publish_verdict(const Status& verdict) {
+    wait_.reason = verdict.get_message();
+    inspector_.image_wait->set_wait(verdict.is_ok() ? std::nullopt : std::optional(wait_));
   }
 
-  bool is_image_unchanged() const {
-    return get_seen_image_id() != 0 && !request_.identity.is_relocated &&
-           !inspector_.disk_positions.is_move_pending();
-  }
+ private:
+  std::uint64_t get_run_id() const { return request_.identity.position.run_id; }
 
   // A former host may be silent for ever. Meanwhile the node could join from its new address, and
   // evict this one.
   Duration get_answer_timeout(const NodeConfig& peer) const {
     const bool is_current = &*std::ranges::find(peers_, peer.id, &NodeConfig::id) == &peer;
-    return is_current ? answer_timeout_ : optional_answer_timeout_;
+    return is_current && (wait_.awaited_nodes & get_node_bit(peer.id)) != 0
+               ? kRequiredAnswerTimeout
+               : optional_answer_timeout_;
+  }
+
+  // A member writes no heartbeat while it waits. So once the wait has ended for one node, the
+  // others must not wait out kRequiredAnswerTimeout, or it evicts them.
+  bool should_stop_query(MonotonicTime query_time, bool has_required_answers) {
+    if (stop_token_.stop_requested() || gate_.is_obsolete(request_)) {
+      return true;
+    }
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    if (!has_required_answers || now < disk_poll_time_ + kDiskPollInterval) {
+      return false;
+    }
+    const Status verdict = verify_awaited_nodes();
+    if (!verdict.is_ok()) {
+      publish_verdict(verdict);
+    }
+    return verdict.is_ok() && now >= query_time + optional_answer_timeout_;
   }
 
   void query_nodes(NodeMask nodes, std::uint64_t claimed_run_id) {
     const ClusterConfig& config = inspector_.config;
     const StatusQuery query{.includes_keys = false, .claimed_disk_run_id = claimed_run_id};
-    reports_.clear();
     if (nodes == 0) {
+      reports_.clear();
       return;
     }
     std::vector<NodeRequest> requests;
@@ -147,8 +144,11 @@ class RunVerifier {
         targets.push_back(peer.id);
       }
     }
-    const auto answers = exchange_messages(config.key_file, load_current_keys(config.key_file).keys,
-                                           requests, answer_timeout_, stop_token_);
+    const auto answers = exchange_messages(
+        config.key_file, load_current_keys(config.key_file).keys, requests, kRequiredAnswerTimeout,
+        std::bind_front(&RunVerifier::should_stop_query, this, std::chrono::steady_clock::now(),
+                        wait_.awaited_nodes != 0));
+    reports_.clear();
     visit_nodes(nodes, [&](NodeId node) {
       answering_addresses_.erase(node);
       NodeReport report;
@@ -164,20 +164,19 @@ class RunVerifier {
     });
   }
 
-  // Only a request for this run is agreement. Any other node may yet start on another image.
+  // Only a request for this run is agreement. A node that agrees and then reaches another run must
+  // await this one in turn.
   void record_answer(NodeId node, NodeReport report) {
-    is_run_in_use_ |= report.disk_run_id == get_run_id();
     unadmitted_members_ &= ~get_node_bit(node);
     if (report.requested_disk_run_id == get_run_id()) {
-      if (report.is_member() && report.disk_run_id != get_run_id()) {
-        unadmitted_members_ |= get_node_bit(node);
+      if (report.is_member()) {
+        const bool is_admitted = report.disk_run_id == get_run_id();
+        is_run_in_use_ |= is_admitted;
+        unadmitted_members_ |= is_admitted ? 0 : get_node_bit(node);
       }
-      requesting_nodes_ |= get_node_bit(node);
       undecided_nodes_ &= ~get_node_bit(node);
       return;
     }
-    // A node that has agreed earlier may have returned to the original since.
-    undecided_nodes_ |= get_node_bit(node);
     if (report.requested_disk_run_id != 0) {
       reports_[node] = std::move(report);
     }
@@ -212,12 +211,10 @@ class RunVerifier {
   Status make_split_verdict(NodeId node, const NodeReport& report) {
     const MonotonicTime now = std::chrono::steady_clock::now();
     lease_start_time_ = std::min(lease_start_time_, now);
+    const Duration answer_timeout =
+        wait_.awaited_nodes != 0 ? kRequiredAnswerTimeout : optional_answer_timeout_;
     const bool is_renewed =
-        now - lease_start_time_ >= 2 * report.record.timing.lease_period + answer_timeout_;
-    // A later attempt must not take the silence of `node` for a crash.
-    if (is_renewed && get_seen_image_id() != 0) {
-      inspector_.disk_positions.record_pending_move();
-    }
+        now - lease_start_time_ >= 2 * report.record.timing.lease_period + answer_timeout;
     return {is_renewed ? StatusCode::io_error : StatusCode::retryable,
             is_renewed
                 ? fmt::format("{} uses another copy of the disk image than the one at {}, so its "
@@ -230,37 +227,59 @@ class RunVerifier {
                               describe_node(node))};
   }
 
-  // On an unchanged image, a single node must be able to continue. On a new or relocated one, the
-  // first node needs the agreement of all others, since they may continue on the original. So does
-  // one that cannot tell whether the others have moved to a copy: it has no state file, or has
-  // agreed to that move, or has found a node on the copy.
-  Status verify_required_answers() {
-    const std::uint64_t seen_image_id = get_seen_image_id();
-    if (undecided_nodes_ == 0 || is_run_in_use_) {
-      return {};
+  // Checks the invariant of split_check.hpp, and sets wait_.awaited_nodes.
+  Status verify_awaited_nodes() {
+    const disk::AwaitedScope scope = gate_.get_awaited_scope();
+    const NodeMask nodes = undecided_nodes_ & get_scope_nodes(scope);
+    if (nodes != 0 && !is_run_in_use_) {
+      INTERLOCK_RETURN_IF_ERROR(poll_disk());
     }
-    if (is_image_unchanged()) {
-      return verify_local_positions();
+    wait_.awaited_nodes = 0;
+    for (const NodeConfig& peer : peers_) {
+      if (!is_run_in_use_ && (nodes & ~record_.excluded_nodes & get_node_bit(peer.id)) != 0 &&
+          !is_unused_local_node(inspector_.config, peer, record_)) {
+        wait_.awaited_nodes |= get_node_bit(peer.id);
+      }
     }
-    const Result<StoredRecord> stored =
-        RecordClient(inspector_.config, kRequiredAnswerTimeout).read_record();
-    if (!stored.is_ok()) {
-      return {StatusCode::retryable, stored.get_status().get_message()};
+    return wait_.awaited_nodes == 0 ? Status() : make_wait_verdict(scope);
+  }
+
+  NodeMask get_scope_nodes(disk::AwaitedScope scope) const {
+    if (scope == disk::AwaitedScope::recorded_members) {
+      const NodeReport report = inspector_.make_report({.includes_keys = false});
+      return report.record.epoch != 0 ? report.record.get_member_nodes() : ~NodeMask{0};
     }
-    Status verdict = stored->revision == 0 ? verify_new_image()
-                     : seen_image_id == 0  ? verify_unknown_image(stored->record)
-                                           : verify_move(stored->record, seen_image_id);
-    if (!verdict.is_ok()) {
-      answer_timeout_ = kRequiredAnswerTimeout;
+    return scope == disk::AwaitedScope::no_node ? 0 : ~NodeMask{0};
+  }
+
+  // Reads the keep-outs. A changing heartbeat is a member's voucher, which needs no link to it.
+  Status poll_disk() {
+    disk_poll_time_ = std::chrono::steady_clock::now();
+    if (!disk_) {
+      disk_.emplace(inspector_.config, kRequiredAnswerTimeout);
     }
-    return verdict;
+    Result<StoredRecord> stored = disk_->read_record();
+    const Result<std::vector<std::string>> heartbeats =
+        stored.is_ok() ? disk_->read_heartbeats() : stored.get_status();
+    if (!heartbeats.is_ok()) {
+      return {StatusCode::retryable, heartbeats.get_status().get_message()};
+    }
+    if (disk_->get_run_id() != get_run_id()) {
+      disk_.reset();
+      return {StatusCode::retryable, "the disk service has restarted"};
+    }
+    is_run_in_use_ |= !heartbeats_.empty() && heartbeats_ != *heartbeats;
+    heartbeats_ = *heartbeats;
+    record_ = std::move(stored->record);
+    wait_.record_revision = stored->revision;
+    wait_.record = record_.copy_without_events();
+    return {};
   }
 
   // A member writes no heartbeat until its own check ends, which a required answer can delay. A
   // joining node would evict it meanwhile, so it lets the members go first.
   Status verify_member_admissions() {
-    if (unadmitted_members_ == 0 || is_image_unchanged() ||
-        inspector_.disk_positions.get_connected_run_id() != 0) {
+    if (unadmitted_members_ == 0 || inspector_.disk_positions.get_connected_run_id() != 0) {
       return {};
     }
     const MonotonicTime now = std::chrono::steady_clock::now();
@@ -271,113 +290,40 @@ class RunVerifier {
                                   : Status();
   }
 
-  // The state file of a silent node on this host can prove that the image was reverted.
-  Status verify_local_positions() const {
-    const auto get_order = [](const disk::ImagePosition& position) {
-      return std::tuple(position.run_id, position.flush_count, position.sequence);
-    };
-    disk::ImagePosition newest = inspector_.disk_positions.get_position();
-    const NodeConfig* newest_node = nullptr;
-    for (const NodeConfig& node : peers_) {
-      if ((undecided_nodes_ & get_node_bit(node.id)) == 0 ||
-          !transport::has_loopback_host(node.address)) {
-        continue;
-      }
-      if (const Result<disk::StoredState> state = load_node_state(inspector_.config, node);
-          state.is_ok() && state->position.image_id == request_.identity.position.image_id &&
-          get_order(state->position) > get_order(newest)) {
-        newest = state->position;
-        newest_node = &node;
-      }
+  Status make_wait_verdict(disk::AwaitedScope scope) const {
+    std::vector<std::string> descriptions;
+    visit_nodes(wait_.awaited_nodes, [&](NodeId node) {
+      descriptions.push_back(
+          describe_node(node) +
+          (reports_.contains(node) ? " (which has reached another run of a disk service)" : ""));
+    });
+    const bool is_single = descriptions.size() == 1;
+    const bool is_new_image = wait_.record_revision == 0;
+    std::string_view cause = "no running member vouches for the image";
+    std::string_view risk = "may have used a newer one";
+    if (is_new_image) {
+      cause = "the image is new";
+      risk = "may use another one";
+    } else if (request_.identity.is_relocated) {
+      cause = "the image may have been copied or moved";
+      risk = "may still use the original";
+    } else if (scope == disk::AwaitedScope::recorded_members) {
+      cause = "the disk service has restarted while this node had no contact with it";
+      risk = "may have used a newer image";
     }
-    if (newest_node == nullptr) {
-      return {};
-    }
-    const Result<bool> is_continued =
-        is_position_continued(inspector_.config, newest_node->id, newest);
-    if (!is_continued.is_ok() || *is_continued) {
-      return is_continued.get_status();
-    }
-    return {
-        StatusCode::retryable,
-        fmt::format(
-            "the state file of {} records changes that the image lacks. Put the current image back "
-            "or accept this one. If that node has used a clone, stop it and delete the file",
-            describe_node(newest_node->id))};
-  }
-
-  Status verify_new_image() const {
-    for (const NodeConfig& node : peers_) {
-      if ((undecided_nodes_ & get_node_bit(node.id)) != 0 &&
-          !is_unused_local_node(inspector_.config, node)) {
-        return {StatusCode::retryable,
-                fmt::format("the image is new, and {} may use another one. Start that node with "
-                            "this disk.address and key, or make sure that it is stopped and remove "
-                            "it from the configuration",
-                            describe_node(node.id))};
-      }
-    }
-    return {};
-  }
-
-  Status verify_unknown_image(const MembershipRecord& record) {
-    for (const NodeConfig& node : peers_) {
-      if ((undecided_nodes_ & ~record.excluded_nodes & get_node_bit(node.id)) != 0 &&
-          (request_.identity.is_relocated || !is_unused_local_node(inspector_.config, node)) &&
-          !is_local_node_on_this_image(node)) {
-        return make_wait_verdict(
-            request_.identity.is_relocated
-                ? "this node has no state file, the image may have been copied or moved, and {} "
-                  "may still use the original"
-                : "this node has no state file, and {} may use a copy of the image",
-            node.id);
-      }
-    }
-    return {};
-  }
-
-  // Such a node can move to a copy only with the agreement of this one.
-  bool is_local_node_on_this_image(const NodeConfig& node) {
-    if (!transport::has_loopback_host(node.address)) {
-      return false;
-    }
-    const Result<disk::StoredState> state = load_node_state(inspector_.config, node);
-    if (!state.is_ok() || state->position.image_id == 0 || state->is_move_pending) {
-      return false;
-    }
-    auto& [verified_position, is_continued] = local_verdicts_[node.id];
-    if (verified_position != state->position) {
-      const Result<bool> result =
-          is_position_continued(inspector_.config, node.id, state->position);
-      verified_position = result.is_ok() ? state->position : disk::ImagePosition{};
-      is_continued = result.is_ok() && *result;
-    }
-    return is_continued;
-  }
-
-  Status verify_move(const MembershipRecord& record, std::uint64_t seen_image_id) const {
-    // An acceptance removes every member, so those of another image have passed this check on it.
-    const bool is_accepted_copy =
-        request_.identity.is_relocated && seen_image_id != request_.identity.position.image_id;
-    const NodeMask moved_nodes = is_accepted_copy ? record.get_member_nodes() : 0;
-    const NodeMask awaited_nodes = undecided_nodes_ & ~record.excluded_nodes & ~moved_nodes;
-    if (awaited_nodes == 0) {
-      return {};
-    }
-    return make_wait_verdict(
-        request_.identity.is_relocated
-            ? "the image was copied or moved, and {} may still use the original"
-            : "this node has last found a copied or moved image, which {} may use",
-        static_cast<NodeId>(std::countr_zero(awaited_nodes)));
-  }
-
-  // `cause_format` has one field, for the description of `node`.
-  Status make_wait_verdict(std::string_view cause_format, NodeId node) const {
-    return {
-        StatusCode::retryable,
-        fmt::format("{}. Restart that node with this disk.address and key, or make sure that it "
-                    "is stopped and run `interlock evict {} --keep-out`",
-                    fmt::format(fmt::runtime(cause_format), describe_node(node)), node)};
+    // A new image has no record that could store a keep-out.
+    const std::string keep_out = is_new_image
+                                     ? ""
+                                     : fmt::format(", or `interlock evict {} --keep-out`{}",
+                                                   std::countr_zero(wait_.awaited_nodes),
+                                                   is_single ? "" : " and the same for the others");
+    return {StatusCode::retryable,
+            fmt::format("{}, and {} {}. Start {} with this disk.address and key. Otherwise make "
+                        "sure that {} stopped and that this image is the newest, and run "
+                        "`interlock confirm-image`{}",
+                        cause, fmt::join(descriptions, ", "), risk,
+                        is_single ? "that node" : "those nodes", is_single ? "it is" : "they are",
+                        keep_out)};
   }
 
   std::string describe_node(NodeId node) const {
@@ -386,6 +332,7 @@ class RunVerifier {
   }
 
   const NodeInspector& inspector_;
+  const disk::RunGate& gate_ = *inspector_.disk_positions.get_run_gate();
   const disk::RunGate::Request request_;
   const std::stop_token stop_token_;
   const std::vector<NodeConfig> peers_ = list_possible_peers(inspector_);
@@ -395,16 +342,18 @@ class RunVerifier {
   const Duration suspicion_timeout_ = inspector_.config.timing.suspicion_timeout;
   const Duration optional_answer_timeout_ =
       std::min(kSplitCheckTimeout, suspicion_timeout_ * 3 / 10);
-  Duration answer_timeout_ = optional_answer_timeout_;
-  NodeMask requesting_nodes_ = 0;         // They request the same run, and may be admitted first.
-  NodeMask undecided_nodes_ = 0;          // They may use another run.
-  std::map<NodeId, NodeReport> reports_;  // The latest answers that name another run.
-  bool is_run_in_use_ = false;            // Another node has passed this check for the run.
+  NodeMask undecided_nodes_ = 0;             // They may use another run.
+  std::map<NodeId, NodeReport> reports_;     // The latest answers that name another run.
+  bool is_run_in_use_ = false;               // A running member vouches for the run.
   MonotonicTime lease_start_time_ = kNever;  // Since when every attempt has found another lease.
   NodeMask unadmitted_members_ = 0;  // They request the same run, and have not connected to it.
   MonotonicTime member_deadline_ = kNever;
-  // The latest results of is_position_continued(), with their arguments.
-  std::map<NodeId, std::pair<disk::ImagePosition, bool>> local_verdicts_;
+  ImageWait wait_{.image_id = request_.identity.position.image_id};
+  // These four are set by poll_disk().
+  std::optional<RecordClient> disk_;
+  MonotonicTime disk_poll_time_;
+  MembershipRecord record_;
+  std::vector<std::string> heartbeats_;
 };
 
 void decide_requests(const NodeInspector& inspector, spdlog::logger& logger,
@@ -420,14 +369,20 @@ void decide_requests(const NodeInspector& inspector, spdlog::logger& logger,
     Status verdict;
     try {
       verdict = verifier->find_verdict();
-    } catch (const std::system_error& error) {  // Such as a lack of descriptors.
+    } catch (const std::runtime_error& error) {  // Such as a lack of descriptors.
       verdict = {StatusCode::retryable, error.what()};
     }
     if (stop_token.stop_requested()) {  // It has ended the queries like a timeout.
       return;
     }
+    if (gate.is_obsolete(*request)) {
+      continue;
+    }
+    verifier->publish_verdict(verdict);
     gate.report_verdict(*request, verdict);
-    if (!verdict.is_ok()) {
+    if (verdict.is_ok()) {
+      verifier.reset();  // Closes its connection to the service.
+    } else {
       const bool is_lasting = verifier->get_age() >= kWaitLogDelay;
       if (is_lasting &&
           std::exchange(logged_message, verdict.get_message()) != verdict.get_message()) {

@@ -31,7 +31,7 @@ Result<std::string> read_snapshot(NbdChannel& channel, std::uint64_t offset, std
 }
 
 // Verifies what the service cannot, since a rollback or a replacement includes its own state file.
-Status verify_snapshot(std::string_view header, bool has_node_position) {
+Status verify_snapshot(std::string_view header) {
   // Only members write, so this image has no data. It may have been formatted in place of the real
   // one.
   if (const Result<ImageMetadata> metadata = decode_metadata(header);
@@ -39,12 +39,6 @@ Status verify_snapshot(std::string_view header, bool has_node_position) {
     return {
         StatusCode::io_error,
         "the served image is empty, since no node has ever joined on it; is its volume mounted"};
-  }
-  if (!has_node_position) {
-    return {StatusCode::io_error,
-            "cannot tell whether the served image is current: no node that has used the disk "
-            "answers, and this host has no node's state file. Start a node, or run the backup on a "
-            "node's host"};
   }
   return {};
 }
@@ -84,7 +78,8 @@ std::filesystem::path resolve_links(std::filesystem::path path) {
 
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
                                     std::span<const ImagePosition> node_positions,
-                                    const std::filesystem::path& backup_file) {
+                                    const std::filesystem::path& backup_file,
+                                    const Status& survey_verdict) {
   // A connection presents one position, so each further image needs its own.
   std::map<std::uint64_t, PositionTracker> positions_by_image;
   for (const ImagePosition& position : node_positions) {
@@ -102,7 +97,8 @@ Result<std::uint64_t> create_backup(const ClusterConfig& config,
   const auto read_image = [&](std::size_t size) -> Result<std::string> {
     Result<std::string> bytes = read_snapshot(channel, offset, size);
     if (std::exchange(offset, offset + size) == 0 && bytes.is_ok()) {
-      INTERLOCK_RETURN_IF_ERROR(verify_snapshot(*bytes, !node_positions.empty()));
+      INTERLOCK_RETURN_IF_ERROR(verify_snapshot(*bytes));
+      INTERLOCK_RETURN_IF_ERROR(survey_verdict);
     }
     return bytes;
   };

@@ -11,11 +11,13 @@ namespace interlock::disk {
 inline constexpr std::string_view kStandardStreamName = "-";
 
 // Durably stores a snapshot of the served image as `backup_file`, which must not exist. After an
-// error it does not exist either. Fails unless `node_positions` has an entry, and the image
-// contains all of them. None is the empty position. Returns the size of the user data.
+// error it does not exist either. Fails unless the image contains all of `node_positions`, none of
+// which is the empty position. If nothing disproves the image, it then fails unless
+// `survey_verdict` is ok. Returns the size of the user data.
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
                                     std::span<const ImagePosition> node_positions,
-                                    const std::filesystem::path& backup_file);
+                                    const std::filesystem::path& backup_file,
+                                    const Status& survey_verdict = {});
 
 struct RestoreResult {
   std::filesystem::path replaced_file;  // The new path of the previous image, or empty.

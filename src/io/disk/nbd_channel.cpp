@@ -50,16 +50,23 @@ NbdChannel::NbdChannel(const ClusterConfig& config, ExportKind kind, MemberId me
       key_file_(config.key_file),
       export_name_{kind, config.cluster_id, member},
       silence_timeout_(silence_timeout),
+      suspicion_timeout_(config.timing.suspicion_timeout),
       positions_(positions),
       handle_(nullptr, nbd_close) {}
 
 NbdChannel::~NbdChannel() {
-  // Without NBD_CMD_DISC the service logs an error. With commands in flight libnbd would read their
-  // buffers, which may no longer exist. A control command owns its buffer.
-  if (is_open_ && (in_flight_.empty() || export_name_.kind == ExportKind::control)) {
-    nbd_aio_disconnect(handle_.get(), 0);
-    tunnel_->finish_output();
+  // With commands in flight libnbd would read their buffers, which may no longer exist. A control
+  // command owns its buffer.
+  if (is_open_ ? in_flight_.empty() || export_name_.kind == ExportKind::control
+               : admission_poll_time_ != kNever) {
+    send_disconnect();
   }
+}
+
+// Without NBD_CMD_DISC the service logs an error.
+void NbdChannel::send_disconnect() {
+  nbd_aio_disconnect(handle_.get(), 0);
+  tunnel_->finish_output();
 }
 
 pollfd NbdChannel::get_poll_request() const {
@@ -133,6 +140,9 @@ void NbdChannel::start_connection(MonotonicTime now) {
 void NbdChannel::poll_connector(MonotonicTime now) {
   Result<posix::FileDescriptor> socket = connector_->poll_connection(now);
   if (!socket.is_ok()) {
+    if (socket.get_status().get_code() == kConnectRefusedCode) {
+      record_contact(now);
+    }
     handle_connection_failure(now, socket.get_status().get_message());
   } else if (socket->is_open()) {
     connector_.reset();
@@ -185,6 +195,9 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
     fail_commands(now, kRefusedError, explain_refusal(description));
     return;
   }
+  if (RunGate* const gate = positions_.get_run_gate()) {
+    gate->record_run(now, *identity);
+  }
   // An incarnation ends with its image, even if an accepted one has no fence for its number.
   const std::uint64_t seen_image_id = export_name_.seen_position.image_id;
   if (!is_observer(export_name_.member) && seen_image_id != 0 &&
@@ -216,9 +229,24 @@ bool NbdChannel::request_admission(MonotonicTime now, const ServiceIdentity& ide
   if (verdict.get_code() == StatusCode::io_error && is_observer(export_name_.member)) {
     fail_commands(now, kRefusedError, verdict.get_message());
   } else if (!verdict.is_ok() && now >= last_activity_time_ + silence_timeout_) {
+    send_disconnect();
     fail_commands(now, kDisconnectedError, verdict.get_message());
   }
   return verdict.is_ok();
+}
+
+void NbdChannel::record_contact(MonotonicTime now) {
+  if (RunGate* const gate = positions_.get_run_gate()) {
+    gate->record_contact(now);
+  }
+}
+
+void NbdChannel::record_success(const NbdCommand& command) {
+  if (RunGate* const gate = positions_.get_run_gate();
+      export_name_.kind == ExportKind::control && command.offset == kHeartbeatOffset &&
+      command.type == NbdCommand::Type::write && gate != nullptr) {
+    gate->record_renewal(command.send_time, suspicion_timeout_);
+  }
 }
 
 void NbdChannel::process_events(MonotonicTime now, int poll_events) {
@@ -254,6 +282,7 @@ void NbdChannel::relay_bytes(MonotonicTime now) {
 }
 
 void NbdChannel::handle_connection_error(MonotonicTime now, const std::string& cause) {
+  record_contact(now);
   if (tunnel_->is_in_tls_handshake()) {
     handle_key_failure(
         now, fmt::format("the service refuses every key in {} ({})", key_file_.native(), cause));
@@ -289,6 +318,9 @@ void NbdChannel::collect_completions(MonotonicTime now) {
     }
     auto entry = in_flight_.extract(cookie);
     INTERLOCK_CHECK(!entry.empty(), "libnbd completed an unknown command: cookie={}", cookie);
+    if (error == 0) {
+      record_success(entry.mapped());
+    }
     entry.mapped().complete(error);
   }
 }
@@ -309,6 +341,7 @@ void NbdChannel::send_commands(MonotonicTime now) {
       command.complete(nbd_get_errno() != 0 ? nbd_get_errno() : EIO);
     } else {
       sent_write_count_ += command.type == NbdCommand::Type::write ? 1 : 0;
+      command.send_time = now;
       in_flight_.emplace(cookie, std::move(command));
     }
   }

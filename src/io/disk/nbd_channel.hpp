@@ -38,6 +38,7 @@ struct NbdCommand {
   std::span<std::byte> buffer;  // Valid until completion. A write does not modify it.
   // Receives 0, the service's error number, kDisconnectedError or kRefusedError. May submit.
   std::function<void(int error)> complete;
+  MonotonicTime send_time;  // Set by the channel.
 };
 
 // Connects when it has commands. A connection that stays silent for silence_timeout while a reply
@@ -85,6 +86,8 @@ class NbdChannel {
   void handle_connection_failure(MonotonicTime now, std::string_view cause);
   void finish_handshake(MonotonicTime now);
   bool request_admission(MonotonicTime now, const ServiceIdentity& identity);
+  void record_contact(MonotonicTime now);
+  void record_success(const NbdCommand& command);
   void process_events(MonotonicTime now, int poll_events);
   void relay_bytes(MonotonicTime now);
   void collect_completions(MonotonicTime now);
@@ -94,6 +97,7 @@ class NbdChannel {
   bool is_connection_lost() const;
   void handle_connection_error(MonotonicTime now, const std::string& cause);
   void handle_key_failure(MonotonicTime now, std::string_view cause);
+  void send_disconnect();
   void close_connection(MonotonicTime now);
   void fail_commands(MonotonicTime now, int error, std::string_view cause);
 
@@ -101,6 +105,7 @@ class NbdChannel {
   std::filesystem::path key_file_;
   ExportName export_name_;
   Duration silence_timeout_;
+  Duration suspicion_timeout_;
   PositionTracker& positions_;
 
   std::vector<SocketAddress> untried_addresses_;  // The first is the current one.

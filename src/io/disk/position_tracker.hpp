@@ -23,18 +23,12 @@ class PositionTracker {
   PositionTracker() = default;
   // Starts with the position in `file`, which a thread keeps current within 50 ms. An unusable file
   // is reported to `handle_error`. Throws std::system_error.
-  // `known_state` replaces an older one in the file.
-  PositionTracker(StateFile file, ErrorHandler handle_error, const StoredState& known_state = {});
+  // `known_position` replaces an older one in the file.
+  PositionTracker(StateFile file, ErrorHandler handle_error,
+                  const ImagePosition& known_position = {});
   ~PositionTracker();
 
   ImagePosition get_position() const;
-  // See StoredState.
-  bool is_move_pending() const;
-  // Sets is_move_pending() until the position of an admitted run is recorded. Does not wait.
-  void record_pending_move();
-  // Returns the run that the gate was asked for, or 0. Other nodes take it for this node's
-  // agreement, so a relocated run counts only once the pending move is in the file.
-  std::uint64_t get_agreed_run_id() const;
   // Returns 0 until the first call of record_position().
   std::uint64_t get_connected_run_id() const { return connected_run_id_; }
   // Calls may come out of order, since they report the replies of several connections.
@@ -57,22 +51,20 @@ class PositionTracker {
   void record_data_size(std::uint64_t size) { data_size_ = size; }
 
  private:
-  void store_state(const StoredState& state, bool is_durable);
+  void store_position(const ImagePosition& position, bool is_durable);
   void store_positions();
 
   RunGate run_gate_;
   const ErrorHandler handle_error_;
   // Only the thread changes the next four.
   std::optional<StateFile> file_;
-  StoredState stored_state_;
-  StoredState durable_state_;
+  ImagePosition stored_position_;
+  ImagePosition durable_position_;
   bool has_store_failed_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
   ImagePosition position_;
-  bool is_move_pending_ = false;
-  std::uint64_t move_store_number_ = 0;  // The store that has is_move_pending_.
   std::atomic<std::uint64_t> connected_run_id_ = 0;
   std::atomic<std::uint64_t> data_size_ = 0;
   std::uint64_t requested_store_number_ = 0;

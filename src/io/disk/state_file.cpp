@@ -20,38 +20,32 @@ std::filesystem::path get_state_file(const std::filesystem::path& pid_file) {
   return get_companion_file(pid_file, ".state");
 }
 
-Result<StoredState> StateFile::load_state() const {
+Result<ImagePosition> StateFile::load_position() const {
   if (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT) {
-    return StoredState{};
+    return ImagePosition{};
   }
   const Result<std::string> content = posix::read_file(path_, kMaxStateFileSize);
   if (!content.is_ok()) {
     return content.get_status();
   }
   if (content->find_first_not_of('\0') == std::string::npos) {
-    return StoredState{};
+    return ImagePosition{};
   }
   std::string signature;
   std::string position_text;
   std::string cluster_id;
-  bool is_move_pending = false;
-  make_classic_stream(*content) >> signature >> position_text >> cluster_id >> is_move_pending;
+  make_classic_stream(*content) >> signature >> position_text >>
+      cluster_id;  // Up to 0.3.2, a flag followed.
   const std::optional<ImagePosition> position = parse_position(position_text);
   if (signature != kSignature || !position) {
     return Status(StatusCode::invalid_argument,
                   fmt::format("the state file {} is damaged; delete it if the image is current",
                               escape_bytes(path_.native())));
   }
-  return cluster_id == cluster_id_ ? StoredState{*position, is_move_pending} : StoredState{};
+  return cluster_id == cluster_id_ ? *position : ImagePosition{};
 }
 
-Result<ImagePosition> StateFile::load_position() const {
-  const Result<StoredState> state = load_state();
-  return state.is_ok() ? Result<ImagePosition>(state->position) : state.get_status();
-}
-
-Status StateFile::store_state(const StoredState& state, bool is_durable) {
-  const ImagePosition& position = state.position;
+Status StateFile::store_position(const ImagePosition& position, bool is_durable) {
   if (!file_.is_open()) {
     file_ = posix::FileDescriptor(
         ::open(path_.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
@@ -59,8 +53,8 @@ Status StateFile::store_state(const StoredState& state, bool is_durable) {
       return posix::make_file_error("open", path_);
     }
   }
-  const std::string line = fmt::format("{} {} {} {:d}\n", kSignature, format_position(position),
-                                       cluster_id_, state.is_move_pending);
+  const std::string line =
+      fmt::format("{} {} {}\n", kSignature, format_position(position), cluster_id_);
   if (const int error = posix::write_range(file_.get(), 0, line); error != 0) {
     return posix::make_file_error("write", path_, error);
   }

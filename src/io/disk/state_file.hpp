@@ -12,14 +12,6 @@ namespace interlock::disk {
 // Returns the path of the state file of the process whose PID file is `pid_file`.
 std::filesystem::path get_state_file(const std::filesystem::path& pid_file);
 
-struct StoredState {
-  ImagePosition position;
-  // Since it was last admitted, the node has agreed to use a copied or moved image.
-  bool is_move_pending = false;
-
-  bool operator==(const StoredState&) const = default;
-};
-
 // The file is one line in one sector, which is overwritten in place. After a power loss it may hold
 // an earlier position, and never a later one than the image. Not thread-safe.
 class StateFile {
@@ -28,12 +20,10 @@ class StateFile {
       : path_(std::move(path)), cluster_id_(std::move(cluster_id)) {}
 
   // Returns the empty position if the file is missing, was never written, or is another cluster's.
-  Result<StoredState> load_state() const;
   Result<ImagePosition> load_position() const;
   // The position is durable in the image. Waits for the device if `is_durable` is set, or the run
   // ID is new.
-  Status store_state(const StoredState& state, bool is_durable);
-  Status store_position(const ImagePosition& position) { return store_state({position}, false); }
+  Status store_position(const ImagePosition& position, bool is_durable = false);
 
  private:
   std::filesystem::path path_;

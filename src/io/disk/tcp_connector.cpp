@@ -17,7 +17,8 @@ bool is_connected_to_itself(int socket, const SocketAddress& target) {
 }
 
 Status make_connect_error(int error) {
-  return {StatusCode::io_error, "connect: " + std::generic_category().message(error)};
+  return {error == ECONNREFUSED ? kConnectRefusedCode : StatusCode::io_error,
+          "connect: " + std::generic_category().message(error)};
 }
 
 }  // namespace

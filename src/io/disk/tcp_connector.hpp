@@ -11,6 +11,9 @@
 
 namespace interlock::disk {
 
+// The code of an error if the host has refused the connection. Every other one is io_error.
+inline constexpr StatusCode kConnectRefusedCode = StatusCode::cancelled;
+
 // The kernel repeats a lost SYN only after 1 s. So this starts a further connect() every
 // `attempt_interval`, and keeps the earlier ones, whose round trip may be longer than that. The
 // owner's timeout bounds their number. Not thread-safe.

@@ -98,10 +98,6 @@ Result<posix::FileDescriptor> open_listener(const Address& address) {
   }
 }
 
-bool has_loopback_host(const Address& address) {
-  return find_loopback_address(address).has_value();
-}
-
 bool has_local_host(const Address& address) {
   const Resolution resolution = wait_for_resolution(address);
   if (!resolution.is_ok()) {

@@ -16,9 +16,6 @@ posix::FileDescriptor begin_connect(const SocketAddress& address);
 // Returns the lowest round-trip time that TCP has recently measured, or zero without a sample.
 Duration read_min_round_trip(const posix::FileDescriptor& socket);
 
-// Returns false while the host name of `address` is not resolved.
-bool has_loopback_host(const Address& address);
-
 // Returns whether the host of `address` resolves to a loopback address, or to one of a local
 // interface. Blocks on name resolution. Throws std::system_error.
 bool has_local_host(const Address& address);

@@ -128,6 +128,7 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
   const disk::ImagePosition service_position = load_stored_position(config, config.disk.pid_file);
   AcceptanceSurvey survey{service_position.sequence, service_position.run_id,
                           service_position.image_id};
+  std::vector<admin::ImageWait> waits;
   for (std::size_t index = 0; index < config.nodes.size(); ++index) {
     const NodeConfig& node = config.nodes[index];
     const Result<std::string>& answer = (*answers)[index];
@@ -137,7 +138,9 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
     survey.highest_sequence = std::max(survey.highest_sequence, sequence);
     survey.highest_run_id =
         std::max({survey.highest_run_id, report.disk_position.run_id, stored.run_id});
-    if (report.record_revision > survey.newest_record.revision) {
+    if (report.image_wait && report.image_wait->record_revision > report.record_revision) {
+      waits.push_back(*report.image_wait);
+    } else if (report.record_revision > survey.newest_record.revision) {
       survey.newest_record = {report.record_revision, report.record};
       survey.record_image_id = report.disk_position.image_id;
     }
@@ -156,6 +159,14 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
     }
     if (stored.sequence != 0) {
       survey.stored_image_ids[node.id] = stored.image_id;
+    }
+  }
+  // A node that waits for other nodes has read the keep-outs too, but maybe those of a copy.
+  for (admin::ImageWait& wait : waits) {
+    if (wait.record_revision > survey.newest_record.revision &&
+        (survey.record_image_id == 0 || survey.record_image_id == wait.image_id)) {
+      survey.newest_record = {wait.record_revision, std::move(wait.record)};
+      survey.record_image_id = wait.image_id;
     }
   }
   if (!has_highest_token) {
@@ -220,19 +231,31 @@ Status verify_service_stopped(const ClusterConfig& config) {
                   format_address(config.disk.address))};
 }
 
-Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config) {
+Result<BackupSurvey> survey_before_backup(const ClusterConfig& config) {
   const auto answers = request_node_reports(config, config.nodes, kPositionTimeout);
   INTERLOCK_RETURN_IF_ERROR(answers.get_status());
-  std::vector<disk::ImagePosition> positions;
+  BackupSurvey survey;
+  bool has_voucher = false;
   for (std::size_t index = 0; index < config.nodes.size(); ++index) {
+    const NodeConfig& node = config.nodes[index];
+    const auto report = admin::decode_answer<admin::NodeReport>((*answers)[index]);
     const disk::ImagePosition position =
-        select_node_position(admin::decode_answer<admin::NodeReport>((*answers)[index]),
-                             load_stored_position(config, config.nodes[index].pid_file));
+        select_node_position(report, load_stored_position(config, node.pid_file));
     if (position.image_id != 0) {
-      positions.push_back(position);
+      survey.positions.push_back(position);
     }
+    has_voucher |= report.has_lease();
+    survey.awaited_nodes |= report.version.empty() ? get_node_bit(node.id) : 0;
   }
-  return positions;
+  if (has_voucher) {
+    survey.awaited_nodes = 0;
+  } else if (survey.awaited_nodes != 0) {
+    const Result<admin::StoredRecord> stored =
+        admin::RecordClient(config, kNodeTimeout).read_record();
+    INTERLOCK_RETURN_IF_ERROR(stored.get_status());
+    survey.awaited_nodes &= ~stored->record.excluded_nodes;
+  }
+  return survey;
 }
 
 Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record,

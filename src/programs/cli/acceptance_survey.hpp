@@ -44,8 +44,15 @@ Status verify_token_coverage(const ClusterConfig& config, const AcceptanceSurvey
 // runs on another host, or on a renamed image.
 Status verify_service_stopped(const ClusterConfig& config);
 
-// Returns the position of each node that has one: its answer, or else its state file on this host.
-Result<std::vector<disk::ImagePosition>> collect_node_positions(const ClusterConfig& config);
+struct BackupSurvey {
+  // Of each node that has one: its answer, or else its state file on this host.
+  std::vector<disk::ImagePosition> positions;
+  // Unless a member with a lease vouches for the image, the nodes that neither answer nor are kept
+  // out. They may have used a newer image.
+  NodeMask awaited_nodes = 0;
+};
+
+Result<BackupSurvey> survey_before_backup(const ClusterConfig& config);
 
 // Fails if a member of `record` that `config` omits may be running. No node of `config` would ask
 // it which image it uses. With `has_highest_token`, it must also answer, and list a node of

@@ -9,7 +9,8 @@ namespace {
 
 std::string format_admission(const Json& report) {
   return fmt::format("Node {} {}.\n", report["node"].dump(),
-                     report["is_changed"] == true ? "may join again" : "was not kept out");
+                     report["is_changed"] == true ? "may join again" : "was not kept out") +
+         format_storage_warning(report);
 }
 
 int run_admission(const RecordChangeOptions& options, const ClusterConfig& config) {
@@ -21,11 +22,14 @@ int run_admission(const RecordChangeOptions& options, const ClusterConfig& confi
         is_changed = admit_node(current, node, time);
         return is_changed;
       });
-  if (record.is_ok()) {
-    wait_for_record_copies(config, {disk.get_updated_revision(), *record});
-    print_report(options, {{"node", node}, {"is_changed", is_changed}}, format_admission);
+  const Result<bool> has_copy =
+      record.is_ok() ? wait_for_record_copies(config, disk, *record) : record.get_status();
+  if (has_copy.is_ok()) {
+    print_report(options,
+                 {{"node", node}, {"is_changed", is_changed}, {"is_safely_stored", *has_copy}},
+                 format_admission);
   }
-  return report_status(record.get_status());
+  return report_status(has_copy.get_status());
 }
 
 CommandRunner define_admit_command(CLI::App& command) {

@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 using posix::TerminationSignals;
 
 constexpr Duration kJoinTimeout = 120s;
-// On a copied or moved image, the first node cannot join until the others run.
+// Beside another node's state file, the first node cannot join until the others run.
 constexpr Duration kFirstJoinTimeout = 5s;
 constexpr Duration kJoinPollInterval = 5ms;
 constexpr Duration kExitPollInterval = 500ms;
@@ -61,9 +61,10 @@ class ClusterSupervisor {
     }
   }
 
-  // The first node joins alone if it can, so that it is the oldest member. The others start
+  // In a new cluster the first node joins alone, so that it is the oldest member. The others start
   // together. Returns ok also after a termination signal.
   Status start_processes(TerminationSignals& signals) {
+    const bool is_new_cluster = !exists(config_.disk.image_file);
     Result<ChildProcess> disk = start_disk(get_config_file(directory_), directory_ / "disk.log");
     if (!disk.is_ok()) {
       return disk.get_status();
@@ -79,7 +80,7 @@ class ClusterSupervisor {
       }
       running_[name] = &nodes_.emplace_back(*std::move(process));
       const bool is_last = nodes_.size() == config_.nodes.size();
-      if (nodes_.size() != 1 && !is_last) {
+      if (!is_last && !(is_new_cluster && nodes_.size() == 1)) {
         continue;
       }
       Status status = wait_until_joined(signals, is_last ? kJoinTimeout : kFirstJoinTimeout);

@@ -58,7 +58,7 @@ std::string format_drain(const Json& report) {
         "The rebuild is unconfirmed on nodes {}; `interlock status` shows the reason.\n",
         format_field(report, "awaited_nodes"));
   }
-  return text;
+  return text + format_storage_warning(report);
 }
 
 int run_drain(const DrainOptions& options, ClusterClient& client, bool is_drained) {
@@ -80,13 +80,17 @@ int run_drain(const DrainOptions& options, ClusterClient& client, bool is_draine
         {StatusCode::conflict,
          fmt::format("node {} cannot be drained: it is the last member that is not", node)});
   }
-  wait_for_record_copies(client.get_config(), {disk.get_updated_revision(), *record});
+  const Result<bool> has_copy = wait_for_record_copies(client.get_config(), disk, *record);
+  if (!has_copy.is_ok()) {
+    return report_status(has_copy.get_status());
+  }
   const NodeMask awaited_nodes =
       options.no_wait ? 0 : wait_for_rebuild(client, *record, options.get_timeout());
   print_report(options,
                {{"node", node},
                 {"is_drained", is_drained},
                 {"is_changed", is_changed},
+                {"is_safely_stored", *has_copy},
                 {"epoch", record->epoch},
                 {"awaited_nodes", list_nodes(awaited_nodes)}},
                format_drain);

@@ -20,7 +20,8 @@ std::string format_eviction(const Json& report) {
                                        format_field(report, "incarnation"))
                          : fmt::format("Node {} is not a member.\n", node);
   if (report["is_kept_out"] == true) {
-    return text + fmt::format("It stays out until `interlock admit {}`.\n", node);
+    return text + fmt::format("It stays out until `interlock admit {}`.\n", node) +
+           format_storage_warning(report);
   }
   return report["is_evicted"] == true ? text + "It may rejoin as a new incarnation.\n" : text;
 }
@@ -67,16 +68,19 @@ int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
                                         node, status.get_message())});
   }
   const bool is_excluded = (record->excluded_nodes & get_node_bit(node)) != 0;
+  Json report{{"node", node},
+              {"is_evicted", is_evicted},
+              {"incarnation", is_evicted ? Json(get_incarnation_number(member)) : Json()},
+              {"is_kept_out", is_excluded},
+              {"epoch", record->epoch}};
   if (is_excluded) {
-    wait_for_record_copies(config, {disk.get_updated_revision(), *record});
+    const Result<bool> has_copy = wait_for_record_copies(config, disk, *record);
+    if (!has_copy.is_ok()) {
+      return report_status(has_copy.get_status());
+    }
+    report["is_safely_stored"] = *has_copy;
   }
-  print_report(options,
-               {{"node", node},
-                {"is_evicted", is_evicted},
-                {"incarnation", is_evicted ? Json(get_incarnation_number(member)) : Json()},
-                {"is_kept_out", is_excluded},
-                {"epoch", record->epoch}},
-               format_eviction);
+  print_report(options, report, format_eviction);
   return is_evicted || options.excludes ? kExitSuccess : kExitFailure;
 }
 

@@ -204,11 +204,12 @@ bool has_answering_member(const ClusterConfig& config, const MembershipRecord& r
   });
 }
 
-void wait_for_record_copies(const ClusterConfig& config, const admin::StoredRecord& stored) {
+Result<bool> wait_for_record_copies(const ClusterConfig& config, const admin::RecordClient& disk,
+                                    const MembershipRecord& record) {
   using namespace std::chrono_literals;
-  std::vector<NodeConfig> nodes = list_member_nodes(stored.record);
+  std::vector<NodeConfig> nodes = list_member_nodes(record);
   for (const NodeConfig& node : config.nodes) {
-    if (stored.record.find_member(node.id) == nullptr) {
+    if (record.find_member(node.id) == nullptr) {
       nodes.push_back(node);
     }
   }
@@ -225,7 +226,11 @@ void wait_for_record_copies(const ClusterConfig& config, const admin::StoredReco
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const Result<std::string>& answer = (*answers)[index];
       const auto report = admin::decode_answer<admin::NodeReport>(answer);
-      const bool is_current = report.record_revision >= stored.revision;
+      // The revisions of another copy of the image are not comparable.
+      const bool is_current =
+          report.requested_disk_run_id == disk.get_run_id() &&
+          std::max(report.record_revision, report.image_wait ? report.image_wait->record_revision
+                                                             : 0) >= disk.get_updated_revision();
       has_copy |= is_current;
       if (is_current || answer.get_status().get_code() == admin::kConnectionRefusedCode) {
         finished_nodes |= get_node_bit(nodes[index].id);
@@ -238,6 +243,22 @@ void wait_for_record_copies(const ClusterConfig& config, const admin::StoredReco
       return (finished_nodes & get_node_bit(entry.id)) != 0;
     });
   }
+  if (has_copy || std::ranges::all_of(nodes, [&record](const NodeConfig& node) {
+        return (record.excluded_nodes & get_node_bit(node.id)) != 0;
+      })) {
+    return has_copy;
+  }
+  return Status(
+      StatusCode::timeout,
+      "the change is in effect, but not safely stored: no node has read it within 2 s, so it "
+      "would be lost with the image. Repeat the command once a node answers");
+}
+
+std::string format_storage_warning(const Json& report) {
+  return report.value("is_safely_stored", true) ? ""
+                                                : "The change is not safely stored: no member "
+                                                  "runs, so only the image holds it, and it "
+                                                  "would be lost with the image.\n";
 }
 
 }  // namespace interlock::cli

@@ -70,8 +70,12 @@ Result<MembershipRecord> change_node(
     const std::function<bool(MembershipRecord&, WallTime)>& change);
 // Returns whether a node of `record` answers as a member, or refuses the protocol version.
 bool has_answering_member(const ClusterConfig& config, const MembershipRecord& record);
-// Waits until the running nodes know `stored`, since `restore` gets keep-outs and drains from them
-// if the image is lost. Stops asking after 2 s, because the commands need no running node.
-void wait_for_record_copies(const ClusterConfig& config, const admin::StoredRecord& stored);
+// Waits until the running nodes know `record`, which `disk` has last stored, since `restore` gets
+// keep-outs and drains from them if the image is lost. If none has a copy after 2 s, returns false
+// if each node is stopped or kept out, and otherwise fails. Reports call it `is_safely_stored`.
+Result<bool> wait_for_record_copies(const ClusterConfig& config, const admin::RecordClient& disk,
+                                    const MembershipRecord& record);
+// Returns a line if `is_safely_stored` of `report` is false.
+std::string format_storage_warning(const Json& report);
 
 }  // namespace interlock::cli

@@ -38,12 +38,14 @@ const char* get_cpu_protection_name(CpuProtection protection) {
 }
 
 Json make_node_report_json(const NodeReport& report) {
-  Json node{{"state", get_member_state_name(report.state)},
-            {"state_reason", escape_bytes(report.state_reason)},
-            {"version", escape_bytes(report.version)},
-            {"cpu_protection", get_cpu_protection_name(report.cpu_protection)},
-            {"keys", Json::array()},
-            {"metrics_address", escape_bytes(report.metrics_address)}};
+  Json node{
+      {"state", get_member_state_name(report.state)},
+      {"state_reason", escape_bytes(report.state_reason)},
+      {"version", escape_bytes(report.version)},
+      {"cpu_protection", get_cpu_protection_name(report.cpu_protection)},
+      {"image_awaited_nodes", list_nodes(report.image_wait ? report.image_wait->awaited_nodes : 0)},
+      {"keys", Json::array()},
+      {"metrics_address", escape_bytes(report.metrics_address)}};
   for (const std::string& identity : report.key_identities) {
     node["keys"].push_back(escape_bytes(identity));
   }
@@ -67,7 +69,8 @@ Json make_node_report_json(const NodeReport& report) {
       node["peers"].push_back(
           {{"node", get_node(health.member)},
            {"silence_ms", make_duration_json(health.peer_silence)},
-           {"heartbeat_age_ms", make_duration_json(health.heartbeat_age)},
+           {"heartbeat_age_ms",
+            report.has_lease() ? make_duration_json(health.heartbeat_age) : Json()},
            {"response_time_ms", make_duration_json(health.response_time)},
            {"demotion_threshold_ms", make_duration_json(health.demotion_threshold)}});
     }

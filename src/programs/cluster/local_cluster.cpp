@@ -99,6 +99,13 @@ Result<ChildProcess> start_node(const std::filesystem::path& config_file, NodeId
        log_file});
 }
 
+Result<ChildProcess> start_image_confirmation(const std::filesystem::path& config_file,
+                                              const std::filesystem::path& log_file) {
+  return ChildProcess::spawn(
+      {{get_interlock_program(), "confirm-image", "--config", config_file, "--timeout", "60000"},
+       log_file});
+}
+
 std::string describe_exit(std::string_view name, int exit_status,
                           const std::filesystem::path& log_file) {
   std::string last_line;

@@ -29,6 +29,11 @@ Result<ChildProcess> start_disk(const std::filesystem::path& config_file,
 Result<ChildProcess> start_node(const std::filesystem::path& config_file, NodeId node,
                                 const std::filesystem::path& log_file = {});
 
+// Runs `interlock confirm-image`, and returns at once. It lets the next node that waits for stopped
+// nodes start without them.
+Result<ChildProcess> start_image_confirmation(const std::filesystem::path& config_file,
+                                              const std::filesystem::path& log_file = {});
+
 // Returns "NAME exited with status N", and the last line of `log_file` if it has one.
 std::string describe_exit(std::string_view name, int exit_status,
                           const std::filesystem::path& log_file);

@@ -68,6 +68,7 @@ def back_up_after_restart():
         time.sleep(4)
         if IS_STALE:
             cluster.start_node(0)
+            cluster.confirm_image()
             assert wait_until(lambda: has_lease(cluster, 0), 20), cluster.read_log("node-0")
             for node_id in (1, 2):
                 (directory / f"node-{node_id}.state").unlink()

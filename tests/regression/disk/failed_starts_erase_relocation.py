@@ -55,10 +55,12 @@ def lock_on_both_copies():
             start_clone()
             cluster.start_disk()
             cluster.start_node(0)
+            cluster.confirm_image()
             assert wait_until((directory / "node-0.sock").exists, 10)
             cluster.pause_node(0)
             cluster.start_node(1)
             if not wait_until((directory / "node-1.sock").exists, 6):
+                assert wait_until(lambda: "copied or moved" in cluster.read_log("node-1"), 20)
                 return False, "node 1 waits: " + cluster.read_log("node-1").splitlines()[-1]
             cluster.resume_node(0)
             time.sleep(1)

@@ -36,7 +36,10 @@ def lose_image_after_command():
             cluster.pause_node(node_id)
             if not IS_SILENT:
                 threading.Timer(0.4, cluster.resume_node, [node_id]).start()
-        run_checked_command(cluster, *COMMAND)
+        result = cluster.run_operator_command(*COMMAND)
+        if IS_SILENT and result.returncode == 1 and "not safely stored" in result.stderr:
+            return False, "the command did not confirm the change"
+        assert result.returncode == 0, result.stderr
         time.sleep(1 if IS_CONTROL else 0)
         cluster.disk.kill()
         cluster.disk.wait()

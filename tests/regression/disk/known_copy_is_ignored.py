@@ -52,8 +52,8 @@ def lock_on_both_copies():
         if sys.argv[1] != "refused":
             shutil.copy(config_path, cluster.get_config_path(1))
         else:
-            assert start_on_copy("evict", 1, "--keep-out").wait() == 0
             cluster.stop_node(0, signal.SIGTERM)
+            assert start_on_copy("evict", 1, "--keep-out").wait() == 0
             shutil.copy(config_path, cluster.get_config_path(0))
             cluster.start_node(0)
             assert wait_until((cluster.directory / "node-0.sock").exists, 20)

@@ -32,6 +32,10 @@ def start_node_without_state_file():
         for name in ("node-0.state", "node-0.sock"):
             (cluster.directory / name).unlink()
         cluster.start_node(0)
+        assert wait_until(lambda: "confirm-image" in cluster.read_log("node-0"), 20)
+        if "copied or moved" in cluster.read_log("node-0"):
+            return True, "node 0 takes the image for a copy"
+        cluster.confirm_image()
         has_joined = wait_until((cluster.directory / "node-0.sock").exists, 20)
         print(cluster.read_log("node-0")[-500:])
         return not has_joined, f"node 0 serves within 20 s: expected True, actual {has_joined}"

@@ -2,14 +2,14 @@
 """O22: after an upgrade, a restore of 0.3.0 that was never served counts as a move.
 
 That version recorded the temporary name disk.img.partial. The script gets the same metadata by a
-restore under that name, and a rename. Node 1 stays down, so node 0 must start alone.
+restore under that name, and a rename. Node 1 stays down, so node 0 logs why it waits.
 --control: the image always has its final name.
 """
 
 import signal
 
 from disk_fixture import IS_CONTROL, access_seat, run_checked_command, start_disk, stop_disk
-from harness import Cluster, run_reproduction
+from harness import Cluster, run_reproduction, wait_until
 from operator_fixture import edit_configs
 
 IMAGE_NAME = "disk.img" if IS_CONTROL else "disk.img.partial"
@@ -29,6 +29,10 @@ def serve_old_restore():
         edit_configs(cluster, IMAGE_NAME, "disk.img")
         start_disk(cluster)
         cluster.start_node(0)
+        assert wait_until(lambda: "confirm-image" in cluster.read_log("node-0"), 20)
+        if "copied or moved" in cluster.read_log("node-0"):
+            return True, "node 0 takes the image for a moved one"
+        cluster.confirm_image()
         value = access_seat(cluster, 0)
         return value != "sold", f"read through node 0: expected 'sold', actual {value!r}"
 

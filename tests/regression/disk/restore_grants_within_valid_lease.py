@@ -31,7 +31,7 @@ def reproduce_bug():
         stopped_ids = [] if "--control" in sys.argv else [0, 1]
         for node_id in stopped_ids:
             cluster.stop_node(node_id, signal.SIGTERM)
-        run_checked_command(cluster, "backup", backup)
+        run_checked_command(cluster, "backup", backup, "--confirm-image")
         for node_id in stopped_ids:
             cluster.start_node(node_id)
         cluster.wait_until_healthy()

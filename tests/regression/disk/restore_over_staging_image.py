@@ -46,7 +46,7 @@ def run_restore_drill(cluster, standby):
     assert wait_until(lambda: start_command("status").wait() == 0, 30), cluster.read_log("staging")
     for process in processes:
         if process is disk:
-            assert start_command("backup", "staging.img").wait() == 0
+            assert start_command("backup", "staging.img", "--confirm-image").wait() == 0
         process.terminate()
         process.wait()
 

@@ -28,8 +28,7 @@ from harness import BINARY, Cluster, run_reproduction, wait_until
 CASE = sys.argv[1]
 DATA_OFFSET = 128 << 10
 SNAPSHOT_SIZE = DATA_OFFSET + 4096
-REFUSAL_PATTERN = re.compile("changes that the image lacks" if CASE == "shared-host"
-                             else r"\bolder\b.*Provide the current image")
+REFUSAL_PATTERN = re.compile(r"\bolder\b.*Provide the current image")
 REFUSAL_COUNT = 6  # They are 1 s apart, so they outlast the suspicion timeout and the lease.
 # Each heartbeat also carries the position, so a long interval makes the result repeatable.
 TIMING = """[timing]
@@ -72,11 +71,12 @@ def has_refused_image(cluster):
 
 
 def read_through_node(cluster):
-    """Returns None if node 3 refuses the image, and serves no read after that either."""
+    """Returns None if node 3 awaits the others, or refuses the image and then serves no read."""
     deadline, has_refused = time.monotonic() + 20, False
     while not has_refused:
         assert time.monotonic() < deadline, cluster.read_log("node-3")
-        if CASE == "shared-host" and "changes that the image lacks" in cluster.read_log("node-3"):
+        if (CASE in ("absent", "shared-host") and "--control" not in sys.argv
+                and "may have used a newer one" in cluster.read_log("node-3")):
             return None
         has_refused = has_refused_image(cluster)
         with contextlib.suppress(OSError), contextlib.closing(cluster.connect(3)) as client:
@@ -117,6 +117,7 @@ def read_after_rollback():
             path.write_text(path.read_text().replace(
                 "\nid = 3\n", '\nid = 3\npid_file = "volume/node-3.pid"\n'))
             cluster.start_node(3)
+            cluster.confirm_image()
             assert wait_until((cluster.directory / "node-3.sock").exists, 20)
         elif CASE in ("absent", "shared-host", "no-node"):
             cluster.stop_node(3, signal.SIGTERM)
@@ -143,6 +144,8 @@ def read_after_rollback():
         restart_disk(cluster, {} if "--control" in sys.argv else snapshot)
         if CASE in ("power-loss", "absent", "shared-host"):
             cluster.start_node(3)
+            if "--control" in sys.argv:
+                cluster.confirm_image()
         value = None if CASE == "no-node" else read_through_node(cluster)
         if "--backup" in sys.argv:
             value = read_through_backup(cluster)

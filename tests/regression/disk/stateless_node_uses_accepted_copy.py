@@ -36,6 +36,7 @@ def lock_on_both_copies():
         start_on_copy("disk")
         cluster.start_disk()
         cluster.start_node(0)
+        cluster.confirm_image()
         assert wait_until((cluster.directory / "node-0.sock").exists, 10)
         cluster.pause_node(0)
         start_on_copy("node", "--id", 1)

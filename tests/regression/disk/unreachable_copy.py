@@ -5,7 +5,7 @@
 # case: DISK-8 unadmitted @loop
 # case: DISK-31 kept-out @loop @race
 # case: DISK-31 exact-clone @loop @race
-# case: DISK-31 unlisted @loop @race
+# case: DISK-60 unlisted @loop @race
 """B12: two nodes hold EX on two copies of the image, in networks that cannot reach each other.
 
 Each site has its own network, state files and block-level clone of the image's volume.
@@ -126,6 +126,7 @@ def start_first_node(cluster, original, clone):
     """Starts node 0. Returns its site, and the one for node 1."""
     if CASE in ("stateless-clone", "other-host", "exact-clone", "unlisted"):
         original.start_nodes(0)
+        original.run_command("confirm-image")
         return original, clone
     if CASE == "unadmitted":
         clone.edit_config(f":{cluster.node_ports[0]}", ":7400")
@@ -171,8 +172,10 @@ def lock_on_both_copies():
             (second_site.directory / "node-1.state").unlink()
         second_site.start_nodes(1)
         if not second_site.wait_for_node(1, JOIN_TIMEOUT_S):
-            assert wait_until(lambda: re.search("--keep-out|keeps node 1 out",
-                                                second_site.read_log()), 20), second_site.read_log()
+            # In `unadmitted`, the heartbeats of node 0 may vouch for the clone before node 1 stops.
+            pattern = "--keep-out|keeps node 1 out" + "|it is older" * (CASE == "unadmitted")
+            assert wait_until(lambda: re.search(pattern, second_site.read_log()), 20), \
+                second_site.read_log()
             return False, "node 1 waits"
         reply = second_site.connect(1).execute("LOCK", "seat", "EX", "TIMEOUT", 2000)
         lease_ms = holder.execute("LEASE")

@@ -51,6 +51,7 @@ def reproduce():
         while not has_granted and time.monotonic() - start_time < START_TIMEOUT_S:
             if cluster.nodes[1].poll() is not None:
                 cluster.start_node(1)
+                cluster.confirm_image()
             time.sleep(0.5)
             has_granted = can_lock(cluster, 1)
         elapsed_s = time.monotonic() - start_time

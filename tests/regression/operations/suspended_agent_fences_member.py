@@ -38,6 +38,8 @@ def start_beside_suspended_agent():
         try:
             (cluster.directory / "node-1.sock").unlink()
             cluster.start_node(1)
+            if IS_CONTROL:
+                cluster.confirm_image()
             if not wait_until((cluster.directory / "node-1.sock").exists, 30):
                 return False, "node 1 waits"
             assert not cluster.is_fenced(1)

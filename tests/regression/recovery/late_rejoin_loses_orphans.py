@@ -91,6 +91,7 @@ def reproduce():
                 cluster.run_operator_command("evict", 0)
             else:
                 cluster.start_node(0)
+            cluster.confirm_image()
             return not wait_until(has_joined, 30), f"node 2 has joined: {has_joined()}"
         else:
             cluster.start_node(2)

@@ -6,11 +6,15 @@
 
 namespace interlock::admin {
 
-void ClusterClient::survey_nodes() {
+void ClusterClient::select_configured_nodes() {
   survey_ = {.local_settings = list_shared_settings(config_)};
   for (const NodeConfig& node : config_.nodes) {
     survey_.nodes[node.id] = {.address = node.address, .is_configured = true};
   }
+}
+
+void ClusterClient::survey_nodes() {
+  select_configured_nodes();
   query_status(kAllNodes);
 }
 

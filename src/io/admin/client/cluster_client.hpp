@@ -44,6 +44,8 @@ class ClusterClient {
   void survey_cluster(NodeMask selected_nodes = kAllNodes);
   // Asks only the configured nodes.
   void survey_nodes();
+  // Starts a survey of the configured nodes, without asking them or the disk.
+  void select_configured_nodes();
   // Starts a survey of the members of `record`, without asking them or the disk.
   void select_members(const MembershipRecord& record);
 

@@ -28,6 +28,7 @@ class Diagnoser {
   Diagnosis run_checks() && {
     check_split();
     check_disk();
+    check_image_waits();
     check_disk_operations();
     check_nodes();
     check_links();
@@ -108,6 +109,22 @@ class Diagnoser {
     }
   }
 
+  void check_image_waits() {
+    std::map<std::string, NodeMask> nodes_by_reason;
+    for (const auto& [id, node] : survey_.nodes) {
+      if (survey_.disk.is_ok() && node.report && node.report->image_wait &&
+          !node.report->has_lease()) {
+        nodes_by_reason[node.report->image_wait->reason] |= get_node_bit(id);
+        waiting_nodes_ |= get_node_bit(id);
+      }
+    }
+    for (const auto& [reason, nodes] : nodes_by_reason) {
+      add_problem("image_unconfirmed", nodes,
+                  fmt::format("the disk is not used, and no lock is granted, on {}: {}",
+                              format_nodes(nodes), escape_bytes(reason)));
+    }
+  }
+
   void check_nodes() {
     NodeMask incompatible_nodes = 0;
     for (const auto& [id, node] : survey_.nodes) {
@@ -130,12 +147,14 @@ class Diagnoser {
               get_node(entry->id)));
     } else if (members_.empty()) {
       const NodeMask listed_nodes = record_.get_member_nodes();
-      add_problem("no_members", 0,
-                  listed_nodes == 0
-                      ? "no node runs as a member"
-                      : fmt::format("no member answers; the record of epoch {} lists {}. If they "
-                                    "are down, start any node: it evicts and recovers the others",
-                                    record_.epoch, format_nodes(listed_nodes)));
+      add_problem(
+          "no_members", 0,
+          listed_nodes == 0
+              ? "no node runs as a member"
+              : fmt::format("no member answers; the record of epoch {} lists {}. If they "
+                            "are down, start every node that is not kept out, or start some and "
+                            "run `interlock confirm-image`",
+                            record_.epoch, format_nodes(listed_nodes)));
     }
     for (const auto& [id, node] : survey_.nodes) {
       if (members_.contains(id) || (incompatible_nodes & get_node_bit(id)) != 0) {
@@ -146,7 +165,9 @@ class Diagnoser {
       if (node.report) {
         add_problem(
             "not_member", get_node_bit(id),
-            fmt::format("node {} runs but is not a member: {}", id, describe_state(*node.report)));
+            fmt::format("node {} runs but is not a member: {}", id,
+                        (waiting_nodes_ & get_node_bit(id)) != 0 ? "see image_unconfirmed"
+                                                                 : describe_state(*node.report)));
       } else if (survey_.is_member(id)) {
         add_problem("member_unreachable", get_node_bit(id), silence + describe_peer_view(id));
       } else {
@@ -161,17 +182,23 @@ class Diagnoser {
                                             escape_bytes(report.state_reason));
   }
 
+  // A member without a lease reads no heartbeats, so it does not know their age.
   std::string describe_peer_view(NodeId node) const {
+    std::string text;
     for (const auto& [id, report] : members_) {
       for (const MemberHealth& health : report->member_health) {
-        if (get_node(health.member) == node) {
-          return fmt::format(
-              "; node {} last heard from it {} ago, and its disk heartbeat is {} old", id,
-              format_duration(health.peer_silence), format_duration(health.heartbeat_age));
+        if (get_node(health.member) != node) {
+          continue;
+        }
+        text = fmt::format("; node {} last heard from it {} ago", id,
+                           format_duration(health.peer_silence));
+        if (report->has_lease()) {
+          return fmt::format("{}, and its disk heartbeat is {} old", text,
+                             format_duration(health.heartbeat_age));
         }
       }
     }
-    return "";
+    return text;
   }
 
   std::string describe_absence(NodeId node) const {
@@ -222,10 +249,12 @@ class Diagnoser {
                               format_nodes(provisional_nodes)));
     }
     if (const NodeMask lapsed_nodes = nodes & ~provisional_nodes) {
+      const bool has_known_cause = !survey_.disk.is_ok() || (lapsed_nodes & ~waiting_nodes_) == 0;
       add_problem("lease_lapsed", lapsed_nodes,
                   fmt::format("the lease has lapsed on {}: no grant is delivered there until a "
-                              "renewal reaches the disk. Check the path to it, and its MTU",
-                              format_nodes(lapsed_nodes)));
+                              "renewal reaches the disk{}",
+                              format_nodes(lapsed_nodes),
+                              has_known_cause ? "" : ". Check the path to it, and its MTU"));
     }
   }
 
@@ -465,6 +494,7 @@ class Diagnoser {
   const Survey& survey_;
   const MembershipRecord& record_;
   std::map<NodeId, const NodeReport*> members_;  // Those that answered.
+  NodeMask waiting_nodes_ = 0;                   // Those with the problem image_unconfirmed.
   Diagnosis diagnosis_;
 };
 

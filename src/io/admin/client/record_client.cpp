@@ -35,7 +35,7 @@ ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
 RecordClient::RecordClient(const ClusterConfig& config, Duration timeout)
     : address_(format_address(config.disk.address)),
       timeout_(timeout),
-      client_(extend_silence_timeout(config, timeout)) {}
+      client_(extend_silence_timeout(config, timeout), positions_) {}
 
 Result<StoredRecord> RecordClient::read_record() try {
   const Result<ControlReply> reply = run_request({.operation = ControlOperation::read_record});
@@ -46,6 +46,12 @@ Result<StoredRecord> RecordClient::read_record() try {
                               : StoredRecord{reply->revision, decode_record(reply->bytes)};
 } catch (const ProtocolError& error) {
   return make_error(fmt::format("its membership record is invalid: {}", error.what()));
+}
+
+Result<std::vector<std::string>> RecordClient::read_heartbeats() {
+  Result<ControlReply> reply = run_request({.operation = ControlOperation::read_heartbeats});
+  INTERLOCK_RETURN_IF_ERROR(reply.get_status());
+  return std::move(reply->heartbeats);
 }
 
 Result<MembershipRecord> RecordClient::update_record(
@@ -93,11 +99,11 @@ Status RecordClient::evict_stopped_incompatible_members(
   if (nodes == 0 || has_running_member(record)) {
     return {};
   }
-  const Result<ControlReply> first = run_request({.operation = ControlOperation::read_heartbeats});
+  const Result<std::vector<std::string>> first = read_heartbeats();
   INTERLOCK_RETURN_IF_ERROR(first.get_status());
   std::this_thread::sleep_for(record.timing.suspicion_timeout);
-  const Result<ControlReply> second = run_request({.operation = ControlOperation::read_heartbeats});
-  if (!second.is_ok() || second->heartbeats != first->heartbeats) {
+  const Result<std::vector<std::string>> second = read_heartbeats();
+  if (!second.is_ok() || *second != *first) {
     return second.get_status();
   }
   const WallTime time = std::chrono::system_clock::now();

@@ -21,6 +21,10 @@ class RecordClient {
   RecordClient(const ClusterConfig& config, Duration timeout);
 
   Result<StoredRecord> read_record();
+  // Returns each node's latest heartbeat in this run of the service.
+  Result<std::vector<std::string>> read_heartbeats();
+  // Of the latest run that this client has reached, or 0.
+  std::uint64_t get_run_id() const { return positions_->get_connected_run_id(); }
   // Applies `change` to the newest record, again after each lost race, and stores the result if
   // `change` returns true. Returns the final record.
   Result<MembershipRecord> update_record(const std::function<bool(MembershipRecord&)>& change);
@@ -44,6 +48,8 @@ class RecordClient {
   std::mutex mutex_;
   std::condition_variable reply_arrived_;
   ControlReply newest_reply_;  // Under mutex_.
+  const std::shared_ptr<disk::PositionTracker> positions_ =
+      std::make_shared<disk::PositionTracker>();
   DiskControlClient client_;
 };
 

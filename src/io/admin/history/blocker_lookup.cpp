@@ -81,7 +81,7 @@ void add_blockers(const NodeInspector& inspector, std::vector<WaitSummary>& samp
   std::vector<QueueHeads> reports;
   for (const Result<std::string>& answer :
        exchange_messages(inspector.config.key_file, keys, make_requests(inspector, query),
-                         kAnswerTimeout, stop_token)) {
+                         kAnswerTimeout, [&stop_token] { return stop_token.stop_requested(); })) {
     reports.push_back(decode_answer<QueueHeads>(answer));
   }
   for (std::size_t index = 0; index < query.names.size(); ++index) {
