@@ -1,6 +1,6 @@
 # Telling the current image from its copies
 
-Rejected options were reasoned about and not built. `tests/test_disk_images.py` has the cases.
+Rejected options were reasoned about and not built. `tests/test_disk_images.py` has the cases. A node [no longer starts alone](image-vouching.md).
 
 ## Problem
 

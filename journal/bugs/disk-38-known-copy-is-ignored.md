@@ -14,3 +14,5 @@ ask the omitted members, and refuse if one answers with a node address of their 
 and now expects it after a keep-out.
 
 **Cost.** After such a refusal, a stopped node of the other copy must start or be kept out. A staging restore asks the omitted production nodes, for up to 3 s.
+
+**Since then.** The stored flag is gone: a start now [awaits every node](../image-vouching.md), and a running node remembers the copy.

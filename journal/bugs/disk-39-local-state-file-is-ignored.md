@@ -12,3 +12,5 @@ observer, and waits if the image lacks it. It does not invalidate the image, sin
 **Test.** `tests/regression/disk/rollback_beside_silent_nodes.py shared-host`. The tests of DISK-32 now hide the writer's file, as separate hosts do.
 
 **Cost.** One more connection to the service if such a file is ahead of the node.
+
+**Since then.** This fix is gone: a start now [awaits the writer](../image-vouching.md), on any host.
