@@ -65,6 +65,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Rebuild](rebuild.md) | In force |
 | [Takeover](takeover.md) | In force |
 | [Order across a takeover](takeover-order.md) | In force |
+| [The view lease](view-lease.md) | In force |
 | [When to demote and promote](demotion-policy.md) | In force |
 | [Restoring requested names first](restore-on-demand.md) | In force |
 | [A second fault during a recovery](second-fault.md) | In force |

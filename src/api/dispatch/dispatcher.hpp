@@ -50,6 +50,12 @@ class Dispatcher final : private RequesterObserver {
     while (run_operations() && context_.clients.front()->reader.has_submissions()) {
     }
   }
+  // After a stall, these three replace one run_operations(). Between the first and the last, the
+  // second runs the operations of all clients up to the requests that were called at `time`.
+  void begin_merge();
+  void run_operations_before(MonotonicTime time);
+  // Returns whether an operation has run.
+  bool end_merge();
   // Moves the engine's events to their ports.
   void route_events();
   // Returns the routed events that concern the whole node.
@@ -125,6 +131,8 @@ class Dispatcher final : private RequesterObserver {
   std::vector<std::uint32_t> free_client_ids_;
   std::vector<Connection*> polled_connections_;
   std::vector<Connection*> closed_connections_;
+  std::vector<ClientState*> merged_clients_;  // Those that had operations at begin_merge().
+  std::size_t merged_operation_count_ = 0;
   std::vector<Event> node_events_;
   std::deque<UnconfirmedConversion> unconfirmed_conversions_;  // Some are confirmed by now.
 };

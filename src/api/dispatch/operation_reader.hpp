@@ -1,9 +1,11 @@
 // Merges the submission rings of one client in the order of their tickets.
 #pragma once
 
+#include <bit>
 #include <memory>
 #include <vector>
 
+#include "base/time.hpp"
 #include "dispatch/port_table.hpp"
 #include "session/layout.hpp"
 
@@ -55,6 +57,17 @@ class OperationReader {
   // The session of the next submission, or null.
   const SessionState* get_next_session() const {
     return ready_sessions_.empty() ? nullptr : ready_sessions_.front();
+  }
+
+  // The call time of the round's next operation: kNever if there is none, and the earliest time
+  // unless it is a request.
+  MonotonicTime get_next_call_time() const {
+    if (ready_sessions_.empty() || ready_sessions_.front()->next_operation.ticket >= ticket_end_) {
+      return kNever;
+    }
+    const Operation& operation = ready_sessions_.front()->next_operation;
+    return operation.is_request() ? std::bit_cast<MonotonicTime>(operation.size)
+                                  : MonotonicTime::min();
   }
 
   // By block index; null for a block that is not a known session.

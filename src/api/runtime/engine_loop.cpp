@@ -64,7 +64,11 @@ bool EngineLoop::run_iteration() {
   const MonotonicTime start_time = context_.now;
   // Operations that were submitted before a packet arrived run before it.
   const bool has_events = poller_.collect_events();
-  const bool has_operations = dispatcher_.run_operations();
+  const MonotonicTime poll_time = posix::read_boot_clock();
+  const bool has_stalled = poll_time - std::exchange(iteration_start_time_, start_time) >=
+                           transport::kMinInputStallDuration;
+  const bool has_operations =
+      has_stalled ? merge_input(start_time, poll_time) : dispatcher_.run_operations();
   const bool has_input = has_tasks || has_events || has_operations;
   if (!has_input && start_time < deadline_) {
     return false;
@@ -97,6 +101,19 @@ bool EngineLoop::run_iteration() {
     record_session_activity(start_time, end_time, has_completions);
   }
   return true;
+}
+
+[[gnu::noinline]] bool EngineLoop::merge_input(MonotonicTime start_time, MonotonicTime poll_time) {
+  dispatcher_.begin_merge();
+  poller_.set_arrival_callback(std::bind_front(&Dispatcher::run_operations_before, &dispatcher_));
+  poller_.dispatch_events(context_.now);
+  poller_.set_arrival_callback(nullptr);
+  dispatcher_.run_operations_before(start_time);
+  const bool has_operations = dispatcher_.end_merge();
+  // After a stall within this iteration, the events are incomplete, and the next one merges again.
+  const bool are_events_current = poll_time - start_time < transport::kMinInputStallDuration;
+  return (are_events_current && prepare_operations() && dispatcher_.run_operations()) ||
+         has_operations;
 }
 
 void EngineLoop::record_session_activity(MonotonicTime start_time, MonotonicTime end_time,

@@ -46,6 +46,9 @@ class EngineLoop {
 
   // Returns whether there was input, or a timer was due.
   bool run_iteration();
+  // Runs the collected events and the operations in the order of their arrival. Returns whether
+  // there was an operation.
+  bool merge_input(MonotonicTime start_time, MonotonicTime poll_time);
   void publish_membership();
   void handle_request();
   // Returns whether a session got a completion.
@@ -75,6 +78,7 @@ class EngineLoop {
   // Sessions often run on this core for a shorter time, and would only suffer from a suspension.
   posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8),
                                         /*max_step=*/std::chrono::microseconds(300)};
+  MonotonicTime iteration_start_time_;
   MonotonicTime idle_start_time_;
   std::optional<MonotonicTime> reply_wait_start_time_;  // Set while a request is pending.
   MonotonicTime session_spin_deadline_;

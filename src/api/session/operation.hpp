@@ -159,6 +159,10 @@ struct Operation {
   void set_flag(OperationFlag flag, bool is_set = true) {
     flags = is_set ? flags | flag : flags & ~flag;
   }
+  // The `size` of such an operation is the time of its call, on the node's clock.
+  bool is_request() const {
+    return type == OperationType::request_lock || type == OperationType::convert;
+  }
   // For a new lock.
   bool is_adoption() const { return has_flag(kAdoptionFlag) || has_flag(kOrphanFlag); }
 

@@ -5,14 +5,13 @@
 namespace interlock::transport {
 namespace {
 
-// After a stall of this length, a socket can hold earlier segments than those that have been read.
-constexpr Duration kMinInputStallDuration = std::chrono::milliseconds(5);
 // Bounds the further work of that loop iteration, at 1 MiB.
 constexpr int kMaxReadCountAfterStall = 32;
 
 }  // namespace
 
-void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers) {
+void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers,
+                                   const Poller& poller) {
   read_time_ = posix::read_boot_clock();
   remaining_read_count_ = 0;
   const auto list_next_segments = [&] {
@@ -36,8 +35,13 @@ void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& 
   while (!next_segments_.empty()) {
     const auto earliest = find_earliest_segment();
     Peer& peer = *earliest->peer;
+    const MonotonicTime arrival_time = earliest->arrival_time;
+    poller.report_arrival(arrival_time);
     next_segments_.erase(earliest);
-    remaining_read_count_ = next_segments_.empty() ? 0 : remaining_read_count_;
+    // The rest of an only peer's input matters until it is newer than the stall.
+    if (next_segments_.empty() && arrival_time > stall_time) {
+      remaining_read_count_ = 0;
+    }
     peer.deliver_next_segment(now);
     add_next_segment(peer);
   }

@@ -5,8 +5,12 @@
 #include <vector>
 
 #include "transport/peer.hpp"
+#include "transport/poller.hpp"
 
 namespace interlock::transport {
+
+// After a stall of this length, a socket can hold earlier segments than those that have been read.
+inline constexpr Duration kMinInputStallDuration = std::chrono::milliseconds(5);
 
 // A node that did not run finds input on several connections, and must not serve a later request
 // first. Each peer's own order never changes, so a wrong estimate affects nothing else.
@@ -14,7 +18,7 @@ namespace interlock::transport {
 class InputMerger {
  public:
   // Delivers every whole segment that `peers` have read.
-  void deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers);
+  void deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers, const Poller& poller);
 
  private:
   struct NextSegment {

@@ -41,6 +41,17 @@ class Poller {
     dispatch_end_callback_ = std::move(callback);
   }
 
+  // `callback` gets the arrival time of each peer's segment before its delivery, so that the owner
+  // can first handle earlier input of its own. It may be empty.
+  void set_arrival_callback(std::function<void(MonotonicTime)> callback) {
+    arrival_callback_ = std::move(callback);
+  }
+  void report_arrival(MonotonicTime time) const {
+    if (arrival_callback_) {
+      arrival_callback_(time);
+    }
+  }
+
   // Blocks until a descriptor is ready or `deadline` has come, and sometimes returns earlier.
   void wait_until(MonotonicTime deadline) const;
   // Calls the handler of each ready descriptor once. Returns whether there was one. Never blocks.
@@ -58,6 +69,7 @@ class Poller {
   posix::FileDescriptor epoll_;
   std::array<epoll_event, 2 * kMaxEpollEventCount> ready_events_{};
   std::function<void(MonotonicTime)> dispatch_end_callback_;
+  std::function<void(MonotonicTime)> arrival_callback_;
   int ready_count_ = 0;
   int skippable_poll_count_ = 0;
 };

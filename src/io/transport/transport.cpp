@@ -9,8 +9,9 @@ Transport::Transport(TransportConfig config, posix::FileDescriptor listening_soc
     : environment_{std::move(config), poller, send_queue, listener, logger},
       acceptor_(environment_, std::move(listening_socket),
                 std::bind_front(&Transport::receive_hello, this)) {
-  poller.set_dispatch_end_callback(
-      [this](MonotonicTime now) { input_merger_.deliver_segments(now, peers_); });
+  poller.set_dispatch_end_callback([this](MonotonicTime now) {
+    input_merger_.deliver_segments(now, peers_, environment_.poller);
+  });
 }
 
 Transport::~Transport() { environment_.poller.set_dispatch_end_callback(nullptr); }

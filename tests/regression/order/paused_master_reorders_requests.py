@@ -1,5 +1,5 @@
 # case: ORDER-5 @race
-# case: ORDER-9 --local @race
+# case: ORDER-30 --local @race
 """A master that resumes before its demotion serves a later request of another node first.
 
 Node 0 masters every name, and is paused for 30 ms. Nodes 1 and 2 request a name 15 ms apart.
