@@ -210,8 +210,8 @@ void NbdChannel::finish_handshake(MonotonicTime now) {
   }
   identity_ = *identity;
   export_size_ = nbd_get_size(handle_.get());
+  positions_.record_data_size(identity_.data_size);  // Before the node reports the run.
   positions_.record_position(identity_.position);
-  positions_.record_data_size(identity_.data_size);
   prefer_socket_address(address_, untried_addresses_.front());
   untried_addresses_.clear();
   ++connection_count_;

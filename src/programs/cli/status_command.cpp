@@ -170,6 +170,7 @@ CommandRunner define_status_command(CLI::App& command) {
   auto options = std::make_shared<OperatorOptions>();
   return define_operator_command(command, *options, [options](ClusterClient& client) {
     client.survey_cluster();
+    client.wait_for_disk_reconnections();
     const Json status = make_status_json(client.get_config(), client.get_survey());
     print_report(*options, status, format_status);
     return status["is_healthy"] == true ? kExitSuccess : kExitFailure;

@@ -1,10 +1,17 @@
 #include "admin/client/cluster_client.hpp"
 
 #include <future>
+#include <thread>
 
 #include "admin/node_exchange.hpp"
 
 namespace interlock::admin {
+namespace {
+
+constexpr Duration kReconnectionTimeout = std::chrono::seconds(1);
+constexpr Duration kReconnectionPollInterval = std::chrono::milliseconds(20);
+
+}  // namespace
 
 void ClusterClient::select_configured_nodes() {
   survey_ = {.local_settings = list_shared_settings(config_)};
@@ -19,10 +26,13 @@ void ClusterClient::survey_nodes() {
 }
 
 void ClusterClient::survey_cluster(NodeMask selected_nodes) {
-  auto disk = std::async(std::launch::async,
-                         [this] { return RecordClient(config_, timeout_).read_record(); });
+  auto disk = std::async(std::launch::async, [this] {
+    RecordClient client(config_, timeout_);
+    Result<StoredRecord> record = client.read_record();
+    return std::pair(std::move(record), client.get_run_id());
+  });
   survey_nodes();
-  survey_.disk = disk.get();
+  std::tie(survey_.disk, survey_.disk_run_id) = disk.get();
   if (survey_.disk.is_ok() && survey_.disk->revision >= survey_.newest.revision) {
     survey_.newest = *survey_.disk;
   }
@@ -30,6 +40,24 @@ void ClusterClient::survey_cluster(NodeMask selected_nodes) {
   std::erase_if(survey_.nodes, [selected_nodes](const auto& entry) {
     return (selected_nodes & get_node_bit(entry.first)) == 0;
   });
+}
+
+void ClusterClient::wait_for_disk_reconnections() {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + kReconnectionTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    NodeMask nodes = 0;
+    for (const auto& [id, node] : survey_.nodes) {
+      if (node.error.empty() && node.report && node.report->has_lease() &&
+          node.report->disk_run_id < survey_.disk_run_id) {
+        nodes |= get_node_bit(id);
+      }
+    }
+    if (nodes == 0) {
+      return;
+    }
+    std::this_thread::sleep_for(kReconnectionPollInterval);
+    query_status(nodes);
+  }
 }
 
 void ClusterClient::select_members(const MembershipRecord& record) {

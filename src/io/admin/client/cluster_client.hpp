@@ -21,6 +21,7 @@ struct KnownNode {
 // The state of the cluster, as far as its disk and nodes answered.
 struct Survey {
   Result<StoredRecord> disk = Status(StatusCode::io_error, "the disk has not been read");
+  std::uint64_t disk_run_id = 0;  // The start of the disk service that answered, or 0.
   // The newest of the disk's record and the nodes' copies. Empty if none answered.
   StoredRecord newest;
   std::map<NodeId, KnownNode> nodes;
@@ -42,6 +43,10 @@ class ClusterClient {
   // Asks the disk and the configured nodes in parallel, and then the other members that any of
   // them names. Only nodes in `selected_nodes` remain in the survey.
   void survey_cluster(NodeMask selected_nodes = kAllNodes);
+  // Follows survey_cluster(). Asks each member again while its lease is from an earlier start of
+  // the disk service, for at most 1 s. Until then it has neither the disk's size nor a verdict on
+  // its image.
+  void wait_for_disk_reconnections();
   // Asks only the configured nodes.
   void survey_nodes();
   // Starts a survey of the configured nodes, without asking them or the disk.
