@@ -18,6 +18,8 @@ from .network import Network
 from .sqlite_sale import SqliteSale
 
 CLIENT_NAME = "interlock_audit_client"
+DISK_SIZE = 4 << 30
+IMAGE_DATA_OFFSET = 128 << 10  # The lock log follows the user data.
 WAIT_TIMEOUT_SECONDS = 120
 PEAK_LOAD = {"--rate": 300_000, "--sessions": 40_000, "--pages": 2_000_000}
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
@@ -106,8 +108,8 @@ class Cluster:
     def create_hosts(self, time_scale: float) -> None:
         self.network.create_hosts(len(self.hosts))
         subprocess.run([self.binary, "init", "--config", self.config_path, "--disk",
-                        self.network.get_address(self.disk), "--disk-size", "4GiB", "--node",
-                        ",".join(map(self.network.get_address, self.nodes))],
+                        self.network.get_address(self.disk), "--disk-size", str(DISK_SIZE),
+                        "--node", ",".join(map(self.network.get_address, self.nodes))],
                        check=True, stdout=subprocess.DEVNULL)
         config = self.config_path.read_text().replace(
             "[sessions]\n", "[sessions]\nhas_recovery_handler = true\n")
@@ -153,8 +155,8 @@ class Cluster:
         self.wait_for_other_hosts(6)
         if self.is_local(self.disk):
             with self.config_path.with_name(IMAGE_NAME).open("rb") as image:
-                image.seek(-WORD_REGION_SIZE, os.SEEK_END)
-                (self.directory / WORDS_NAME).write_bytes(image.read())
+                image.seek(IMAGE_DATA_OFFSET + DISK_SIZE - WORD_REGION_SIZE)
+                (self.directory / WORDS_NAME).write_bytes(image.read(WORD_REGION_SIZE))
             self.report_sale()
             self.end_hosts([self.disk], signal.SIGTERM)
 
