@@ -41,6 +41,8 @@ exactly that point.
 
 ## Which locks form one transaction
 
+[Explicit owners](lock-owners.md) have superseded this section.
+
 Counting all locks of a client gives false victims: its threads are independent, and a cached lock is released by the thread
 that reads notices. Counting them in a single-threaded process is wrong too, since a signal handler may release one. A `with`
 block is the one statement that a lock outlasts the wait. So when a request is queued, the client sends `LOCK.GROUP` with the

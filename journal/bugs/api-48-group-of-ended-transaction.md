@@ -8,6 +8,8 @@ Class 2. A model's test gave the lead, and a script then reproduced it.
 
 **Fix.** The group gets a transaction of its own.
 
-**Test.** `tests/regression/api/group_outlasts_transaction.py`.
+**Test.** `tests/regression/api/owner_outlasts_transaction.py`.
 
 **Cost.** Each such group attaches its locks again. [API-55](api-55-group-in-leave.md) remains.
+
+**Resolution.** [Explicit owners](../lock-owners.md) have replaced groups.

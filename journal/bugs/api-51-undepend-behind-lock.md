@@ -8,7 +8,9 @@ Class 3. A model's review of the fix of [CLIENT-44](client-44-stale-group.md) fo
 
 **Fix.** Behind a queued request, a second cursor looks for `LOCK.UNDEPEND` alone.
 
-**Test.** `tests/regression/api/undepend_behind_queued_lock.py`.
+**Test.** It was deleted with the command.
 
 **Cost.** For each queued request of a pipeline, the node parses up to 256 commands once more. A later `LOCK.DEPEND` still runs in order,
 so a renewed edge is missing until then. If it overtook a `TXN.END`, it would add a false one.
+
+**Resolution.** [Explicit owners](../lock-owners.md) have replaced the command.

@@ -1,6 +1,6 @@
 # API-53: many dependencies get a node demoted
 
-Class 2, open. CI found it with ThreadSanitizer.
+Class 2. CI found it with ThreadSanitizer.
 
 **Effect.** `test_request_beyond_the_dependency_limit_is_refused` ran for 11 to 20 s, and one of its queued requests got `retryable`.
 
@@ -14,4 +14,6 @@ answered pings after 60 ms, and was demoted as slow. That [counts as a failure](
 
 The end of a request still removes all its dependencies in one step. A fix needs incremental reports.
 
-**Test.** That test shows the bug only with a sanitizer, where the demotion would also disturb the other tests of its cluster. So it is `release_only`.
+**Test.** It showed the bug only with a sanitizer, and was deleted with the command.
+
+**Resolution.** [Explicit owners](../lock-owners.md) have replaced dependencies.

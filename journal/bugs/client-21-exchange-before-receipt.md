@@ -13,3 +13,5 @@ was rejected, since it would break correct programs.
 `test_python_exchange_keeps_the_prior_mode_until_it_is_reported`. Scripts are in `tests/regression`.
 
 **Cost.** The server polls such a connection until it has read.
+
+**Resolution.** The request for PW caused CLIENT-55, and [`KEEP`](../lock-owners.md#conversions-between-cw-and-pr-client-55) has replaced it.

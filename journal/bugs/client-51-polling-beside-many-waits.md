@@ -1,6 +1,6 @@
 # CLIENT-51: many queued tasks hide the deadlock of a polling task
 
-Class 2, open. A model's review of the fix of [CLIENT-49](client-49-unreported-waits.md) found this remainder.
+Class 2. A model's review of the fix of [CLIENT-49](client-49-unreported-waits.md) found this remainder.
 
 **Effect.** Beside 70 other waits, 4 of 18 cycles through a child that polls every 20 ms outlasted 2 s, some of them 6 s.
 
@@ -8,4 +8,6 @@ Class 2, open. A model's review of the fix of [CLIENT-49](client-49-unreported-w
 
 **Attempt.** The immediate search was the attempt. Without its limit, n children of a task with m blocks cost n × m steps.
 
-**Test.** `tests/regression/clients/polling_parent.py poll_in_child 0.02 70`, which is expected to fail.
+**Test.** `tests/regression/clients/polling_parent.py poll_in_child 0.02 70`.
+
+**Resolution.** [Explicit owners](../lock-owners.md): a request stays its owner's between polls.

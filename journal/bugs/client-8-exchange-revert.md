@@ -11,3 +11,5 @@ another client's try-lock.
 **Tests.** `clients/conversion_timeout_closes_connection.py`, `tests/test_python_model.py`. Scripts are in `tests/regression`.
 
 **Cost.** A second round trip, which blocks the event loop for at most 0.1 s. Notices name PW.
+
+**Resolution.** The request for PW caused CLIENT-55, and [`KEEP`](../lock-owners.md#conversions-between-cw-and-pr-client-55) has replaced it.
