@@ -26,7 +26,10 @@ Three things were wrong at first.
 
 Threads that wait for one row time out together, and their repeats are equal. If one without locks took the only record, the other would pass. So every such close is counted, and each of those repeats is refused.
 
-**Limit.** A reconnection between two commands leaves nothing to match, and a restarted node knows nothing at all. The new connection is then byte for byte that of a new client,
+`CLIENT KILL` or the idle timeout between two commands had the same effect: redis-rb's next write failed, and it repeated a command that the node had never seen. So the node now shuts down only
+its sending side. The client reads the end of the connection as before, but its next command arrives, and is recorded. Keeping the connection open to reply with an error was rejected, since a client that only reads would never learn of the termination.
+
+**Limit.** A library that watches an idle socket, as those of JavaScript do, reconnects before it sends anything, and a restarted node knows nothing at all. The new connection is then byte for byte that of a new client,
 so no server can refuse one and serve the other. [Guarded writes](guarded-writes.md) protect the disk there.
 
 ## `MULTI` (API-57)

@@ -143,3 +143,14 @@ def test_redis_rb_gets_an_error_after_its_read_timeout(cluster, name):
             if len(transaction_ids) > 1:
                 holder.run_command("UNLOCKALL")
         assert program.stdout.read().startswith("LOCKSLOST ")
+
+
+@pytest.mark.bug("API-56")
+def test_redis_rb_gets_an_error_after_a_termination_between_two_commands(cluster, name):
+    source = RUBY_SOURCE.replace("begin", 'puts client.call("CLIENT", "ID")\n$stdin.gets\nbegin')
+    with subprocess.Popen(["ruby", "-e", source, cluster.get_socket_file(0), name], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+        client_id = int(program.stdout.readline())
+        assert cluster.connect(0).run_command("CLIENT", "KILL", "ID", client_id) == 1
+        cluster.connect(1).acquire_lock(f"{name}/first", "EX")
+        assert program.communicate("\n", TIMEOUT)[0].startswith("LOCKSLOST ")

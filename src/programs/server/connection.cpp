@@ -245,7 +245,7 @@ void Connection::fence() {
   session_.fence(/*has_unstarted_command=*/!input_.is_empty() || socket_.has_new_input());
 }
 
-bool Connection::terminate(std::string_view reason) {
+bool Connection::terminate(std::string_view reason, TerminatedSockets& terminated_sockets) {
   if (!socket_.is_open()) {
     return false;
   }
@@ -256,7 +256,15 @@ bool Connection::terminate(std::string_view reason) {
   }
   session_.get_server().registry->mark_closed(session_.get_id());  // The push ends its requests.
   write_output();
-  close_connection(/*is_termination=*/true);
+  const std::size_t lock_count = session_.get_client_lock_count();
+  if (!repeat_guard_.record_close(session_, has_undelivered_reply(), /*is_termination=*/true) &&
+      lock_count != 0 && !session_.allows_unguarded_writes()) {
+    terminated_sockets.add_socket(session_.get_id(), release_socket(), session_.get_process_id(),
+                                  lock_count);
+  } else {
+    close_socket();
+  }
+  session_.close();
   return true;
 }
 
@@ -267,8 +275,8 @@ bool Connection::has_undelivered_reply() {
          (!writer.is_resp3() && (!writer.get_buffer().is_empty() || socket_.has_peer_reset()));
 }
 
-void Connection::close_connection(bool is_termination) {
-  repeat_guard_.record_close(session_, has_undelivered_reply(), is_termination);
+void Connection::close_connection() {
+  repeat_guard_.record_close(session_, has_undelivered_reply(), /*is_termination=*/false);
   session_.get_server().registry->mark_closed(session_.get_id());
   close_socket();
   session_.close();

@@ -7,6 +7,7 @@
 #include "server/client_session.hpp"
 #include "server/client_socket.hpp"
 #include "server/repeat_guard.hpp"
+#include "server/terminated_sockets.hpp"
 
 namespace interlock::server {
 
@@ -50,7 +51,7 @@ class Connection {
   // Closes the socket, and leaves the locks alone.
   void close_socket() { release_socket(); }
   // Closes the connection as its client could. Returns false if it was closed already.
-  bool terminate(std::string_view reason);
+  bool terminate(std::string_view reason, TerminatedSockets& terminated_sockets);
 
   // Whether the connection is in the server's list of that name.
   bool is_runnable = false;
@@ -86,7 +87,7 @@ class Connection {
   posix::FileDescriptor release_socket();
   bool has_ended();
   bool has_undelivered_reply();
-  void close_connection(bool is_termination = false);
+  void close_connection();
 
   ClientSocket socket_;
   ClientSession session_;

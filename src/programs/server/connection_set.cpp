@@ -72,6 +72,9 @@ void ConnectionSet::schedule_connection(Connection& connection) {
 }
 
 void ConnectionSet::record_readiness(ConnectionId id, std::uint32_t epoll_events) {
+  if (terminated_sockets_.handle_readiness(id)) [[unlikely]] {
+    return;
+  }
   if (Connection* connection = find_connection(id)) {
     connection->record_readiness(epoll_events);
     schedule_connection(*connection);
@@ -146,7 +149,7 @@ bool ConnectionSet::terminate_connection(ConnectionId id, std::string_view reaso
   const std::string label = quote_text(escape_bytes(session.get_label()));
   const std::size_t lock_count = session.get_locks().get_size();
   terminated_.emplace(session.keep_locks_for_lease(), id);
-  if (!connection->terminate(reason)) {
+  if (!connection->terminate(reason, terminated_sockets_)) {
     return false;
   }
   termination_log_.log_warning(

@@ -40,12 +40,12 @@ void RepeatGuard::record_hang_up(ClientSession& session) {
   }
 }
 
-void RepeatGuard::record_close(ClientSession& session, bool has_undelivered_reply,
+bool RepeatGuard::record_close(ClientSession& session, bool has_undelivered_reply,
                                bool is_termination) {
   ServerState& server = session.get_server();
   if (session.allows_unguarded_writes() || !(has_undelivered_reply || is_incomplete_) ||
       !(is_termination || server.interrupted_commands.can_have_timed_out(start_time_))) {
-    return;
+    return false;
   }
   // The locks that the command itself has released are not lost.
   latest_command_.lock_count =
@@ -53,6 +53,7 @@ void RepeatGuard::record_close(ClientSession& session, bool has_undelivered_repl
   server.interrupted_commands.add_command(
       latest_command_, last_older_connection_.value_or(server.accepted_connection_count),
       server.now);
+  return true;
 }
 
 }  // namespace interlock::server

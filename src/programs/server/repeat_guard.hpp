@@ -18,8 +18,8 @@ class RepeatGuard {
   Progress run_command(ClientSession& session, Arguments arguments, std::string_view bytes);
   // The client has closed the connection. Must precede the accept of any later connection.
   void record_hang_up(ClientSession& session);
-  // Precedes ClientSession::close().
-  void record_close(ClientSession& session, bool has_undelivered_reply, bool is_termination);
+  // Precedes ClientSession::close(). Returns whether a command was interrupted.
+  bool record_close(ClientSession& session, bool has_undelivered_reply, bool is_termination);
 
  private:
   CommandDigest latest_command_;
