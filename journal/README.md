@@ -116,7 +116,9 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Thousands of unpipelined clients](socket-threads.md) | In force |
 | [Pipelines and the engine's thread](socket-hand-overs.md) | In force |
 | [Guarded writes, and work on millions of locks](guarded-writes.md) | In force |
-| [The Python client under interruption](python-client.md) | In force |
+| [The Python client under interruption](python-client.md) | In force; [lock owners](lock-owners.md) replace its grouping of locks |
+| [One explicit owner for each lock](lock-owners.md) | In force |
+| [Stock Redis libraries, with their default settings](redis-libraries.md) | In force |
 | [The operator endpoint](operator-endpoint.md) | In force |
 | [Ending one session](terminate.md) | In force |
 | [The wait history](wait-history.md) | In force |
