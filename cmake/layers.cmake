@@ -22,8 +22,10 @@ declare_component(persistent protocol)
 declare_component(deadlock lock protocol)
 declare_component(master directory lock protocol)
 declare_component(requester deadlock directory lock protocol)
-declare_component(recovery directory lock master membership protocol requester)
-declare_component(engine deadlock directory lock master membership protocol recovery requester)
+declare_component(keeper lock membership persistent protocol requester)
+declare_component(recovery directory keeper lock master membership protocol requester)
+declare_component(engine deadlock directory keeper lock master membership persistent protocol
+                  recovery requester)
 
 # src/io: files, sockets and the shared disk.
 declare_component(posix)

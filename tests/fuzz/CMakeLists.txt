@@ -2,7 +2,8 @@ if(NOT INTERLOCK_BUILD_TESTS AND NOT INTERLOCK_BUILD_FUZZERS)
   return()
 endif()
 
-interlock_add_component(stepped_cluster SOURCES stepped_cluster.cpp LIBRARIES interlock_engine)
+interlock_add_component(stepped_cluster SOURCES stepped_cluster.cpp
+                        LIBRARIES interlock_engine interlock_lock_log_testing)
 interlock_add_test(protocol_violation SOURCES protocol_violation_test.cpp
                    LIBRARIES interlock_stepped_cluster)
 

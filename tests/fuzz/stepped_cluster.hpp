@@ -11,6 +11,7 @@
 #include "engine/engine.hpp"
 #include "framing.hpp"
 #include "membership/testing/memory_control_disk.hpp"
+#include "persistent/testing/memory_log_device.hpp"
 
 namespace interlock::fuzz {
 
@@ -61,6 +62,7 @@ class SteppedCluster {
   EngineConfig config_;
   MonotonicTime now_{std::chrono::hours(1)};
   MemoryControlDisk disk_;
+  MemoryLogDevice log_device_;
   Interceptor interceptor_;
   std::array<std::unique_ptr<Engine>, kNodeCount> engines_;
   std::array<std::array<std::deque<Message>, kNodeCount>, kNodeCount> links_;

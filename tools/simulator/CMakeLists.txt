@@ -9,12 +9,12 @@ interlock_add_component(simulator
           checks/order_checker.cpp checks/outcome_checker.cpp checks/value_checker.cpp
           checks/orphan_model.cpp checks/token_checker.cpp checks/wait_graph.cpp
           cluster/message_text.cpp cluster/simulated_cluster.cpp cluster/simulated_disk.cpp
-          cluster/simulated_network.cpp
+          cluster/simulated_log_area.cpp cluster/simulated_network.cpp
           scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp
           scenario/fault_injector.cpp scenario/orphan_resolver.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp
-  LIBRARIES interlock_engine Threads::Threads)
+  LIBRARIES interlock_engine interlock_lock_log_testing Threads::Threads)
 
 add_executable(interlock-simulator main.cpp)
 target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI11)
@@ -36,9 +36,12 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/behind_writes_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp
-                   tests/orphan_scale_test.cpp tests/registry_transfer_test.cpp
-                   tests/retained_adoption_test.cpp tests/self_fence_test.cpp
+                   tests/orphan_scale_test.cpp
+                   tests/retained_adoption_test.cpp tests/last_member_test.cpp
                    tests/work_bound_test.cpp
+                   LIBRARIES interlock_simulator)
+interlock_add_test(prepared_transaction SHARDS 4
+                   SOURCES tests/power_cut_test.cpp tests/prepared_transaction_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(simulation SOURCES tests/simulation_test.cpp
                    LIBRARIES interlock_simulator Threads::Threads)

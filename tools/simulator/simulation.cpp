@@ -48,6 +48,8 @@ ClusterOptions draw_cluster_options(Random& random) {
                          .max_clock_drift_ppm = random.draw_choice({0, 100, 10'000})};
   options.engine.membership.has_recovery_handler = random.draw_chance(50);
   options.engine.membership.demotes_automatically = random.draw_chance(50);
+  // Each few writes then need a checkpoint.
+  options.engine.log_layout = {.ring_size = 128 << 10, .slot_size = 1 << 20};
   randomize_engine(random, options.engine);
   if (random.draw_chance(30)) {
     options.customize_engine = [&random](EngineConfig& config) {

@@ -72,11 +72,6 @@ void prefetch_next_request(const Engine& engine, ClientState& client) {
                           session->submissions.peek_payload(session->next_operation));
 }
 
-void fence_node_if_prepared(Engine& engine, const char* reason) {
-  if (engine.try_prepare_restart()) {
-    throw SelfFenceError(reason);
-  }
-}
 
 }  // namespace
 
@@ -90,8 +85,6 @@ struct Dispatcher::Connection {
   bool has_hung_up = false;
   ScanCursor cleanup_cursor;
   MonotonicTime cleanup_start_time;
-  // Unless it is null, the client's locks stay held until this node has fenced itself.
-  const char* self_fence_reason = nullptr;
 };
 
 Dispatcher::Dispatcher(Engine& engine, NodePage& page, const RequesterLimits& limits,
@@ -307,13 +300,8 @@ bool Dispatcher::run_operations() {
         context_.active_sessions.activate_session(*submission.session);
         prefetch_next_request(context_.engine, client);
         update_wake_rank(context_.now, submission.session->port, submission.operation);
-        const bool is_adoption = submission.operation.has_flag(kAdoptionFlag);
-        const std::uint64_t prior_cost = is_adoption ? context_.engine.get_adoption_cost() : 0;
         OperationExecutor(context_, client, submission.operation)
             .run_submitted(*submission.session, submission.payload);
-        if (is_adoption) [[unlikely]] {
-          count += context_.engine.get_adoption_cost() - prior_cost;
-        }
         if (may_cancel_request(submission.operation.type)) {
           context_.ports.record_cancel();
         }
@@ -325,9 +313,7 @@ bool Dispatcher::run_operations() {
     if (connection.has_hung_up && count < max_count) {
       // The process has reported `fenced`, so its write locks must be retained.
       if (client.channel->header.has_timed_out != 0 && context_.has_exceeded_max_silence()) {
-        connection.self_fence_reason =
-            "this node hung, and an attached process has reported it fenced";
-        fence_node_if_prepared(context_.engine, connection.self_fence_reason);
+        throw SelfFenceError("this node hung, and an attached process has reported it fenced");
       }
       close_client(connection, "the connection to the node is closed");
     }
@@ -369,20 +355,14 @@ bool Dispatcher::clean_closed_clients() {
   bool has_worked = false;
   std::erase_if(closed_connections_, [&](Connection* connection) {
     ClientState& client = connection->client;
-    if (connection->self_fence_reason != nullptr) {
-      fence_node_if_prepared(context_.engine, connection->self_fence_reason);
-      return false;
-    }
     if (client.disk_operation_count != 0 || context_.now < connection->cleanup_start_time) {
       return false;
     }
     if (connection->cleanup_cursor && !std::exchange(has_worked, true)) {
       if (context_.adopted_locks.remove_client(client, context_.engine)) {
-        connection->self_fence_reason =
+        throw SelfFenceError(
             "an attached recovery handler ended with adopted write locks after "
-            "complete_recovery(), so a recovery of this node must finish its repair";
-        fence_node_if_prepared(context_.engine, connection->self_fence_reason);
-        return false;
+            "complete_recovery(), so a recovery of this node must finish its repair");
       }
       connection->cleanup_cursor =
           client.bindings.scan(*connection->cleanup_cursor, kCleanupSliceSize,

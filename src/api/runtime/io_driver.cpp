@@ -92,8 +92,35 @@ void IoDriver::send_output(MonotonicTime now) {
     }
   }
   engine_.get_control_requests().clear();
+  if (!engine_.get_log_requests().empty()) [[unlikely]] {
+    send_log_requests();
+  }
   for (const AgentRequest& request : engine_.take_agent_requests()) {
     agents_.start_agent(request);
+  }
+}
+
+void IoDriver::send_log_requests() {
+  const auto post_reply = [this](LogReply reply) {
+    if (tasks_.is_closed()) {
+      return;
+    }
+    tasks_.post_task([this, reply = std::move(reply)]() mutable {
+      if (get_node_state(engine_) == NodeState::member) {
+        engine_.receive_log_reply(std::move(reply));
+      }
+    });
+  };
+  open_log_device();
+  for (LogRequest& request : std::exchange(engine_.get_log_requests(), {})) {
+    shared_storage::submit_log_request(*log_device_, std::move(request), post_reply);
+  }
+}
+
+// Only the keeper needs it.
+void IoDriver::open_log_device() {
+  if (!log_device_) {
+    log_device_ = storage_->open_device(shared_storage::Area::log, engine_.get_membership().get_self());
   }
 }
 
@@ -102,13 +129,11 @@ void IoDriver::post_agent_result(AgentResult result) {
 }
 
 void IoDriver::open_data_device() {
-  const MemberId self = engine_.get_membership().get_self();
-  log_device_ = storage_->open_device(shared_storage::Area::log, self);
-  data_device_ = storage_->open_device(shared_storage::Area::data, self);
+  data_device_ = storage_->open_device(shared_storage::Area::data, engine_.get_membership().get_self());
 }
 
 bool IoDriver::is_device_stalled() const {
-  return data_device_ && (data_device_->is_stalled() || log_device_->is_stalled());
+  return (data_device_ && data_device_->is_stalled()) || (log_device_ && log_device_->is_stalled());
 }
 
 Status IoDriver::submit_operation(const Operation& operation, std::span<std::byte> buffer,

@@ -67,6 +67,8 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   Status receive_messages(MemberId sender, std::string_view bytes) override;
   void post_control_reply(ControlReply reply);
   bool is_device_stalled() const;
+  void send_log_requests();
+  void open_log_device();
   void post_agent_result(AgentResult result);
   void handle_partial_input(MemberId sender) override;
   void handle_connection_refused(MemberId peer) override;

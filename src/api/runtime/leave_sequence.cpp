@@ -15,7 +15,6 @@ bool LeaveSequence::run_steps() {
   const MonotonicTime now = context_.now;
   if (phase_ == Phase::not_started) {
     context_.page.is_leaving = true;
-    context_.engine.announce_leave();
     begin_phase(Phase::ending_transactions, posix::read_boot_clock() + grace_period_);
     next_count_time_ = now;
   }
@@ -40,10 +39,6 @@ bool LeaveSequence::run_steps() {
     }
   }
   if (phase_ == Phase::awaiting_lease_expiry && now >= phase_end_time_) {
-    begin_phase(Phase::transferring_persistent_locks, kNever);
-  }
-  // Each reply of the disk runs this again.
-  if (phase_ == Phase::transferring_persistent_locks && context_.engine.try_prepare_leave()) {
     begin_phase(Phase::departing, kNever);
     context_.engine.leave();
   }

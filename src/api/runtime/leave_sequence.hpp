@@ -23,7 +23,6 @@ class LeaveSequence {
     ending_transactions,    // New transactions are refused.
     draining_disk,          // New disk operations do not start.
     awaiting_lease_expiry,  // The clients have stopped.
-    transferring_persistent_locks,
     departing,
   };
 

@@ -22,20 +22,6 @@ namespace {
 
 constexpr Duration kTaskSpinTime = std::chrono::milliseconds(1);
 
-// Stores `registry` for the node's next incarnation in this process, unless it is null, and returns
-// the stored one. So the persistent locks survive when the only member fences itself.
-std::shared_ptr<SavedRegistry> update_saved_registry(const std::string& cluster_id, NodeId node,
-                                                     std::shared_ptr<SavedRegistry> registry) {
-  static std::mutex mutex;
-  static auto& registries =
-      *new std::map<std::pair<std::string, NodeId>, std::shared_ptr<SavedRegistry>>();
-  const std::lock_guard lock(mutex);
-  std::shared_ptr<SavedRegistry>& saved = registries[{cluster_id, node}];
-  if (registry) {
-    saved = std::move(registry);
-  }
-  return saved;
-}
 
 // What a node has learnt from the disk. Its state file may be lost or reverted with the image.
 struct SeenDiskState {
@@ -85,7 +71,6 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
   // GCC 12 destroys `membership` twice if a later initializer throws.
   const std::uint64_t minimum_revision = update_seen_disk_state(config, node.id, {}).revision;
   JobExecutor job_executor = posix::make_thread_executor();
-  auto saved_registry = update_saved_registry(config.cluster_id, node.id, nullptr);
   return {
       .membership = {.cluster_id = config.cluster_id,
                      .node = node.id,
@@ -101,8 +86,7 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
       .limits = config.limits,
       .policy = config.policy,
       .first_transaction_sequence = static_cast<std::uint64_t>(wall_time.count()),
-      .job_executor = std::move(job_executor),
-      .saved_registry = std::move(saved_registry)};
+      .job_executor = std::move(job_executor)};
 }
 
 EngineConfig set_owner_describer(EngineConfig config, OwnerDescriber describe_owner,
@@ -440,14 +424,6 @@ void Runtime::run_engine_thread() {
         membership.get_self() != MemberId::none &&
         find_host_fence(membership.get_record(), get_node(membership.get_self())) == nullptr) {
       static_cast<void>(processes->clear());
-    }
-  } catch (const SelfFenceError&) {
-    threads_->record_exception();
-    try {
-      update_saved_registry(config_.cluster_id, inspector_.node,
-                            loop_.get_engine().take_registry());
-    } catch (const std::bad_alloc&) {
-      threads_->record_exception();
     }
   } catch (...) {
     threads_->record_exception();

@@ -14,11 +14,10 @@ enum class RestorationStage : std::uint8_t { blocking_locks, all_locks };
 struct Coverage {
   MemberId master = MemberId::none;   // The resource's former master.
   std::uint32_t departure_epoch = 0;  // Also each incarnation that had departed by this epoch.
-  bool includes_repaired = false;     // Also each repaired one. The registry has all of its locks.
 
   // For a resource on which the master's own locks have no witness.
   Coverage copy_without_master() const {
-    return {MemberId::none, departure_epoch, includes_repaired};
+    return {MemberId::none, departure_epoch};
   }
 };
 
@@ -77,8 +76,7 @@ class ReportTable {
     std::uint32_t departure_epoch = UINT32_MAX;  // The first in which this node saw it departed.
 
     bool is_covered(Coverage coverage) const {
-      return member == coverage.master || departure_epoch <= coverage.departure_epoch ||
-             (is_repaired && coverage.includes_repaired);
+      return member == coverage.master || departure_epoch <= coverage.departure_epoch;
     }
   };
 

@@ -26,6 +26,8 @@
 
 namespace interlock {
 
+class LockStore;
+
 class Engine {
  public:
   Engine(const EngineConfig& config, MonotonicTime now);
@@ -42,6 +44,7 @@ class Engine {
   // announces its record. After an error the driver must pass nothing more from `sender`.
   Status receive_messages(MemberId sender, std::string_view bytes);
   void receive_control_reply(const ControlReply& reply);
+  void receive_log_reply(LogReply reply);
   void record_connection_refused(MemberId peer);
   // See MembershipAgent::take_probe_requests().
   std::vector<ProbeRequest> take_probe_requests();
@@ -55,9 +58,10 @@ class Engine {
 
   // The bytes for a node are meant for its incarnation in get_membership().get_view().
   Outbox& get_outbox();
-  // The driver clears these two. It checks the lease again when it hands over a grant.
+  // The driver clears these three. It checks the lease again when it hands over a grant.
   std::vector<EngineEvent>& get_events();
   std::vector<ControlRequest>& get_control_requests();
+  std::vector<LogRequest>& get_log_requests();
 
   // The operations of <interlock/interlock.hpp>. They return `retryable` before the join, and
   // `fenced` once the node has begun to leave or has stopped. A stop fails every pending request
@@ -69,6 +73,15 @@ class Engine {
   Status set_victim_cost(TransactionHandle transaction, std::uint32_t cost);
   Status end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
                          EventTarget target);
+  // Makes the transaction's held locks above NL persistent in one record of the log. Ends with the
+  // event `released`: `conflict` if `global_id` is in use, and RetryCause::limit if the log is
+  // full. After another `retryable`, the transaction may still become prepared.
+  Status prepare_transaction(TransactionHandle transaction, std::string_view global_id, EventTarget target);
+  // The transaction's adoptions then take only locks of the prepared transaction `global_id`, and
+  // its persistent locks end in one record of the log.
+  Status bind_global_id(TransactionHandle transaction, std::string_view global_id);
+  // Ends with the event `released` once this node's changes of persistent locks are durable.
+  Status await_lock_log(EventTarget target);
   // Starts to load the cache lines that a request for `name` reads first. Accepts any values.
   void prefetch_records(TransactionHandle transaction, std::string_view name) const;
   Result<LockId> request_lock(const LockRequest& request);
@@ -90,7 +103,7 @@ class Engine {
   // These two end with the event `released`. The first has then filled `locks`.
   Status list_retained_locks(MemberId member, std::shared_ptr<EncodedList<RetainedLock>> locks,
                              EventTarget target);
-  // Fails with `conflict`, and changes nothing, if an adoption on `name` was interrupted.
+  // The event has `conflict`, and nothing changes, if an adoption on `name` was interrupted.
   Status release_retained_lock(MemberId member, std::string_view name, EventTarget target);
   // Ends with the event `released`, and has then filled `locks`.
   Status query_locks(const LockQuery& query, std::shared_ptr<EncodedList<LockDetails>> locks,
@@ -101,19 +114,11 @@ class Engine {
   Status complete_recovery(MemberId member);
   // Whether a recovery_requested awaits complete_recovery(). That counts as a write lock.
   bool has_running_recovery() const;
-  // Whether an acknowledged release is incomplete. It can outlast its lock.
+  // Whether an acknowledged release or a change of the log is incomplete. It can outlast its lock.
   bool has_pending_acknowledgement() const;
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();
-  // No other member's leave relies on this node from now on.
-  void announce_leave();
-  // Whether a joiner or a rejoining node lacks persistent locks that this node knows, and no other
-  // member is known to remain with them.
-  bool must_transfer_persistent_locks();
-  // Returns true once that is false, and no join can change it. The driver calls announce_leave(),
-  // repeats this call until then, and calls leave() before any further input.
-  bool try_prepare_leave();
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();
 
@@ -144,13 +149,6 @@ class Engine {
                                           EventTarget target);
   // RequesterObserver::is_adoption_unconfirmed() has become false for `lock`.
   Status confirm_adoption(LockId lock);
-  // Returns the total work of all adoptions' searches, as a number of ordinary requests.
-  std::uint64_t get_adoption_cost() const;
-  // Returns whether this node can fence itself without a loss of persistent locks. The driver
-  // repeats the call until then, and calls take_registry() before any further input.
-  bool try_prepare_restart();
-  // For EngineConfig::saved_registry. The driver must not run this engine afterwards.
-  std::shared_ptr<SavedRegistry> take_registry();
   // Cancels the lock's request, and returns whether it holds more than `mode`. With
   // `invalidate_value`, the down-conversion that must then follow invalidates a writer's value.
   Result<bool> prepare_rollback(LockId lock, Mode mode, bool invalidate_value);
@@ -205,6 +203,8 @@ class Engine {
   const RequestMonitor& get_request_monitor() const;
 
   const MembershipAgent& get_membership() const;
+  // Returns null unless this node is the keeper, and has loaded the lock log.
+  const LockStore* find_lock_store() const;
   RebuildProgress get_rebuild_progress() const;
   Statistics get_statistics() const;
   const std::optional<ThrashingPeriod>& get_thrashing_period() const;
@@ -213,7 +213,6 @@ class Engine {
  private:
   class Components;
 
-  bool knows_persistent_locks() const;
 
   std::unique_ptr<Components> components_;
 };

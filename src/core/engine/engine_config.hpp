@@ -7,12 +7,12 @@
 #include "membership/membership_config.hpp"
 #include "protocol/fencing_clock.hpp"
 #include "protocol/lock_policy.hpp"
+#include "protocol/log_storage.hpp"
 #include "protocol/requester_limits.hpp"
 #include "protocol/session_description.hpp"
 
 namespace interlock {
 
-struct SavedRegistry;
 
 struct EngineConfig {
   MembershipConfig membership;
@@ -28,8 +28,7 @@ struct EngineConfig {
   OwnerDescriber describe_owner = describe_unknown_owner;
   // See DetectorConfig.
   std::function<bool(LockId)> is_owner_closed = [](LockId) { return false; };
-  // From Engine::take_registry() of the previous incarnation, or null.
-  std::shared_ptr<SavedRegistry> saved_registry;
+  LogLayout log_layout;
 };
 
 }  // namespace interlock

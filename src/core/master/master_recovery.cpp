@@ -30,7 +30,6 @@ void Master::reserve_sequences(std::uint64_t sequence) {
 void Master::clear() {
   resources_.clear();
   queues_.clear();
-  persistent_locks_.clear();
   values_.clear_all();
   submission_orders_.clear();
   serving_resources_.clear();
@@ -66,7 +65,7 @@ void Master::relax_restriction(PoolIndex resource_index, bool is_frozen, ModeMas
   }
 }
 
-// A persistent lock may be an orphan, which overlaps with its adopter for a moment.
+// A persistent lock may be a guard, which overlaps with its adopter for a moment.
 bool Master::can_restore_lock(const Resource& resource, const RestoreMessage& message) const {
   const bool has_position = message.request && message.sequence != 0;
   const ModeMask conflicting_modes = get_conflict_mask(message.held_mode.value_or(Mode::NL));
@@ -207,11 +206,28 @@ bool Master::recall_for_adoption(PoolIndex resource_index, const AcquireMessage&
   const bool is_new_writer = can_write_value(message.request.mode) &&
                              (LockQueues::get_held_modes(resource.queues) & kWriterModes) == 0;
   const ModeMask modes = is_new_writer ? kAllModesMask : get_conflict_mask(message.request.mode);
-  if (message.orphan == LockReference() || !queues_.has_revocable_lock(resource.queues, modes)) {
+  if (message.adoption.value_or(Adoption()).kind == AdoptionKind::guard || !queues_.has_revocable_lock(resource.queues, modes)) {
     return false;
   }
   recall_locks(resource, modes);
   return true;
+}
+
+// Otherwise that lock could outlast the orphan's adoption or purge. One in another state has an
+// update in flight, which may write the value, so it stays until its own release.
+bool Master::end_replaced_lock(PoolIndex guard, const Adoption& adoption, Mode mode) {
+  const MasterLockIndex lock =
+      find_lock(adoption.predecessor.owner, adoption.handle, adoption.predecessor.lock);
+  if (lock == 0 || !context_.view.contains(adoption.predecessor.owner)) {
+    return false;
+  }
+  const MasterLock& record = queues_.get_lock(lock);
+  const bool is_replaced = record.resource == queues_.get_lock(guard).resource &&
+                           record.held_mode == mode && record.request == 0 && !record.is_revocable;
+  if (is_replaced) {
+    destroy_lock(lock);
+  }
+  return is_replaced;
 }
 
 void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message) {
@@ -221,13 +237,14 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
   const ModeMask conflicting_modes = get_conflict_mask(request.mode);
   const PoolIndex lock = create_lock(resource_index, message.route.origin, message.lock,
                                      request.has_flag(kPersistent));
+  const Adoption adoption = message.adoption.value_or(Adoption());
+  const bool is_guard = adoption.kind == AdoptionKind::guard;
   const auto blocks_adoption = [&](const MasterLock& holder) {
     const bool is_member = context_.view.contains(holder.owner);
     if (!is_member) {
       check_expired(holder.owner);
     }
-    return message.orphan != LockReference() &&
-           message.orphan != LockReference{holder.owner, holder.id} &&
+    return !is_guard && adoption.predecessor != LockReference{holder.owner, holder.id} &&
            (is_member || request.has_flag(kFailIfRetained));
   };
   // A recovery handler must not replace a persistent lock when it may mean a plain one. Of the
@@ -238,7 +255,7 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
   };
   const bool is_ambiguous =
       request.has_flag(kPersistent) && !request.has_flag(kFailIfRetained) &&
-      !message.has_original_transaction && message.orphan != LockReference() &&
+      adoption.kind == AdoptionKind::by_name &&
       ((resource.is_frozen && request.mode == Mode::CW) ||
        queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
   // A frozen resource may lack a retained lock, which only a recovery handler may ignore.
@@ -247,10 +264,10 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
       queues_.find_holder(resource.queues, conflicting_modes, blocks_adoption) != 0) {
     refuse_request(lock, request);
   } else {
+    const bool has_replaced_lock = is_guard && end_replaced_lock(lock, adoption, request.mode);
     queues_.visit_holders(resource.queues, kWriterModes,
                           [this](PoolIndex holder) { invalidate_departed_write(holder); });
-    if (can_write_value(request.mode)) {
-      values_.clear(resource.value);
+    if (can_write_value(request.mode) && !has_replaced_lock) { values_.clear(resource.value);
     }
     queues_.force_held_mode(resource.queues, lock, request.mode);
     queues_.grant_request(resource.queues, lock, request);

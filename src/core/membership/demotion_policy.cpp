@@ -95,7 +95,7 @@ std::optional<Demotion> DemotionPolicy::decide_demotion(const MembershipRecord& 
 NodeMask DemotionPolicy::decide_promotions(MonotonicTime now,
                                            const MembershipRecord& record) const {
   NodeMask nodes = 0;
-  if (!view_.is_demoted(config_.node) && !has_silent_demoted_member() && !record.needs_repair()) {
+  if (!view_.is_demoted(config_.node) && !has_silent_demoted_member() && !record.needs_recovery()) {
     visit_nodes(view_.demoted_nodes & ~record.drained_nodes, [&](NodeId node) {
       nodes |= is_promotion_due(now, record, node) ? get_node_bit(node) : 0;
     });

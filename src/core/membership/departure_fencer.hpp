@@ -9,6 +9,12 @@
 
 namespace interlock {
 
+// What the shared storage alone guarantees about a departure, whatever its fence agent does.
+struct StorageFence {
+  bool is_durable = false;
+  MonotonicTime lease_expiry = kNever;
+};
+
 // Every member runs one, since the member that proposed an eviction may die before its fence.
 //
 // A lease counts from the sending of a renewal, which precedes every read that returns it. So if a
@@ -38,6 +44,7 @@ class DepartureFencer {
   MonotonicTime get_expiry_time() const { return expiry_time_; }
   // The same for `member` alone. kNever if it is no departure.
   MonotonicTime get_expiry_time(MemberId member) const;
+  StorageFence get_storage_fence(MemberId member) const;
   // The first expiry that acknowledge_expiries() has not seen.
   MonotonicTime get_next_deadline() const;
   void acknowledge_expiries(MonotonicTime now);
@@ -51,6 +58,7 @@ class DepartureFencer {
     bool is_expiry_acknowledged = false;
     MonotonicTime install_time;
     MonotonicTime next_send_time;
+    StorageFence storage_fence;
     MonotonicTime fence_time = kNever;
     MonotonicTime expiry_time = kNever;
     std::uint64_t read_request_id = 0;  // Of the read that follows the fence.

@@ -31,10 +31,10 @@ class EvictionDecider {
     if (crashed_nodes != 0) {
       return plan_victims(crashed_nodes, EvictionCause::connection_refused);
     }
-    if (const NodeMask stale_nodes = filter_victims(find_stale_nodes()); stale_nodes != 0) {
+    if (const NodeMask stale_nodes = find_stale_nodes(); stale_nodes != 0) {
       return plan_victims(stale_nodes, EvictionCause::heartbeat_stale);
     }
-    if (const NodeMask lapsed_nodes = filter_victims(find_lapsed_nodes()); lapsed_nodes != 0) {
+    if (const NodeMask lapsed_nodes = find_lapsed_nodes(); lapsed_nodes != 0) {
       return plan_victims(lapsed_nodes, EvictionCause::lease_lapsed);
     }
     if (!has_timed_out_link_ || input_.heartbeats.has_read_gap(input_.now) ||
@@ -46,7 +46,7 @@ class EvictionDecider {
       return plan_two_member_partition(winners);
     }
     return (winners & own_bit_) != 0
-               ? plan_victims(filter_victims(nodes_ & ~winners), EvictionCause::partition)
+               ? plan_victims(nodes_ & ~winners, EvictionCause::partition)
                : EvictionPlan{};
   }
 
@@ -56,32 +56,9 @@ class EvictionDecider {
     return select_nodes(nodes_ & ~own_bit_, predicate);
   }
 
-  // A leaving member does not evict the last members that can keep the replicated state. A joiner
-  // without it gives even a silent member all of kSharedOutageTimeout.
-  NodeMask filter_victims(NodeMask victims) const {
-    if (!input_.own_slot.has_replicated_state) {
-      return select_nodes(victims, [&](NodeId node) {
-        return !is_outage_tolerated(node, std::max(input_.heartbeats.get_age(node),
-                                                   input_.heartbeats.get_lapse_score(node)));
-      });
-    }
-    if (!input_.own_slot.has_announced_leave || !input_.has_replicated_entries) {
-      return victims;
-    }
-    return (remaining_nodes_ & ~victims) != 0 ? victims : victims & ~remaining_nodes_;
-  }
-
-  // Whether all of `group` is leaving, while another member could keep the replicated state.
-  bool would_lose_state(NodeMask group) const {
-    return input_.has_replicated_entries && remaining_nodes_ != 0 &&
-           (group & remaining_nodes_) == 0;
-  }
-
   void add_report(NodeId reporter, const HeartbeatSlot& slot) {
     const NodeMask reporter_bit = get_node_bit(reporter);
     established_nodes_ |= slot.is_established ? reporter_bit : 0;
-    nodes_with_state_ |= slot.has_replicated_state ? reporter_bit : 0;
-    remaining_nodes_ |= slot.has_replicated_state && !slot.has_announced_leave ? reporter_bit : 0;
     const bool is_running =
         reporter == own_node_ || input_.heartbeats.get_running_duration(reporter).has_value();
     const NodeMask reported_nodes = slot.silent_nodes | slot.refusing_nodes;
@@ -119,8 +96,7 @@ class EvictionDecider {
     const NodeMask group = own_bit_ | input_.peers.get_nodes_active_since_refusal(
                                           node, nodes_ & ~input_.own_slot.refusing_nodes);
     const NodeMask refused_nodes = refused_nodes_[node] & established_nodes_ & group;
-    return 2 * std::popcount(refused_nodes) > std::popcount(voters) &&
-           !would_lose_state(refused_nodes);
+    return 2 * std::popcount(refused_nodes) > std::popcount(voters) ;
   }
 
   // Whether `node`, which has had no lease for `duration`, is within kSharedOutageTimeout.
@@ -184,17 +160,10 @@ class EvictionDecider {
     return failure_duration;
   }
 
-  // The established members decide among themselves, so no number of others displaces one. Without
-  // one, those with the replicated state decide. A group of leaving members does not win where
-  // filter_victims() would keep it from evicting.
+  // The established members decide among themselves, so no number of others displaces one.
   NodeMask find_winning_group() const {
-    NodeMask candidates = established_nodes_ != 0 ? established_nodes_ : nodes_with_state_;
-    NodeMask core = find_largest_connected_group(broken_links_, candidates);
-    if (would_lose_state(core)) {
-      candidates = remaining_nodes_;
-      core = find_largest_connected_group(broken_links_, candidates);
-    }
-    NodeMask unestablished_nodes = nodes_ & ~candidates;
+    const NodeMask core = find_largest_connected_group(broken_links_, established_nodes_);
+    NodeMask unestablished_nodes = nodes_ & ~established_nodes_;
     visit_nodes(core, [&](NodeId node) { unestablished_nodes &= ~broken_links_[node]; });
     return core | find_largest_connected_group(broken_links_, unestablished_nodes);
   }
@@ -211,7 +180,7 @@ class EvictionDecider {
         undecided_duration < kMaxDecisionTimeoutCount * input_.timing.suspicion_timeout) {
       return {};
     }
-    EvictionPlan plan = plan_victims(filter_victims(nodes_ & ~own_bit_), EvictionCause::partition);
+    EvictionPlan plan = plan_victims(nodes_ & ~own_bit_, EvictionCause::partition);
     plan.needs_path_check = winner == own_node_ && !plan.evictions.empty();
     return plan;
   }
@@ -240,8 +209,6 @@ class EvictionDecider {
   const NodeMask own_bit_;
   const NodeMask nodes_;
   NodeMask established_nodes_ = 0;
-  NodeMask nodes_with_state_ = 0;
-  NodeMask remaining_nodes_ = 0;  // Those of nodes_with_state_ that have announced no leave.
   BrokenLinks broken_links_{};
   std::array<NodeMask, kMaxNodeCount> refused_nodes_{};  // Element i: those that node i refused.
   bool has_timed_out_link_ = false;

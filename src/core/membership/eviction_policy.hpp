@@ -17,7 +17,6 @@ struct EvictionInput {
   const HeartbeatMonitor& heartbeats;
   const PeerMonitor& peers;
   Duration renewal_latency;             // Of this node.
-  bool has_replicated_entries = false;  // See MembershipListener.
 };
 
 struct EvictionPlan {

@@ -13,9 +13,6 @@ namespace {
 // Each join costs a handshake with every member, and a rebuild. Without this limit a mass start
 // overloads the members until their links time out.
 constexpr int kMaxUnestablishedCount = 8;
-// The time that the process of a restarting member has to open its node again.
-constexpr Duration kRestartTimeout = std::chrono::seconds(10);
-
 }  // namespace
 
 JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& record) {
@@ -52,14 +49,6 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
         decision.action != JoinAction::join) {
       return decision;
     }
-  }
-  const MemberEntry* const own_entry = record.find_member(config_.node);
-  replaces_saved_incarnation_ = own_entry != nullptr && own_entry->id == config_.saved_incarnation;
-  if (JoinDecision decision = decide_restart_wait(record); decision.action != JoinAction::join) {
-    return decision;
-  }
-  if (JoinDecision decision = decide_leave_wait(now, record); decision.action != JoinAction::join) {
-    return decision;
   }
   if (count_unestablished_members(record) >= kMaxUnestablishedCount) {
     record_heartbeat_wait();
@@ -155,43 +144,8 @@ JoinDecision JoinPolicy::decide_version_change(MonotonicTime now,
   return {};
 }
 
-Duration JoinPolicy::get_restart_timeout(NodeId node) const {
-  return kRestartTimeout + config_.fence_agent_timeouts[node] +
-         std::max(timing_.suspicion_timeout, timing_.lease_period);
-}
 
-// A joiner without the replicated state could evict the only member that has it, and serve alone.
-// No timeout proves that its process has ended; only a new start of that node or an operator does.
-JoinDecision JoinPolicy::decide_restart_wait(const MembershipRecord& record) {
-  const MemberEntry* const own_entry = record.find_member(config_.node);
-  if (own_entry != nullptr && own_entry->is_restarting && !replaces_saved_incarnation_) {
-    return {JoinAction::cancel_restart,
-            "waiting for the disk service to record that this process has no persistent locks"};
-  }
-  for (const MemberEntry& member : record.members) {
-    const NodeId node = get_node(member.id);
-    if (member.is_restarting && node != config_.node && !replaces_saved_incarnation_) {
-      restart_wait_ = std::max(restart_wait_, get_restart_timeout(node));
-      return {JoinAction::wait,
-              fmt::format("waiting for node {0} to rejoin with the persistent locks; if its "
-                          "process has ended, start it or run `interlock evict {0}`",
-                          node)};
-    }
-  }
-  return {};
-}
 
-JoinDecision JoinPolicy::decide_leave_wait(MonotonicTime now, const MembershipRecord& record) {
-  for (const MemberEntry& member : record.members) {
-    const NodeId node = get_node(member.id);
-    if (member.blocks_joins && node != config_.node &&
-        !has_stopped(now, node, timing_.get_leave_timeout())) {
-      heartbeat_wait_ = std::max(heartbeat_wait_, timing_.get_leave_timeout());
-      return {JoinAction::wait, fmt::format("waiting for node {} to complete its leave", node)};
-    }
-  }
-  return {};
-}
 
 // Delayed writes of a dead process also advance the slot, but they do not keep arriving.
 bool JoinPolicy::is_running(NodeId node) const {

@@ -16,7 +16,6 @@ namespace interlock {
 enum class JoinAction : std::uint8_t {
   join,
   wait,
-  cancel_restart,  // Wait, and clear MemberEntry::is_restarting of the previous incarnation.
   fail,
 };
 
@@ -47,12 +46,8 @@ class JoinPolicy {
   // The sum of the finite waits that decide_join() has imposed, each kind once. A timeout of the
   // join must not count them, since the next attempt would start them again.
   Duration get_required_duration() const {
-    return heartbeat_wait_ + rejoin_wait_ + restart_wait_ + unfence_policy_.get_required_duration();
+    return heartbeat_wait_ + rejoin_wait_  + unfence_policy_.get_required_duration();
   }
-  // Whether MembershipConfig::saved_incarnation was a member at the latest decide_join().
-  bool replaces_saved_incarnation() const { return replaces_saved_incarnation_; }
-  // How long a leave waits for `node` to rejoin. See MemberEntry::is_restarting.
-  Duration get_restart_timeout(NodeId node) const;
   // At most one request for each member, and only after an eviction in a partition.
   std::vector<ProbeRequest> take_probe_requests() { return std::exchange(probe_requests_, {}); }
   void record_probe_result(MemberId member, bool is_reachable);
@@ -67,8 +62,6 @@ class JoinPolicy {
   JoinDecision decide_disk_check(MonotonicTime now, Duration delay) const;
   JoinDecision decide_version_change(MonotonicTime now, const MembershipRecord& record) const;
   JoinDecision decide_replacement(MonotonicTime now, const MemberEntry& previous) const;
-  JoinDecision decide_restart_wait(const MembershipRecord& record);
-  JoinDecision decide_leave_wait(MonotonicTime now, const MembershipRecord& record);
   bool is_running(NodeId node) const;
   bool has_stopped(MonotonicTime now, NodeId node, Duration required_age) const;
   int count_unestablished_members(const MembershipRecord& record) const;
@@ -81,8 +74,6 @@ class JoinPolicy {
   std::optional<MonotonicTime> start_time_;
   Duration heartbeat_wait_{};  // Until a heartbeat counts as stopped.
   Duration rejoin_wait_{};
-  Duration restart_wait_{};
-  bool replaces_saved_incarnation_ = false;
   std::vector<ProbeRequest> probe_requests_;
   std::array<MemberId, kMaxNodeCount> probed_members_{};
   NodeMask reached_nodes_ = 0;

@@ -180,42 +180,11 @@ void MembershipAgent::leave(MonotonicTime now, bool needs_recovery, bool may_sti
   run_pending_work(now);
 }
 
-// After unblock_joins(), a swap that clears the flag may be in flight until the record shows it.
-bool MembershipAgent::try_block_joins(MonotonicTime now) {
-  leave_deadline_ = std::min(leave_deadline_, now + config_.timing.get_leave_timeout());
-  if (!blocks_joins_ && !is_join_block_recorded()) {
-    blocks_joins_ = true;
-    next_deadline_ = std::min(next_deadline_, now);
-  }
-  return blocks_joins_ && is_join_block_recorded();
-}
 
-void MembershipAgent::unblock_joins() {
-  blocks_joins_ = false;
-  leave_deadline_ = kNever;
-}
 
-bool MembershipAgent::is_join_block_recorded() const {
-  const MemberEntry* const entry = get_record().find_member(config_.node);
-  return entry != nullptr && entry->id == self_ && entry->blocks_joins;
-}
 
-void MembershipAgent::announce_restart(MonotonicTime now) {
-  if (!std::exchange(has_announced_restart_, true)) {
-    next_deadline_ = std::min(next_deadline_, now);
-  }
-}
 
-bool MembershipAgent::is_restart_recorded() const {
-  const MemberEntry* const entry = get_record().find_member(config_.node);
-  return entry != nullptr && entry->id == self_ && entry->is_restarting;
-}
 
-bool MembershipAgent::can_restart() const {
-  return is_restart_recorded() && select_nodes(view_.nodes, [this](NodeId node) {
-                                    return lacks_replicated_state(node);
-                                  }) == 0;
-}
 
 void MembershipAgent::fail(std::string reason) {
   if (!is_stopped()) {
@@ -234,7 +203,7 @@ void MembershipAgent::finish_departure(MonotonicTime now, MemberId member) {
 }
 
 void MembershipAgent::mark_departure_repaired(MonotonicTime now, MemberId member) {
-  if (!is_stopped() && !is_provisional_ && std::ranges::count(repaired_departures_, member) == 0) {
+  if (!is_stopped() && std::ranges::count(repaired_departures_, member) == 0) {
     repaired_departures_.push_back(member);
     next_deadline_ = std::min(next_deadline_, now);
   }
@@ -263,22 +232,7 @@ bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
   return now >= fencer_.get_expiry_time();
 }
 
-NodeMask MembershipAgent::get_peers_without_state(MonotonicTime now) const {
-  const auto lacks_state = [this](NodeId node) { return lacks_replicated_state(node); };
-  return now < lease_.get_expiry() + config_.timing.get_leave_timeout()
-             ? select_nodes(view_.nodes, lacks_state)
-             : 0;
-}
 
-NodeMask MembershipAgent::get_remaining_peers_with_state() const {
-  const auto keeps_state = [this](NodeId node) {
-    const HeartbeatSlot& slot = heartbeats_.get_slot(node);
-    return node != config_.node && slot.has_replicated_state && !slot.has_announced_leave &&
-           restart_deadlines_[node] == MonotonicTime() &&
-           heartbeats_.get_running_duration(node).has_value();
-  };
-  return has_read_after_announcement_ ? select_nodes(view_.nodes, keeps_state) : 0;
-}
 
 NodeMask MembershipAgent::get_silent_nodes(MonotonicTime now, Duration duration) const {
   return peers_.get_silent_nodes(now, view_.nodes & ~get_node_bit(config_.node), duration);
@@ -352,9 +306,7 @@ HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
           .timed_out_nodes = get_silent_nodes(now, timing_.suspicion_timeout),
           .refusing_nodes = peers_.get_refusing_nodes(),
           .lapsed_duration = lease_.get_lapsed_duration(),
-          .has_replicated_state = listener_.has_replicated_state(),
-          .lacks_recovery_handler = !listener_.is_recovery_handler_running(),
-          .has_announced_leave = leave_announcement_time_ != kNever};
+          .lacks_recovery_handler = !listener_.is_recovery_handler_running()};
 }
 
 void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& request,
@@ -364,9 +316,6 @@ void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& re
       heartbeats_.record_own_lapse();
     }
     lease_.record_renewal(now, request.send_time);
-    if (request.send_time > leave_announcement_time_) {
-      announcement_write_time_ = std::min(announcement_write_time_, now);
-    }
   } else if (request.operation == ControlOperation::fence) {
     for (const MemberId member :
          fencer_.record_fence(now, request.target, replica_.get_disk_revision())) {
@@ -392,7 +341,6 @@ void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_t
     heartbeats_.restart_observation();  // What stops this node's renewals may stop the others'.
   }
   heartbeats_.record_read(now, send_time, reply.heartbeats);
-  has_read_after_announcement_ |= send_time > announcement_write_time_;
   fencer_.record_read(now, reply);
   join_policy_.record_disk_read(now, send_time);
   if (has_joined()) {
@@ -403,7 +351,7 @@ void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_t
 }
 
 bool MembershipAgent::has_contacted_older_members() const {
-  bool has_contact = listener_.has_replicated_state();
+  bool has_contact = true;
   visit_nodes(view_.nodes, [&](NodeId node) {
     const HeartbeatSlot& slot = heartbeats_.get_slot(node);
     has_contact &=
@@ -417,7 +365,7 @@ bool MembershipAgent::has_contacted_older_members() const {
 void MembershipAgent::plan_evictions(MonotonicTime now) {
   eviction_plan_ =
       decide_evictions({now, timing_, view_, make_own_slot(now), heartbeats_, peers_,
-                        lease_.get_renewal_latency(), listener_.has_replicated_entries()});
+                        lease_.get_renewal_latency()});
   if (eviction_plan_.evictions.empty()) {
     eviction_time_ = kNever;
     return;
@@ -496,10 +444,6 @@ void MembershipAgent::install_view(MonotonicTime now) {
   }
   fencer_.set_departures(now, get_record());
   host_fencer_.install_record(now, get_record(), self_);
-  update_restart_deadlines(now);
-  if (blocks_joins_) {  // The disk answers, but other leaving members may keep winning the swap.
-    leave_deadline_ = now + config_.timing.get_leave_timeout();
-  }
   claimed_departures_.clear();
   std::erase_if(released_departures_, [&](MemberId member) {
     const auto departure = std::ranges::find(view_.departures, member, &Departure::member);
@@ -523,20 +467,6 @@ void MembershipAgent::install_view(MonotonicTime now) {
   }
 }
 
-void MembershipAgent::update_restart_deadlines(MonotonicTime now) {
-  for (const MemberEntry& entry : get_record().members) {
-    const NodeId node = get_node(entry.id);
-    restart_deadlines_[node] =
-        entry.is_restarting ? now + join_policy_.get_restart_timeout(node) : MonotonicTime();
-  }
-  for (const NodeHistory& history : get_record().node_histories) {
-    const NodeId node = history.node;
-    if (history.was_restarting && view_.members[node] == MemberId::none &&
-        restart_deadlines_[node] == MonotonicTime()) {
-      restart_deadlines_[node] = now + join_policy_.get_restart_timeout(node);
-    }
-  }
-}
 
 void MembershipAgent::stop_after_removal() {
   if (state_ == MemberState::leaving) {
@@ -589,13 +519,6 @@ std::optional<MembershipRecord> MembershipAgent::propose_join(MonotonicTime now)
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
-  if (decision.action == JoinAction::cancel_restart) {
-    state_reason_ = std::move(decision.reason);
-    for (MemberEntry& entry : proposal.members) {
-      entry.is_restarting &= get_node(entry.id) != config_.node;
-    }
-    return proposal;
-  }
   state_reason_ =
       "waiting for the disk service to commit the join; if this lasts, check the path's MTU";
   has_proposed_join_ = true;
@@ -614,9 +537,7 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
       get_record().epoch == obsolete_epoch_ && has_spare_epoch(get_record());
   const bool ends_provisional_state =
       is_provisional_ && needs_lease_ && has_room_for_departure(get_record());
-  const bool records_restart = has_announced_restart_ && !is_restart_recorded();
-  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state && !records_restart &&
-      blocks_joins_ == is_join_block_recorded() && released_departures_.empty() &&
+  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state &&  released_departures_.empty() &&
       !is_eviction_due && !is_role_change_due && finished_departures_.empty() &&
       repaired_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
@@ -632,8 +553,6 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   }
   for (MemberEntry& entry : proposal.members) {
     entry.is_provisional &= !(ends_provisional_state && entry.id == self_);
-    entry.is_restarting |= records_restart && entry.id == self_;
-    entry.blocks_joins = entry.id == self_ ? blocks_joins_ : entry.blocks_joins;
   }
   for (const MemberId member : finished_departures_) {
     remove_departure(proposal, member, self_, fencer_.get_phases(now, member));

@@ -51,11 +51,6 @@ class MembershipListener {
   virtual void handle_member_fenced(MemberId member) = 0;
   // get_state() became final.
   virtual void handle_stop() = 0;
-  // Whether this node has received the state that it must keep if it outlives the other members.
-  // It never becomes false again.
-  virtual bool has_replicated_state() const { return true; }
-  // Whether that state is not empty.
-  virtual bool has_replicated_entries() const { return false; }
   virtual bool is_recovery_handler_running() const { return true; }
 };
 
@@ -111,19 +106,6 @@ class MembershipAgent {
   std::vector<AgentRequest> take_agent_requests() { return std::exchange(agent_requests_, {}); }
   void record_agent_result(MonotonicTime now, const AgentResult& result);
 
-  // Tells the other members, through the heartbeat slot, not to rely on this one's state.
-  void announce_leave(MonotonicTime now) { leave_announcement_time_ = now; }
-  // Sets MemberEntry::blocks_joins, and returns whether the record shows it. The caller repeats the
-  // call until then. It has the timeout of leave().
-  bool try_block_joins(MonotonicTime now);
-  // Reverts that, from the next tick on. Must not follow leave().
-  void unblock_joins();
-  // Sets MemberEntry::is_restarting, retrying until the record shows it.
-  void announce_restart(MonotonicTime now);
-  // Whether the record shows that, and every other member has the replicated state.
-  bool can_restart() const;
-  // Whether MembershipConfig::saved_incarnation was a member until this one joined.
-  bool has_replaced_saved_incarnation() const { return join_policy_.replaces_saved_incarnation(); }
   // Ends the lease at once, and commits a graceful departure. If the disk does not answer within
   // 3 * suspicion_timeout the state becomes `left` anyway, and the other members evict this one.
   // With `may_still_write`, which requires `needs_recovery`, a member runs the fence agent.
@@ -132,8 +114,7 @@ class MembershipAgent {
   void fail(std::string reason);
   // Removes the departure of `member` from the record, retrying until it is gone. Idempotent.
   void finish_departure(MonotonicTime now, MemberId member);
-  // The same for Departure::is_repaired. A provisional member does nothing, since its own departure
-  // needs recovery only once it has finished one.
+  // The same for Departure::is_repaired.
   void mark_departure_repaired(MonotonicTime now, MemberId member);
   // Proposes this node as the recoverer of `member`. Any other change of the record drops the
   // claim.
@@ -166,21 +147,14 @@ class MembershipAgent {
   }
   // Grants may be handed over strictly before this time.
   MonotonicTime get_lease_expiry() const {
-    return state_ == MemberState::member && !is_provisional_ && listener_.has_replicated_state()
+    return state_ == MemberState::member && !is_provisional_ 
                ? lease_.get_expiry()
                : MonotonicTime{};
   }
-  // The other members that lack MembershipListener::has_replicated_state(). None once the disk,
-  // which would show a change, has been unreachable for as long as leave() waits for it.
-  NodeMask get_peers_without_state(MonotonicTime now) const;
-  // The other nodes that are expected to rejoin, evicted or not. See MemberEntry::is_restarting.
-  NodeMask get_rejoining_nodes(MonotonicTime now) const {
-    return select_nodes(~get_node_bit(config_.node),
-                        [&](NodeId node) { return now < restart_deadlines_[node]; });
-  }
-  // The running members that have that state, and had announced no leave at a read that followed
-  // the write of this member's announcement. So no two members rely on each other.
-  NodeMask get_remaining_peers_with_state() const;
+  // Whether no member can have waited out this one's lease. Unlike that lease, it also holds for a
+  // provisional member.
+  bool has_valid_renewal(MonotonicTime now) const { return lease_.is_valid(now); }
+  StorageFence get_storage_fence(MemberId member) const { return fencer_.get_storage_fence(member); }
   // Whether this node has fenced every departure of the view, and has since waited out the lease
   // of each one that is not graceful. get_next_deadline() covers the moment when that becomes true.
   bool are_departures_expired(MonotonicTime now) const;
@@ -204,11 +178,6 @@ class MembershipAgent {
  private:
   bool is_stopped() const { return state_ >= MemberState::left; }
   bool has_joined() const { return self_ != MemberId::none; }
-  bool is_restart_recorded() const;
-  bool is_join_block_recorded() const;
-  bool lacks_replicated_state(NodeId peer) const {
-    return peer != config_.node && !heartbeats_.get_slot(peer).has_replicated_state;
-  }
   void observe_time(MonotonicTime now);
   void send_peer_heartbeats(MonotonicTime now);
   void run_tick(MonotonicTime now);
@@ -226,7 +195,6 @@ class MembershipAgent {
   void stop(MemberState state, std::string reason);
   void apply_record(MonotonicTime now);
   void install_view(MonotonicTime now);
-  void update_restart_deadlines(MonotonicTime now);
   void stop_after_removal();
   void propose_change(MonotonicTime now);
   std::optional<MembershipRecord> propose_join(MonotonicTime now);
@@ -260,7 +228,6 @@ class MembershipAgent {
   bool is_established_ = false;
   bool is_provisional_ = false;
   bool needs_lease_ = false;
-  bool has_announced_restart_ = false;
   bool has_proposed_join_ = false;
   View view_;
 
@@ -270,12 +237,7 @@ class MembershipAgent {
   std::vector<MemberId> released_departures_;
   std::vector<MemberId> repaired_departures_;
   std::vector<MemberId> finished_departures_;
-  std::array<MonotonicTime, kMaxNodeCount> restart_deadlines_{};
   std::uint32_t obsolete_epoch_ = 0;
-  MonotonicTime leave_announcement_time_ = kNever;
-  MonotonicTime announcement_write_time_ = kNever;  // Of the first reply to a write that had it.
-  bool has_read_after_announcement_ = false;
-  bool blocks_joins_ = false;
   bool leave_needs_recovery_ = false;
   bool may_write_after_leave_ = false;
   MonotonicTime leave_deadline_ = kNever;

@@ -69,8 +69,6 @@ struct MembershipConfig {
   std::uint64_t random_seed = 0;
   // The newest record revision that this process has seen. An older disk is refused.
   std::uint64_t minimum_revision = 0;
-  // The incarnation whose replicated state this process has saved, if any.
-  MemberId saved_incarnation = MemberId::none;
   // By node; zero for one without a fence agent.
   std::array<Duration, kMaxNodeCount> fence_agent_timeouts{};
 

@@ -58,9 +58,7 @@ struct HeartbeatSlot {
   NodeMask timed_out_nodes = 0;       // No message for suspicion_timeout.
   NodeMask refusing_nodes = 0;        // A connection was refused, and no message has arrived since.
   Duration lapsed_duration{};         // The total time for which it has run without a lease.
-  bool has_replicated_state = false;  // See MembershipListener. is_established implies it.
   bool lacks_recovery_handler = false;  // See MembershipListener::is_recovery_handler_running().
-  bool has_announced_leave = false;     // See MembershipAgent::announce_leave().
 };
 
 // Returns nothing for an empty or malformed slot. Ignores bytes that a later version appends.

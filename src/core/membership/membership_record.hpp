@@ -1,4 +1,4 @@
-// The membership record, which is the only durable cluster state, and its encoding.
+// The membership record, and its encoding.
 // docs/internals/membership.md specifies the format. The order of the fields below is part of it.
 #pragma once
 
@@ -46,10 +46,9 @@ struct MemberEntry {
   MembershipTiming timing;
   std::uint32_t role_epoch = 0;  // In which it last joined, was demoted or was promoted.
   DemotionCause demotion_cause = DemotionCause::none;
-  // It is about to fence itself, and its next incarnation will have its replicated state.
-  bool is_restarting = false;
-  // It is about to leave, and will send its replicated state to no further node.
-  bool blocks_joins = false;
+  // Version 0.3 set these two. They are ignored, and keep their bytes from later fields.
+  bool first_retired_flag = false;
+  bool second_retired_flag = false;
   UnknownFields unknown_fields;
 
   bool is_demoted() const { return demotion_cause != DemotionCause::none; }
@@ -65,7 +64,7 @@ struct NodeHistory {
   std::optional<WallTime> eviction_time;
   std::uint8_t promotion_level = 0;
   std::optional<WallTime> promotion_time;  // Absent if a demotion has followed.
-  bool was_restarting = false;             // MemberEntry::is_restarting at its last eviction.
+  bool retired_flag = false;  // As in MemberEntry.
   UnknownFields unknown_fields;
 };
 
@@ -173,8 +172,6 @@ struct MembershipRecord {
   NodeMask get_serving_nodes() const { return get_demoted_nodes(DemotionCause::none); }
   // Whether some departure does.
   bool needs_recovery() const;
-  // The same, without those that are repaired and await only the inheritance of persistent locks.
-  bool needs_repair() const;
   View make_view() const;
   MembershipRecord copy_without_events() const;
 };

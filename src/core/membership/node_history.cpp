@@ -100,8 +100,6 @@ void record_eviction(MembershipRecord& record, NodeId node, const EvictionEviden
   history.rejoin_level = static_cast<std::uint8_t>(std::min(level, kMaxRejoinLevel));
   history.has_lost_disk = has_lost_disk;
   history.eviction_time = time;
-  const MemberEntry* const member = record.find_member(node);
-  history.was_restarting = member != nullptr && member->is_restarting;
   store_history(record, std::move(history));
 }
 

@@ -184,6 +184,13 @@ NodeMask find_incompatible_nodes(const MembershipRecord& record, ProtocolRange r
 
 void add_member(MembershipRecord& record, const MembershipConfig& config,
                 Duration previous_heartbeat_age, WallTime time) {
+  // A restored record may list no incarnation, although the lock log has locks. This departure
+  // stands for their holders, so that nothing is granted until the keeper guards them.
+  if (record.epoch != 0 && record.members.empty() && record.departures.empty()) {
+    record.departures.push_back({.member = make_member_id(config.node, record.epoch),
+                                 .is_graceful = true,
+                                 .lease_period = config.timing.lease_period});
+  }
   const NodeMask incompatible_nodes = find_incompatible_nodes(record, config.protocol_range);
   std::vector<Eviction> evictions;
   for (const MemberEntry& member : record.members) {

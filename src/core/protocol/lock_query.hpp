@@ -6,7 +6,18 @@
 
 namespace interlock {
 
-enum class LockQueryType : std::uint8_t { resource, list_orphans, purge_orphans };
+inline constexpr std::size_t kMaxLockQueryCount = 65536;
+
+enum class LockQueryType : std::uint8_t {
+  resource,
+  list_orphans,
+  purge_orphans,
+  // For these three, the filter's name is a global ID. The first returns one LockDetails for each
+  // prepared transaction, with its global ID as the name.
+  list_prepared,
+  list_prepared_locks,
+  end_prepared,
+};
 
 struct LockQuery {
   LockQueryType type = LockQueryType::resource;
@@ -20,7 +31,17 @@ inline bool matches_name(const OrphanFilter& filter, std::string_view name) {
                                                  : name == filter.name;
 }
 
+inline Status make_query_limit_error() {
+  return {RetryCause::limit,
+          fmt::format("this node has {} unanswered lock queries", kMaxLockQueryCount)};
+}
+
 inline Status validate_query(const LockQuery& query) {
+  if (query.type >= LockQueryType::list_prepared) {
+    return query.type == LockQueryType::list_prepared && query.filter.name.empty()
+               ? Status()
+               : validate_global_id(query.filter.name);
+  }
   if (query.type == LockQueryType::resource || !query.filter.name.empty()) {
     return validate_name(query.filter.name);
   }
@@ -29,11 +50,11 @@ inline Status validate_query(const LockQuery& query) {
              : Status();
 }
 
-// In the order of their names. Only a repeated pass of a purge appends out of that order.
+// In the order of their names. 
 inline std::vector<LockDetails> decode_query_result(const EncodedList<LockDetails>& result) {
   std::vector<LockDetails> locks = result.decode_elements();
   if (!std::ranges::is_sorted(locks, {}, &LockDetails::name)) {
-    std::ranges::sort(locks, {}, &LockDetails::name);
+    std::ranges::stable_sort(locks, {}, &LockDetails::name);
   }
   return locks;
 }

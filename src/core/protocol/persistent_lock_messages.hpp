@@ -1,97 +1,120 @@
-// Messages that replicate the list of persistent locks to every member, and that claim orphans.
+// Requests to the keeper, which writes the lock log, and its replies. See
+// docs/internals/orphans.md.
 #pragma once
 
-#include <string>
+#include <vector>
 
+#include "protocol/engine_event.hpp"
 #include "protocol/lock_messages.hpp"
+#include "protocol/lock_query.hpp"
+#include "protocol/stored_id.hpp"
 
 namespace interlock {
 
-struct PersistentLockKey {
-  std::string_view name;
-  LockReference id;  // The first holder. No adoption changes it.
-  LockReference holder;
-
-  auto operator<=>(const PersistentLockKey&) const = default;
+enum class LockChangeType : std::uint8_t {
+  raise,     // The sender may deliver `mode`. It creates the lock if the request has a group.
+  lower,     // The sender holds only `mode`.
+  release,   // The lock ends.
+  orphan,    // The sender gives the lock up, and keeps `lock` at its master until the reply.
+  adopt,     // The master has granted `mode` to `lock`, which has the claim.
+  withdraw,  // The claim of `lock` ends.
+  confirm,   // The application has received the adoption.
 };
 
-// The key of an entry that may have been removed since.
-class PersistentLockCursor {
- public:
-  void set_key(const PersistentLockKey& key) {
-    name_ = key.name;
-    id_ = key.id;
-    holder_ = key.holder;
-  }
-  PersistentLockKey get_key() const { return {name_, id_, holder_}; }
-
- private:
-  std::string name_;
-  LockReference id_;
-  LockReference holder_;
+struct LockChange {
+  LockChangeType type = LockChangeType::raise;
+  StoredId id;
+  Mode mode = Mode::NL;
+  std::string name;  // Only with `raise`.
+  LockId lock = LockId::none;
+  MasterHandle handle = 0;  // Of `lock`, or 0 if it is not bound.
 };
 
-// One holder of a persistent lock. During an adoption, two entries have the same key.id.
-struct PersistentLock {
-  PersistentLockKey key;
+struct GroupDescription {
+  StoredId id;
+  TransactionId transaction;
+  std::string label;
+  std::string global_id;  // Unless it is empty, the request prepares the locks that it raises.
+};
+
+// The keeper logs the changes as one record, or none of them. It replies once they are durable, so
+// a request without changes waits for the earlier ones.
+struct LockChangeRequest {
+  static constexpr MessageType kType = 48;
+  std::uint64_t number = 0;
+  std::optional<GroupDescription> group;
+  std::vector<LockChange> changes;
+  bool is_continued = false;  // The next message has further changes of this request.
+};
+
+// Asks the keeper to select a persistent lock for the sender's `lock`, and to reserve it.
+struct ClaimRequest {
+  static constexpr MessageType kType = 49;
+  std::uint64_t number = 0;
+  LockId lock = LockId::none;
+  std::string name;
   Mode mode = Mode::NL;
   TransactionId transaction;
-  std::string_view label;
-  bool is_orphan = false;
-  // It is an adoption that the application has not received, so it may become an orphan again.
-  bool is_unconfirmed = false;
-
-  bool may_be_orphan() const { return is_orphan || is_unconfirmed; }
+  TransactionHandle handle = TransactionHandle::none;
+  std::string global_id;  // Unless it is empty, only a lock of that prepared transaction matches.
+  // The other fields are those of a recovery handler's adoption.
+  bool is_by_handler = false;
+  bool is_joined = false;
+  std::vector<MemberId> recoveries;         // Those that the handler is running.
+  MemberId listed_member = MemberId::none;  // The last one whose retained locks it has listed.
 };
 
-// Replaces one entry of the sender. NL removes it.
-struct PersistentLockChange {
-  static constexpr MessageType kType = 48;
-  PersistentLock lock;
-};
-
-// A part of the sender's copy of the entries of `owner`. With MemberId::none it has no entry, and
-// follows a slice of repeated PersistentLockEnd messages.
-struct PersistentLockSnapshot {
-  static constexpr MessageType kType = 49;
-  MemberId owner = MemberId::none;
-  std::uint64_t version = 0;  // Counts the changes of `owner`.
-  std::vector<PersistentLock> locks;
-  bool is_last = false;
-};
-
-// Another holder has replaced key.holder, or the recovery handler has released the lock.
-struct PersistentLockEnd {
+// One part of a LockQuery. With `departed`, it instead ends that member's locks on `name`.
+struct KeeperQuery {
   static constexpr MessageType kType = 50;
-  PersistentLockKey key;
+  std::uint64_t number = 0;
+  LockQueryType type = LockQueryType::list_orphans;
+  std::string name;
+  std::optional<TransactionId> transaction;
+  bool is_prefix = false;
+  std::uint32_t cursor = 0;
+  MemberId departed = MemberId::none;
 };
 
-// Begins each epoch: the version of the sender's copy of the departed `owner`.
-struct PersistentLockOffer {
-  static constexpr MessageType kType = 59;
-  MemberId owner = MemberId::none;
-  std::uint64_t version = 0;
+struct ClaimedLock {
+  StoredId id;
+  TransactionId transaction;
+  LockReference guard;  // Empty if it has none.
 };
 
-// Accepts a PersistentLockOffer. Answered by the first parts of a PersistentLockSnapshot.
-struct PersistentLockDemand {
+enum class KeeperOutcome : std::uint8_t {
+  ok,
+  conflict,
+  retained,        // A recovery must end first.
+  undecided,       // Another operation must end first. The sender repeats its request.
+  keeper_changed,  // The sender makes this reply itself. The request may have taken effect.
+  log_full,
+  log_failed,
+};
+
+struct KeeperReply {
   static constexpr MessageType kType = 56;
-  MemberId owner = MemberId::none;
-  bool is_acknowledgement = false;  // It acknowledges one part instead, and asks for another.
+  std::uint64_t number = 0;
+  KeeperOutcome outcome = KeeperOutcome::ok;
+  std::optional<ClaimedLock> claim;
+  std::vector<LockDetails> locks;
+  std::optional<std::uint32_t> next_cursor;
+  // The retained locks of KeeperQuery::departed also cover an orphan, so they must stay.
+  bool covers_orphan = false;
+  bool is_continued = false;  // The next message has further locks of this reply.
 };
 
-// Asks the keeper of `orphan` to reserve it for the sender's lock `adopter`.
-struct OrphanClaim {
-  static constexpr MessageType kType = 57;
-  LockId orphan = LockId::none;
-  LockId adopter = LockId::none;
-  bool is_withdrawal = false;  // It ends that reservation instead, and has no reply.
-};
-
-struct OrphanClaimReply {
-  static constexpr MessageType kType = 58;
-  LockId adopter = LockId::none;
-  bool is_accepted = false;
-};
+constexpr StatusCode get_status_code(KeeperOutcome outcome) {
+  switch (outcome) {
+    case KeeperOutcome::ok:
+      return StatusCode::ok;
+    case KeeperOutcome::conflict:
+      return StatusCode::conflict;
+    case KeeperOutcome::log_failed:
+      return StatusCode::io_error;
+    default:
+      return StatusCode::retryable;
+  }
+}
 
 }  // namespace interlock

@@ -1,4 +1,4 @@
-// Messages that list the locks of a resource, purge orphans, and await the other members.
+// Messages that list the locks of a resource, and await the other members.
 #pragma once
 
 #include <string>
@@ -35,7 +35,6 @@ struct OwnerQuery {
   std::vector<LockId> locks;
   // In the first part for an owner, who adds the locks on `name` whose SplitMessage is in flight.
   std::string_view name;
-  bool is_purge = false;  // The owner purges the available orphans, and reports only those.
 };
 
 struct ReportedLock {

@@ -58,6 +58,16 @@ inline Status validate_label(std::string_view label) {
                                       : Status();
 }
 
+inline constexpr std::size_t kMaxGlobalIdSize = 255;
+inline constexpr std::uint32_t kMaxPreparedLockCount = 65536;
+
+inline Status validate_global_id(std::string_view global_id) {
+  return global_id.empty() || global_id.size() > kMaxGlobalIdSize
+             ? make_argument_error("a global ID has 1 to {} bytes, not {}", kMaxGlobalIdSize,
+                                   global_id.size())
+             : Status();
+}
+
 inline Status validate_value(std::string_view bytes) {
   return bytes.size() > kMaxValueSize
              ? make_argument_error("a value block has at most {} bytes, not {}", kMaxValueSize,

@@ -22,7 +22,7 @@ struct Departure {
   bool had_recovery_handler = false;  // Only a member with a handler may recover it.
   Duration lease_period{};
   MemberId recoverer = MemberId::none;  // The incarnation that last claimed its recovery.
-  // Its recovery handler has completed. Only its persistent locks remain, until they are inherited.
+  // Its recovery handler has completed. Only its persistent locks remain, until they have guards.
   bool is_repaired = false;
   UnknownFields unknown_fields;
 };
@@ -68,6 +68,9 @@ struct View {
     });
     return oldest;
   }
+
+  // The member that writes the lock log. It stays so until it departs.
+  MemberId get_keeper() const { return get_oldest_member(nodes); }
 
   // Returns the member of `candidates` that has claimed a recovery, or else the oldest one.
   MemberId select_recoverer(NodeMask candidates) const {

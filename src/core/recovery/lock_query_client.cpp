@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <tuple>
 
-#include "base/status_macros.hpp"
 
 namespace interlock {
 namespace {
 
-constexpr std::size_t kMaxQueryCount = 65536;
 // The other members answer a round in one step, so this limits their stalls and send queues. A name
 // has at most one round.
 constexpr std::size_t kMaxUnansweredRoundCount = 16;
@@ -32,28 +30,15 @@ void sort_reported_locks(std::vector<ReportedLock>& locks) {
 
 }  // namespace
 
-Status LockQueryClient::start_query(const LockQuery& query, Output output,
+Status LockQueryClient::start_query(std::string_view name, Output output,
                                     std::function<void(StatusCode)> handle_end) {
-  INTERLOCK_RETURN_IF_ERROR(validate_query(query));
-  if (queries_.size() >= kMaxQueryCount) {
-    return {RetryCause::limit,
-            fmt::format("this node has {} unanswered lock queries", kMaxQueryCount)};
+  if (queries_.size() >= kMaxLockQueryCount) {
+    return make_query_limit_error();
   }
   const std::uint64_t id = ++last_query_id_;
-  queries_[id] = {query.type,
-                  std::string(query.filter.name),
-                  query.filter.transaction,
-                  query.filter.is_prefix,
-                  query.restarts_timeout,
-                  std::move(output),
-                  std::move(handle_end),
-                  context_.now};
-  if (query.type != LockQueryType::resource) {
-    orphans_.schedule_after_barrier([this, id] { read_orphans(id); });
-  } else {
-    enqueue_query(id, queries_[id].name);
-    start_rounds();
-  }
+  queries_[id] = {std::string(name), std::move(output), std::move(handle_end), context_.now};
+  enqueue_query(id, queries_[id].name);
+  start_rounds();
   return {};
 }
 
@@ -115,82 +100,14 @@ void LockQueryClient::deliver_round(std::uint64_t round_id) {
     }
   }
   if (!round.query_ids.empty()) {
-    return orphans_.schedule_task([this, round_id] { deliver_round(round_id); });
+    return tasks_.schedule_task([this, round_id] { deliver_round(round_id); });
   }
   rounds_.erase(entry);
   start_rounds();
 }
 
-void LockQueryClient::read_orphans(std::uint64_t id) {
-  const auto entry = queries_.find(id);
-  if (entry == queries_.end()) {
-    return;
-  }
-  Query& query = entry->second;
-  if (is_suspended_) {
-    return suspended_reads_.push_back(id);
-  }
-  const bool is_purge = query.type == LockQueryType::purge_orphans;
-  const PersistentLockRegistry& registry = orphans_.get_registry();
-  const auto is_undecided = [this](const PersistentLock* holder) {
-    return holder->is_unconfirmed && context_.view.contains(holder->key.holder.owner);
-  };
-  // While an adopter's predecessor remains, that one represents the lock.
-  const auto is_selected = [&](const PersistentLock& holder) {
-    return !is_undecided(&holder) ||
-           std::ranges::none_of(registry.list_holders(holder.key), [this](const auto* other) {
-             return other->is_orphan || !context_.view.contains(other->key.holder.owner);
-           });
-  };
-  PersistentLockRegistry::Entries orphans =
-      registry.list_orphans({query.name, query.transaction, query.is_prefix},
-                            query.cursor.get_key(), kMaxLocksPerMessage, is_selected);
-  if (orphans.empty()) {
-    return is_purge && query.needs_another_pass ? repeat_pass(id, query)
-                                                : finish_query(id, StatusCode::ok);
-  }
-  orphans.erase(std::ranges::find_if(orphans, is_undecided), orphans.end());
-  if (orphans.empty()) {
-    return orphans_.schedule_retry([this, id] { read_orphans(id); });
-  }
-  query.cursor.set_key(orphans.back()->key);
-  for (const PersistentLock* orphan : orphans) {
-    const bool is_retained = registry.is_retained(orphan->key);
-    if (!is_purge) {
-      query.output->append_element(describe_orphan(*orphan, is_retained));
-    } else if (is_retained) {
-      return finish_query(id, StatusCode::retryable);
-    } else {
-      query.unpurged_locks.push_back(orphan->key.holder);
-    }
-  }
-  std::ranges::sort(query.unpurged_locks);
-  send_next_purge(id, query);
-}
 
-void LockQueryClient::repeat_pass(std::uint64_t id, Query& query) {
-  query.cursor = {};
-  query.needs_another_pass = false;
-  orphans_.schedule_retry([this, id] { read_orphans(id); });
-}
 
-// One part at a time, so that a large purge stalls no node.
-void LockQueryClient::send_next_purge(std::uint64_t id, Query& query) {
-  std::vector<LockReference>& locks = query.unpurged_locks;
-  if (locks.empty()) {
-    return orphans_.schedule_task([this, id] { read_orphans(id); });
-  }
-  const MemberId owner = locks.back().owner;
-  OwnerQuery part{.origin = context_.self, .query = id, .is_purge = true};
-  for (; !locks.empty() && locks.back().owner == owner &&
-         std::ssize(part.locks) < kMaxLocksPerMessage;
-       locks.pop_back()) {
-    part.locks.push_back(locks.back().lock);
-  }
-  query.awaited_keeper = owner;
-  query.awaited_orphan_count = part.locks.size();
-  context_.send(owner, part);
-}
 
 void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& report) {
   for (const auto& [details, sequence] : report.locks) {
@@ -199,36 +116,12 @@ void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& 
     }
   }
   if (const auto round = rounds_.find(report.query); round != rounds_.end()) {
-    return record_part(round->second, report);
-  }
-  const auto entry = queries_.find(report.query);
-  if (entry == queries_.end() || entry->second.type != LockQueryType::purge_orphans) {
-    return;
-  }
-  Query& query = entry->second;
-  query.locks.insert(query.locks.end(), report.locks.begin(), report.locks.end());
-  if (query.restarts_timeout && !report.locks.empty()) {
-    query.start_time = context_.now;
-  }
-  query.awaited_keeper = MemberId::none;
-  query.needs_another_pass |= report.locks.size() != query.awaited_orphan_count;
-  if (query.unpurged_locks.empty()) {
-    move_to_output(query);
-  }
-  send_next_purge(report.query, query);
-}
-
-void LockQueryClient::move_to_output(Query& query) {
-  sort_reported_locks(query.locks);
-  for (const ReportedLock& lock : std::exchange(query.locks, {})) {
-    query.output->append_element(lock.details);
+    record_part(round->second, report);
   }
 }
 
 void LockQueryClient::finish_query(std::uint64_t id, StatusCode status) {
-  Query query = std::move(queries_.extract(id).mapped());
-  move_to_output(query);
-  query.handle_end(status);
+  queries_.extract(id).mapped().handle_end(status);
 }
 
 void LockQueryClient::begin_epoch() {
@@ -236,24 +129,12 @@ void LockQueryClient::begin_epoch() {
   rounds_.clear();
   waiting_queries_.clear();
   waiting_names_.clear();
-  for (auto next = queries_.begin(); next != queries_.end();) {
-    auto& [id, query] = *next++;
-    if (query.type == LockQueryType::resource) {
-      enqueue_query(id, query.name);
-      continue;
-    }
-    query.needs_another_pass = true;  // Its barrier follows the releases that the rebuild delays.
-    const MemberId keeper = query.awaited_keeper;
-    if (keeper != MemberId::none && !context_.view.contains(keeper)) {
-      finish_query(id, StatusCode::retryable);
-    }
+  for (const auto& [id, query] : queries_) {
+    enqueue_query(id, query.name);
   }
 }
 
 void LockQueryClient::resume_queries() {
-  for (const std::uint64_t id : std::exchange(suspended_reads_, {})) {
-    orphans_.schedule_after_barrier([this, id] { read_orphans(id); });
-  }
   is_suspended_ = false;
   start_rounds();
 }
@@ -265,7 +146,6 @@ void LockQueryClient::fail_older(MonotonicTime time, StatusCode status) {
     }
   }
   const auto is_finished = [this](std::uint64_t id) { return !queries_.contains(id); };
-  std::erase_if(suspended_reads_, is_finished);
   // Queries fail in the order of their IDs.
   std::erase_if(rounds_,
                 [&](const auto& entry) { return is_finished(entry.second.query_ids.back()); });

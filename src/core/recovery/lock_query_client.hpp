@@ -1,4 +1,4 @@
-// Runs this node's queries of a resource's locks, and its listings and purges of orphans.
+// Runs this node's queries of a resource's locks.
 #pragma once
 
 #include <deque>
@@ -7,22 +7,22 @@
 
 #include "directory/shard_map.hpp"
 #include "protocol/lock_query.hpp"
-#include "recovery/orphan_locks.hpp"
+#include "protocol/member_barrier.hpp"
+#include "recovery/deferred_tasks.hpp"
 
 namespace interlock {
 
 // The queries of one resource share a round of messages that starts after their calls, and again in
-// each new epoch. A listing reads the registry in slices. So does a purge, which asks the keepers,
-// and makes another pass until none of them refuses an orphan.
+// each new epoch.
 class LockQueryClient {
  public:
   using Output = std::shared_ptr<EncodedList<LockDetails>>;
 
   LockQueryClient(NodeContext& context, const ShardMap& shard_map, MemberBarrier& barrier,
-                  OrphanLocks& orphans)
-      : context_(context), shard_map_(shard_map), barrier_(barrier), orphans_(orphans) {}
+                  DeferredTasks& tasks)
+      : context_(context), shard_map_(shard_map), barrier_(barrier), tasks_(tasks) {}
 
-  Status start_query(const LockQuery& query, Output output,
+  Status start_query(std::string_view name, Output output,
                      std::function<void(StatusCode)> handle_end);
   void handle_report(MemberId sender, const LockQueryReport& report);
 
@@ -35,20 +35,10 @@ class LockQueryClient {
 
  private:
   struct Query {
-    LockQueryType type = LockQueryType::resource;
     std::string name;
-    std::optional<TransactionId> transaction;
-    bool is_prefix = false;
-    bool restarts_timeout = false;
     Output output;
     std::function<void(StatusCode)> handle_end;
-    MonotonicTime start_time;  // Of its timeout.
-    std::vector<ReportedLock> locks;
-    PersistentLockCursor cursor;                // The last orphan that this pass has read.
-    std::vector<LockReference> unpurged_locks;  // Grouped by owner.
-    MemberId awaited_keeper = MemberId::none;
-    std::size_t awaited_orphan_count = 0;
-    bool needs_another_pass = false;
+    MonotonicTime start_time;
   };
 
   struct Round {
@@ -64,16 +54,12 @@ class LockQueryClient {
   void record_part(Round& round, const LockQueryReport& report);
   // Finishes one slice of the queries of a complete round, and schedules the next.
   void deliver_round(std::uint64_t round_id);
-  void read_orphans(std::uint64_t id);
-  void repeat_pass(std::uint64_t id, Query& query);
-  void send_next_purge(std::uint64_t id, Query& query);
-  static void move_to_output(Query& query);
   void finish_query(std::uint64_t id, StatusCode status);
 
   NodeContext& context_;
   const ShardMap& shard_map_;
   MemberBarrier& barrier_;
-  OrphanLocks& orphans_;
+  DeferredTasks& tasks_;
   std::map<std::uint64_t, Query> queries_;
   std::map<std::uint64_t, Round> rounds_;  // By the ID in their messages.
   // The resource queries without a round, by name, and those names in arrival order.
@@ -81,7 +67,6 @@ class LockQueryClient {
   std::deque<std::string> waiting_names_;
   std::uint64_t last_query_id_ = 0;  // Also of rounds.
   bool is_suspended_ = true;
-  std::vector<std::uint64_t> suspended_reads_;
 };
 
 }  // namespace interlock

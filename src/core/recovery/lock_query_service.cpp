@@ -71,17 +71,6 @@ void LockQueryService::handle_message(MemberId /*sender*/, const ResourceQuery& 
 
 void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& query) {
   LockQueryReport report{query.query};
-  if (query.is_purge) {
-    for (const LockId id : query.locks) {
-      if (std::optional<LockDetails> orphan = orphans_.purge_orphan(id)) {
-        append_lock(query.origin, report, {std::move(*orphan)});
-      }
-    }
-    report.ends_part = true;
-    requester_.get_link().get_publisher().get_barrier().start_barrier(
-        [this, origin = query.origin, report] { context_.send(origin, report); });
-    return;
-  }
   const LockTable& table = requester_.get_table();
   const auto append_own_lock = [&](PoolIndex lock) {
     if (table.is_owned(lock)) {
@@ -110,7 +99,7 @@ void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& que
 }
 
 ReportedLock LockQueryService::describe_own_lock(PoolIndex lock) const {
-  const LockDescription description = orphans_.describe_lock(lock);
+  const LockDescription description = keeper_.describe_lock(lock);
   return {{.name = std::string(description.name),
            .owner = get_incarnation(context_.self),
            .transaction = description.transaction,

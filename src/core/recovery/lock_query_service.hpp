@@ -1,7 +1,7 @@
 // Answers the queries of any node's LockQueryClient.
 #pragma once
 
-#include "recovery/orphan_locks.hpp"
+#include "keeper/keeper.hpp"
 #include "recovery/serving_roles.hpp"
 
 namespace interlock {
@@ -11,8 +11,8 @@ namespace interlock {
 class LockQueryService {
  public:
   LockQueryService(NodeContext& context, ServingRoles& serving, Requester& requester,
-                   OrphanLocks& orphans)
-      : context_(context), serving_(serving), requester_(requester), orphans_(orphans) {}
+                   const Keeper& keeper)
+      : context_(context), serving_(serving), requester_(requester), keeper_(keeper) {}
 
   void handle_message(MemberId sender, const ResourceQuery& query);
   void handle_message(MemberId sender, const OwnerQuery& query);
@@ -25,7 +25,7 @@ class LockQueryService {
   NodeContext& context_;
   ServingRoles& serving_;
   Requester& requester_;
-  OrphanLocks& orphans_;
+  const Keeper& keeper_;
 };
 
 }  // namespace interlock

@@ -5,6 +5,9 @@
 #include <vector>
 
 #include "membership/membership.hpp"
+#include "keeper/keeper.hpp"
+#include "recovery/adopter.hpp"
+#include "recovery/keeper_query_client.hpp"
 #include "recovery/lock_query_client.hpp"
 #include "recovery/rebuild_progress.hpp"
 #include "recovery/serving_roles.hpp"
@@ -19,8 +22,11 @@ struct Roles {
   Locator& locator;
   RetainedLockClient& retained_lock_client;
   ServingRoles& serving;
-  OrphanLocks& orphans;
+  Keeper& keeper;
+  Adopter& adopter;
   LockQueryClient& query_client;
+  KeeperQueryClient& keeper_query_client;
+  MemberBarrier& barrier;
 };
 
 // A new epoch restarts the steps, whatever the phase. Work already done stays valid: a restored
@@ -48,8 +54,6 @@ class Rebuild {
   void run_slice();
 
   bool is_complete() const { return step_ == Step::complete; }
-  // Whether it delays only the names of repaired departures' persistent locks.
-  bool awaits_only_inheritance() const;
   RebuildProgress get_progress() const;
 
  private:
@@ -87,6 +91,7 @@ class Rebuild {
   bool can_start_recovery(const Departure& departure) const;
   void release_recoveries();
   void start_recoveries();
+  bool needs_keeper(const Departure& departure) const;
   void finish_recoveries();
 
   NodeContext& context_;
@@ -104,12 +109,9 @@ class Rebuild {
   std::bitset<kShardCount> unregistered_shards_;
   std::vector<MemberId> started_recoveries_;
   // Of those, the ones for which the recovery handler may be writing.
-  std::vector<MemberId> running_recoveries_;
-  // And the ones that only wait until this node has inherited their persistent locks.
-  std::vector<MemberId> completed_recoveries_;
-  // Of each departure. One that has failed may have adopted locks beside its persistent ones, which
-  // become orphans only after that recoverer's own recovery.
-  std::map<MemberId, std::set<MemberId>> former_recoverers_;
+  std::vector<MemberId>& running_recoveries_ = roles_.adopter.get_running_recoveries();
+  // And the completed ones, each with Adopter::get_handler_request_count() at its completion.
+  std::map<MemberId, std::uint64_t> completed_recoveries_;
 };
 
 }  // namespace interlock

@@ -26,10 +26,6 @@ class RetainedLocks {
   bool has_unexpired_holder(const Resource& resource, Mode mode) const;
   // If not, an adoption is an ordinary request.
   bool has_adoptable_lock(const Resource& resource, const AcquireMessage& message) const;
-  // Ends the lock of a member whose orphan was adopted, if this node masters `name`. That member's
-  // own release could arrive after the adopter's.
-  void end_adopted_orphan(std::string_view name, LockReference orphan);
-
   // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`,
   // and did so at the previous call too. So a series of short rebuilds refuses nothing. Returns
   // whether it has refused any.

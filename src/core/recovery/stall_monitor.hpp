@@ -13,8 +13,7 @@ namespace interlock {
 // A request may also wait for a holder that the failure delays, through any number of transactions,
 // disk writes and nodes. No node sees such a chain. So once a failure has lasted kStallTimeout,
 // every request of the cluster fails at the age of kAnswerTimeout. The only exception is a rebuild
-// among healthy members in which no request has failed since, because that delays nobody, or which
-// only waits for the release of an adopted lock, because its holder is healthy.
+// among healthy members in which no request has failed since, because that delays nobody.
 class StallMonitor {
  public:
   StallMonitor(NodeContext& context, const MembershipAgent& membership, const Rebuild& rebuild,
@@ -60,8 +59,10 @@ class StallMonitor {
     next_check_time_ = context_.now + kCheckInterval;
     has_unqueued_slice_ = true;
     roles_.query_client.fail_older(context_.now - kAnswerTimeout, StatusCode::retryable);
+    roles_.keeper_query_client.fail_older(context_.now - kAnswerTimeout, StatusCode::retryable);
     // A device that hangs still renews every lease, but delays each holder that writes.
-    if (disk_operation_age_ >= kStallTimeout) {
+    const KeeperLink& keeper_link = roles_.requester.get_link().get_publisher().get_keeper_link();
+    if (std::max(disk_operation_age_, keeper_link.get_pending_age()) >= kStallTimeout) {
       context_.outbox.broadcast(context_.view.nodes, StallNoticeMessage());
     }
     // Longer than two intervals between peer heartbeats.
@@ -76,8 +77,7 @@ class StallMonitor {
       stalled_cursor_.reset();
       return;
     }
-    const bool is_inheriting = unusable_masters_ == 0 && rebuild_.awaits_only_inheritance();
-    stalled_since_ = is_inheriting ? context_.now : std::min(stalled_since_, context_.now);
+    stalled_since_ = std::min(stalled_since_, context_.now);
     if (context_.now - stalled_since_ >= kStallTimeout) {
       stalled_cursor_ = stalled_cursor_.value_or(0);
       roles_.retained_lock_client.fail_older(context_.now - kStallTimeout, StatusCode::retryable);
@@ -104,17 +104,6 @@ class StallMonitor {
             (!context_.is_lease_valid() || context_.now - renewal_time_ >= max_gap));
   }
 
-  // Among responsive members, an inheritance ends entries every two round trips, unless each
-  // remaining one conflicts with a lock that the recovery handler has adopted.
-  bool check_for_blocked_inheritance() {
-    const std::uint64_t end_count = roles_.orphans.get_registry().get_departed_end_count();
-    if (std::exchange(departed_end_count_, end_count) != end_count ||
-        !rebuild_.awaits_only_inheritance() || unusable_masters_ != 0) {
-      inheritance_progress_time_ = context_.now;
-    }
-    return context_.now - inheritance_progress_time_ >= kMinHealthyTime;
-  }
-
   void report_lasting_failure(NodeMask silent_nodes, bool is_check_late) {
     const Statistics& statistics = context_.statistics;
     const std::uint64_t failed_count = statistics.retryable_count + statistics.timeout_count +
@@ -122,7 +111,6 @@ class StallMonitor {
     const bool has_new_failed_request = std::exchange(failed_count_, failed_count) != failed_count;
     const bool has_fault = check_for_missed_renewal() || silent_nodes != 0 || is_check_late ||
                            membership_.has_slow_demoted_member();
-    const bool is_inheritance_blocked = check_for_blocked_inheritance();
     if (!has_fault && rebuild_.is_complete()) {
       if (context_.now >= failure_end_time_) {
         failure_start_time_ = kNever;
@@ -134,7 +122,7 @@ class StallMonitor {
     failure_end_time_ = context_.now + kMinHealthyTime;
     if (context_.now - failure_start_time_ >= kStallTimeout) {
       has_failed_request_ |= has_new_failed_request;
-      if (has_fault || (has_failed_request_ && !is_inheritance_blocked)) {
+      if (has_fault || has_failed_request_) {
         context_.outbox.broadcast(context_.view.nodes & ~silent_nodes, StallNoticeMessage());
       }
     }
@@ -157,12 +145,10 @@ class StallMonitor {
   Roles roles_;
   Duration disk_operation_age_{};
   MonotonicTime next_check_time_;
-  MonotonicTime stalled_since_ = kNever;  // An inheritance alone does not count.
+  MonotonicTime stalled_since_ = kNever;  
   NodeMask unusable_masters_ = 0;
   MonotonicTime lease_expiry_;  // At the latest check.
   MonotonicTime renewal_time_;  // The check at which it last changed.
-  MonotonicTime inheritance_progress_time_;
-  std::uint64_t departed_end_count_ = 0;  // At the latest check.
   MonotonicTime failure_start_time_ = kNever;
   MonotonicTime failure_end_time_;
   std::uint64_t failed_count_ = 0;   // This node's failed requests, at the latest check.

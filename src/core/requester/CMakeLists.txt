@@ -1,6 +1,7 @@
 interlock_add_component(
   requester
-  SOURCES admission.cpp answer_handler.cpp locator.cpp lock_table.cpp master_link.cpp persistent_lock_publisher.cpp
+  SOURCES admission.cpp answer_handler.cpp keeper_link.cpp locator.cpp lock_table.cpp
+          master_link.cpp persistent_lock_publisher.cpp transaction_preparer.cpp
           request_completer.cpp request_monitor.cpp requester.cpp requester_wait_source.cpp
           restorer.cpp revocable_grants.cpp transaction_operations.cpp transaction_table.cpp
           wait_index.cpp

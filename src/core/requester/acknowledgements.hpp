@@ -1,6 +1,9 @@
 // Releases whose caller waits until they are visible.
 #pragma once
 
+#include <functional>
+#include <map>
+
 #include "base/pool.hpp"
 #include "protocol/node_context.hpp"
 
@@ -22,6 +25,13 @@ class Acknowledgements {
     return index;
   }
 
+  // The same for a record that runs `continuation`, and has no timeout.
+  PoolIndex create_record(std::function<void()> continuation) {
+    const PoolIndex index = create_record({.acknowledge = true}, {}, LockId::none);
+    continuations_.emplace(index, std::move(continuation));
+    return index;
+  }
+
   // For a record whose release is called later than its first parts began.
   void set_target(PoolIndex index, EventTarget target) {
     records_[index].target = target;
@@ -38,7 +48,15 @@ class Acknowledgements {
     if (index != 0 && --records_[index].part_count == 0) {
       report_outcome(records_[index], StatusCode::ok);
       records_.free(index);
+      if (!continuations_.empty()) [[unlikely]] {
+        run_continuation(index);
+      }
     }
+  }
+
+  // Reports the outcome at once. The parts still finish as usual.
+  void fail_record(PoolIndex index, StatusCode status, RetryCause cause) {
+    report_outcome(records_[index], status, cause);
   }
 
   // Reports `status` for each record that began at or before `time`. The releases still proceed.
@@ -50,7 +68,7 @@ class Acknowledgements {
     });
   }
 
-  bool is_empty() const { return records_.get_size() == 0; }
+  bool has_awaited_record() const { return records_.get_size() != continuations_.size(); }
   void trim_memory(TrimBudget& budget) { records_.trim_memory(budget); }
 
  private:
@@ -61,13 +79,20 @@ class Acknowledgements {
     std::uint32_t part_count = 0;
   };
 
-  void report_outcome(Record& record, StatusCode status) {
+  [[gnu::noinline]] void run_continuation(PoolIndex index) {
+    if (const auto entry = continuations_.extract(index)) {
+      entry.mapped()();
+    }
+  }
+
+  void report_outcome(Record& record, StatusCode status, RetryCause cause = RetryCause::none) {
     context_.emit_event(std::exchange(record.target, {}),
-                        {.type = EventType::released, .status = status, .lock = record.lock});
+                        {.type = EventType::released, .status = status, .lock = record.lock, .retry_cause = cause});
   }
 
   NodeContext& context_;
   Pool<Record> records_;
+  std::map<PoolIndex, std::function<void()>> continuations_;
 };
 
 }  // namespace interlock

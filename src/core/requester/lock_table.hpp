@@ -35,7 +35,7 @@ class LockTable {
   // Every lock ends here. Needs a lock without a request.
   void mark_released(LockIndex lock, PoolIndex acknowledgement);
   // The lock stays held, but loses its transaction, its staged value and its application's handle.
-  void mark_orphaned(PoolIndex lock) {
+  void mark_abandoned(PoolIndex lock) {
     set_attachment(lock, 0);
     set_deferred_down_conversion(lock, false);
     LockRecord& record = locks_[lock];
@@ -44,7 +44,7 @@ class LockTable {
     record.notice_queue = 0;
     context_.observer->handle_lock_end(std::exchange(record.notice_context, nullptr));
   }
-  void clear_persistence(PoolIndex lock) { locks_[lock].is_persistent = false; }
+  void set_persistence(PoolIndex lock, bool is_persistent) { locks_[lock].is_persistent = is_persistent; }
   void destroy_lock(LockIndex lock);
 
   RequestRecord& begin_request(LockIndex lock, Mode mode, const RequestOptions& options,
@@ -98,6 +98,10 @@ class LockTable {
                ? context_.observer->find_unconfirmed_mode(record.notice_context)
                : record.held_mode;
   }
+  bool is_prepared(LockIndex lock) const {
+    const LockRecord& record = locks_[lock];
+    return record.transaction != 0 && !record.is_attached && !transactions_[record.transaction].global_id.empty();
+  }
   // Returns 0 if the record is gone.
   LockIndex find_record(LockId id) const { return resolve_record_id(locks_, id); }
   // Returns 0 unless is_owned().
@@ -111,13 +115,15 @@ class LockTable {
   }
   // Whether the lock has an undelivered grant that is not void. It outlasts its master, as a held
   // mode does, if this node has been serving since the grant: no new master then takes over without
-  // this node's report. An adoption is always decided again.
+  // this node's report. An adoption is decided again unless it is committed.
   bool has_final_grant(PoolIndex lock) const {
-    return has_request(lock, RequestState::undelivered) &&
-           !get_request(lock).request.has_flag(kAdoption) &&
+    if (!has_request(lock, RequestState::undelivered)) {
+      return false;
+    }
+    return get_request(lock).is_committed_adoption || (!get_request(lock).request.has_flag(kAdoption) &&
            (context_.is_serving(get_request(lock).grantee_role) ||
             (!locks_[lock].binding.is_routed() &&
-             context_.is_serving(locks_[lock].binding.get_master())));
+             context_.is_serving(locks_[lock].binding.get_master()))));
   }
   TransactionSummary summarize_transaction(PoolIndex lock) const;
   LockDescription describe_lock(PoolIndex lock) const;

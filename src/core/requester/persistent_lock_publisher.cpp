@@ -2,219 +2,222 @@
 
 namespace interlock {
 
-PersistentLockPublisher::Publication& PersistentLockPublisher::get_publication(PoolIndex lock) {
-  if (const auto entry = publication_indexes_.find(lock); entry != publication_indexes_.end()) {
-    return publications_[entry->second];
+Mode PersistentLockPublisher::get_granted_mode(PoolIndex lock) const {
+  return table_.has_request(lock, RequestState::undelivered) && is_request_persistent(lock)
+             ? combine_modes(get_held_mode(lock), table_.get_request(lock).request.mode)
+             : get_held_mode(lock);
+}
+
+GroupDescription PersistentLockPublisher::describe_group(PoolIndex transaction) {
+  TransactionRecord& record = table_.get_transactions()[transaction];
+  if (record.group_number == 0) {
+    record.group_number = issue_id().number;
   }
-  const PoolIndex index = publications_.allocate();
-  publication_indexes_.emplace(lock, index);
-  const LockReference holder{context_.self, table_.get_lock_id(lock)};
-  publications_[index].entry.key = {table_[lock].name.get_view(), holder, holder};
-  return publications_[index];
+  return {{context_.self, record.group_number}, record.id, record.label};
 }
 
-[[gnu::noinline]] const PersistentLockPublisher::Publication*
-PersistentLockPublisher::find_publication(PoolIndex lock) const {
-  const auto entry = publication_indexes_.find(lock);
-  return entry != publication_indexes_.end() ? &publications_[entry->second] : nullptr;
+LockChange PersistentLockPublisher::raise_mode(PoolIndex lock) {
+  const Publication previous = get_publication(lock);
+  const Publication publication{previous.role == PublicationRole::none ? issue_id() : previous.id,
+                                get_granted_mode(lock), PublicationRole::holder};
+  publications_.set_publication(lock, publication);
+  return {LockChangeType::raise, publication.id, publication.mode,
+          std::string(table_[lock].name.get_view())};
 }
 
-[[gnu::noinline]] const PersistentLock* PersistentLockPublisher::find_entry(PoolIndex lock) const {
-  const Publication* const publication = find_publication(lock);
-  return publication != nullptr ? &publication->entry : nullptr;
-}
-
-void PersistentLockPublisher::set_label(Publication& publication, std::string_view label) {
-  labels_.clear(publication.label);
-  labels_.assign(publication.label, label);
-  publication.entry.label = publication.label.get_view();
-}
-
-void PersistentLockPublisher::trim_memory(TrimBudget& budget) {
-  registry_.trim_memory(budget);
-  publications_.trim_memory(budget);
-  labels_.trim_memory(budget);
-  trim_hash_table(publication_indexes_);
-  trim_hash_table(adopters_);
-}
-
-void PersistentLockPublisher::publish_grant(PoolIndex lock, std::function<void()> continuation) {
-  publish_mode(lock);
-  get_publication(lock).barrier_number = barrier_.start_barrier(std::move(continuation));
-}
-
-bool PersistentLockPublisher::can_deliver_grant(PoolIndex lock) const {
-  const Publication* const publication = find_publication(lock);
-  return publication == nullptr || barrier_.has_passed(publication->barrier_number);
-}
-
-bool PersistentLockPublisher::has_withdrawn_predecessor(PoolIndex lock) const {
-  const PersistentLock* const predecessor = find_predecessor(lock);
-  return predecessor != nullptr && !predecessor->is_orphan && !find_entry(lock)->is_orphan &&
-         predecessor->key.id != predecessor->key.holder &&
-         !registry_.get_locks(predecessor->key.holder.owner).contains(predecessor->key);
-}
-
-[[gnu::noinline]] void PersistentLockPublisher::publish_mode(PoolIndex lock) {
-  Publication& publication = get_publication(lock);
-  PersistentLock& entry = publication.entry;
-  Mode mode = get_held_mode(lock);
-  if (table_.has_request(lock, RequestState::undelivered) && is_request_persistent(lock)) {
-    mode = combine_modes(mode, table_.get_request(lock).request.mode);
+// An attachment can end at any time without a message, so an attached lock has its own group.
+std::uint64_t PersistentLockPublisher::publish_grant(PoolIndex lock, ReplyHandler handle_reply) {
+  LockChangeRequest request;
+  if (const ClaimedLock* const claim = find_claim(lock)) {
+    const Mode mode = table_.get_request(lock).request.mode;
+    publications_.set_publication(lock, {claim->id, mode, PublicationRole::holder});
+    adopted_locks_[lock] = {claim->transaction};
+    request.changes.push_back(
+        {LockChangeType::adopt, claim->id, mode, {}, table_.get_lock_id(lock)});
+    claims_.erase(lock);
+  } else if (get_granted_mode(lock) != Mode::NL) {
+    if (const LockRecord& record = table_[lock]; get_role(lock) == PublicationRole::none) {
+      request.group = record.transaction != 0 && !record.is_attached
+                          ? describe_group(record.transaction)
+                          : GroupDescription{issue_id(), get_original_transaction(lock)};
+    }
+    request.changes.push_back(raise_mode(lock));
   }
-  if (const Mode previous_mode = std::exchange(entry.mode, mode); previous_mode != mode) {
-    publish_entry(lock, publication, /*is_new=*/previous_mode == Mode::NL);
+  return link_.send_request(std::move(request), std::move(handle_reply));
+}
+
+void PersistentLockPublisher::publish_prepare(PoolIndex transaction,
+                                              std::span<const PoolIndex> locks,
+                                              ReplyHandler handle_reply) {
+  LockChangeRequest request{.group = describe_group(transaction)};
+  request.group->global_id = table_.get_transactions()[transaction].global_id;
+  request.changes.reserve(locks.size());
+  for (const PoolIndex lock : locks) {
+    request.changes.push_back(raise_mode(lock));
   }
-  if (table_[lock].held_mode && mode == Mode::NL) {
-    entry.key.id = entry.key.holder;  // An up-conversion begins another persistent lock.
+  link_.send_request(std::move(request), std::move(handle_reply));
+}
+
+// After NL, an up-conversion begins another persistent lock.
+[[gnu::noinline]] void PersistentLockPublisher::publish_lower_mode(PoolIndex lock) {
+  const Publication publication = get_publication(lock);
+  const Mode mode = intersect_modes(publication.mode, get_granted_mode(lock));
+  if (mode == Mode::NL) {
+    erase_publication(lock);
+    send_change({LockChangeType::release, publication.id});
+  } else if (mode != publication.mode) {
+    publications_.set_publication(lock, {publication.id, mode, PublicationRole::holder});
+    send_change({LockChangeType::lower, publication.id, mode});
   }
 }
 
-bool PersistentLockPublisher::publish_label(PoolIndex lock) {
-  const PersistentLock* const entry = has_publication(lock) ? find_entry(lock) : nullptr;
-  const bool is_outdated = entry != nullptr && entry->mode != Mode::NL &&
-                           entry->key.id == entry->key.holder && !table_[lock].is_attached &&
-                           entry->label != table_.summarize_transaction(lock).label;
-  if (is_outdated) {
-    publish_entry(lock, get_publication(lock), /*is_new=*/false);
-  }
-  return is_outdated;
+void PersistentLockPublisher::erase_publication(PoolIndex lock) {
+  publications_.set_publication(lock, {});
+  adopted_locks_.erase(lock);
+  replaced_locks_.erase(lock);
 }
 
-void PersistentLockPublisher::confirm_adoption(PoolIndex lock) {
-  if (!has_publication(lock)) {
+[[gnu::noinline]] void PersistentLockPublisher::remove_lock(PoolIndex lock,
+                                                            ReplyHandler handle_reply) {
+  if (const ClaimedLock* const claim = find_claim(lock)) {
+    withdraw_claim(table_.get_lock_id(lock), claim->id);
+    claims_.erase(lock);
+  }
+  const Publication publication = get_publication(lock);
+  if (publication.role != PublicationRole::none) {
+    erase_publication(lock);
+  }
+  if (publication.role == PublicationRole::holder) {
+    send_change({LockChangeType::release, publication.id}, std::move(handle_reply));
+  } else if (publication.role == PublicationRole::guard && table_[lock].held_mode) {
+    --context_.statistics.orphan_count;
+  }
+  if (publication.role == PublicationRole::holder || !handle_reply) {
     return;
   }
-  PersistentLock& entry = get_publication(lock).entry;
-  if (std::exchange(entry.is_unconfirmed, false) && entry.mode != Mode::NL) {
-    registry_.publish_change(entry);
+  if (publication.role == PublicationRole::none && link_.has_pending_change()) {
+    link_.send_request(LockChangeRequest(), std::move(handle_reply));  // It may have become NL.
+  } else {
+    handle_reply({});
   }
 }
 
-void PersistentLockPublisher::publish_orphan(PoolIndex lock) {
-  Publication& publication = get_publication(lock);
-  publication.entry.is_unconfirmed = false;
-  publication.entry.is_orphan = true;
-  ++context_.statistics.orphan_count;
-  publish_entry(lock, publication, /*is_new=*/false);
+void PersistentLockPublisher::publish_end(PoolIndex lock, bool is_orphan, ReplyHandler handle_reply) {
+  const Publication publication = get_publication(lock);
+  publications_.set_publication(lock,
+                                {publication.id, publication.mode, PublicationRole::former_holder});
+  const MasterBinding& binding = table_[lock].binding;
+  send_change({is_orphan ? LockChangeType::orphan : LockChangeType::release,
+               publication.id,
+               publication.mode,
+               {},
+               table_.get_lock_id(lock),
+               binding.get_state() == Binding::bound ? binding.get_handle() : 0},
+              std::move(handle_reply));
 }
 
-// A lock that was adopted, or has left its transaction, keeps the published transaction and label.
-// An attachment can end at any time without a message, so it changes neither.
-void PersistentLockPublisher::publish_entry(PoolIndex lock, Publication& publication, bool is_new) {
-  PersistentLock& entry = publication.entry;
-  if (entry.key.id == entry.key.holder && (is_new || table_[lock].transaction != 0)) {
-    entry.transaction = table_.get_transactions().get_owning_transaction_id(lock);
-    set_label(publication,
-              table_[lock].is_attached ? "" : table_.summarize_transaction(lock).label);
+void PersistentLockPublisher::publish_label(PoolIndex transaction) {
+  if (table_.get_transactions()[transaction].group_number != 0) {
+    link_.send_request(LockChangeRequest{.group = describe_group(transaction)}, {});
   }
-  registry_.publish_change(entry);
 }
 
-[[gnu::noinline]] void PersistentLockPublisher::erase_publication(PoolIndex lock) {
-  publish_mode(lock);
-  context_.statistics.orphan_count -= is_orphan(lock) ? 1 : 0;
-  if (const PersistentLock* const predecessor = find_predecessor(lock)) {
-    adopters_.erase({predecessor->key.id.owner, predecessor->key.id.lock});
-    if (has_claim(lock)) {
-      // No member may still have this entry when the keeper accepts the next claim or purge.
-      barrier_.start_barrier(
-          [this, orphan = predecessor->key.holder, adopter = table_.get_lock_id(lock)] {
-            context_.send(orphan.owner, OrphanClaim{orphan.lock, adopter, /*is_withdrawal=*/true});
-          });
-    }
+void PersistentLockPublisher::send_change(LockChange change, ReplyHandler handle_reply) {
+  batch_.push_back(std::move(change));
+  if (handle_reply) {
+    batch_handlers_.push_back(std::move(handle_reply));
   }
-  const PoolIndex index = publication_indexes_.at(lock);
-  publication_indexes_.erase(lock);
-  labels_.clear(publications_[index].label);
-  publications_.free(index);
-}
-
-void PersistentLockPublisher::set_predecessor(PoolIndex lock, const PersistentLock& predecessor,
-                                              bool is_orphan) {
-  const LockReference id = predecessor.key.id;
-  const bool is_only_adopter = adopters_.try_emplace({id.owner, id.lock}, lock).second;
-  INTERLOCK_CHECK(is_only_adopter, "lock={} is the second adopter of one persistent lock", lock);
-  Publication& publication = get_publication(lock);
-  PersistentLock& entry = publication.entry;
-  entry.key.id = id;
-  entry.transaction = predecessor.transaction;
-  entry.is_orphan = is_orphan;
-  entry.is_unconfirmed =
-      !is_orphan && context_.observer->is_adoption_unconfirmed(table_[lock].notice_context);
-  set_label(publication, predecessor.label);
-  PersistentLock& copy = publication.predecessor.emplace(predecessor);
-  copy.key.name = entry.key.name;
-  copy.label = entry.label;
-}
-
-const PersistentLock* PersistentLockPublisher::find_predecessor(PoolIndex lock) const {
-  const Publication* const publication = find_publication(lock);
-  return publication != nullptr && publication->predecessor ? &*publication->predecessor : nullptr;
-}
-
-std::vector<PoolIndex> PersistentLockPublisher::list_claimants() const {
-  std::vector<PoolIndex> locks;
-  for (const auto& [id, lock] : adopters_) {
-    if (has_claim(lock)) {
-      locks.push_back(lock);
-    }
+  if (!is_batch_open_) {
+    send_batch();
   }
-  std::ranges::sort(locks);
-  return locks;
 }
 
-bool PersistentLockPublisher::has_claim(PoolIndex lock) const {
-  const PersistentLock* const predecessor = find_predecessor(lock);
-  return predecessor != nullptr && predecessor->is_orphan && !find_entry(lock)->is_orphan;
+[[gnu::noinline]] void PersistentLockPublisher::send_batch() {
+  link_.send_request(LockChangeRequest{.changes = std::exchange(batch_, {})},
+                     [handlers = std::exchange(batch_handlers_, {})](const KeeperReply& reply) {
+                       for (const ReplyHandler& handle_reply : handlers) {
+                         handle_reply(reply);
+                       }
+                     });
 }
 
-// A recovery handler's predecessor may be a failed adopter, whose orphan a member still keeps.
-[[gnu::noinline]] std::optional<LockReference> PersistentLockPublisher::find_adopted_orphan(
-    PoolIndex lock) const {
-  const PersistentLock* const predecessor = find_predecessor(lock);
-  if (predecessor == nullptr) {
-    return std::nullopt;
+void PersistentLockPublisher::record_claim(PoolIndex lock, const ClaimedLock& claim) {
+  claims_[lock] = claim;
+}
+
+[[gnu::noinline]] const ClaimedLock* PersistentLockPublisher::look_up_claim(PoolIndex lock) const {
+  const auto claim = claims_.find(lock);
+  return claim != claims_.end() ? &claim->second : nullptr;
+}
+
+void PersistentLockPublisher::withdraw_claim(LockId lock, StoredId id) {
+  send_change({.type = LockChangeType::withdraw, .id = id, .lock = lock});
+}
+
+void PersistentLockPublisher::discard_adoption(PoolIndex lock) { erase_publication(lock); }
+
+void PersistentLockPublisher::confirm_adoption(PoolIndex lock) {
+  if (const auto entry = adopted_locks_.find(lock);
+      entry != adopted_locks_.end() && get_role(lock) == PublicationRole::holder &&
+      table_[lock].held_mode && !std::exchange(entry->second.is_confirmed, true)) {
+    send_change({LockChangeType::confirm, get_publication(lock).id});
   }
-  if (predecessor->is_orphan || find_entry(lock)->is_orphan) {
-    return has_claim(lock) ? predecessor->key.holder : LockReference();
-  }
-  for (const PersistentLock* holder : registry_.list_holders(predecessor->key)) {
-    if (holder->is_orphan && context_.view.contains(holder->key.holder.owner)) {
-      return holder->key.holder;
-    }
-  }
-  return std::nullopt;
 }
 
 // The release of an earlier holder or of a cancelled adopter may still be in flight. A recovery
 // handler's request may match a plain lock too.
 bool PersistentLockPublisher::handle_refusal(PoolIndex lock) {
-  const bool is_repeated = find_predecessor(lock) != nullptr && !find_entry(lock)->is_orphan;
-  if (is_repeated) {
-    erase_publication(lock);
+  const bool has_claim = find_claim(lock) != nullptr;
+  if (has_claim) {
+    remove_lock(lock, {});
     refused_adopters_.push_back(table_.get_lock_id(lock));
   }
-  return is_repeated;
+  return has_claim;
 }
 
-// Interrupted adoptions leave further holders. A failed adopter may have written under its lock, so
-// the successor of the mere orphan leaves that entry to the adopter's own recovery.
+TransactionId PersistentLockPublisher::get_original_transaction(PoolIndex lock) const {
+  const auto entry = adopted_locks_.find(lock);
+  return entry != adopted_locks_.end() ? entry->second.transaction
+                                       : table_.get_transactions().get_owning_transaction_id(lock);
+}
+
+void PersistentLockPublisher::record_guard(PoolIndex lock, StoredId id, const Adoption& replaced) {
+  publications_.set_publication(
+      lock, {id, table_.get_request(lock).request.mode, PublicationRole::guard});
+  if (replaced.predecessor != LockReference()) {
+    replaced_locks_[lock] = replaced;
+  }
+}
+
+[[gnu::noinline]] Adoption PersistentLockPublisher::describe_adoption(PoolIndex lock) const {
+  if (get_role(lock) == PublicationRole::guard) {
+    const auto replaced = replaced_locks_.find(lock);
+    return replaced != replaced_locks_.end() ? replaced->second : Adoption{AdoptionKind::guard};
+  }
+  const ClaimedLock* const claim = find_claim(lock);
+  if (claim == nullptr) {
+    return {};
+  }
+  return {claim->transaction == table_.get_transactions().get_transaction_id(lock)
+              ? AdoptionKind::by_transaction
+              : AdoptionKind::by_name,
+          claim->guard};
+}
+
 [[gnu::noinline]] void PersistentLockPublisher::record_delivery(PoolIndex lock) {
-  const PersistentLock* const predecessor = find_predecessor(lock);
-  if (predecessor == nullptr) {
-    return;
+  if (get_role(lock) == PublicationRole::guard) {
+    ++context_.statistics.orphan_count;
+    replaced_locks_.erase(lock);
+  } else if (adopted_locks_.contains(lock) &&
+             !context_.observer->is_adoption_unconfirmed(table_[lock].notice_context)) {
+    confirm_adoption(lock);
   }
-  Publication& publication = get_publication(lock);
-  const PersistentLock& entry = publication.entry;
-  for (const PersistentLock* other : registry_.list_holders(entry.key)) {
-    if (other->key != entry.key && (other->is_orphan || !predecessor->is_orphan)) {
-      registry_.publish_end({other->key});
-    }
-  }
-  context_.statistics.orphan_count += entry.is_orphan ? 1 : 0;
-  adopters_.erase({entry.key.id.owner, entry.key.id.lock});
-  publication.predecessor.reset();
+}
+
+void PersistentLockPublisher::trim_memory() {
+  publications_.trim_memory();
+  trim_hash_table(claims_);
+  trim_hash_table(adopted_locks_);
 }
 
 }  // namespace interlock

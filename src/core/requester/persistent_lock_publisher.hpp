@@ -1,24 +1,34 @@
-// Keeps the PersistentLockRegistry informed of this node's persistent locks.
+// Keeps the lock log informed of this node's persistent locks.
 #pragma once
 
+#include <span>
+
 #include "base/page_containers.hpp"
-#include "directory/persistent_lock_registry.hpp"
-#include "protocol/member_barrier.hpp"
+#include "requester/keeper_link.hpp"
 #include "requester/lock_table.hpp"
+#include "requester/publication_table.hpp"
 
 namespace interlock {
 
-// Every member has a higher mode before its grant is delivered, and the master learns of a lower
-// mode here before it can grant to anyone else. A lock that takes over another one, its
-// predecessor, has that one's ID, transaction and label. The predecessor ends only with the
-// delivery, so a failed adoption changes nothing.
+// The log has a higher mode before its grant is delivered. A lower mode or a release goes to the
+// keeper and the master together, and only an acknowledgement waits for the log.
 class PersistentLockPublisher {
  public:
-  PersistentLockPublisher(NodeContext& context, const LockTable& table)
+  using ReplyHandler = KeeperLink::ReplyHandler;
+
+  PersistentLockPublisher(NodeContext& context, LockTable& table)
       : context_(context), table_(table) {}
 
-  PersistentLockRegistry& get_registry() { return registry_; }
-  MemberBarrier& get_barrier() { return barrier_; }
+  KeeperLink& get_keeper_link() { return link_; }
+  const KeeperLink& get_keeper_link() const { return link_; }
+  Publication get_publication(PoolIndex lock) const {
+    return publications_.is_empty() ? Publication() : publications_.get_publication(lock);
+  }
+  PublicationRole get_role(PoolIndex lock) const { return get_publication(lock).role; }
+  // Whether `lock` is a guard or a former holder, and so belongs to no application.
+  bool is_orphan(PoolIndex lock) const { return get_role(lock) > PublicationRole::holder; }
+  // Whether the log may have a lock that only this node's locks cover.
+  bool has_logged_locks() const { return !publications_.is_empty() || link_.has_pending_change(); }
 
   // These two need a lock with a request.
   bool is_request_persistent(LockIndex lock) const {
@@ -26,113 +36,102 @@ class PersistentLockPublisher {
   }
   bool must_publish_grant(LockIndex lock) const {
     const RequestRecord& request = table_.get_request(lock);
-    return is_request_persistent(lock) &&
+    return is_request_persistent(lock) && request.purpose == RequestPurpose::application &&
            (request.has_lowered_mode || !is_at_least(get_held_mode(lock), request.request.mode));
   }
-  // Needs an undelivered grant. Calls `continuation` once can_deliver_grant() holds.
-  void publish_grant(PoolIndex lock, std::function<void()> continuation);
-  bool can_deliver_grant(PoolIndex lock) const;
-  // Whether `lock` is a recovery handler's adoption of a failed adopter's entry that has since left
-  // the registry. The keeper may then have accepted another claim.
-  bool has_withdrawn_predecessor(PoolIndex lock) const;
-  void record_delivery(PoolIndex lock);
-
+  // Needs an undelivered grant. For a claimed lock, it commits the adoption. Returns the number of
+  // the request that `handle_reply` answers.
+  std::uint64_t publish_grant(PoolIndex lock, ReplyHandler handle_reply);
   // Follows each change that may have lowered the lock's mode, or undone its grant.
   void update_mode(PoolIndex lock) {
-    if (has_publication(lock)) [[unlikely]] {
-      publish_mode(lock);
+    if (get_role(lock) == PublicationRole::holder) [[unlikely]] {
+      publish_lower_mode(lock);
     }
   }
-  // For a released lock. Returns whether it was registered.
-  bool remove_lock(PoolIndex lock) {
-    if (!has_publication(lock)) [[likely]] {
-      return false;
+  // Whether the end of `lock` needs remove_lock().
+  bool has_state(LockIndex lock) const {
+    return table_[lock].is_persistent || get_role(lock) != PublicationRole::none ||
+           find_claim(lock) != nullptr;
+  }
+  // For a released lock. `handle_reply` runs once no failure can undo the release.
+  void remove_lock(PoolIndex lock, ReplyHandler handle_reply);
+  // Needs a holder, which becomes a former one. `handle_reply` runs once the log no longer needs
+  // `lock`.
+  void publish_end(PoolIndex lock, bool is_orphan, ReplyHandler handle_reply);
+  void publish_label(PoolIndex transaction);
+  // `locks` must be persistent, and above NL.
+  void publish_prepare(PoolIndex transaction, std::span<const PoolIndex> locks,
+                       ReplyHandler handle_reply);
+  // The releases and orphans of `operation` take effect together.
+  void publish_atomically(const auto& operation) {
+    is_batch_open_ = true;
+    operation();
+    is_batch_open_ = false;
+    if (!batch_.empty()) [[unlikely]] {
+      send_batch();
     }
-    erase_publication(lock);
-    return true;
   }
-  // Publishes the entry of `lock` again, if it has one with an outdated label. Returns whether it
-  // has.
-  bool publish_label(PoolIndex lock);
-  // Clears PersistentLock::is_unconfirmed, if `lock` has an entry.
-  void confirm_adoption(PoolIndex lock);
-  void publish_orphan(PoolIndex lock);
-  bool is_orphan(LockIndex lock) const {
-    const PersistentLock* const entry = table_[lock].is_persistent ? find_entry(lock) : nullptr;
-    return entry != nullptr && entry->is_orphan;
-  }
-  // Every adoption of a member's orphan follows a claim that this member has accepted.
-  void record_claim(PoolIndex orphan) { ++get_publication(orphan).claim_count; }
-  void record_withdrawal(PoolIndex orphan) { --get_publication(orphan).claim_count; }
-  // Whether `lock` is an orphan that an adopter may have ended at its master.
-  bool may_be_adopted(LockIndex lock) const {
-    return is_orphan(lock) && find_publication(lock)->claim_count != 0;
-  }
-  // Returns null if there is none.
-  const PersistentLock* find_entry(PoolIndex lock) const;
 
-  // With `is_orphan`, no application gets the new lock, and this node keeps it.
-  void set_predecessor(PoolIndex lock, const PersistentLock& predecessor, bool is_orphan);
-  // Returns null unless the lock's request takes over another lock.
-  const PersistentLock* find_predecessor(PoolIndex lock) const;
-  // Whether a lock has a predecessor with this PersistentLockKey::id.
-  bool has_adopter(LockReference id) const { return adopters_.contains({id.owner, id.lock}); }
-  std::size_t get_adopter_count() const { return adopters_.size(); }
-  // Returns the locks for which has_claim() holds, in ascending order.
-  std::vector<PoolIndex> list_claimants() const;
-  // Whether the lock's predecessor is an orphan for which it needs an OrphanClaim.
-  bool has_claim(PoolIndex lock) const;
-  // See AcquireMessage::orphan.
-  std::optional<LockReference> find_adopted_orphan(PoolIndex lock) const;
-  // See AcquireMessage::has_original_transaction.
-  bool has_original_transaction(PoolIndex lock) const {
-    const PersistentLock* const predecessor = find_predecessor(lock);
-    return predecessor != nullptr &&
-           predecessor->transaction == table_.get_transactions().get_transaction_id(lock);
+  // The request of `lock` adopts `claim`.
+  void record_claim(PoolIndex lock, const ClaimedLock& claim);
+  // Returns null unless `lock` has a claim that publish_grant() has not committed.
+  const ClaimedLock* find_claim(PoolIndex lock) const {
+    return claims_.empty() ? nullptr : look_up_claim(lock);
   }
+  void withdraw_claim(LockId lock, StoredId id);
+  // The keeper has refused the commit of the lock's adoption.
+  void discard_adoption(PoolIndex lock);
+  // Does nothing unless `lock` is an adoption that awaits it.
+  void confirm_adoption(PoolIndex lock);
   // The master has refused the lock's request. Returns whether it is repeated instead of failing.
   bool handle_refusal(PoolIndex lock);
   // The locks whose adoption must start again. The caller clears it.
   std::vector<LockId>& get_refused_adopters() { return refused_adopters_; }
+  // Returns the transaction that a holder has as an orphan.
+  TransactionId get_original_transaction(PoolIndex lock) const;
 
-  void trim_memory(TrimBudget& budget);
+  // The request of `lock` makes it the guard of `id`, in place of `replaced` if that is not empty.
+  void record_guard(PoolIndex lock, StoredId id, const Adoption& replaced);
+  // See AcquireMessage::adoption.
+  Adoption describe_adoption(PoolIndex lock) const;
+  void record_delivery(PoolIndex lock);
+
+  void trim_memory();
 
  private:
-  // The names of both entries refer to the lock's record, and their labels to `label`.
-  struct Publication {
-    PersistentLock entry;
-    std::uint64_t barrier_number = 0;
-    std::optional<PersistentLock> predecessor;
-    StoredName label;
-    std::uint32_t claim_count = 0;  // Accepted and not withdrawn, also of departed adopters.
+  struct AdoptedLock {
+    TransactionId transaction;
+    bool is_confirmed = false;
   };
 
-  bool has_publication(PoolIndex lock) const {
-    return !publication_indexes_.empty() && find_publication(lock) != nullptr;
-  }
-  const Publication* find_publication(PoolIndex lock) const;
-  void set_label(Publication& publication, std::string_view label);
   Mode get_held_mode(PoolIndex lock) const {
     const LockRecord& record = table_[lock];
-    return record.is_persistent && record.owner != LockOwner::none
-               ? record.held_mode.value_or(Mode::NL)
-               : Mode::NL;
+    return record.is_persistent ? record.held_mode.value_or(Mode::NL) : Mode::NL;
   }
-  Publication& get_publication(PoolIndex lock);
+  // Includes an undelivered grant.
+  Mode get_granted_mode(PoolIndex lock) const;
+  const ClaimedLock* look_up_claim(PoolIndex lock) const;
+  StoredId issue_id() { return {context_.self, ++last_id_number_}; }
+  GroupDescription describe_group(PoolIndex transaction);
+  LockChange raise_mode(PoolIndex lock);
+  void publish_lower_mode(PoolIndex lock);
   void erase_publication(PoolIndex lock);
-  void publish_mode(PoolIndex lock);
-  void publish_entry(PoolIndex lock, Publication& publication, bool is_new);
+  void send_change(LockChange change, ReplyHandler handle_reply = {});
+  void send_batch();
 
   NodeContext& context_;
-  const LockTable& table_;
-  MemberBarrier barrier_{context_};
-  PersistentLockRegistry registry_{context_, barrier_};
-  Pool<Publication> publications_;
-  NameStore labels_;
-  PageHashMap<PoolIndex, PoolIndex> publication_indexes_;  // By lock.
-  // The locks that have a predecessor, by their PersistentLockKey::id.
-  PageHashMap<std::pair<MemberId, LockId>, PoolIndex> adopters_;
+  LockTable& table_;
+  KeeperLink link_{context_};
+  PublicationTable publications_;
+  std::uint64_t last_id_number_ = 0;
+  // These three are by lock.
+  PageHashMap<PoolIndex, ClaimedLock> claims_;
+  PageHashMap<PoolIndex, AdoptedLock> adopted_locks_;
+  PageHashMap<PoolIndex, Adoption> replaced_locks_;  // Until the guard is granted.
   std::vector<LockId> refused_adopters_;
+  bool is_batch_open_ = false;
+  std::vector<LockChange> batch_;
+  std::vector<ReplyHandler> batch_handlers_;
 };
 
 }  // namespace interlock

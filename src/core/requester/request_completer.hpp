@@ -7,6 +7,12 @@
 
 namespace interlock {
 
+// The outcome of a request with RequestPurpose::preparation.
+struct FinishedConversion {
+  TransactionHandle transaction = TransactionHandle::none;
+  StatusCode status = StatusCode::ok;
+};
+
 // Every request ends here, exactly once: a timeout, cancel or deadlock error needs no master, and
 // a grant that crosses one is undone. A held mode is never above the master's record.
 class RequestCompleter {
@@ -63,10 +69,17 @@ class RequestCompleter {
 
   const RequestMonitor& get_monitor() const { return monitor_; }
 
-  MemberBarrier& get_barrier() { return link_.get_publisher().get_barrier(); }
+  PersistentLockPublisher& get_publisher() { return link_.get_publisher(); }
+  // The caller clears it.
+  std::vector<FinishedConversion>& get_finished_conversions() { return finished_conversions_; }
 
  private:
   void schedule_delivery(PoolIndex lock);
+  void publish_grant(PoolIndex lock);
+  void handle_publication(LockId id, const KeeperReply& reply);
+  void record_outcome(PoolIndex lock, StatusCode status);
+  // Fails the request of a committed adoption, and leaves its lock as an orphan.
+  void abandon_adoption(PoolIndex lock, StatusCode status, PoolIndex acknowledgement);
   void deliver_grant(LockIndex lock, StatusCode status = StatusCode::ok);
   void report_request_event(LockIndex lock, EventType type, StatusCode status,
                             RetryCause cause = RetryCause::none);
@@ -80,6 +93,7 @@ class RequestCompleter {
   BlockingNotifier& notifier_;
   RequestMonitor monitor_;
   std::deque<LockId> undelivered_grants_;
+  std::vector<FinishedConversion> finished_conversions_;
 };
 
 }  // namespace interlock

@@ -54,6 +54,28 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   return table_.get_lock_id(lock);
 }
 
+PoolIndex Requester::create_unsent_adoption(LockRequest request) {
+  request.options.no_wait = true;
+  const PoolIndex lock = table_.create_lock(request.name);
+  table_.assign_lock(lock, request,
+                     table_.get_transactions().find_transaction(request.transaction));
+  table_.get_request(lock).request.flags |= kAdoption;
+  table_.set_request_state(lock, RequestState::admitted);
+  return lock;
+}
+
+Status Requester::await_lock_log(EventTarget target) {
+  const PoolIndex record = acknowledgements_.create_record({.acknowledge = true}, target, LockId::none);
+  if (KeeperLink& link = link_.get_publisher().get_keeper_link(); link.has_pending_change()) {
+    link.send_request(LockChangeRequest(), [this, record](const KeeperReply& /*reply*/) {
+      acknowledgements_.finish_part(record);
+    });
+  } else {
+    acknowledgements_.finish_part(record);
+  }
+  return {};
+}
+
 [[gnu::noinline]] void Requester::revoke_conflicting_reservations(const HashedName& name,
                                                                   Mode mode) {
   visit_modes(get_conflict_mask(mode), [&](Mode conflicting_mode) {
@@ -425,8 +447,10 @@ Status Requester::remove_persistence(LockId id) {
   if (lock == 0) {
     return make_unknown_lock_error(id);
   }
-  table_.clear_persistence(lock);
-  link_.get_publisher().update_mode(lock);
+  if (!table_.is_prepared(lock)) {
+    table_.set_persistence(lock, false);
+    link_.get_publisher().update_mode(lock);
+  }
   return {};
 }
 
@@ -625,12 +649,11 @@ void Requester::stop_requests() {
 }
 
 bool Requester::holds_write_lock() const {
-  bool has_write_lock = false;
+  bool has_write_lock = link_.get_publisher().has_logged_locks();
   table_.get_locks().visit_all([&](PoolIndex lock) {
     const Mode mode = table_[lock].held_mode.value_or(Mode::NL);
     has_write_lock =
-        has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock)) ||
-        (table_[lock].is_persistent && mode != Mode::NL && table_[lock].owner != LockOwner::none);
+        has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock));
   });
   return has_write_lock;
 }
@@ -649,6 +672,7 @@ void Requester::trim_memory(TrimBudget& budget) {
   acknowledgements_.trim_memory(budget);
   grants_.trim_memory(budget);
   unsent_requests_.trim_memory();
+  link_.get_publisher().trim_memory();
 }
 
 }  // namespace interlock

@@ -22,6 +22,9 @@ class Requester {
 
   Status validate_request(const LockRequest& request) const;
   Result<LockId> request_lock(const LockRequest& request);
+  // Returns a lock whose request the caller sends. It bypasses flow control and max_lock_count,
+  // since waiters behind its predecessor may fill both.
+  PoolIndex create_unsent_adoption(LockRequest request);
   Result<HoldResult> request_at_least(const LockRequest& request);
   Status request_conversion(LockId id, Mode mode, const RequestOptions& options,
                             EventTarget target);
@@ -58,13 +61,15 @@ class Requester {
   bool holds_write_lock() const;
   // Whether a client holds CW, PW or EX. Nobody writes under an orphan.
   bool has_writing_client() const;
-  bool has_pending_acknowledgement() const { return !acknowledgements_.is_empty(); }
+  bool has_pending_acknowledgement() const { return acknowledgements_.has_awaited_record() || link_.get_publisher().get_keeper_link().has_pending_change(); }
+  Status await_lock_log(EventTarget target);
   void trim_memory(TrimBudget& budget);
 
   TransactionOperations& get_transactions() { return transactions_; }
   AnswerHandler& get_answer_handler() { return answer_handler_; }
   RequestCompleter& get_completer() { return completer_; }
   Admission& get_admission() { return admission_; }
+  Acknowledgements& get_acknowledgements() { return acknowledgements_; }
   Restorer& get_restorer() { return restorer_; }
   MasterLink& get_link() { return link_; }
   const RevocableGrants& get_grants() const { return grants_; }

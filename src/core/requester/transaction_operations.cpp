@@ -31,8 +31,8 @@ Result<StartedTransaction> TransactionOperations::begin_transaction(
 Status TransactionOperations::set_label(TransactionHandle handle, std::string_view label) {
   const PoolIndex transaction = transactions_.find_transaction(handle);
   Status status = transaction == 0 ? make_unknown_transaction_error() : validate_label(label);
-  if (status.is_ok()) {
-    transactions_[transaction].label = label;
+  if (status.is_ok() && transactions_[transaction].label != label) { transactions_[transaction].label = label;
+ completer_.get_publisher().publish_label(transaction);
   }
   return status;
 }
@@ -96,6 +96,9 @@ Status TransactionOperations::end_transaction(TransactionHandle handle,
     acknowledgements_.set_target(acknowledgement, target);
   }
   transactions_[index].is_ending = transactions_[index].is_ended = true;
+  if (!transactions_[index].global_id.empty()) [[unlikely]] {
+    release_prepared_locks({index, acknowledgement, options});
+  }
   release_slice({index, acknowledgement, options});
   return {};
 }
@@ -112,49 +115,60 @@ void TransactionOperations::run_slice() {
     static_cast<void>(prepare_end(preparing_transactions_.front()));  // It may have ended since.
     preparing_transactions_.pop_front();
   }
-  if (!ending_transactions_.empty()) {
-    continue_end(ending_transactions_.front());
+  if (can_resume_ends()) {
+    std::ranges::copy(std::exchange(suspended_transactions_, {}), std::back_inserter(ending_transactions_));
+  }
+  if (!ending_transactions_.empty()) { continue_end(ending_transactions_.front());
     ending_transactions_.pop_front();
   }
 }
 
 void TransactionOperations::continue_end(EndingTransaction ending) {
   if (const PoolIndex lock = get_next_lock(transactions_[ending.transaction]);
-      pending_end_count_ >= kMaxPendingSliceCount * context_.slice_size && lock != 0 &&
-      table_[lock].is_persistent) {
+      has_keeper_backlog() && lock != 0 && table_[lock].is_persistent) {
     suspended_transactions_.push_back(ending);
-  } else if (const std::size_t count = release_slice(ending)) {
-    pending_end_count_ += count;
-    completer_.get_barrier().start_barrier([this, count] {
-      pending_end_count_ -= count;
-      std::ranges::copy(std::exchange(suspended_transactions_, {}),
-                        std::back_inserter(ending_transactions_));
-    });
+  } else {
+    release_slice(ending);
   }
 }
 
-std::size_t TransactionOperations::release_slice(EndingTransaction ending) {
-  std::size_t persistent_count = 0;
+// They end in one record of the log, whatever their number.
+[[gnu::noinline]] void TransactionOperations::release_prepared_locks(const EndingTransaction& ending) {
+  std::vector<PoolIndex> locks;
+  const auto add_lock = [&](PoolIndex lock) {
+    if (table_[lock].is_persistent && !table_[lock].is_attached) {
+      locks.push_back(lock);
+    }
+  };
+  transactions_[ending.transaction].active_locks.visit_all(table_.get_locks(), add_lock);
+  transactions_[ending.transaction].granted_locks.visit_all(table_.get_locks(), add_lock);
+  completer_.get_publisher().publish_atomically([&] {
+    for (const PoolIndex lock : locks) {
+      completer_.release_lock(lock, ending.options, ending.acknowledgement);
+    }
+  });
+}
+
+void TransactionOperations::release_slice(EndingTransaction ending) {
   const TransactionRecord& transaction = transactions_[ending.transaction];
   const auto get_slice_size = [&] {
     return transaction.active_locks.is_empty() ? context_.slice_size : kActiveLockSliceSize;
   };
-  for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {
+  completer_.get_publisher().publish_atomically([&] {
+for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {
     const PoolIndex lock = get_next_lock(transaction);
     if (table_[lock].is_attached) {
       table_.set_attachment(lock, 0);
     } else {
-      persistent_count += table_[lock].is_persistent ? 1 : 0;
       completer_.release_lock(lock, ending.options, ending.acknowledgement);
     }
   }
-  if (transaction.lock_count == 0) {
-    table_.destroy_transaction(ending.transaction);
+  });
+  if (transaction.lock_count == 0) { table_.destroy_transaction(ending.transaction);
     acknowledgements_.finish_part(ending.acknowledgement);
   } else {
     ending_transactions_.push_back(ending);
   }
-  return persistent_count;
 }
 
 Status TransactionOperations::attach_lock(TransactionHandle handle, LockId id) {

@@ -37,7 +37,7 @@ class TransactionOperations {
   // A large transaction cancels, detaches and releases in slices.
   bool has_background_work() const {
     return !ending_transactions_.empty() || !preparing_transactions_.empty() ||
-           cancellation_cursor_ || needs_cancellation_scan_;
+           cancellation_cursor_ || needs_cancellation_scan_ || can_resume_ends();
   }
   void run_slice();
   bool has_orphaning_transaction() const {
@@ -53,16 +53,15 @@ class TransactionOperations {
     ReleaseOptions options;
   };
 
-  // Every member is told of the end of each persistent lock, so this bounds the send queues.
-  static constexpr std::size_t kMaxPendingSliceCount = 32;
-
+  bool has_keeper_backlog() const { return completer_.get_publisher().get_keeper_link().has_backlog(); }
+  bool can_resume_ends() const { return !suspended_transactions_.empty() && !has_keeper_backlog(); }
   void continue_end(EndingTransaction ending);
   static PoolIndex get_next_lock(const TransactionRecord& transaction) {
     return transaction.active_locks.is_empty() ? transaction.granted_locks.get_front()
                                                : transaction.active_locks.get_front();
   }
-  // Returns the number of persistent locks in the slice.
-  std::size_t release_slice(EndingTransaction ending);
+  void release_slice(EndingTransaction ending);
+  void release_prepared_locks(const EndingTransaction& ending);
 
   NodeContext& context_;
   const RequesterLimits& limits_;
@@ -70,9 +69,8 @@ class TransactionOperations {
   TransactionTable& transactions_ = table_.get_transactions();
   Acknowledgements& acknowledgements_;
   RequestCompleter& completer_;
-  std::size_t pending_end_count_ = 0;  // Of persistent locks, by run_slice(), until a barrier.
   std::deque<EndingTransaction> ending_transactions_;
-  std::vector<EndingTransaction> suspended_transactions_;  // Until pending_end_count_ falls.
+  std::vector<EndingTransaction> suspended_transactions_;  // Until the keeper has caught up.
   std::deque<TransactionHandle> preparing_transactions_;
   ScanCursor cancellation_cursor_;  // In the pool of requests.
   bool needs_cancellation_scan_ = false;

@@ -314,17 +314,6 @@ void History::record_renewal(MemberId member) {
   get_member(member).renewal_time = model_.now.time;
 }
 
-void History::record_lease(MemberId member) {
-  MemberId& founder = get_member(member).founder;
-  if (founder != MemberId::none) {
-    return;
-  }
-  const auto other = std::ranges::find_if(model_.members, [](const auto& entry) {
-    return entry.second.is_live() && entry.second.founder != MemberId::none;
-  });
-  founder = other != model_.members.end() && get_member(member).is_live() ? other->second.founder
-                                                                          : member;
-}
 
 void History::record_fence(MemberId member) {
   begin_step();
@@ -364,18 +353,25 @@ void History::record_exit(MemberId member) {
   record_departure();
 }
 
-void History::record_retained_release(MemberId owner, std::string_view name) {
-  for (Lock* lock : get_resource(name).locks) {
-    lock->is_released_by_handler = lock->is_released_by_handler || lock->owner->id == owner;
+std::function<void()> History::record_retained_release(MemberId owner, std::string_view name) {
+  Resource& resource = get_resource(name);
+  std::vector<int*> counts;
+  for (Lock* lock : resource.locks) {
+    if (lock->owner->id == owner) {
+      counts.push_back(&++lock->handler_release_count);
+    }
   }
-  for (PersistentHold* hold : get_resource(name).persistent_holds) {
-    hold->is_certain &= hold->confirmed_step || hold->lock->owner->id != owner;
+  for (PersistentHold* hold : resource.persistent_holds) {
+    if (!hold->confirmed_step && hold->lock->owner->id == owner) {
+      counts.push_back(&++hold->handler_release_count);
+    }
   }
+  return [this, &resource, counts] {
+    orphans_.check_refused_release(resource);
+    std::ranges::for_each(counts, [](int* count) { --*count; });
+  };
 }
 
-void History::check_refused_release(std::string_view name) {
-  orphans_.check_refused_release(get_resource(name));
-}
 
 OrphanQuery& History::record_orphan_query(MemberId caller, OrphanQuery query) {
   begin_step();

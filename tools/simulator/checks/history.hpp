@@ -55,14 +55,12 @@ class History {
   void record_eviction(MemberId member);
   void record_lease_lapse(MemberId member);
   void record_renewal(MemberId member);
-  // `member` may hand over grants, so it must keep the persistent locks of all such members.
-  void record_lease(MemberId member);
   void record_fence(MemberId member);
   void record_pause(MemberId member, bool is_paused);
   void record_leave(MemberId member);
   void record_exit(MemberId member);
-  void record_retained_release(MemberId owner, std::string_view name);
-  void check_refused_release(std::string_view name);
+  // The result records a refusal of that call.
+  std::function<void()> record_retained_release(MemberId owner, std::string_view name);
   OrphanQuery& record_orphan_query(MemberId caller, OrphanQuery query);
   void record_orphan_answer(OrphanQuery& query, StatusCode status,
                             const std::vector<ReportedOrphan>& orphans);

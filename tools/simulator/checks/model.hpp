@@ -44,8 +44,6 @@ struct Member {
   // When a node first installed its latest demotion, and the epoch of that.
   TrueTime demotion_time{};
   std::uint32_t demotion_epoch = 0;
-  // The first member since the last stop of all. MemberId::none until its own first lease.
-  MemberId founder = MemberId::none;
 
   bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
   bool is_serving() const { return !is_demoted && installed_epoch >= role_epoch; }
@@ -107,11 +105,11 @@ struct Lock {
   std::optional<Request> request;
   std::optional<std::string> staged_value;
   bool is_persistent = false;
-  bool is_released_by_handler = false;
+  int handler_release_count = 0;  // The calls that have released it, or still may.
 
   // Whether it outlasts the lease of a departed owner.
   bool is_retained() const {
-    return held_mode && !is_released_by_handler &&
+    return held_mode && handler_release_count == 0 &&
            (is_persistent || is_as_strong_as(*held_mode, Mode::CW));
   }
   bool blocks(Mode mode) const { return held_mode && are_in_conflict(*held_mode, mode); }
@@ -127,6 +125,7 @@ struct PersistentHold {
   bool is_adopted = false;
   bool is_orphaned = false;  // By its application.
   bool is_certain = true;    // False once an operation with an unknown outcome may have ended it.
+  int handler_release_count = 0;  // As in Lock.
   TrueTime change_time{};
   std::optional<Step> confirmed_step;  // Since then it is an orphan, if it exists.
   std::optional<Instant> ended;

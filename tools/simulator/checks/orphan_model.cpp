@@ -85,8 +85,7 @@ bool OrphanModel::take_orphan(const ReportedOrphan& orphan, bool is_retained) {
   if (candidates.empty()) {
     return false;
   }
-  const auto is_exact = [this](const PersistentHold* hold) {
-    return hold->is_certain && has_survivor(*hold) && hold->confirmed_step &&
+  const auto is_exact = [](const PersistentHold* hold) { return hold->is_certain && hold->handler_release_count == 0 && hold->confirmed_step &&
            hold->possible_modes == std::set{hold->mode} && hold->transactions.size() == 1;
   };
   PersistentHold& taken =
@@ -185,7 +184,7 @@ void OrphanModel::record_acknowledgement(const Lock& lock) {
   }
 }
 
-// Every member has the latest state of `hold`.
+// The log has the latest state of `hold`.
 void OrphanModel::settle_hold(PersistentHold& hold) {
   if (hold.mode == Mode::NL) {
     hold.ended = model_.now;
@@ -204,14 +203,9 @@ bool OrphanModel::is_being_purged(const PersistentHold& hold) const {
          });
 }
 
-bool OrphanModel::has_survivor(const PersistentHold& hold) const {
-  return std::ranges::any_of(model_.members, [&](const auto& entry) {
-    return entry.second.is_live() && entry.second.founder == hold.lock->owner->founder;
-  });
-}
 
 bool OrphanModel::must_exist(const PersistentHold& hold) const {
-  return !hold.ended && hold.mode != Mode::NL && hold.is_certain && has_survivor(hold) &&
+  return !hold.ended && hold.mode != Mode::NL && hold.is_certain && hold.handler_release_count == 0 &&
          !is_being_purged(hold);
 }
 
@@ -312,7 +306,6 @@ void OrphanModel::record_stability() {
       }
       continue;
     }
-    hold.is_certain &= has_survivor(hold);
     if (hold.lock->request) {
       hold.change_time = model_.now.time + kDeadlineCheckInterval;
     } else if (!hold.lock->owner->is_live()) {

@@ -63,7 +63,6 @@ class OrphanModel {
 
   PersistentHold& create_hold(Lock& lock);
   bool is_being_purged(const PersistentHold& hold) const;
-  bool has_survivor(const PersistentHold& hold) const;
   bool must_exist(const PersistentHold& hold) const;
   bool must_be_orphan_since(const PersistentHold& hold, Instant instant) const;
   // Ends one such orphan, or retained lock. Returns false if there is none.

@@ -251,6 +251,7 @@ void SimulatedCluster::collect_output(NodeId node) {
   report_events(node);
   send_messages(node);
   send_control_requests(node);
+  send_log_requests(node);
   for (const ProbeRequest& request : nodes_[node].engine->take_probe_requests()) {
     probe_member(node, request.member);
   }
@@ -347,6 +348,17 @@ void SimulatedCluster::send_control_requests(NodeId node) {
   requests.clear();
 }
 
+void SimulatedCluster::send_log_requests(NodeId node) {
+  for (LogRequest& request : std::exchange(nodes_[node].engine->get_log_requests(), {})) {
+    log_area_.submit_request(get_member(node), std::move(request),
+                             [this, node, count = nodes_[node].start_count](LogReply reply) {
+                               deliver_input(node, count, [moved = std::move(reply)](Engine& engine) {
+                                 engine.receive_log_reply(moved);
+                               });
+                             });
+  }
+}
+
 void SimulatedCluster::schedule_timer(NodeId node) {
   Node& state = nodes_[node];
   const MonotonicTime now = read_clock(node);
@@ -399,6 +411,7 @@ void SimulatedCluster::exit_process(NodeId node, bool refuses_connections) {
   for (ClusterObserver* observer : observers_) {
     observer->handle_process_exit(node, *state.engine);
   }
+  log_area_.record_exit(member);
   state.engine.reset();
   state.is_paused = false;
   state.refuses_connections = refuses_connections;

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "engine/engine.hpp"
-#include "simulator/cluster/simulated_disk.hpp"
+#include "simulator/cluster/simulated_log_area.hpp"
 #include "simulator/cluster/simulated_network.hpp"
 
 namespace interlock::simulator {
@@ -128,6 +128,7 @@ class SimulatedCluster : private NetworkEndpoints {
   Scheduler& get_scheduler() { return scheduler_; }
   SimulatedNetwork& get_network() { return network_; }
   SimulatedDisk& get_disk() { return disk_; }
+  SimulatedLogArea& get_log_area() { return log_area_; }
 
  private:
   struct HandlerState : RequesterObserver {
@@ -173,6 +174,7 @@ class SimulatedCluster : private NetworkEndpoints {
   void report_stop(NodeId node);
   void send_messages(NodeId node);
   void send_control_requests(NodeId node);
+  void send_log_requests(NodeId node);
   void schedule_timer(NodeId node);
   void run_timer(NodeId node);
   void exit_process(NodeId node, bool refuses_connections);
@@ -183,6 +185,8 @@ class SimulatedCluster : private NetworkEndpoints {
   std::vector<Node> nodes_;
   SimulatedNetwork network_;
   SimulatedDisk disk_;
+  // The checks bound a request by round trips of the network, so the log is as fast as one.
+  SimulatedLogArea log_area_{scheduler_, disk_, options_.engine.log_layout, options_.seed, 2 * options_.network.max_delay};
   std::vector<ClusterObserver*> observers_;
 };
 

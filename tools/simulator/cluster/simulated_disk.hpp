@@ -34,6 +34,7 @@ class SimulatedDisk {
   // them take effect after the reconnect.
   void disconnect_node(NodeId node) { ++connections_[node].disconnect_count; }
   void reconnect_node(NodeId node);
+  bool is_connected(NodeId node) const { return connections_[node].disconnect_count == 0; }
   // Adds `percent`, which may be negative to undo an earlier call, to the chance that an operation
   // takes effect and its issuer gets `unavailable` or no reply.
   void add_reply_loss(int percent) { reply_loss_percent_ += percent; }

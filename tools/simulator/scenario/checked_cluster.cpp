@@ -114,14 +114,8 @@ Coverage CheckedCluster::get_coverage() const {
   return coverage;
 }
 
-void CheckedCluster::record_lease(NodeId node) {
-  if (read_clock(node) < get_engine(node).get_membership().get_lease_expiry()) {
-    history_.record_lease(get_member(node));
-  }
-}
 
 void CheckedCluster::handle_event(NodeId node, const EngineEvent& event) {
-  record_lease(node);
   if (get_engine(node).get_membership().get_state() == MemberState::fenced &&
       get_member(node) != MemberId::none) {
     history_.record_eviction(get_member(node));

@@ -33,13 +33,11 @@ class CheckedCluster : public SimulatedCluster, private ClusterObserver {
 
  private:
   void handle_event(NodeId node, const EngineEvent& event) override;
-  void handle_end_of_events(NodeId node) override { record_lease(node); }
   void handle_epoch_change(NodeId node, const View& view) override;
   void handle_renewal(MemberId member) override { history_.record_renewal(member); }
   void handle_fence(MemberId member) override;
   void handle_process_exit(NodeId node, const Engine& engine) override;
 
-  void record_lease(NodeId node);
   bool is_waiting_for_lease(NodeId node) const;
   void check_deadlines();
   // Describes the first table of a running node that is not empty.

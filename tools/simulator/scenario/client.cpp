@@ -40,9 +40,6 @@ void Client::call_engine(MemberId member, std::string_view operation_name, Opera
                (operation_name == "begin_transaction" || operation_name == "request_lock" ||
                 operation_name == "request_at_least" || operation_name == "adopt_lock")) {
       cluster_.increment_counter("outcome", "refused_at_limit");
-    } else if (status.get_code() == StatusCode::conflict &&
-               operation_name == "release_retained_lock") {
-      cluster_.increment_counter("outcome", "refused_release");
     } else {
       throw Violation("operation", "{} on {} failed with `{}`: {}", operation_name,
                       format_member(member), get_status_code_name(status.get_code()),
@@ -457,25 +454,24 @@ ReportedOrphan Client::make_reported_orphan(const LockDetails& orphan) const {
   return {orphan.name, orphan.held_mode.value_or(Mode::NL), number};
 }
 
-bool Client::release_retained_lock(NodeId node, MemberId owner, std::string_view name) {
+const std::optional<StatusCode>& Client::release_retained_lock(NodeId node, MemberId owner, std::string_view name) {
   INTERLOCK_TRACE(cluster_.get_scheduler(), "node {} releases {} of {}", node, name,
                   format_member(owner));
   ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
-  bool is_accepted = false;
+  query.handle_answer = [this, &query, record_refusal = history_.record_retained_release(owner, name)](StatusCode status) {
+    query.outcome = status;
+    if (status == StatusCode::conflict) {
+      cluster_.increment_counter("outcome", "refused_release");
+      record_refusal();
+    }
+  };
   call_engine(
       query.owner, "release_retained_lock",
       [&](Engine& engine) {
         return engine.release_retained_lock(owner, name, {&query, kQueryQueue});
       },
-      [&](const Status&) {
-        is_accepted = true;
-        history_.record_retained_release(owner, name);
-      });
-  if (!is_accepted) {
-    query.is_answered = true;
-    history_.check_refused_release(name);
-  }
-  return is_accepted;
+      [](const Status&) {});
+  return query.outcome;
 }
 
 // The engine refuses the call if the recovery has meanwhile been completed or reassigned.

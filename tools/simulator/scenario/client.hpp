@@ -60,8 +60,8 @@ class Client : private ClusterObserver {
     return query_locks(node, {type, {name}});
   }
   std::shared_ptr<std::vector<LockDetails>> query_locks(NodeId node, const LockQuery& lock_query);
-  // Returns false if the engine refuses it, because of an interrupted adoption.
-  bool release_retained_lock(NodeId node, MemberId owner, std::string_view name);
+  // The result is filled when the answer arrives.
+  const std::optional<StatusCode>& release_retained_lock(NodeId node, MemberId owner, std::string_view name);
   void complete_recovery(NodeId node, MemberId recovered_member);
 
   // Whether a running node has yet to deliver an acknowledgement or a location.

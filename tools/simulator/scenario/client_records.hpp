@@ -58,6 +58,7 @@ struct ClientQuery {
   MemberId owner = MemberId::none;
   std::vector<const Lock*> released_locks;
   std::optional<ResourceLocation> location;
+  std::optional<StatusCode> outcome;  // Of a release of retained locks.
   std::function<void(StatusCode)> handle_answer = [](StatusCode) {};
   bool is_answered = false;
 };

@@ -193,6 +193,7 @@ void FaultInjector::stop_disk(Duration duration, bool is_restart) {
   record_fault(is_restart ? "disk_restart" : "disk_outage", {}, duration, [=, this, &disk] {
     if (is_restart) {
       disk.get_storage().restart();
+      cluster_.get_log_area().lose_power();
     }
     visit_nodes(get_all_nodes(), [&](NodeId node) { disk.reconnect_node(node); });
   });

@@ -28,7 +28,7 @@ class FaultInjector {
   void delay_links(NodeMask sources, Duration delay, Duration duration);
 
   void disconnect_from_disk(NodeId node, Duration duration);
-  // With `is_restart`, the heartbeat slots are lost.
+  // With `is_restart`, the heartbeat slots and the log's unsynced writes are lost.
   void stop_disk(Duration duration, bool is_restart);
   void lose_disk_replies(int percent, Duration duration);
 

@@ -43,10 +43,9 @@ void FaultSchedule::run_faults() {
     draw_target_phase();
     if (random_.draw_chance(40)) {
       target_message_type_ = random_.draw_choice(
-          {OrphanClaim::kType, OrphanClaimReply::kType, PersistentLockEnd::kType,
-           PersistentLockEnd::kType, PersistentLockChange::kType});
+          {ClaimRequest::kType, KeeperQuery::kType, KeeperReply::kType, LockChangeRequest::kType, LockChangeRequest::kType});
     }
-    targets_snapshot_ = is_extended_ && random_.draw_chance(60);
+    targets_announcement_ = is_extended_ && random_.draw_chance(60);
     inject_fault(draw_node());
     scheduler.run_for(random_.draw_duration({}, random_.draw_choice({5ms, 500ms, 1500ms, 3000ms})));
   }
@@ -93,11 +92,11 @@ void FaultSchedule::handle_process_exit(NodeId node, const Engine&) {
 }
 
 void FaultSchedule::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
-  for (std::string_view rest = bytes; targets_snapshot_ && !is_finishing_ && !rest.empty();) {
-    if (take_frame(rest).type == PersistentLockSnapshot::kType && receiver > sender) {
-      targets_snapshot_ = false;
-      injector_.record_fault("delayed_snapshot", {FaultSeverity::benign}, {}, [=, this] {
-        inject_snapshot_fault(get_node(sender), get_node(receiver));
+  for (std::string_view rest = bytes; targets_announcement_ && !is_finishing_ && !rest.empty();) {
+    if (take_frame(rest).type == RecordAnnouncementMessage::kType && receiver > sender) {
+      targets_announcement_ = false;
+      injector_.record_fault("delayed_announcement", {FaultSeverity::benign}, {}, [=, this] {
+        inject_announcement_fault(get_node(sender), get_node(receiver));
       });
     }
   }
@@ -112,13 +111,13 @@ void FaultSchedule::handle_send(MemberId sender, MemberId receiver, std::string_
 }
 
 // Other members may then fail or leave, so that the joiner may be the only survivor.
-void FaultSchedule::inject_snapshot_fault(NodeId sender, NodeId receiver) {
+void FaultSchedule::inject_announcement_fault(NodeId sender, NodeId receiver) {
   const Duration duration = draw_fault_duration();
   injector_.cut_links(get_node_bit(sender), get_node_bit(receiver), false, duration);
   const NodeMask nodes =
       random_.draw_choice<NodeMask>({0, get_node_bit(sender), injector_.get_all_nodes()}) &
       ~get_node_bit(receiver);
-  injector_.record_fault("fault_in_snapshot", {FaultSeverity::benign},
+  injector_.record_fault("fault_in_announcement", {FaultSeverity::benign},
                          random_.draw_duration({}, duration), [=, this] {
                            visit_nodes(nodes, [this](NodeId node) {
                              random_.draw_chance(50) ? injector_.leave_cluster(node)
@@ -177,9 +176,10 @@ void FaultSchedule::inject_fault(NodeId node) {
                          [this](NodeId other) { injector_.start_node(other); });
     case FaultClass::cold_start:
       cluster_.increment_counter("fault", "cold_start");
-      return visit_nodes(injector_.get_all_nodes(), [this](NodeId other) {
+      visit_nodes(injector_.get_all_nodes(), [this](NodeId other) {
         injector_.crash_node(other, random_.draw_chance(50));
       });
+      return cluster_.get_log_area().lose_power();
     case FaultClass::missed_view:
       return inject_missed_view(node);
     case FaultClass::connection_resets: {

@@ -23,7 +23,7 @@ class FaultSchedule : private ClusterObserver {
   void draw_target_phase();
   void inject_phase_fault(NodeId node);
   void inject_adoption_fault(NodeId node);
-  void inject_snapshot_fault(NodeId sender, NodeId receiver);
+  void inject_announcement_fault(NodeId sender, NodeId receiver);
   void inject_fault(NodeId node);
   void inject_demotion(NodeId node);
   void inject_faults_in_recovery(NodeId node);
@@ -40,7 +40,7 @@ class FaultSchedule : private ClusterObserver {
   Workload& workload_;
   Random& random_;
   const bool is_extended_;
-  bool targets_snapshot_ = false;  // The next snapshot for a joiner triggers a fault.
+  bool targets_announcement_ = false;  // The next announcement for a joiner triggers a fault.
   // The next node to enter this phase triggers a fault.
   std::optional<RebuildPhase> target_phase_;
   // So does the next sender of this message.

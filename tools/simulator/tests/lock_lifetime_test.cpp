@@ -149,7 +149,7 @@ TEST_F(LockLifetimeTest, InterruptedAdoptionFromDemotedKeeperLeavesOneOrphan) {
   injector_.demote_node(keeper);
   cluster_.run_for(100ms);
   const auto count_changes = [this] {
-    return cluster_.get_network().get_delivered_count(PersistentLockChange::kType);
+    return cluster_.get_network().get_delivered_count(LockChangeRequest::kType);
   };
   const std::uint64_t change_count = count_changes();
   ClientLock& interrupted =

@@ -94,7 +94,7 @@ TEST_F(MemoryTest, ReturnsAfterMastershipMovesAway) {
   EXPECT_LT(get_growth() / steady_growth, 1.1);
 }
 
-TEST_F(MemoryTest, ReturnsAfterPersistentLocksAreInheritedAndPurged) {
+TEST_F(MemoryTest, ReturnsAfterPersistentLocksAreGuardedAndPurged) {
   acquire_locks("page/", {.persistent = true});
   const double peak_growth = get_growth();
   cluster_.crash_node(0, true);

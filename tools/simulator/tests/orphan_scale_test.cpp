@@ -16,7 +16,7 @@ constexpr std::uint32_t kLockCount = kSliceSize * kSliceCount;
 constexpr Duration kLinkDelay = 1ms;
 constexpr NodeId kOwner = 3;
 
-// kOwner has crashed with kLockCount persistent locks, which node 0 will inherit.
+// kOwner has crashed with kLockCount persistent locks, which node 0 will guard.
 class OrphanScaleTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -57,14 +57,16 @@ class OrphanScaleTest : public testing::Test {
   SimulatedNetwork& network_ = cluster_.get_network();
 };
 
-TEST_F(OrphanScaleTest, InheritedLocksShareBarriers) {
-  const std::uint64_t initial_count = network_.get_delivered_count(BarrierRequest::kType);
+TEST_F(OrphanScaleTest, GuardsNeedNoBarrierAndNoLogWrite) {
+  cluster_.get_scheduler().run_for(10ms);
+  const std::uint64_t step_count = cluster_.get_log_area().get_step_count();
   wait_for_orphans(kLockCount);
-  EXPECT_LT(network_.get_delivered_count(BarrierRequest::kType) - initial_count, kLockCount / 4);
+  EXPECT_LT(network_.get_delivered_count(BarrierRequest::kType), 10);
+  EXPECT_EQ(cluster_.get_log_area().get_step_count(), step_count);
 }
 
-// One slice at a time would take two round trips per slice.
-TEST_F(OrphanScaleTest, InheritanceIsPipelined) {
+// One slice at a time would take a round trip per slice.
+TEST_F(OrphanScaleTest, GuardsArePipelined) {
   wait_for_orphans(1);
   EXPECT_LT(wait_for_orphans(kLockCount) / (2 * kLinkDelay), kSliceCount / 2);
 }

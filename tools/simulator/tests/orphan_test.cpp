@@ -54,7 +54,7 @@ class OrphanCluster : public ScriptedCluster {
 
 class OrphanTest : public testing::Test {
  protected:
-  explicit OrphanTest(bool has_recovery_handler = false) : cluster_(has_recovery_handler) {}
+  
 
   OrphanCluster cluster_;
   Client& client_ = cluster_.get_client();
@@ -81,54 +81,37 @@ TEST_F(OrphanTest, OutlastsAdopterWhoseLastMessagesReachOnlyDemotedMember) {
   EXPECT_EQ(cluster_.try_lock(2, "@2/row", Mode::EX), StatusCode::conflict);
 }
 
-class OrphanHandlerTest : public OrphanTest {
- protected:
-  OrphanHandlerTest() : OrphanTest(/*has_recovery_handler=*/true) {}
-};
+// The adopter fails at each step of its cancel, and then the handler and an application adopt.
+TEST(OrphanHandlerTest, CancelledAdoptionOfFailedNodeGoesToOneAdopter) {
+  for (Duration delay{}; delay < 3ms; delay += 100us) {
+    SCOPED_TRACE(fmt::format("delay_us={}", delay / 1us));
+    OrphanCluster cluster(/*has_recovery_handler=*/true);
+    Client& client = cluster.get_client();
+    cluster.create_orphans("@2/row", Mode::PR);
+    ClientLock& cancelled = cluster.request_adoption(kAdopter, "@2/row", Mode::PR);
+    cluster.run_for(delay);
+    client.release_lock(cancelled, {.orphan = true});
+    const MemberId failed_adopter = cluster.get_member(kAdopter);
+    cluster.get_injector().crash_node(kAdopter, true);
+    cluster.run_for(500ms);
 
-TEST_F(OrphanHandlerTest, RecoveryHandlerDoesNotAdoptEntryOfCancelledAdoption) {
-  cluster_.create_orphans("@2/row", Mode::PR);
-  injector_.demote_node(3);
-  cluster_.run_for(300ms);
-  const std::uint64_t change_count = network_.get_delivered_count(PersistentLockChange::kType);
-  ClientLock& cancelled = cluster_.request_adoption(kAdopter, "@2/row", Mode::PR);
-  cluster_.wait_until(
-      [&] { return network_.get_delivered_count(PersistentLockChange::kType) != change_count; });
-  // Every member gets the adopter's entry. Only node 3, whose snapshot is late, gets its removal.
-  injector_.cut_links(get_node_bit(3), 0b10111, false, 600ms);
-  cluster_.run_for(1ms);
-  ASSERT_TRUE(cancelled.is_pending());
-  injector_.cut_links(get_node_bit(kAdopter), 0b00111, false, 5ms);
-  client_.release_lock(cancelled);
-  cluster_.run_for(1ms);
-  for (const NodeId node : {0, 1, 2}) {
-    network_.truncate_link(kAdopter, node, 0);
+    client.list_retained_locks(0, failed_adopter);
+    const std::array locks{&cluster.request_adoption(kKeeper, "@2/row", Mode::PR),
+                           client.request_lock(0, nullptr, "@2/row", Mode::PR, {}, true)};
+    const auto has_taken_lock = [&](const ClientLock* lock) {
+      return cluster.wait_for_outcome(*lock) == StatusCode::ok && lock->model->is_persistent;
+    };
+    EXPECT_EQ(std::ranges::count_if(locks, has_taken_lock), 1);
   }
-  const MemberId failed_adopter = cluster_.get_member(kAdopter);
-  injector_.crash_node(kAdopter, true);
-  cluster_.run_for(500ms);
-  client_.list_retained_locks(0, failed_adopter);
-  const ClientLock& adopted = cluster_.request_adoption(kKeeper, "@2/row", Mode::PR);
-  const ClientLock& handler_lock = *client_.request_lock(0, nullptr, "@2/row", Mode::PR, {}, true);
-  EXPECT_EQ(cluster_.wait_for_outcome(handler_lock), StatusCode::retryable);
-  EXPECT_EQ(cluster_.wait_for_outcome(adopted), StatusCode::ok);
 }
 
-TEST_F(OrphanTest, SnapshotDoesNotRestoreAdoptedOrphan) {
+TEST_F(OrphanTest, KeeperFailureDuringCommitLeavesOneHolder) {
   const ClientTransaction& prepared = cluster_.create_orphans("@3/row");
-  const std::uint64_t change_count = network_.get_delivered_count(PersistentLockChange::kType);
+  const std::uint64_t change_count = network_.get_delivered_count(LockChangeRequest::kType);
   ClientLock& adopted = cluster_.request_adoption(kAdopter, "@3/row", Mode::EX, &prepared);
   cluster_.wait_until(
-      [&] { return network_.get_delivered_count(PersistentLockChange::kType) != change_count; });
-  // The keeper's last change reaches only node 1, which learns of the adoption last.
-  injector_.cut_links(get_node_bit(kKeeper), 0b11100, false, 5ms);
-  cluster_.request_lock(cluster_.begin_transaction(kKeeper), "@0/other", Mode::PR,
-                        {.persistent = true});
-  cluster_.run_for(1ms);
+      [&] { return network_.get_delivered_count(LockChangeRequest::kType) != change_count; });
   ASSERT_TRUE(adopted.is_pending());
-  for (const NodeId node : {2, 3, 4}) {
-    network_.truncate_link(kKeeper, node, 0);
-  }
   injector_.crash_node(kKeeper, true);
   injector_.cut_links(get_node_bit(kAdopter), get_node_bit(1), false, 200ms);
   while (network_.is_link_held(kAdopter, 1)) {
@@ -140,23 +123,15 @@ TEST_F(OrphanTest, SnapshotDoesNotRestoreAdoptedOrphan) {
   EXPECT_EQ(cluster_.list_orphans(2, "@3/row").size(), is_adopted ? 0 : 1);
 }
 
-TEST_F(OrphanTest, SnapshotDoesNotRestoreOrphanAfterDeliveredAdoption) {
+TEST_F(OrphanTest, KeeperFailureDoesNotRestoreOrphanAfterDeliveredAdoption) {
   cluster_.create_orphans("@3/row");
   ClientLock& adopted = cluster_.request_adoption(kAdopter, "@3/row");
   ASSERT_EQ(cluster_.wait_for_outcome(adopted), StatusCode::ok);
-  // Node 1 gets the longest prefix of the keeper's changes, and neither hears of the delivery.
-  // Node 2 recovers the keeper, and gets that prefix after the delivery.
+  // The keeper does not hear of the delivery.
   injector_.cut_links(get_node_bit(kAdopter), get_node_bit(kKeeper), false, 5ms);
   injector_.cut_links(get_node_bit(kAdopter), 0b01010, false, 400ms);
   injector_.cut_links(get_node_bit(kAdopter), get_node_bit(2), false, 100ms);
   injector_.cut_links(get_node_bit(1), get_node_bit(2), false, 200ms);
-  injector_.cut_links(get_node_bit(kKeeper), 0b11100, false, 5ms);
-  cluster_.request_lock(cluster_.begin_transaction(kKeeper), "@0/other", Mode::PR,
-                        {.persistent = true});
-  cluster_.run_for(1ms);
-  for (const NodeId node : {2, 3, 4}) {
-    network_.truncate_link(kKeeper, node, 0);
-  }
   injector_.crash_node(kKeeper, true);
   client_.release_lock(adopted, {.acknowledge = true});
   cluster_.run_for(90ms);
@@ -196,8 +171,8 @@ TEST_F(OrphanTest, GrantWaitsForDemotedMembersThatWinPartition) {
   EXPECT_EQ(cluster_.wait_for_outcome(lock), StatusCode::fenced);
 }
 
-// Node 0 would win the tie, and has had a message from node 1, but not its snapshot.
-TEST(OrphanJoinTest, JoinerWithoutSnapshotWinsNoPartition) {
+// Node 0 would win the tie, and has had a message from node 1.
+TEST(OrphanJoinTest, LockOutlastsPartitionWithJoiner) {
   ScriptedCluster cluster({.node_count = 2});
   SimulatedNetwork& network = cluster.get_network();
   cluster.get_injector().leave_cluster(0);
@@ -209,8 +184,8 @@ TEST(OrphanJoinTest, JoinerWithoutSnapshotWinsNoPartition) {
   cluster.wait_until(
       [&] { return cluster.is_active_member(0) && network.get_message_count(1, 0) != 0; });
   ASSERT_TRUE(network.deliver_next_message(1, 0));
-  cluster.run_for(4s);
-  EXPECT_TRUE(cluster.is_active_member(1));
+  cluster.wait_until_stable();
+  EXPECT_EQ(cluster.try_lock(cluster.is_running(0) ? 0 : 1, "row", Mode::EX), StatusCode::conflict);
 }
 
 // A joiner may have evicted node 0 meanwhile, and no barrier reveals that.
@@ -291,13 +266,13 @@ TEST_P(OrphanRaceTest, InterruptedAdoptionLeavesOneOrphan) {
 INSTANTIATE_TEST_SUITE_P(Modes, OrphanRaceTest,
                          testing::Values(Mode::CR, Mode::CW, Mode::PR, Mode::PW, Mode::EX));
 
-// Node 0 completes the recovery of node 3, and then has most of its persistent locks to inherit.
+// Node 0 completes the recovery of node 3, and then has most of its persistent locks to guard.
 // Node 1 retains the locks on "@1/" names, and the "@3/" names are frozen.
 class RepairedDepartureTest : public testing::Test {
  protected:
   static constexpr int kPageCount = 200;
 
-  void recover_node(Duration handler_time = 1s) {
+  void recover_node() {
     ClientTransaction& transaction = cluster_.begin_transaction(3);
     for (const std::string prefix : {"@1/", "@3/"}) {
       for (int index = 0; index < kPageCount; ++index) {
@@ -308,7 +283,7 @@ class RepairedDepartureTest : public testing::Test {
     }
     cluster_.run_for(100ms);
     cluster_.get_injector().crash_node(3, true);
-    cluster_.run_for(handler_time);
+    cluster_.run_for(1s);
     cluster_.get_client().complete_recovery(0, departed_);
   }
 
@@ -327,40 +302,26 @@ class RepairedDepartureTest : public testing::Test {
   const MemberId departed_ = cluster_.get_member(3);
 };
 
-TEST_F(RepairedDepartureTest, KeepsOnlyPersistentLocksDuringInheritance) {
+TEST_F(RepairedDepartureTest, RetainsOnlyPersistentLocksUntilTheyHaveGuards) {
   recover_node();
   const std::array pages{&request_lock("@1/page/99"), &request_lock("@3/page/99")};
-  for (const std::string_view name : {"@1/row", "@3/row"}) {
-    EXPECT_EQ(cluster_.wait_for_outcome(request_lock(name)), StatusCode::ok);
-  }
+  EXPECT_EQ(cluster_.wait_for_outcome(request_lock("@1/row")), StatusCode::ok);
   EXPECT_LT(cluster_.get_engine(0).get_statistics().orphan_count, kPageCount);
+  EXPECT_EQ(cluster_.wait_for_outcome(request_lock("@3/row")), StatusCode::ok);
   cluster_.wait_until([this] { return !has_departure(); });
   cluster_.run_for(100ms);
   EXPECT_TRUE(std::ranges::all_of(pages, &ClientLock::is_pending));
 }
 
-TEST_F(RepairedDepartureTest, LongInheritanceRefusesOnlyRequestsThatWaitForIt) {
-  recover_node(6s);
-  cluster_.get_injector().delay_links(get_node_bit(0), 150ms, 4s);
-  const ClientLock& page = request_lock("@3/page/99");
-  EXPECT_EQ(cluster_.wait_for_outcome(page), StatusCode::retryable);
-  // One delay can fall between two checks of the StallMonitor.
-  for (const std::string_view name : {"@1/row", "@1/other"}) {
-    cluster_.get_injector().cut_links(get_node_bit(2), get_node_bit(1), false, 700ms);
-    EXPECT_EQ(cluster_.wait_for_outcome(request_lock(name)), StatusCode::ok);
-  }
-  EXPECT_TRUE(has_departure());
-}
 
 // A second handler could replay the log over newer data.
-TEST_F(RepairedDepartureTest, NextRecovererInheritsWithoutItsHandler) {
+TEST_F(RepairedDepartureTest, NextKeeperGuardsWithoutItsHandler) {
   recover_node();
   ASSERT_EQ(cluster_.wait_for_outcome(request_lock("@1/row")), StatusCode::ok);
   ASSERT_TRUE(has_departure());
   const MemberId first_recoverer = cluster_.get_member(0);
   cluster_.get_injector().crash_node(0, true);
   cluster_.run_for(5s);
-  EXPECT_TRUE(has_departure());  // first_recoverer may have adopted a conflicting lock.
   cluster_.get_client().complete_recovery(1, first_recoverer);
   cluster_.wait_until([this] { return !has_departure(); });
   cluster_.wait_until([this] { return cluster_.is_converged(); });

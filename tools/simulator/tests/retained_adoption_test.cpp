@@ -28,6 +28,11 @@ class RetainedAdoptionTest : public TakeoverTest {
     std::ranges::transform(*orphans, std::back_inserter(transactions), &LockDetails::transaction);
     return transactions;
   }
+  StatusCode release_retained_lock(MemberId owner) {
+    const std::optional<StatusCode>& outcome = client_.release_retained_lock(1, owner, kName);
+    cluster_.wait_until([&] { return outcome.has_value(); });
+    return outcome.value_or(StatusCode::ok);
+  }
   // Returns the lock's first holder and its adopter. Node 1 recovers both.
   std::pair<MemberId, MemberId> crash_before_announcing_adoption() {
     prepare_transaction(3, Mode::EX);
@@ -105,28 +110,35 @@ TEST_F(RetainedAdoptionTest, OnlyTransactionIdentifiesOneOfTwoPersistentLocks) {
   EXPECT_EQ(list_orphans(), std::vector{prepared});
 }
 
-TEST_F(RetainedAdoptionTest, PersistentLockStaysRetainedBesideConflictingAdoption) {
+TEST_F(RetainedAdoptionTest, OrphanBesideConflictingAdoptionAwaitsItsEnd) {
   const TransactionId prepared = prepare_transaction(3, Mode::PR, "@3/row").started.id;
   const MemberId member = crash_node();
   ClientLock& lock = adopt_lock(Mode::EX, "@3/row");
-  client_.complete_recovery(0, member);
-  cluster_.run_for(500ms);
-  EXPECT_EQ(cluster_.get_engine(0).get_statistics().orphan_count, 0);
-  client_.release_lock(lock);
-  cluster_.wait_until_stable();
+  recover_member(member);
   EXPECT_EQ(list_orphans(), std::vector{prepared});
+  const ClientLock& adopted = request_lock(1, "@3/row", Mode::PR, {.persistent = true, .adopt_orphan = true});
+  cluster_.run_for(500ms);
+  EXPECT_TRUE(adopted.is_pending());
+  client_.release_lock(lock);
+  EXPECT_EQ(cluster_.wait_for_outcome(adopted), StatusCode::ok);
 }
 
 TEST_F(RetainedAdoptionTest, TakesOverOrphanOfFailedKeeper) {
   ClientTransaction& prepared = prepare_transaction(3, Mode::EX);
-  ClientTransaction* const joined = client_.begin_transaction(0, &prepared);
+  ClientTransaction* const joined = client_.begin_transaction(1, &prepared);
   client_.end_transaction(prepared, {.orphan = true});
   cluster_.run_for(10ms);
-  const MemberId member = crash_node();
-  EXPECT_EQ(cluster_.wait_for_outcome(*client_.request_lock(0, nullptr, kName, Mode::EX, {}, true)),
-            StatusCode::retryable);
-  adopt_lock(Mode::EX, kName, joined);
-  recover_member(member);
+  const MemberId keeper = cluster_.get_member(0);
+  injector_.crash_node(0, true);
+  cluster_.run_for(1s);
+
+  const auto adopt_lock = [this](ClientTransaction* transaction) {
+    return cluster_.wait_for_outcome(*client_.request_lock(1, transaction, kName, Mode::EX, {}, true));
+  };
+  EXPECT_EQ(adopt_lock(nullptr), StatusCode::retryable);
+  EXPECT_EQ(adopt_lock(joined), StatusCode::ok);
+  client_.complete_recovery(1, keeper);
+  cluster_.wait_until_stable();
   EXPECT_TRUE(list_orphans().empty());
 }
 
@@ -163,7 +175,7 @@ TEST_F(RetainedAdoptionTest, TakesOverOrphanOfEarlierHandler) {
   EXPECT_TRUE(list_orphans().empty());
 }
 
-TEST_F(RetainedAdoptionTest, LockThatAwaitsInheritanceIsNotAbsent) {
+TEST_F(RetainedAdoptionTest, LockThatAwaitsRecoveryIsNotAbsent) {
   const TransactionId prepared = prepare_transaction(3, Mode::EX).started.id;
   crash_node();
   EXPECT_EQ(list_orphans(), std::vector{prepared});
@@ -204,8 +216,8 @@ TEST_F(RetainedAdoptionTest, AttachmentChangesNoTransactionOfOrphan) {
 // The survivors cannot tell whether the adoption was delivered.
 TEST_F(RetainedAdoptionTest, RefusesReleaseOfUnannouncedAdoption) {
   const auto [owner, adopter] = crash_before_announcing_adoption();
-  EXPECT_FALSE(client_.release_retained_lock(1, adopter, kName));
-  EXPECT_FALSE(client_.release_retained_lock(1, owner, kName));
+  EXPECT_EQ(release_retained_lock(adopter), StatusCode::conflict);
+  EXPECT_EQ(release_retained_lock(owner), StatusCode::conflict);
   client_.complete_recovery(1, adopter);
   client_.complete_recovery(1, owner);
   cluster_.wait_until_stable();
@@ -223,30 +235,23 @@ TEST_F(RetainedAdoptionTest, RefusesReleaseOfLockThatFailedRecovererAdopted) {
   const MemberId recoverer = cluster_.get_member(0);
   injector_.crash_node(0, true);
   cluster_.run_for(1s);
-  EXPECT_FALSE(client_.release_retained_lock(1, recoverer, kName));
+  EXPECT_EQ(release_retained_lock(recoverer), StatusCode::conflict);
   client_.complete_recovery(1, recoverer);
   client_.complete_recovery(1, owner);
   cluster_.wait_until_stable();
   EXPECT_EQ(list_orphans().size(), 1);
 }
 
-TEST_F(RetainedAdoptionTest, ReleaseEndsInterruptedInheritance) {
+TEST_F(RetainedAdoptionTest, ReleaseEndsLockThatFailedKeeperGuarded) {
   prepare_transaction(3, Mode::EX);
   const MemberId owner = crash_node();
   const MemberId recoverer = cluster_.get_member(0);
-  const auto get_change_count = [this] {
-    return cluster_.get_network().get_delivered_count(PersistentLockChange::kType);
-  };
-  const std::uint64_t initial_count = get_change_count();
   injector_.disconnect_from_disk(0, 100ms);
   client_.complete_recovery(0, owner);
-  for (int count = 0; count < 10'000 && get_change_count() == initial_count; ++count) {
-    cluster_.run_for(5us);
-  }
-  ASSERT_GT(get_change_count(), initial_count);
+  cluster_.wait_until([this] { return cluster_.has_orphans(); });
   injector_.crash_node(0, true);
   cluster_.run_for(1s);
-  EXPECT_TRUE(client_.release_retained_lock(1, owner, kName));
+  EXPECT_EQ(release_retained_lock(owner), StatusCode::ok);
   cluster_.run_for(100ms);
   client_.complete_recovery(1, recoverer);
   client_.complete_recovery(1, owner);

@@ -78,7 +78,7 @@ const RequiredCoverage kRequiredCoverage{
 };
 
 const RequiredCoverage kRequiredExtendedCoverage{
-    {"fault", {"delayed_snapshot", "fault_in_snapshot", "handler_kill", "join_timeout"}},
+    {"fault", {"delayed_announcement", "fault_in_announcement", "handler_kill", "join_timeout"}},
     {"operation", {"adopt_lock", "withdraw_recovery"}},
 };
 

@@ -1,4 +1,4 @@
-// Bounds the work that a node has in flight while a member answers no barrier.
+// Bounds the work that a node has in flight while a member does not answer.
 #include <gtest/gtest.h>
 
 #include "protocol/persistent_lock_messages.hpp"
@@ -33,9 +33,9 @@ class WorkBoundTest : public testing::Test {
 };
 
 // Otherwise a slow link's unacknowledged bytes grow with the transaction, and end its stream.
-TEST_F(WorkBoundTest, EndOfPersistentLocksAwaitsEveryMember) {
-  constexpr std::uint32_t kEndedLockCount = 200 * kLocksPerSlice;
-  const TransactionHandle transaction = cluster_.call_engine(0, [](Engine& engine) {
+TEST_F(WorkBoundTest, EndOfPersistentLocksAwaitsKeeper) {
+  constexpr std::uint32_t kEndedLockCount = 1500 * kLocksPerSlice;
+  const TransactionHandle transaction = cluster_.call_engine(1, [](Engine& engine) {
     const TransactionHandle handle = engine.begin_transaction({})->handle;
     for (std::uint32_t index = 0; index < kEndedLockCount; ++index) {
       const std::string name = fmt::format("row/{}", index);
@@ -50,12 +50,18 @@ TEST_F(WorkBoundTest, EndOfPersistentLocksAwaitsEveryMember) {
   });
   cluster_.get_scheduler().run_for(1s);
 
-  const std::uint64_t count = count_messages_during_pause(
-      PersistentLockChange::kType,
-      [&](Engine& engine) { return engine.end_transaction(transaction, {}, {}); });
+  const Outbox& outbox = *cluster_.call_engine(1, [](Engine& engine) { return &engine.get_outbox(); });
+  const std::uint64_t initial_count = outbox.get_sent_message_count(LockChangeRequest::kType);
+  cluster_.pause_node(0);
+  const auto end = [&](Engine& engine) { return engine.end_transaction(transaction, {}, {}); };
+  EXPECT_TRUE(cluster_.call_engine(1, end).is_ok());
+  cluster_.get_scheduler().run_for(400ms);
+  const std::uint64_t count = outbox.get_sent_message_count(LockChangeRequest::kType) - initial_count;
   EXPECT_GT(count, 0U);
-  EXPECT_LE(count, 33 * kLocksPerSlice);
-  EXPECT_EQ(cluster_.get_engine(0).get_lock_count(), 0U);
+  EXPECT_LE(count * kLocksPerSlice, 10'000U);
+  cluster_.resume_node(0);
+  cluster_.get_scheduler().run_for(2s);
+  EXPECT_EQ(cluster_.get_engine(1).get_lock_count(), 0U);
 }
 
 // One step ends all rounds that await the same barrier, in more than quadratic time.

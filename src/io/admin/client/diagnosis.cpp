@@ -136,15 +136,6 @@ class Diagnoser {
                   fmt::format("this command cannot query the version that runs on {}; use that "
                               "version's command, or stop and upgrade every process together",
                               format_nodes(incompatible_nodes)));
-    } else if (const auto entry =
-                   std::ranges::find(record_.members, true, &MemberEntry::is_restarting);
-               members_.empty() && entry != record_.members.end()) {
-      add_problem(
-          "no_members", 0,
-          fmt::format(
-              "no member answers; node {0} has fenced itself, and the others wait for its "
-              "persistent locks. If its process has ended, start it or run `interlock evict {0}`",
-              get_node(entry->id)));
     } else if (members_.empty()) {
       const NodeMask listed_nodes = record_.get_member_nodes();
       add_problem(
@@ -278,7 +269,7 @@ class Diagnoser {
     }
     return fmt::format("it has been healthy for {}{}",
                        format_duration(get_promotion_delay(record_, node)),
-                       record_.needs_repair() ? " and every recovery is complete" : "");
+                       record_.needs_recovery() ? " and every recovery is complete" : "");
   }
 
   // The member in the earliest phase is the one for which the others wait.

@@ -1,0 +1,179 @@
+#include "keeper/guard_placer.hpp"
+
+namespace interlock {
+namespace {
+
+// A guard costs as much as a few ordinary requests, and a slow member is demoted.
+constexpr std::uint32_t kMaxGuardSliceSize = 256;
+constexpr std::size_t kMaxSentSliceCount = 8;
+
+std::uint32_t get_guard_slice_size(const NodeContext& context) {
+  return std::min(context.slice_size, kMaxGuardSliceSize);
+}
+
+}  // namespace
+
+void GuardPlacer::request_guard(StoredId id, const Adoption& replaced) {
+  unsent_placements_.push_back({id, replaced});
+  ++requested_count_;
+}
+
+void GuardPlacer::await_guards(Continuation continuation) {
+  if (finished_count_ == requested_count_) {
+    return continuation();
+  }
+  continuations_.emplace_back(requested_count_, std::move(continuation));
+}
+
+bool GuardPlacer::try_guard_locks(MemberId departed) {
+  if (store_.get_lock_count() == 0) {
+    return true;
+  }
+  needs_scan_ |= repaired_members_.insert(departed).second;
+  return guarded_members_.contains(departed);
+}
+
+// Any member may finish a departure that needs no recovery, since it has no lock in the log. The
+// scan keeps a violation of that from leaving a lock without a guard for good.
+void GuardPlacer::install_view(const View& previous_view) {
+  for (const Departure& departure : previous_view.departures) {
+    if (!context_.view.has_departure(departure.member)) {
+      needs_scan_ |= !guarded_members_.contains(departure.member);
+    }
+  }
+  const auto is_recovered = [this](MemberId member) {
+    return !context_.view.has_departure(member);
+  };
+  std::erase_if(repaired_members_, is_recovered);
+  std::erase_if(guarded_members_, is_recovered);
+}
+
+bool GuardPlacer::needs_guard(PoolIndex lock) const {
+  const StoredLockState state = store_.get_lock(lock).state;
+  return !custody_.is_held(state) &&
+         (!custody_.is_held_by_departure(state) || repaired_members_.contains(state.holder));
+}
+
+LockId GuardPlacer::take_guard(PoolIndex lock) {
+  const LockId guard = find_guard(lock).lock;
+  store_.get_annotation(lock).flags &= ~kHasGuard;
+  return guard;
+}
+
+LockReference GuardPlacer::find_guard(PoolIndex lock) const {
+  return custody_.has_flag(lock, kHasGuard)
+             ? LockReference{context_.self, table_.get_lock_id(store_.get_annotation(lock).guard)}
+             : LockReference();
+}
+
+void GuardPlacer::release_guard(LockId guard, bool invalidate_value, PoolIndex acknowledgement) {
+  const LockIndex lock = table_.find_lock(guard);
+  if (invalidate_value) {
+    table_.stage_value(lock, std::nullopt);
+  }
+  requester_.get_link().mark_awaited(lock);
+  requester_.get_completer().release_lock(lock, {}, acknowledgement);
+}
+
+bool GuardPlacer::is_window_full() const {
+  return sent_placements_.size() >= kMaxSentSliceCount * get_guard_slice_size(context_);
+}
+
+bool GuardPlacer::is_finished(const Placement& placement) const {
+  const PoolIndex guard = table_.find_lock(placement.guard);
+  return guard == 0 || table_[guard].request == 0;
+}
+
+bool GuardPlacer::has_work() const {
+  return can_scan() || (!unsent_placements_.empty() && !is_window_full()) ||
+         (!sent_placements_.empty() && is_finished(sent_placements_.front()));
+}
+
+void GuardPlacer::run_slice() {
+  const std::uint32_t slice_size = get_guard_slice_size(context_);
+  for (std::uint32_t count = 0;
+       count < 2 * slice_size && !sent_placements_.empty() && is_finished(sent_placements_.front());
+       ++count) {
+    const Placement placement = sent_placements_.front();
+    sent_placements_.pop_front();
+    finish_placement(placement);
+  }
+  while (!continuations_.empty() && continuations_.front().first <= finished_count_) {
+    const Continuation continuation = std::move(continuations_.front().second);
+    continuations_.pop_front();
+    continuation();
+  }
+  if (can_scan()) {
+    run_scan_slice();
+  }
+  for (std::uint32_t count = 0;
+       count < slice_size && !unsent_placements_.empty() && !is_window_full(); ++count) {
+    send_request(unsent_placements_.front());
+    unsent_placements_.pop_front();
+  }
+}
+
+void GuardPlacer::run_scan_slice() {
+  if (!cursor_) {
+    needs_scan_ = false;
+    scanned_members_ = repaired_members_;
+  }
+  cursor_ = store_.scan_locks(cursor_.value_or(0), 4 * context_.slice_size, [this](PoolIndex lock) {
+    if (!custody_.has_flag(lock, kHasGuard | kHasPendingGuard) && needs_guard(lock)) {
+      request_guard(store_.get_lock(lock).id, {AdoptionKind::guard});
+    }
+  });
+  if (!cursor_) {
+    await_guards([this, members = scanned_members_] {
+      guarded_members_.insert(members.begin(), members.end());
+    });
+  }
+}
+
+void GuardPlacer::send_request(Placement placement) {
+  const PoolIndex lock = store_.find_lock(placement.id);
+  placement.guard = LockId::none;
+  if (lock != 0 && !custody_.has_flag(lock, kHasGuard | kHasPendingGuard) && needs_guard(lock)) {
+    const StoredLock stored = store_.get_lock(lock);
+    store_.get_annotation(lock).flags |=
+        kHasPendingGuard | (custody_.is_held_by_departure(stored.state) ? kIsOrphanedHere : 0);
+    const PoolIndex guard = requester_.create_unsent_adoption(
+        {.name = stored.name, .mode = stored.state.mode, .options = {.persistent = true}});
+    table_.get_request(guard).purpose = RequestPurpose::guard;
+    MasterLink& link = requester_.get_link();
+    link.get_publisher().record_guard(guard, placement.id, placement.replaced);
+    placement.guard = table_.get_lock_id(guard);
+    link.send_acquire(guard, link.find_route(guard));
+  }
+  sent_placements_.push_back(placement);
+}
+
+// A stall fails the request. An adoption may also have changed the lock meanwhile.
+void GuardPlacer::finish_placement(const Placement& placement) {
+  const PoolIndex lock = placement.guard != LockId::none ? store_.find_lock(placement.id) : 0;
+  const PoolIndex guard = placement.guard != LockId::none ? PoolIndex{table_.find_lock(placement.guard)} : 0;
+  const bool is_needed = lock != 0 && needs_guard(lock);
+  if (lock != 0) {
+    store_.get_annotation(lock).flags &= ~kHasPendingGuard;
+  }
+  if (is_needed && guard != 0 && table_[guard].held_mode == store_.get_lock(lock).state.mode) {
+    store_.get_annotation(lock).guard = guard;
+    store_.get_annotation(lock).flags |= kHasGuard;
+    store_.move_to_front(lock);
+    ++finished_count_;
+    return;
+  }
+  if (is_needed) {
+    send_request(placement);
+    // It must finish before the later placements, which may rely on it.
+    sent_placements_.push_front(sent_placements_.back());
+    sent_placements_.pop_back();
+  } else {
+    ++finished_count_;
+  }
+  if (guard != 0) {
+    release_guard(placement.guard, /*invalidate_value=*/false, 0);
+  }
+}
+
+}  // namespace interlock

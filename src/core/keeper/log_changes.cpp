@@ -1,0 +1,195 @@
+// Applies the changes of a lock's holder or adopter to the log.
+#include "keeper/keeper_tables.hpp"
+
+namespace interlock {
+namespace {
+
+class ChangeApplier {
+ public:
+  ChangeApplier(KeeperTables& tables, MemberId sender, const LockChangeRequest& request)
+      : tables_(tables), sender_(sender), request_(request) {}
+
+  RequestEffects apply_request() {
+    tables_.visited_count += request_.changes.size();
+    const bool is_empty = request_.changes.empty() && !request_.group;
+    if (!is_empty && request_.number > store_.get_request_number(sender_)) {
+      effects_.reply.outcome = check_request();
+      if (effects_.reply.outcome == KeeperOutcome::ok) {
+        apply_group();
+        std::ranges::for_each(request_.changes, std::bind_front(&ChangeApplier::apply_change, this));
+        store_.set_request_number(sender_, request_.number);
+      }
+    } else if (!has_taken_effect()) {
+      effects_.reply.outcome = KeeperOutcome::keeper_changed;
+    }
+    std::ranges::for_each(request_.changes, std::bind_front(&ChangeApplier::record_orphan, this));
+    return std::move(effects_);
+  }
+
+ private:
+  bool is_prepare() const { return request_.group && !request_.group->global_id.empty(); }
+
+  // Returns 0 unless the sender holds the lock.
+  PoolIndex find_held_lock(StoredId id) const {
+    const PoolIndex lock = store_.find_lock(id);
+    if (lock == 0) {
+      return 0;
+    }
+    const StoredLockState state = store_.get_lock(lock).state;
+    return state.holder == sender_ && !state.is_orphan ? lock : 0;
+  }
+
+  bool has_claim(const LockChange& change) const {
+    const Claim* const claim = tables_.custody.find_claim(change.id);
+    return claim != nullptr && claim->adopter == LockReference{sender_, change.lock};
+  }
+
+  // An earlier keeper has decided the request. While its sender awaits the outcome, it holds the
+  // locks, so nobody has changed them since.
+  bool has_taken_effect() const {
+    if (is_prepare()) {
+      const PoolIndex group = store_.find_prepared_group(request_.group->global_id);
+      return group != 0 && store_.get_group(group).id == request_.group->id;
+    }
+    return std::ranges::all_of(request_.changes, [this](const LockChange& change) {
+      return (change.type != LockChangeType::raise && change.type != LockChangeType::adopt) ||
+             find_held_lock(change.id) != 0;
+    });
+  }
+
+  KeeperOutcome check_request() const {
+    const PoolIndex group = request_.group ? store_.find_group(request_.group->id) : 0;
+    if (is_prepare() && store_.find_prepared_group(request_.group->global_id) != 0) {
+      return KeeperOutcome::conflict;
+    }
+    std::size_t new_lock_count = 0;
+    std::size_t text_size = 0;
+    for (const LockChange& change : request_.changes) {
+      if (change.type == LockChangeType::adopt && !has_claim(change)) {
+        return KeeperOutcome::keeper_changed;
+      }
+      if (change.type != LockChangeType::raise) {
+        continue;
+      }
+      const PoolIndex lock = store_.find_lock(change.id);
+      if (lock == 0 && request_.group) {
+        ++new_lock_count;
+        text_size += change.name.size();
+      } else if (find_held_lock(change.id) == 0) {
+        return KeeperOutcome::log_full;  // The request that should have created it was refused.
+      } else if (is_prepare() && !store_.get_group(store_.get_lock(lock).group).global_id.empty()) {
+        return KeeperOutcome::conflict;
+      }
+    }
+    return request_.group ? check_capacity(group, new_lock_count, text_size) : KeeperOutcome::ok;
+  }
+
+  KeeperOutcome check_capacity(PoolIndex group, std::size_t lock_count,
+                               std::size_t text_size) const {
+    if (group != 0 && !store_.get_group(group).global_id.empty() &&
+        store_.get_lock_count(group) + lock_count > kMaxPreparedLockCount) {
+      return KeeperOutcome::log_full;
+    }
+    const Status status = store_.check_capacity(
+        lock_count, group == 0 ? 1 : 0,
+        text_size + request_.group->label.size() + request_.group->global_id.size());
+    if (status.is_ok()) {
+      return KeeperOutcome::ok;
+    }
+    return status.get_code() == StatusCode::retryable ? KeeperOutcome::log_full
+                                                      : KeeperOutcome::log_failed;
+  }
+
+  void apply_group() {
+    if (!request_.group) {
+      return;
+    }
+    const GroupDescription& description = *request_.group;
+    group_ = store_.find_group(description.id);
+    const StoredGroup stored = group_ != 0 ? store_.get_group(group_) : StoredGroup();
+    const auto needs_group = [this](const LockChange& change) {
+      return change.type == LockChangeType::raise &&
+             (is_prepare() || store_.find_lock(change.id) == 0);
+    };
+    if (group_ != 0 ? is_prepare() || stored.label != description.label
+                    : std::ranges::any_of(request_.changes, needs_group)) {
+      const std::string global_id(is_prepare() ? description.global_id : stored.global_id);
+      group_ =
+          store_.put_group({description.id, description.transaction, description.label, global_id});
+    }
+  }
+
+  void apply_change(const LockChange& change) {
+    if (change.type == LockChangeType::adopt) {
+      return adopt_lock(change);
+    }
+    const PoolIndex lock = find_held_lock(change.id);
+    if (change.type == LockChangeType::withdraw) {
+      if (has_claim(change) && lock == 0) {
+        tables_.custody.erase_claim(change.id);
+      }
+    } else if (lock != 0) {
+      change_held_lock(lock, change);
+    } else if (change.type == LockChangeType::raise) {
+      store_.create_lock({change.id, change.name, group_, {.holder = sender_, .mode = change.mode}});
+    }
+  }
+
+  void change_held_lock(PoolIndex lock, const LockChange& change) {
+    StoredLockState state = store_.get_lock(lock).state;
+    if (change.type == LockChangeType::raise || change.type == LockChangeType::lower) {
+      state.mode = change.mode;
+    } else {
+      tables_.custody.erase_claim(change.id);
+      state.is_unconfirmed = false;
+      state.is_orphan = change.type == LockChangeType::orphan;
+    }
+    if (change.type == LockChangeType::release) {
+      return store_.erase_lock(lock);
+    }
+    store_.set_state(lock, state);
+    if (is_prepare() && store_.get_lock(lock).group != group_) {
+      store_.set_group(lock, group_);
+    }
+  }
+
+  // A claimed lock exists, since nothing else can take it.
+  void adopt_lock(const LockChange& change) {
+    const PoolIndex lock = store_.find_lock(change.id);
+    effects_.end_guard(tables_, lock, can_write_value(change.mode));
+    store_.set_state(lock, {.holder = sender_,
+                            .predecessor = tables_.custody.find_claim(change.id)->predecessor,
+                            .mode = change.mode,
+                            .is_unconfirmed = true});
+  }
+
+  // Also for a repeated request, since the reply lets the sender release its lock.
+  void record_orphan(const LockChange& change) {
+    const PoolIndex lock = change.type == LockChangeType::orphan ? store_.find_lock(change.id) : 0;
+    if (lock == 0) {
+      return;
+    }
+    if (const StoredLockState state = store_.get_lock(lock).state;
+        state.is_orphan && state.holder == sender_) {
+      store_.get_annotation(lock).flags |= kIsOrphanedHere;
+    }
+    effects_.new_orphans.emplace_back(
+        change.id, Adoption{AdoptionKind::guard, {sender_, change.lock}, change.handle});
+  }
+
+  KeeperTables& tables_;
+  LockStore& store_ = tables_.store;
+  const MemberId sender_;
+  const LockChangeRequest& request_;
+  PoolIndex group_ = 0;
+  RequestEffects effects_;
+};
+
+}  // namespace
+
+RequestEffects apply_changes(KeeperTables& tables, MemberId sender,
+                             const LockChangeRequest& request) {
+  return ChangeApplier(tables, sender, request).apply_request();
+}
+
+}  // namespace interlock

@@ -1,0 +1,101 @@
+#include "recovery/adopter.hpp"
+
+#include "base/status_macros.hpp"
+
+namespace interlock {
+
+Result<LockId> Adopter::request_adoption(const LockRequest& request) {
+  if (!request.options.adopt_orphan && context_.view.departures.empty()) {
+    return requester_.request_lock(request);
+  }
+  INTERLOCK_RETURN_IF_ERROR(requester_.validate_request(request));
+  LockRequest adoption = request;
+  adoption.options.fail_if_retained = request.options.adopt_orphan;
+  const PoolIndex lock = requester_.create_unsent_adoption(adoption);
+  table_.get_request(lock).is_persistent_without_claim = request.options.persistent;
+  requester_.get_completer().count_request(lock);
+  const LockId id = table_.get_lock_id(lock);
+  if (is_by_handler(lock)) {
+    have_handler_requests_ended(handler_request_count_++);
+    handler_requests_.push_back(id);
+    send_claim(id);  // It may need the recoveries that the handler completes next.
+  } else {
+    tasks_.schedule_task([this, id] { send_claim(id); });
+  }
+  return id;
+}
+
+bool Adopter::have_handler_requests_ended(std::uint64_t count) {
+  while (!handler_requests_.empty() && find_pending_lock(handler_requests_.front()) == 0) {
+    handler_requests_.pop_front();
+  }
+  return handler_request_count_ - handler_requests_.size() >= count;
+}
+
+PoolIndex Adopter::find_pending_lock(LockId id) const {
+  const PoolIndex lock = table_.find_lock(id);
+  return lock != 0 && !table_[lock].held_mode ? lock : 0;
+}
+
+void Adopter::send_claim(LockId id) {
+  const PoolIndex lock = find_pending_lock(id);
+  if (lock == 0) {
+    return;
+  }
+  const TransactionTable& transactions = table_.get_transactions();
+  ClaimRequest request{.lock = id,
+                       .name = std::string(table_[lock].name.get_view()),
+                       .mode = table_.get_request(lock).request.mode,
+                       .transaction = transactions.get_transaction_id(lock),
+                       .is_by_handler = is_by_handler(lock)};
+  if (const PoolIndex transaction = table_[lock].transaction; transaction != 0) {
+    request.handle = transactions.get_handle(transaction);
+    request.global_id = transactions[transaction].global_id;
+    request.is_joined = transactions[transaction].is_joined;
+  }
+  if (request.is_by_handler) {
+    request.recoveries = running_recoveries_;
+    request.listed_member = last_listed_member_;
+  }
+  publisher_.get_keeper_link().send_request(
+      std::move(request), [this, id](const KeeperReply& reply) { handle_reply(id, reply); });
+}
+
+void Adopter::handle_reply(LockId id, const KeeperReply& reply) {
+  const PoolIndex lock = find_pending_lock(id);
+  if (lock == 0) {
+    if (reply.claim) {
+      publisher_.withdraw_claim(id, reply.claim->id);
+    }
+  } else if (reply.outcome == KeeperOutcome::undecided ||
+             reply.outcome == KeeperOutcome::keeper_changed) {
+    tasks_.schedule_retry([this, id] { send_claim(id); });
+  } else if (reply.outcome != KeeperOutcome::ok) {
+    requester_.get_completer().fail_request(lock, get_status_code(reply.outcome));
+  } else {
+    if (reply.claim) {
+      publisher_.record_claim(lock, *reply.claim);
+    }
+    send_acquire(lock, reply.claim.has_value());
+  }
+}
+
+void Adopter::send_acquire(PoolIndex lock, bool has_claim) {
+  RequestRecord& record = table_.get_request(lock);
+  record.request.flags &= ~kPersistent;
+  record.request.flags |= has_claim || record.is_persistent_without_claim ? kPersistent : 0;
+  requester_.get_link().send_acquire(lock, requester_.get_link().find_route(lock));
+}
+
+// A handler's adoption then takes over no persistent lock.
+void Adopter::repeat_refused_adoptions() {
+  for (const LockId id : std::exchange(publisher_.get_refused_adopters(), {})) {
+    if (const PoolIndex lock = find_pending_lock(id); lock != 0 && is_by_handler(lock)) {
+      send_acquire(lock, /*has_claim=*/false);
+    } else {
+      tasks_.schedule_retry([this, id] { send_claim(id); });
+    }
+  }
+}
+
+}  // namespace interlock

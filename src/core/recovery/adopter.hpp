@@ -1,0 +1,51 @@
+// The requests that take over an orphan or a retained lock, until they go to the master.
+#pragma once
+
+#include "recovery/deferred_tasks.hpp"
+
+namespace interlock {
+
+// An adoption first gets a claim from the keeper, and then a grant from the master. The
+// RequestCompleter then commits it in the log, and delivers the grant.
+class Adopter {
+ public:
+  Adopter(NodeContext& context, Requester& requester, DeferredTasks& tasks)
+      : context_(context), requester_(requester), tasks_(tasks) {}
+
+  // Takes a request with is_adoption or RequestOptions::adopt_orphan.
+  Result<LockId> request_adoption(const LockRequest& request);
+
+  // The members for which this node's recovery handler may be writing.
+  std::vector<MemberId>& get_running_recoveries() { return running_recoveries_; }
+  // The recovery handler lists the retained locks of `departed`.
+  void record_listing(MemberId departed) { last_listed_member_ = departed; }
+  // Counts the handler's adoptions.
+  std::uint64_t get_handler_request_count() const { return handler_request_count_; }
+  // Whether the first `count` of those have had their outcome.
+  bool have_handler_requests_ended(std::uint64_t count);
+
+  bool has_refused_adopters() const { return !publisher_.get_refused_adopters().empty(); }
+  void repeat_refused_adoptions();
+
+ private:
+  // Returns 0 unless the lock still awaits its first grant.
+  PoolIndex find_pending_lock(LockId id) const;
+  bool is_by_handler(PoolIndex lock) const {
+    return !table_.get_request(lock).request.has_flag(kFailIfRetained);
+  }
+  void send_claim(LockId id);
+  void handle_reply(LockId id, const KeeperReply& reply);
+  void send_acquire(PoolIndex lock, bool has_claim);
+
+  NodeContext& context_;
+  Requester& requester_;
+  DeferredTasks& tasks_;
+  LockTable& table_ = requester_.get_table();
+  PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
+  std::vector<MemberId> running_recoveries_;
+  MemberId last_listed_member_ = MemberId::none;
+  std::uint64_t handler_request_count_ = 0;
+  std::deque<LockId> handler_requests_;  // The latest ones, from the oldest that may be pending.
+};
+
+}  // namespace interlock

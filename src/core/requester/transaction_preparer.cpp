@@ -1,0 +1,136 @@
+#include "requester/transaction_preparer.hpp"
+
+#include "base/status_macros.hpp"
+#include "requester/errors.hpp"
+
+namespace interlock {
+
+Result<PoolIndex> TransactionPreparer::find_unprepared_transaction(
+    TransactionHandle handle, std::string_view global_id) const {
+  const PoolIndex transaction = transactions_.find_transaction(handle);
+  if (transaction == 0 || transactions_[transaction].is_ending) {
+    return make_unknown_transaction_error();
+  }
+  INTERLOCK_RETURN_IF_ERROR(validate_global_id(global_id));
+  if (!transactions_[transaction].global_id.empty()) {
+    return make_argument_error("the transaction is already prepared");
+  }
+  return transaction;
+}
+
+Status TransactionPreparer::bind_global_id(TransactionHandle handle, std::string_view global_id) {
+  const Result<PoolIndex> transaction = find_unprepared_transaction(handle, global_id);
+  if (transaction.is_ok()) {
+    transactions_[*transaction].global_id = global_id;
+  }
+  return transaction.get_status();
+}
+
+Result<std::vector<LockId>> TransactionPreparer::list_held_locks(PoolIndex transaction) {
+  const TransactionRecord& record = transactions_[transaction];
+  if (record.lock_count > kMaxPreparedLockCount) {
+    return make_argument_error("a prepared transaction has at most {} locks, not {}",
+                               kMaxPreparedLockCount, record.lock_count);
+  }
+  if (record.request_count != 0) {
+    return make_argument_error("the transaction has a pending request");
+  }
+  std::vector<PoolIndex> granted_locks;
+  record.granted_locks.visit_all(table_.get_locks(),
+                                 [&](PoolIndex lock) { granted_locks.push_back(lock); });
+  std::vector<LockId> locks;
+  for (const PoolIndex lock : granted_locks) {
+    requester_.get_grants().collect_upgrade(lock);
+    const std::optional<Mode> mode = table_.find_application_mode(lock);
+    if (mode && table_[lock].has_deferred_down_conversion) {
+      return make_pending_request_error(table_.get_lock_id(lock));
+    }
+    if (mode > Mode::NL) {
+      locks.push_back(table_.get_lock_id(lock));
+    }
+  }
+  if (locks.empty()) {
+    return make_argument_error("the transaction holds no lock above NL");
+  }
+  return locks;
+}
+
+Status TransactionPreparer::prepare_transaction(TransactionHandle handle,
+                                                std::string_view global_id, EventTarget target) {
+  const Result<PoolIndex> transaction = find_unprepared_transaction(handle, global_id);
+  INTERLOCK_RETURN_IF_ERROR(transaction.get_status());
+  Result<std::vector<LockId>> locks = list_held_locks(*transaction);
+  INTERLOCK_RETURN_IF_ERROR(locks.get_status());
+  transactions_[*transaction].global_id = global_id;
+  Preparation& preparation = preparations_[handle];
+  preparation.locks = std::move(*locks);
+  preparation.acknowledgement =
+      requester_.get_acknowledgements().create_record({.acknowledge = true}, target, LockId::none);
+  for (const LockId id : preparation.locks) {
+    const LockIndex lock = table_.find_lock(id);
+    if (table_[lock].is_persistent) {
+      continue;
+    }
+    const Status status = requester_.request_conversion(
+        id, table_[lock].held_mode.value_or(Mode::NL), {.persistent = true}, {});
+    INTERLOCK_CHECK(status.is_ok(), "a held lock refused its own mode: {}", status.get_message());
+    table_.get_request(lock).purpose = RequestPurpose::preparation;
+    preparation.converted_locks.push_back(id);
+  }
+  preparation.pending_conversion_count = preparation.converted_locks.size();
+  if (preparation.pending_conversion_count == 0) {
+    publish_locks(handle);
+  }
+  return {};
+}
+
+void TransactionPreparer::handle_finished_conversions() {
+  for (const auto& [handle, status] : std::exchange(finished_conversions_, {})) {
+    Preparation& preparation = preparations_.at(handle);
+    preparation.status = status != StatusCode::ok ? status : preparation.status;
+    if (--preparation.pending_conversion_count == 0) {
+      publish_locks(handle);
+    }
+  }
+}
+
+void TransactionPreparer::publish_locks(TransactionHandle handle) {
+  const Preparation& preparation = preparations_.at(handle);
+  if (preparation.status != StatusCode::ok) {
+    return finish_preparation(handle, preparation.status);
+  }
+  const PoolIndex transaction = transactions_.find_transaction(handle);
+  std::vector<PoolIndex> locks;
+  for (const LockId id : preparation.locks) {
+    const PoolIndex lock = table_.find_lock(id);
+    if (lock == 0 || transaction == 0 || table_[lock].transaction != transaction ||
+        !table_[lock].is_persistent || table_[lock].held_mode == Mode::NL) {
+      return finish_preparation(handle, StatusCode::cancelled);
+    }
+    locks.push_back(lock);
+  }
+  requester_.get_link().get_publisher().publish_prepare(
+      transaction, locks, [this, handle](const KeeperReply& reply) {
+        finish_preparation(
+            handle, get_status_code(reply.outcome),
+            reply.outcome == KeeperOutcome::log_full ? RetryCause::limit : RetryCause::none);
+      });
+}
+
+void TransactionPreparer::finish_preparation(TransactionHandle handle, StatusCode status,
+                                             RetryCause cause) {
+  const Preparation preparation = std::move(preparations_.extract(handle).mapped());
+  Acknowledgements& acknowledgements = requester_.get_acknowledgements();
+  if (status != StatusCode::ok) {
+    if (const PoolIndex transaction = transactions_.find_transaction(handle)) {
+      transactions_[transaction].global_id.clear();
+    }
+    for (const LockId id : preparation.converted_locks) {
+      static_cast<void>(requester_.remove_persistence(id));  // The lock may have ended.
+    }
+    acknowledgements.fail_record(preparation.acknowledgement, status, cause);
+  }
+  acknowledgements.finish_part(preparation.acknowledgement);
+}
+
+}  // namespace interlock
