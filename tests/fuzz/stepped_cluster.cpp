@@ -38,7 +38,9 @@ void SteppedCluster::collect_output(NodeId node) {
       }
     } else if (!engine.get_log_requests().empty()) {
       for (const LogRequest& request : std::exchange(engine.get_log_requests(), {})) {
-        engine.receive_log_reply(disk_.is_fenced(get_member(node)) ? LogReply{request.id, LogOutcome::fenced} : log_device_.execute_request(request));
+        engine.receive_log_reply(disk_.is_fenced(get_member(node))
+                                     ? LogReply{request.id, LogOutcome::fenced}
+                                     : log_device_.execute_request(request));
       }
     } else if (engine.get_next_deadline() <= now_) {
       engine.run_timers();

@@ -10,8 +10,8 @@
 
 namespace interlock::simulator {
 
-// The seeds from this one on also draw the timing settings and a join timeout, delay announcements and
-// kill recovery handlers, which use only public answers.
+// The seeds from this one on also draw the timing settings and a join timeout, delay announcements
+// and kill recovery handlers, which use only public answers.
 inline constexpr std::uint64_t kFirstExtendedSeed = 1'000'000'000;
 
 struct SeedResult {

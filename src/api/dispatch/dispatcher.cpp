@@ -72,7 +72,6 @@ void prefetch_next_request(const Engine& engine, ClientState& client) {
                           session->submissions.peek_payload(session->next_operation));
 }
 
-
 }  // namespace
 
 // The scheduling state of one client.

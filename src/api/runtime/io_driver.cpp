@@ -120,7 +120,8 @@ void IoDriver::send_log_requests() {
 // Only the keeper needs it.
 void IoDriver::open_log_device() {
   if (!log_device_) {
-    log_device_ = storage_->open_device(shared_storage::Area::log, engine_.get_membership().get_self());
+    log_device_ =
+        storage_->open_device(shared_storage::Area::log, engine_.get_membership().get_self());
   }
 }
 
@@ -129,7 +130,8 @@ void IoDriver::post_agent_result(AgentResult result) {
 }
 
 void IoDriver::open_data_device() {
-  data_device_ = storage_->open_device(shared_storage::Area::data, engine_.get_membership().get_self());
+  data_device_ =
+      storage_->open_device(shared_storage::Area::data, engine_.get_membership().get_self());
 }
 
 bool IoDriver::is_device_stalled() const {

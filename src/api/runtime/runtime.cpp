@@ -22,7 +22,6 @@ namespace {
 
 constexpr Duration kTaskSpinTime = std::chrono::milliseconds(1);
 
-
 // What a node has learnt from the disk. Its state file may be lost or reverted with the image.
 struct SeenDiskState {
   disk::ImagePosition position;

@@ -16,9 +16,7 @@ struct Coverage {
   std::uint32_t departure_epoch = 0;  // Also each incarnation that had departed by this epoch.
 
   // For a resource on which the master's own locks have no witness.
-  Coverage copy_without_master() const {
-    return {MemberId::none, departure_epoch};
-  }
+  Coverage copy_without_master() const { return {MemberId::none, departure_epoch}; }
 };
 
 // An incarnation has reported once it has finished a restoration in the epoch of the latest change

@@ -76,7 +76,8 @@ class Engine {
   // Makes the transaction's held locks above NL persistent in one record of the log. Ends with the
   // event `released`: `conflict` if `global_id` is in use, and RetryCause::limit if the log is
   // full. After another `retryable`, the transaction may still become prepared.
-  Status prepare_transaction(TransactionHandle transaction, std::string_view global_id, EventTarget target);
+  Status prepare_transaction(TransactionHandle transaction, std::string_view global_id,
+                             EventTarget target);
   // The transaction's adoptions then take only locks of the prepared transaction `global_id`, and
   // its persistent locks end in one record of the log.
   Status bind_global_id(TransactionHandle transaction, std::string_view global_id);
@@ -212,7 +213,6 @@ class Engine {
 
  private:
   class Components;
-
 
   std::unique_ptr<Components> components_;
 };

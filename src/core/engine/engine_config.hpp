@@ -13,7 +13,6 @@
 
 namespace interlock {
 
-
 struct EngineConfig {
   MembershipConfig membership;
   RequesterLimits limits;

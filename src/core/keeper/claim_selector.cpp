@@ -210,7 +210,8 @@ class ClaimSelector {
     }
     // Otherwise the handler's failure would leave two incompatible orphans.
     if (const Mode mode = store_.get_lock(selected_lock_).state.mode;
-        mode != request_.mode && conflicting_count > (are_compatible(mode, request_.mode) ? 0 : 1)) {
+        mode != request_.mode &&
+        conflicting_count > (are_compatible(mode, request_.mode) ? 0 : 1)) {
       selected_lock_ = 0;
       return KeeperOutcome::ok;
     }

@@ -151,7 +151,8 @@ void GuardPlacer::send_request(Placement placement) {
 // A stall fails the request. An adoption may also have changed the lock meanwhile.
 void GuardPlacer::finish_placement(const Placement& placement) {
   const PoolIndex lock = placement.guard != LockId::none ? store_.find_lock(placement.id) : 0;
-  const PoolIndex guard = placement.guard != LockId::none ? PoolIndex{table_.find_lock(placement.guard)} : 0;
+  const PoolIndex guard =
+      placement.guard != LockId::none ? PoolIndex{table_.find_lock(placement.guard)} : 0;
   const bool is_needed = lock != 0 && needs_guard(lock);
   if (lock != 0) {
     store_.get_annotation(lock).flags &= ~kHasPendingGuard;

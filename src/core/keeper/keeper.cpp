@@ -32,12 +32,13 @@ void check_change_request(const LockChangeRequest& request) {
     const bool is_adoption = change.type == LockChangeType::adopt;
     require_valid_request(change.type <= LockChangeType::confirm, "an unknown type of change");
     require_valid_request(!is_raise || validate_name(change.name).is_ok(), "an invalid name");
-    require_valid_request(
-        change.mode != Mode::NL || !(is_raise || is_adoption || change.type == LockChangeType::lower),
-        "a lock in NL");
+    require_valid_request(change.mode != Mode::NL ||
+                              !(is_raise || is_adoption || change.type == LockChangeType::lower),
+                          "a lock in NL");
     // Otherwise one change could invalidate the keeper's check of another.
-    require_valid_request(request.group ? is_raise : !(is_raise || is_adoption) || request.changes.size() == 1,
-                          "changes that cannot be combined");
+    require_valid_request(
+        request.group ? is_raise : !(is_raise || is_adoption) || request.changes.size() == 1,
+        "changes that cannot be combined");
   }
 }
 
@@ -163,7 +164,8 @@ void Keeper::run_timers() {
 
 void Keeper::decide_requests() {
   KeeperTables& tables = tables_.value();
-  const std::uint64_t visited_limit = tables.visited_count + context_.slice_size * kVisitsPerRequest;
+  const std::uint64_t visited_limit =
+      tables.visited_count + context_.slice_size * kVisitsPerRequest;
   for (; tables.visited_count < visited_limit && can_decide_request(); requests_.pop_front()) {
     const auto& [sender, request] = requests_.front();
     tables.visited_count += kVisitsPerRequest;
@@ -234,7 +236,8 @@ LockDescription Keeper::describe_lock(PoolIndex lock) const {
   }
   description.original_transaction = publisher.get_original_transaction(lock);
   description.is_orphan = publisher.is_orphan(lock);
-  if (const PoolIndex stored = tables_ && description.is_orphan ? tables_->store.find_lock(publication.id) : 0) {
+  if (const PoolIndex stored =
+          tables_ && description.is_orphan ? tables_->store.find_lock(publication.id) : 0) {
     const StoredGroup group = tables_->store.get_group(tables_->store.get_lock(stored).group);
     description.original_transaction = description.transaction = group.transaction;
     description.label = group.label;

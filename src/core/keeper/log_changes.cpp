@@ -16,7 +16,8 @@ class ChangeApplier {
       effects_.reply.outcome = check_request();
       if (effects_.reply.outcome == KeeperOutcome::ok) {
         apply_group();
-        std::ranges::for_each(request_.changes, std::bind_front(&ChangeApplier::apply_change, this));
+        std::ranges::for_each(request_.changes,
+                              std::bind_front(&ChangeApplier::apply_change, this));
         store_.set_request_number(sender_, request_.number);
       }
     } else if (!has_taken_effect()) {
@@ -131,7 +132,8 @@ class ChangeApplier {
     } else if (lock != 0) {
       change_held_lock(lock, change);
     } else if (change.type == LockChangeType::raise) {
-      store_.create_lock({change.id, change.name, group_, {.holder = sender_, .mode = change.mode}});
+      store_.create_lock(
+          {change.id, change.name, group_, {.holder = sender_, .mode = change.mode}});
     }
   }
 

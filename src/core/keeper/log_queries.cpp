@@ -178,7 +178,8 @@ class QueryAnswerer {
   KeeperOutcome release_retained_locks() {
     std::vector<PoolIndex> locks;
     for (const Mode mode : kAllModes) {
-      store_.visit_name(query_.name, mode, [&](PoolIndex lock) { return locks.push_back(lock), true; });
+      store_.visit_name(query_.name, mode,
+                        [&](PoolIndex lock) { return locks.push_back(lock), true; });
     }
     tables_.visited_count += locks.size();
     std::vector<PoolIndex> released_locks;

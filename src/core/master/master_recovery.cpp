@@ -206,7 +206,8 @@ bool Master::recall_for_adoption(PoolIndex resource_index, const AcquireMessage&
   const bool is_new_writer = can_write_value(message.request.mode) &&
                              (LockQueues::get_held_modes(resource.queues) & kWriterModes) == 0;
   const ModeMask modes = is_new_writer ? kAllModesMask : get_conflict_mask(message.request.mode);
-  if (message.adoption.value_or(Adoption()).kind == AdoptionKind::guard || !queues_.has_revocable_lock(resource.queues, modes)) {
+  if (message.adoption.value_or(Adoption()).kind == AdoptionKind::guard ||
+      !queues_.has_revocable_lock(resource.queues, modes)) {
     return false;
   }
   recall_locks(resource, modes);
@@ -267,7 +268,8 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
     const bool has_replaced_lock = is_guard && end_replaced_lock(lock, adoption, request.mode);
     queues_.visit_holders(resource.queues, kWriterModes,
                           [this](PoolIndex holder) { invalidate_departed_write(holder); });
-    if (can_write_value(request.mode) && !has_replaced_lock) { values_.clear(resource.value);
+    if (can_write_value(request.mode) && !has_replaced_lock) {
+      values_.clear(resource.value);
     }
     queues_.force_held_mode(resource.queues, lock, request.mode);
     queues_.grant_request(resource.queues, lock, request);

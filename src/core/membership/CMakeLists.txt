@@ -1,6 +1,6 @@
 interlock_add_component(membership
   SOURCES connected_group.cpp demotion_policy.cpp departure_fencer.cpp event_text.cpp
-          eviction_policy.cpp heartbeat_monitor.cpp join_policy.cpp membership.cpp
+          eviction_policy.cpp heartbeat_monitor.cpp join_policy.cpp lifecycle.cpp membership.cpp
           membership_record.cpp node_history.cpp record_changes.cpp record_migration.cpp
           record_replica.cpp response_monitor.cpp
           host_fence.cpp host_fencer.cpp unfence_policy.cpp

@@ -55,11 +55,16 @@ std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId 
   std::vector<MemberId> evicted_members;
   for (Entry& entry : entries_) {
     const MemberId member = entry.departure.member;
-    if (get_node(member) != get_node(target) || member > target || entry.fence_time != kNever) { continue; }
-    if (!entry.storage_fence.is_durable) {
-      entry.storage_fence = {true, now + (entry.departure.is_graceful ? Duration() : get_lease_wait(entry.departure))};
+    if (get_node(member) != get_node(target) || member > target || entry.fence_time != kNever) {
+      continue;
     }
-    if (entry.awaits_agent) { continue; }
+    if (!entry.storage_fence.is_durable) {
+      entry.storage_fence = {
+          true, now + (entry.departure.is_graceful ? Duration() : get_lease_wait(entry.departure))};
+    }
+    if (entry.awaits_agent) {
+      continue;
+    }
     entry.fence_time = now;
     entry.expiry_time = now;
     if (!entry.departure.is_graceful) {
@@ -112,7 +117,8 @@ MonotonicTime DepartureFencer::get_expiry_time(MemberId member) const {
 StorageFence DepartureFencer::get_storage_fence(MemberId member) const {
   for (const Entry& entry : entries_) {
     if (entry.departure.member == member) {
-      return {entry.storage_fence.is_durable, std::min(entry.storage_fence.lease_expiry, entry.expiry_time)};
+      return {entry.storage_fence.is_durable,
+              std::min(entry.storage_fence.lease_expiry, entry.expiry_time)};
     }
   }
   return {};

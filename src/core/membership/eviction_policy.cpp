@@ -45,9 +45,8 @@ class EvictionDecider {
     if (std::popcount(nodes_) == 2 && established_nodes_ == nodes_ && winners != nodes_) {
       return plan_two_member_partition(winners);
     }
-    return (winners & own_bit_) != 0
-               ? plan_victims(nodes_ & ~winners, EvictionCause::partition)
-               : EvictionPlan{};
+    return (winners & own_bit_) != 0 ? plan_victims(nodes_ & ~winners, EvictionCause::partition)
+                                     : EvictionPlan{};
   }
 
  private:
@@ -96,7 +95,7 @@ class EvictionDecider {
     const NodeMask group = own_bit_ | input_.peers.get_nodes_active_since_refusal(
                                           node, nodes_ & ~input_.own_slot.refusing_nodes);
     const NodeMask refused_nodes = refused_nodes_[node] & established_nodes_ & group;
-    return 2 * std::popcount(refused_nodes) > std::popcount(voters) ;
+    return 2 * std::popcount(refused_nodes) > std::popcount(voters);
   }
 
   // Whether `node`, which has had no lease for `duration`, is within kSharedOutageTimeout.

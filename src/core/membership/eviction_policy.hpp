@@ -16,7 +16,7 @@ struct EvictionInput {
   const HeartbeatSlot& own_slot;  // As this node would write it at `now`.
   const HeartbeatMonitor& heartbeats;
   const PeerMonitor& peers;
-  Duration renewal_latency;             // Of this node.
+  Duration renewal_latency;  // Of this node.
 };
 
 struct EvictionPlan {

@@ -144,9 +144,6 @@ JoinDecision JoinPolicy::decide_version_change(MonotonicTime now,
   return {};
 }
 
-
-
-
 // Delayed writes of a dead process also advance the slot, but they do not keep arriving.
 bool JoinPolicy::is_running(NodeId node) const {
   return heartbeats_.get_running_duration(node) >= timing_.suspicion_timeout;

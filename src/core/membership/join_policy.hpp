@@ -46,7 +46,7 @@ class JoinPolicy {
   // The sum of the finite waits that decide_join() has imposed, each kind once. A timeout of the
   // join must not count them, since the next attempt would start them again.
   Duration get_required_duration() const {
-    return heartbeat_wait_ + rejoin_wait_  + unfence_policy_.get_required_duration();
+    return heartbeat_wait_ + rejoin_wait_ + unfence_policy_.get_required_duration();
   }
   // At most one request for each member, and only after an eviction in a partition.
   std::vector<ProbeRequest> take_probe_requests() { return std::exchange(probe_requests_, {}); }

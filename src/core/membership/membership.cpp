@@ -12,15 +12,8 @@
 namespace interlock {
 namespace {
 
-// The delay between two proposers, and the first poll after a refusal, divide renewal_interval.
+// The delay between two proposers divides renewal_interval.
 constexpr int kProposersPerInterval = 10;
-constexpr int kFirstPollDivisor = 25;
-
-// Returns the first time after `now` at which the wall clock is a multiple of `interval`. Members
-// with synchronized clocks then send together, and one wake-up receives many heartbeats.
-MonotonicTime get_next_aligned_time(MonotonicTime now, WallTime wall_time, Duration interval) {
-  return now + interval - (wall_time.time_since_epoch() % interval + interval) % interval;
-}
 
 }  // namespace
 
@@ -52,24 +45,20 @@ void MembershipAgent::run_timers(MonotonicTime now) {
   observe_time(now);
   last_advance_time_ = now;
   fencer_.acknowledge_expiries(now);
-  if (now >= leave_deadline_) {
+  if (now >= lifecycle_.get_leave_request().deadline) {
     stop(MemberState::left, "the disk did not confirm the leave; the members will evict this node");
     return;
   }
-  if (now >= next_poll_time_) {
+  if (schedule_.take_poll(now, (peers_.get_refusing_nodes() & view_.nodes) != 0)) {
     exchange_disk_heartbeats(now);
     // A refusal counts only at the members that this node still reaches.
     outbox_.broadcast(view_.nodes & ~peers_.get_refusing_nodes() & ~get_node_bit(config_.node),
                       PeerHeartbeatMessage{view_.epoch});
-    poll_interval_ *= 2;
-    const bool continues = (peers_.get_refusing_nodes() & view_.nodes) != 0 &&
-                           poll_interval_ < config_.timing.renewal_interval;
-    next_poll_time_ = continues ? now + poll_interval_ : kNever;
   }
-  if (now >= next_peer_heartbeat_time_) {
+  if (schedule_.take_peer_heartbeat(now)) {
     send_peer_heartbeats(now);
   }
-  if (now >= next_tick_time_) {
+  if (schedule_.take_tick(now)) {
     run_tick(now);
   }
   responses_.check_peers(now);
@@ -82,10 +71,10 @@ void MembershipAgent::receive_control_reply(MonotonicTime now, const ControlRepl
     return;
   }
   observe_time(now);
-  last_disk_reply_time_ = now;
+  schedule_.record_disk_reply(now);
   const bool has_failed = reply.outcome == ControlOutcome::unavailable;
-  if (has_failed && state_ == MemberState::joining && !reply.bytes.empty()) {
-    state_reason_ = "waiting for the disk service: " + reply.bytes;
+  if (has_failed && get_state() == MemberState::joining && !reply.bytes.empty()) {
+    lifecycle_.set_wait_reason("waiting for the disk service: " + reply.bytes);
   }
   replica_.record_reply(now, reply);
   if (reply.outcome == ControlOutcome::fenced) {
@@ -114,7 +103,7 @@ void MembershipAgent::receive_message(MonotonicTime now, MemberId sender, Messag
     return;
   } else if (type == RecordAnnouncementMessage::kType) {
     receive_announcement(now, payload);
-  } else if (view_.contains(sender) && sender != self_) {
+  } else if (view_.contains(sender) && sender != get_self()) {
     receive_member_message(now, get_node(sender), type, payload);
   }
   record_peer_activity(now, sender);
@@ -148,13 +137,12 @@ void MembershipAgent::receive_member_message(MonotonicTime now, NodeId sender, M
 }
 
 void MembershipAgent::record_connection_refused(MonotonicTime now, MemberId peer) {
-  if (is_stopped() || !view_.contains(peer) || peer == self_) {
+  if (is_stopped() || !view_.contains(peer) || peer == get_self()) {
     return;
   }
   observe_time(now);
   if (peers_.record_refusal(now, get_node(peer))) {
-    poll_interval_ = config_.timing.renewal_interval / kFirstPollDivisor / 2 + Duration(1);
-    next_poll_time_ = now;
+    schedule_.begin_polls(now);
     next_deadline_ = now;
   }
 }
@@ -169,22 +157,17 @@ void MembershipAgent::record_agent_result(MonotonicTime now, const AgentResult& 
 }
 
 void MembershipAgent::leave(MonotonicTime now, bool needs_recovery, bool may_still_write) {
-  if (is_stopped() || state_ == MemberState::leaving) {
+  if (is_stopped() || get_state() == MemberState::leaving) {
     return;
   }
   observe_time(now);
-  state_ = MemberState::leaving;
-  leave_needs_recovery_ = needs_recovery;
-  may_write_after_leave_ = may_still_write;
-  leave_deadline_ = now + config_.timing.get_leave_timeout();
+  if (lifecycle_.get_phase() == LifecyclePhase::waiting) {
+    return stop(MemberState::left, "this node stopped before it joined");
+  }
+  lifecycle_.begin_leave(
+      {needs_recovery, may_still_write, now + config_.timing.get_leave_timeout()});
   run_pending_work(now);
 }
-
-
-
-
-
-
 
 void MembershipAgent::fail(std::string reason) {
   if (!is_stopped()) {
@@ -232,8 +215,6 @@ bool MembershipAgent::are_departures_expired(MonotonicTime now) const {
   return now >= fencer_.get_expiry_time();
 }
 
-
-
 NodeMask MembershipAgent::get_silent_nodes(MonotonicTime now, Duration duration) const {
   return peers_.get_silent_nodes(now, view_.nodes & ~get_node_bit(config_.node), duration);
 }
@@ -268,20 +249,14 @@ void MembershipAgent::observe_time(MonotonicTime now) {
 }
 
 void MembershipAgent::send_peer_heartbeats(MonotonicTime now) {
-  next_peer_heartbeat_time_ =
-      get_next_aligned_time(now, get_wall_time(now), config_.timing.get_peer_heartbeat_interval());
   const NodeMask peer_nodes = view_.nodes & ~get_node_bit(config_.node);
   const NodeMask pinged_nodes = responses_.send_pings(now, peer_nodes);
   outbox_.broadcast(peer_nodes & ~pinged_nodes, PeerHeartbeatMessage{view_.epoch});
-  is_disk_retry_due_ = true;
 }
 
 void MembershipAgent::run_tick(MonotonicTime now) {
-  next_tick_time_ = get_next_aligned_time(now, get_wall_time(now), config_.timing.renewal_interval);
   link_prober_.check_links(now);
-  // A disk that has stopped answering gets requests at the lower rate of the peer heartbeats.
-  if (std::exchange(is_disk_retry_due_, false) ||
-      now - last_disk_reply_time_ < config_.timing.suspicion_timeout) {
+  if (schedule_.take_disk_exchange(now)) {
     exchange_disk_heartbeats(now);
   }
 }
@@ -297,10 +272,10 @@ void MembershipAgent::exchange_disk_heartbeats(MonotonicTime now) {
 }
 
 HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
-  return {.member = self_,
+  return {.member = get_self(),
           .epoch = view_.epoch,
           .sequence = heartbeat_sequence_,
-          .is_established = is_established_,
+          .is_established = lifecycle_.is_established(),
           .contacted_nodes = peers_.get_contacted_nodes(),
           .silent_nodes = get_silent_nodes(now, timing_.suspicion_timeout / 2),
           .timed_out_nodes = get_silent_nodes(now, timing_.suspicion_timeout),
@@ -344,7 +319,9 @@ void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_t
   fencer_.record_read(now, reply);
   join_policy_.record_disk_read(now, send_time);
   if (has_joined()) {
-    is_established_ = is_established_ || has_contacted_older_members();
+    if (!lifecycle_.is_established() && has_contacted_older_members()) {
+      lifecycle_.mark_established();
+    }
     heartbeats_.detect_shared_outage(now, view_.nodes & ~get_node_bit(config_.node), peers_);
     plan_evictions(now);
   }
@@ -354,18 +331,17 @@ bool MembershipAgent::has_contacted_older_members() const {
   bool has_contact = true;
   visit_nodes(view_.nodes, [&](NodeId node) {
     const HeartbeatSlot& slot = heartbeats_.get_slot(node);
-    has_contact &=
-        view_.members[node] >= self_ || ((peers_.get_contacted_nodes() & get_node_bit(node)) != 0 &&
-                                         slot.epoch >= get_incarnation_number(self_) &&
-                                         (slot.contacted_nodes & get_node_bit(config_.node)) != 0);
+    has_contact &= view_.members[node] >= get_self() ||
+                   ((peers_.get_contacted_nodes() & get_node_bit(node)) != 0 &&
+                    slot.epoch >= get_incarnation_number(get_self()) &&
+                    (slot.contacted_nodes & get_node_bit(config_.node)) != 0);
   });
   return has_contact;
 }
 
 void MembershipAgent::plan_evictions(MonotonicTime now) {
-  eviction_plan_ =
-      decide_evictions({now, timing_, view_, make_own_slot(now), heartbeats_, peers_,
-                        lease_.get_renewal_latency()});
+  eviction_plan_ = decide_evictions(
+      {now, timing_, view_, make_own_slot(now), heartbeats_, peers_, lease_.get_renewal_latency()});
   if (eviction_plan_.evictions.empty()) {
     eviction_time_ = kNever;
     return;
@@ -387,14 +363,13 @@ void MembershipAgent::run_pending_work(MonotonicTime now) {
   }
   // An expiry that has come stays due until run_timers() has seen it, since the caller looks at
   // are_departures_expired() only then.
-  next_deadline_ = std::min({next_tick_time_, next_peer_heartbeat_time_, next_poll_time_,
+  next_deadline_ = std::min({schedule_.get_next_deadline(),
                              eviction_time_ > last_advance_time_ ? eviction_time_ : kNever,
                              fencer_.get_next_deadline()});
 }
 
 void MembershipAgent::stop(MemberState state, std::string reason) {
-  state_ = state;
-  state_reason_ = std::move(reason);
+  lifecycle_.stop(state, std::move(reason));
   next_deadline_ = kNever;
   listener_.handle_stop();
 }
@@ -403,11 +378,10 @@ void MembershipAgent::apply_record(MonotonicTime now) {
   const MembershipRecord& record = get_record();
   timing_ = get_highest_timing(config_.timing, record.timing);
   const MemberEntry* entry = record.find_member(config_.node);
-  const bool is_own_entry = entry != nullptr && has_proposed_join_ &&
+  const bool is_own_entry = entry != nullptr && lifecycle_.get_phase() != LifecyclePhase::waiting &&
                             entry->join_token == config_.random_seed &&
-                            (!has_joined() || entry->id == self_);
+                            (!has_joined() || entry->id == get_self());
   if (is_own_entry) {
-    is_provisional_ = entry->is_provisional;
     install_view(now);
   } else if (has_joined()) {
     stop_after_removal();
@@ -433,21 +407,23 @@ void MembershipAgent::install_view(MonotonicTime now) {
                           get_record().get_demoted_nodes(DemotionCause::unresponsive));
   demotion_policy_.install_view(now, previous_view);
   replica_.announce_record(outbox_, view_.nodes);
-  if (!has_joined()) {
-    self_ = view_.members[config_.node];
-    channel_.set_issuer(self_);
-    state_ = state_ == MemberState::joining ? MemberState::member : state_;
-    state_reason_.clear();
-    is_established_ = view_.nodes == get_node_bit(config_.node);
+  const bool is_join = !has_joined();
+  lifecycle_.record_own_entry(view_.members[config_.node],
+                              get_record().find_member(config_.node)->is_provisional);
+  if (is_join) {
+    channel_.set_issuer(get_self());
+    if (view_.nodes == get_node_bit(config_.node)) {
+      lifecycle_.mark_established();
+    }
     heartbeats_.record_own_join();
     exchange_disk_heartbeats(now);
   }
   fencer_.set_departures(now, get_record());
-  host_fencer_.install_record(now, get_record(), self_);
+  host_fencer_.install_record(now, get_record(), get_self());
   claimed_departures_.clear();
   std::erase_if(released_departures_, [&](MemberId member) {
     const auto departure = std::ranges::find(view_.departures, member, &Departure::member);
-    return departure == view_.departures.end() || departure->recoverer != self_;
+    return departure == view_.departures.end() || departure->recoverer != get_self();
   });
   std::erase_if(finished_departures_,
                 [&](MemberId member) { return !view_.has_departure(member); });
@@ -467,47 +443,41 @@ void MembershipAgent::install_view(MonotonicTime now) {
   }
 }
 
-
 void MembershipAgent::stop_after_removal() {
-  if (state_ == MemberState::leaving) {
+  if (get_state() == MemberState::leaving) {
     replica_.announce_record(outbox_, view_.nodes & get_record().get_member_nodes());
     stop(MemberState::left, "this node left the cluster");
     return;
   }
   const std::vector<MembershipEvent>& events = get_record().events;
   const auto event = std::find_if(events.begin(), events.end(), [&](auto& entry) {
-    return entry.member == self_ && entry.type == MembershipEventType::evicted;
+    return entry.member == get_self() && entry.type == MembershipEventType::evicted;
   });
   stop(MemberState::fenced,
        event != get_record().events.end()
            ? describe_membership_event(*event)
            : fmt::format("node {} (incarnation {}) was evicted; `interlock events` shows the cause",
-                         config_.node, get_incarnation_number(self_)));
+                         config_.node, get_incarnation_number(get_self())));
 }
 
 void MembershipAgent::propose_change(MonotonicTime now) {
-  if (state_ == MemberState::leaving && !has_proposed_join_) {
-    stop(MemberState::left, "this node stopped before it joined");
-    return;
-  }
   if (!replica_.synchronize_record(now)) {
     return;
   }
-  auto fences = state_ == MemberState::member
-                    ? host_fencer_.propose_change(now, get_record(), self_, lease_.is_valid(now))
-                    : std::nullopt;
+  auto fences =
+      get_state() == MemberState::member
+          ? host_fencer_.propose_change(now, get_record(), get_self(), lease_.is_valid(now))
+          : std::nullopt;
   if (fences) {
     MembershipRecord proposal = get_record();
     proposal.host_fences = std::move(*fences);
     replica_.swap_record(now, proposal);
   } else if (const auto proposal = has_joined() ? propose_member_change(now) : propose_join(now)) {
     replica_.swap_record(now, *proposal,
-                         state_ == MemberState::member && eviction_plan_.needs_path_check);
+                         get_state() == MemberState::member && eviction_plan_.needs_path_check);
   }
 }
 
-// A node that is told to leave while its swap is undecided completes the join and then leaves, so
-// that the swap cannot add it after it has stopped.
 std::optional<MembershipRecord> MembershipAgent::propose_join(MonotonicTime now) {
   JoinDecision decision = join_policy_.decide_join(now, get_record());
   if (decision.action == JoinAction::fail) {
@@ -515,19 +485,19 @@ std::optional<MembershipRecord> MembershipAgent::propose_join(MonotonicTime now)
     return std::nullopt;
   }
   if (decision.action == JoinAction::wait) {
-    state_reason_ = std::move(decision.reason);
+    lifecycle_.set_wait_reason(std::move(decision.reason));
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
-  state_reason_ =
-      "waiting for the disk service to commit the join; if this lasts, check the path's MTU";
-  has_proposed_join_ = true;
+  lifecycle_.set_wait_reason(
+      "waiting for the disk service to commit the join; if this lasts, check the path's MTU");
+  lifecycle_.record_join_proposal();
   add_member(proposal, config_, heartbeats_.get_age(config_.node), get_wall_time(now));
   return proposal;
 }
 
 std::optional<MembershipRecord> MembershipAgent::propose_member_change(MonotonicTime now) const {
-  const bool is_leaving = state_ == MemberState::leaving;
+  const bool is_leaving = get_state() == MemberState::leaving;
   const bool is_eviction_due = now >= eviction_time_ && heartbeats_.is_current(now);
   const std::optional<Demotion> demotion = demotion_policy_.decide_demotion(get_record());
   const NodeMask promoted_nodes = demotion_policy_.decide_promotions(now, get_record());
@@ -535,37 +505,38 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
   const bool is_role_change_due = (demotion || promoted_nodes != 0) && lease_.is_valid(now);
   const bool is_epoch_obsolete =
       get_record().epoch == obsolete_epoch_ && has_spare_epoch(get_record());
-  const bool ends_provisional_state =
-      is_provisional_ && needs_lease_ && has_room_for_departure(get_record());
-  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state &&  released_departures_.empty() &&
-      !is_eviction_due && !is_role_change_due && finished_departures_.empty() &&
-      repaired_departures_.empty() && claimed_departures_.empty()) {
+  const bool ends_provisional_state = lifecycle_.get_phase() == LifecyclePhase::requesting_lease &&
+                                      has_room_for_departure(get_record());
+  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state &&
+      released_departures_.empty() && !is_eviction_due && !is_role_change_due &&
+      finished_departures_.empty() && repaired_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
   for (Departure& departure : proposal.departures) {
     if (std::ranges::count(claimed_departures_, departure.member) != 0) {
-      departure.recoverer = self_;
+      departure.recoverer = get_self();
     } else if (is_releasing_recovery(departure.member)) {
       departure.recoverer = MemberId::none;
     }
     departure.is_repaired |= std::ranges::count(repaired_departures_, departure.member) != 0;
   }
   for (MemberEntry& entry : proposal.members) {
-    entry.is_provisional &= !(ends_provisional_state && entry.id == self_);
+    entry.is_provisional &= !(ends_provisional_state && entry.id == get_self());
   }
   for (const MemberId member : finished_departures_) {
-    remove_departure(proposal, member, self_, fencer_.get_phases(now, member));
+    remove_departure(proposal, member, get_self(), fencer_.get_phases(now, member));
   }
   if (is_leaving) {
-    remove_leaving_member(proposal, self_, leave_needs_recovery_, may_write_after_leave_,
+    const LeaveRequest& request = lifecycle_.get_leave_request();
+    remove_leaving_member(proposal, get_self(), request.needs_recovery, request.may_still_write,
                           get_wall_time(now));
   } else if (is_eviction_due) {
-    evict_members(proposal, eviction_plan_.evictions, self_, get_wall_time(now));
+    evict_members(proposal, eviction_plan_.evictions, get_self(), get_wall_time(now));
   } else if (is_role_change_due && demotion) {
-    demote_member(proposal, *demotion, self_, get_wall_time(now));
+    demote_member(proposal, *demotion, get_self(), get_wall_time(now));
   } else if (is_role_change_due) {
-    promote_members(proposal, promoted_nodes, self_, get_wall_time(now));
+    promote_members(proposal, promoted_nodes, get_self(), get_wall_time(now));
   } else if (is_epoch_obsolete) {
     ++proposal.epoch;
   }

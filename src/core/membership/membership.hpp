@@ -12,9 +12,11 @@
 #include "membership/departure_fencer.hpp"
 #include "membership/eviction_policy.hpp"
 #include "membership/heartbeat_monitor.hpp"
+#include "membership/heartbeat_schedule.hpp"
 #include "membership/host_fencer.hpp"
 #include "membership/join_policy.hpp"
 #include "membership/lease.hpp"
+#include "membership/lifecycle.hpp"
 #include "membership/link_prober.hpp"
 #include "membership/membership_config.hpp"
 #include "membership/membership_record.hpp"
@@ -26,15 +28,6 @@
 #include "protocol/view.hpp"
 
 namespace interlock {
-
-enum class MemberState : std::uint8_t {
-  joining,
-  member,
-  leaving,
-  left,    // Final.
-  fenced,  // Final. A new incarnation may join.
-  failed,  // Final. The disk, configuration or lock state is wrong; see get_state_reason().
-};
 
 // Called from inside the methods of MembershipAgent, and must not call those that change it.
 class MembershipListener {
@@ -127,19 +120,19 @@ class MembershipAgent {
   // Those of View::nodes_with_recovery_handler whose handler was running at their last renewal.
   NodeMask get_nodes_with_running_handler() const;
   // Ends this member's provisional state, if the record has room for its departure.
-  void request_lease() { needs_lease_ = true; }
+  void request_lease() { lifecycle_.request_lease(); }
   // See DemotionPolicy::set_replicated_nodes().
   void set_replicated_nodes(NodeMask nodes) { demotion_policy_.set_replicated_nodes(nodes); }
   // Makes the next tick end the current epoch, even if no member or role changes.
   void request_new_epoch() { obsolete_epoch_ = view_.epoch; }
 
-  MemberState get_state() const { return state_; }
+  MemberState get_state() const { return lifecycle_.get_state(); }
   // Why the node has not joined yet, or why it stopped.
-  const std::string& get_state_reason() const { return state_reason_; }
+  const std::string& get_state_reason() const { return lifecycle_.get_reason(); }
   // See JoinPolicy::get_required_duration().
   Duration get_required_join_duration() const { return join_policy_.get_required_duration(); }
   // MemberId::none until the join is committed.
-  MemberId get_self() const { return self_; }
+  MemberId get_self() const { return lifecycle_.get_self(); }
   // The reference stays valid for the agent's lifetime.
   const View& get_view() const { return view_; }
   std::uint64_t get_record_revision() const {
@@ -147,14 +140,14 @@ class MembershipAgent {
   }
   // Grants may be handed over strictly before this time.
   MonotonicTime get_lease_expiry() const {
-    return state_ == MemberState::member && !is_provisional_ 
-               ? lease_.get_expiry()
-               : MonotonicTime{};
+    return lifecycle_.get_phase() == LifecyclePhase::leased ? lease_.get_expiry() : MonotonicTime{};
   }
   // Whether no member can have waited out this one's lease. Unlike that lease, it also holds for a
   // provisional member.
   bool has_valid_renewal(MonotonicTime now) const { return lease_.is_valid(now); }
-  StorageFence get_storage_fence(MemberId member) const { return fencer_.get_storage_fence(member); }
+  StorageFence get_storage_fence(MemberId member) const {
+    return fencer_.get_storage_fence(member);
+  }
   // Whether this node has fenced every departure of the view, and has since waited out the lease
   // of each one that is not graceful. get_next_deadline() covers the moment when that becomes true.
   bool are_departures_expired(MonotonicTime now) const;
@@ -176,8 +169,8 @@ class MembershipAgent {
   std::vector<MemberHealth> get_member_health(MonotonicTime now) const;
 
  private:
-  bool is_stopped() const { return state_ >= MemberState::left; }
-  bool has_joined() const { return self_ != MemberId::none; }
+  bool is_stopped() const { return lifecycle_.is_stopped(); }
+  bool has_joined() const { return get_self() != MemberId::none; }
   void observe_time(MonotonicTime now);
   void send_peer_heartbeats(MonotonicTime now);
   void run_tick(MonotonicTime now);
@@ -222,13 +215,8 @@ class MembershipAgent {
   DemotionPolicy demotion_policy_;
   DepartureFencer fencer_;
 
-  MemberState state_ = MemberState::joining;
-  std::string state_reason_ = "waiting for the disk service";
-  MemberId self_ = MemberId::none;
-  bool is_established_ = false;
-  bool is_provisional_ = false;
-  bool needs_lease_ = false;
-  bool has_proposed_join_ = false;
+  Lifecycle lifecycle_;
+  HeartbeatSchedule schedule_{config_};
   View view_;
 
   EvictionPlan eviction_plan_;
@@ -238,21 +226,11 @@ class MembershipAgent {
   std::vector<MemberId> repaired_departures_;
   std::vector<MemberId> finished_departures_;
   std::uint32_t obsolete_epoch_ = 0;
-  bool leave_needs_recovery_ = false;
-  bool may_write_after_leave_ = false;
-  MonotonicTime leave_deadline_ = kNever;
 
   std::uint64_t demotion_count_ = 0;
   std::uint64_t heartbeat_sequence_ = 0;
   MonotonicTime last_input_time_ = kNever;
   MonotonicTime last_advance_time_;
-  MonotonicTime last_disk_reply_time_;
-  MonotonicTime next_tick_time_;
-  MonotonicTime next_peer_heartbeat_time_;
-  bool is_disk_retry_due_ = false;
-  // A refused connection starts extra heartbeat exchanges, at doubling intervals.
-  MonotonicTime next_poll_time_ = kNever;
-  Duration poll_interval_{};
   MonotonicTime next_deadline_;
 };
 

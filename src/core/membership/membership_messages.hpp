@@ -51,13 +51,13 @@ struct HeartbeatSlot {
   static constexpr std::size_t kRequiredFieldCount = 8;
   MemberId member = MemberId::none;
   std::uint32_t epoch = 0;
-  std::uint64_t sequence = 0;         // Rises with each renewal, from 1.
-  bool is_established = false;        // It has exchanged messages with every older member.
-  NodeMask contacted_nodes = 0;       // At least one message has arrived.
-  NodeMask silent_nodes = 0;          // No message for half of suspicion_timeout.
-  NodeMask timed_out_nodes = 0;       // No message for suspicion_timeout.
-  NodeMask refusing_nodes = 0;        // A connection was refused, and no message has arrived since.
-  Duration lapsed_duration{};         // The total time for which it has run without a lease.
+  std::uint64_t sequence = 0;    // Rises with each renewal, from 1.
+  bool is_established = false;   // It has exchanged messages with every older member.
+  NodeMask contacted_nodes = 0;  // At least one message has arrived.
+  NodeMask silent_nodes = 0;     // No message for half of suspicion_timeout.
+  NodeMask timed_out_nodes = 0;  // No message for suspicion_timeout.
+  NodeMask refusing_nodes = 0;   // A connection was refused, and no message has arrived since.
+  Duration lapsed_duration{};    // The total time for which it has run without a lease.
   bool lacks_recovery_handler = false;  // See MembershipListener::is_recovery_handler_running().
 };
 

@@ -94,7 +94,6 @@ NodeMask MembershipRecord::get_demoted_nodes(DemotionCause cause) const {
   return nodes;
 }
 
-
 bool MembershipRecord::needs_recovery() const {
   return std::any_of(departures.begin(), departures.end(),
                      [](const Departure& departure) { return departure.needs_recovery; });

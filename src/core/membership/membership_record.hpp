@@ -64,7 +64,7 @@ struct NodeHistory {
   std::optional<WallTime> eviction_time;
   std::uint8_t promotion_level = 0;
   std::optional<WallTime> promotion_time;  // Absent if a demotion has followed.
-  bool retired_flag = false;  // As in MemberEntry.
+  bool retired_flag = false;               // As in MemberEntry.
   UnknownFields unknown_fields;
 };
 

@@ -50,7 +50,7 @@ inline Status validate_query(const LockQuery& query) {
              : Status();
 }
 
-// In the order of their names. 
+// In the order of their names.
 inline std::vector<LockDetails> decode_query_result(const EncodedList<LockDetails>& result) {
   std::vector<LockDetails> locks = result.decode_elements();
   if (!std::ranges::is_sorted(locks, {}, &LockDetails::name)) {

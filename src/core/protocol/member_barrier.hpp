@@ -18,13 +18,13 @@ class MemberBarrier {
 
   // `continuation` runs later, inside a message handler.
   void start_barrier(std::function<void()> continuation) {
-if (!is_round_unsent_) {
+    if (!is_round_unsent_) {
       start_round();
     }
     continuations_.emplace_back(last_number_, std::move(continuation));
-    }
+  }
 
-void discard_continuations() { continuations_.clear(); }
+  void discard_continuations() { continuations_.clear(); }
 
   // Each barrier that has not passed starts again. Call it as each epoch begins.
   void restart_rounds() {
@@ -47,9 +47,9 @@ void discard_continuations() { continuations_.clear(); }
     run_continuations();
   }
 
-  private:
+ private:
   void run_continuations() {
-std::uint64_t passed_number = last_number_;
+    std::uint64_t passed_number = last_number_;
     visit_nodes(context_.view.nodes, [&](NodeId node) {
       passed_number = std::min(passed_number, replied_numbers_[node]);
     });
@@ -60,7 +60,7 @@ std::uint64_t passed_number = last_number_;
     }
   }
 
- // The peers get the request once this node handles its own copy, after the current batch of
+  // The peers get the request once this node handles its own copy, after the current batch of
   // input. All barriers of that batch share the round.
   void start_round() {
     is_round_unsent_ = true;

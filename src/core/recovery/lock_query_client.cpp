@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-
 namespace interlock {
 namespace {
 
@@ -105,9 +104,6 @@ void LockQueryClient::deliver_round(std::uint64_t round_id) {
   rounds_.erase(entry);
   start_rounds();
 }
-
-
-
 
 void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& report) {
   for (const auto& [details, sequence] : report.locks) {

@@ -4,8 +4,8 @@
 #include <bitset>
 #include <vector>
 
-#include "membership/membership.hpp"
 #include "keeper/keeper.hpp"
+#include "membership/membership.hpp"
 #include "recovery/adopter.hpp"
 #include "recovery/keeper_query_client.hpp"
 #include "recovery/lock_query_client.hpp"

@@ -145,7 +145,7 @@ class StallMonitor {
   Roles roles_;
   Duration disk_operation_age_{};
   MonotonicTime next_check_time_;
-  MonotonicTime stalled_since_ = kNever;  
+  MonotonicTime stalled_since_ = kNever;
   NodeMask unusable_masters_ = 0;
   MonotonicTime lease_expiry_;  // At the latest check.
   MonotonicTime renewal_time_;  // The check at which it last changed.

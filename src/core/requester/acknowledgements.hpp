@@ -86,8 +86,9 @@ class Acknowledgements {
   }
 
   void report_outcome(Record& record, StatusCode status, RetryCause cause = RetryCause::none) {
-    context_.emit_event(std::exchange(record.target, {}),
-                        {.type = EventType::released, .status = status, .lock = record.lock, .retry_cause = cause});
+    context_.emit_event(
+        std::exchange(record.target, {}),
+        {.type = EventType::released, .status = status, .lock = record.lock, .retry_cause = cause});
   }
 
   NodeContext& context_;

@@ -44,7 +44,9 @@ class LockTable {
     record.notice_queue = 0;
     context_.observer->handle_lock_end(std::exchange(record.notice_context, nullptr));
   }
-  void set_persistence(PoolIndex lock, bool is_persistent) { locks_[lock].is_persistent = is_persistent; }
+  void set_persistence(PoolIndex lock, bool is_persistent) {
+    locks_[lock].is_persistent = is_persistent;
+  }
   void destroy_lock(LockIndex lock);
 
   RequestRecord& begin_request(LockIndex lock, Mode mode, const RequestOptions& options,
@@ -100,7 +102,8 @@ class LockTable {
   }
   bool is_prepared(LockIndex lock) const {
     const LockRecord& record = locks_[lock];
-    return record.transaction != 0 && !record.is_attached && !transactions_[record.transaction].global_id.empty();
+    return record.transaction != 0 && !record.is_attached &&
+           !transactions_[record.transaction].global_id.empty();
   }
   // Returns 0 if the record is gone.
   LockIndex find_record(LockId id) const { return resolve_record_id(locks_, id); }
@@ -120,10 +123,11 @@ class LockTable {
     if (!has_request(lock, RequestState::undelivered)) {
       return false;
     }
-    return get_request(lock).is_committed_adoption || (!get_request(lock).request.has_flag(kAdoption) &&
-           (context_.is_serving(get_request(lock).grantee_role) ||
-            (!locks_[lock].binding.is_routed() &&
-             context_.is_serving(locks_[lock].binding.get_master()))));
+    return get_request(lock).is_committed_adoption ||
+           (!get_request(lock).request.has_flag(kAdoption) &&
+            (context_.is_serving(get_request(lock).grantee_role) ||
+             (!locks_[lock].binding.is_routed() &&
+              context_.is_serving(locks_[lock].binding.get_master()))));
   }
   TransactionSummary summarize_transaction(PoolIndex lock) const;
   LockDescription describe_lock(PoolIndex lock) const;

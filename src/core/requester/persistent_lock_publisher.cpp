@@ -102,7 +102,8 @@ void PersistentLockPublisher::erase_publication(PoolIndex lock) {
   }
 }
 
-void PersistentLockPublisher::publish_end(PoolIndex lock, bool is_orphan, ReplyHandler handle_reply) {
+void PersistentLockPublisher::publish_end(PoolIndex lock, bool is_orphan,
+                                          ReplyHandler handle_reply) {
   const Publication publication = get_publication(lock);
   publications_.set_publication(lock,
                                 {publication.id, publication.mode, PublicationRole::former_holder});

@@ -41,7 +41,8 @@ class PublicationTable {
     Chunk& chunk = chunks_[lock / kChunkSize];
     chunk.slots.resize(kChunkSize);
     Slot& slot = chunk.slots[lock % kChunkSize];
-    const int change = (publication.role != PublicationRole::none ? 1 : 0) - (slot.role != 0 ? 1 : 0);
+    const int change =
+        (publication.role != PublicationRole::none ? 1 : 0) - (slot.role != 0 ? 1 : 0);
     chunk.size += change;
     size_ += change;
     slot = {publication.id.origin, static_cast<std::uint32_t>(publication.id.number),

@@ -65,7 +65,8 @@ PoolIndex Requester::create_unsent_adoption(LockRequest request) {
 }
 
 Status Requester::await_lock_log(EventTarget target) {
-  const PoolIndex record = acknowledgements_.create_record({.acknowledge = true}, target, LockId::none);
+  const PoolIndex record =
+      acknowledgements_.create_record({.acknowledge = true}, target, LockId::none);
   if (KeeperLink& link = link_.get_publisher().get_keeper_link(); link.has_pending_change()) {
     link.send_request(LockChangeRequest(), [this, record](const KeeperReply& /*reply*/) {
       acknowledgements_.finish_part(record);
@@ -652,8 +653,7 @@ bool Requester::holds_write_lock() const {
   bool has_write_lock = link_.get_publisher().has_logged_locks();
   table_.get_locks().visit_all([&](PoolIndex lock) {
     const Mode mode = table_[lock].held_mode.value_or(Mode::NL);
-    has_write_lock =
-        has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock));
+    has_write_lock = has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock));
   });
   return has_write_lock;
 }

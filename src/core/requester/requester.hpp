@@ -61,7 +61,10 @@ class Requester {
   bool holds_write_lock() const;
   // Whether a client holds CW, PW or EX. Nobody writes under an orphan.
   bool has_writing_client() const;
-  bool has_pending_acknowledgement() const { return acknowledgements_.has_awaited_record() || link_.get_publisher().get_keeper_link().has_pending_change(); }
+  bool has_pending_acknowledgement() const {
+    return acknowledgements_.has_awaited_record() ||
+           link_.get_publisher().get_keeper_link().has_pending_change();
+  }
   Status await_lock_log(EventTarget target);
   void trim_memory(TrimBudget& budget);
 

@@ -31,8 +31,9 @@ Result<StartedTransaction> TransactionOperations::begin_transaction(
 Status TransactionOperations::set_label(TransactionHandle handle, std::string_view label) {
   const PoolIndex transaction = transactions_.find_transaction(handle);
   Status status = transaction == 0 ? make_unknown_transaction_error() : validate_label(label);
-  if (status.is_ok() && transactions_[transaction].label != label) { transactions_[transaction].label = label;
- completer_.get_publisher().publish_label(transaction);
+  if (status.is_ok() && transactions_[transaction].label != label) {
+    transactions_[transaction].label = label;
+    completer_.get_publisher().publish_label(transaction);
   }
   return status;
 }
@@ -116,9 +117,11 @@ void TransactionOperations::run_slice() {
     preparing_transactions_.pop_front();
   }
   if (can_resume_ends()) {
-    std::ranges::copy(std::exchange(suspended_transactions_, {}), std::back_inserter(ending_transactions_));
+    std::ranges::copy(std::exchange(suspended_transactions_, {}),
+                      std::back_inserter(ending_transactions_));
   }
-  if (!ending_transactions_.empty()) { continue_end(ending_transactions_.front());
+  if (!ending_transactions_.empty()) {
+    continue_end(ending_transactions_.front());
     ending_transactions_.pop_front();
   }
 }
@@ -133,7 +136,8 @@ void TransactionOperations::continue_end(EndingTransaction ending) {
 }
 
 // They end in one record of the log, whatever their number.
-[[gnu::noinline]] void TransactionOperations::release_prepared_locks(const EndingTransaction& ending) {
+[[gnu::noinline]] void TransactionOperations::release_prepared_locks(
+    const EndingTransaction& ending) {
   std::vector<PoolIndex> locks;
   const auto add_lock = [&](PoolIndex lock) {
     if (table_[lock].is_persistent && !table_[lock].is_attached) {
@@ -155,16 +159,17 @@ void TransactionOperations::release_slice(EndingTransaction ending) {
     return transaction.active_locks.is_empty() ? context_.slice_size : kActiveLockSliceSize;
   };
   completer_.get_publisher().publish_atomically([&] {
-for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {
-    const PoolIndex lock = get_next_lock(transaction);
-    if (table_[lock].is_attached) {
-      table_.set_attachment(lock, 0);
-    } else {
-      completer_.release_lock(lock, ending.options, ending.acknowledgement);
+    for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {
+      const PoolIndex lock = get_next_lock(transaction);
+      if (table_[lock].is_attached) {
+        table_.set_attachment(lock, 0);
+      } else {
+        completer_.release_lock(lock, ending.options, ending.acknowledgement);
+      }
     }
-  }
   });
-  if (transaction.lock_count == 0) { table_.destroy_transaction(ending.transaction);
+  if (transaction.lock_count == 0) {
+    table_.destroy_transaction(ending.transaction);
     acknowledgements_.finish_part(ending.acknowledgement);
   } else {
     ending_transactions_.push_back(ending);

@@ -53,7 +53,9 @@ class TransactionOperations {
     ReleaseOptions options;
   };
 
-  bool has_keeper_backlog() const { return completer_.get_publisher().get_keeper_link().has_backlog(); }
+  bool has_keeper_backlog() const {
+    return completer_.get_publisher().get_keeper_link().has_backlog();
+  }
   bool can_resume_ends() const { return !suspended_transactions_.empty() && !has_keeper_backlog(); }
   void continue_end(EndingTransaction ending);
   static PoolIndex get_next_lock(const TransactionRecord& transaction) {

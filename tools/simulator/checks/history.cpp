@@ -314,7 +314,6 @@ void History::record_renewal(MemberId member) {
   get_member(member).renewal_time = model_.now.time;
 }
 
-
 void History::record_fence(MemberId member) {
   begin_step();
   get_member(member);
@@ -371,7 +370,6 @@ std::function<void()> History::record_retained_release(MemberId owner, std::stri
     std::ranges::for_each(counts, [](int* count) { --*count; });
   };
 }
-
 
 OrphanQuery& History::record_orphan_query(MemberId caller, OrphanQuery query) {
   begin_step();

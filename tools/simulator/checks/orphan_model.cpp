@@ -85,7 +85,8 @@ bool OrphanModel::take_orphan(const ReportedOrphan& orphan, bool is_retained) {
   if (candidates.empty()) {
     return false;
   }
-  const auto is_exact = [](const PersistentHold* hold) { return hold->is_certain && hold->handler_release_count == 0 && hold->confirmed_step &&
+  const auto is_exact = [](const PersistentHold* hold) {
+    return hold->is_certain && hold->handler_release_count == 0 && hold->confirmed_step &&
            hold->possible_modes == std::set{hold->mode} && hold->transactions.size() == 1;
   };
   PersistentHold& taken =
@@ -203,10 +204,9 @@ bool OrphanModel::is_being_purged(const PersistentHold& hold) const {
          });
 }
 
-
 bool OrphanModel::must_exist(const PersistentHold& hold) const {
-  return !hold.ended && hold.mode != Mode::NL && hold.is_certain && hold.handler_release_count == 0 &&
-         !is_being_purged(hold);
+  return !hold.ended && hold.mode != Mode::NL && hold.is_certain &&
+         hold.handler_release_count == 0 && !is_being_purged(hold);
 }
 
 bool OrphanModel::must_be_orphan_since(const PersistentHold& hold, Instant instant) const {

@@ -352,9 +352,10 @@ void SimulatedCluster::send_log_requests(NodeId node) {
   for (LogRequest& request : std::exchange(nodes_[node].engine->get_log_requests(), {})) {
     log_area_.submit_request(get_member(node), std::move(request),
                              [this, node, count = nodes_[node].start_count](LogReply reply) {
-                               deliver_input(node, count, [moved = std::move(reply)](Engine& engine) {
-                                 engine.receive_log_reply(moved);
-                               });
+                               deliver_input(node, count,
+                                             [moved = std::move(reply)](Engine& engine) {
+                                               engine.receive_log_reply(moved);
+                                             });
                              });
   }
 }

@@ -186,7 +186,8 @@ class SimulatedCluster : private NetworkEndpoints {
   SimulatedNetwork network_;
   SimulatedDisk disk_;
   // The checks bound a request by round trips of the network, so the log is as fast as one.
-  SimulatedLogArea log_area_{scheduler_, disk_, options_.engine.log_layout, options_.seed, 2 * options_.network.max_delay};
+  SimulatedLogArea log_area_{scheduler_, disk_, options_.engine.log_layout, options_.seed,
+                             2 * options_.network.max_delay};
   std::vector<ClusterObserver*> observers_;
 };
 

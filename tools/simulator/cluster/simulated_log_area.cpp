@@ -16,7 +16,8 @@ void SimulatedLogArea::submit_request(MemberId issuer, LogRequest request,
 }
 
 void SimulatedLogArea::schedule_step(std::shared_ptr<Operation> operation, Duration delay) {
-  scheduler_.schedule_after(delay, [this, operation = std::move(operation)] { run_step(operation); });
+  scheduler_.schedule_after(delay,
+                            [this, operation = std::move(operation)] { run_step(operation); });
 }
 
 void SimulatedLogArea::run_step(const std::shared_ptr<Operation>& operation) {

@@ -114,7 +114,6 @@ Coverage CheckedCluster::get_coverage() const {
   return coverage;
 }
 
-
 void CheckedCluster::handle_event(NodeId node, const EngineEvent& event) {
   if (get_engine(node).get_membership().get_state() == MemberState::fenced &&
       get_member(node) != MemberId::none) {

@@ -454,11 +454,14 @@ ReportedOrphan Client::make_reported_orphan(const LockDetails& orphan) const {
   return {orphan.name, orphan.held_mode.value_or(Mode::NL), number};
 }
 
-const std::optional<StatusCode>& Client::release_retained_lock(NodeId node, MemberId owner, std::string_view name) {
+const std::optional<StatusCode>& Client::release_retained_lock(NodeId node, MemberId owner,
+                                                               std::string_view name) {
   INTERLOCK_TRACE(cluster_.get_scheduler(), "node {} releases {} of {}", node, name,
                   format_member(owner));
   ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
-  query.handle_answer = [this, &query, record_refusal = history_.record_retained_release(owner, name)](StatusCode status) {
+  query.handle_answer = [this, &query,
+                         record_refusal =
+                             history_.record_retained_release(owner, name)](StatusCode status) {
     query.outcome = status;
     if (status == StatusCode::conflict) {
       cluster_.increment_counter("outcome", "refused_release");

@@ -61,7 +61,8 @@ class Client : private ClusterObserver {
   }
   std::shared_ptr<std::vector<LockDetails>> query_locks(NodeId node, const LockQuery& lock_query);
   // The result is filled when the answer arrives.
-  const std::optional<StatusCode>& release_retained_lock(NodeId node, MemberId owner, std::string_view name);
+  const std::optional<StatusCode>& release_retained_lock(NodeId node, MemberId owner,
+                                                         std::string_view name);
   void complete_recovery(NodeId node, MemberId recovered_member);
 
   // Whether a running node has yet to deliver an acknowledgement or a location.

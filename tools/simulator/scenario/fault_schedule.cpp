@@ -42,8 +42,9 @@ void FaultSchedule::run_faults() {
     scheduler.run_for(random_.draw_duration({}, workload_.start_burst()));
     draw_target_phase();
     if (random_.draw_chance(40)) {
-      target_message_type_ = random_.draw_choice(
-          {ClaimRequest::kType, KeeperQuery::kType, KeeperReply::kType, LockChangeRequest::kType, LockChangeRequest::kType});
+      target_message_type_ =
+          random_.draw_choice({ClaimRequest::kType, KeeperQuery::kType, KeeperReply::kType,
+                               LockChangeRequest::kType, LockChangeRequest::kType});
     }
     targets_announcement_ = is_extended_ && random_.draw_chance(60);
     inject_fault(draw_node());
@@ -176,9 +177,8 @@ void FaultSchedule::inject_fault(NodeId node) {
                          [this](NodeId other) { injector_.start_node(other); });
     case FaultClass::cold_start:
       cluster_.increment_counter("fault", "cold_start");
-      visit_nodes(injector_.get_all_nodes(), [this](NodeId other) {
-        injector_.crash_node(other, random_.draw_chance(50));
-      });
+      visit_nodes(injector_.get_all_nodes(),
+                  [this](NodeId other) { injector_.crash_node(other, random_.draw_chance(50)); });
       return cluster_.get_log_area().lose_power();
     case FaultClass::missed_view:
       return inject_missed_view(node);

@@ -106,7 +106,8 @@ TEST_P(LastMemberTest, SuccessiveKeepersCrash) {
   for (int count = 0; count < 3; ++count) {
     cluster_.crash_node(0, /*refuses_connections=*/true);
     cluster_.start_node(0);
-    ASSERT_TRUE(cluster_.get_scheduler().run_until([this] { return cluster_.is_active_member(0); }, 10s));
+    ASSERT_TRUE(
+        cluster_.get_scheduler().run_until([this] { return cluster_.is_active_member(0); }, 10s));
     run_for_delay();
   }
   cluster_.crash_node(0, /*refuses_connections=*/true);

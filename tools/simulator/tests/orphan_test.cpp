@@ -54,8 +54,6 @@ class OrphanCluster : public ScriptedCluster {
 
 class OrphanTest : public testing::Test {
  protected:
-  
-
   OrphanCluster cluster_;
   Client& client_ = cluster_.get_client();
   FaultInjector& injector_ = cluster_.get_injector();
@@ -312,7 +310,6 @@ TEST_F(RepairedDepartureTest, RetainsOnlyPersistentLocksUntilTheyHaveGuards) {
   cluster_.run_for(100ms);
   EXPECT_TRUE(std::ranges::all_of(pages, &ClientLock::is_pending));
 }
-
 
 // A second handler could replay the log over newer data.
 TEST_F(RepairedDepartureTest, NextKeeperGuardsWithoutItsHandler) {

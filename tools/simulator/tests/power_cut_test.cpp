@@ -110,7 +110,8 @@ class PowerCutRun {
       end_ = &cluster_.start_query(kEndingNode, LockQueryType::end_prepared, "booking");
       return wait_for_success(*end_);
     }
-    const Outcome& listing = cluster_.start_query(kEndingNode, LockQueryType::list_prepared, "booking");
+    const Outcome& listing =
+        cluster_.start_query(kEndingNode, LockQueryType::list_prepared, "booking");
     if (!wait_for_success(listing)) {
       return false;
     }
@@ -119,9 +120,11 @@ class PowerCutRun {
     std::vector<const Outcome*> adoptions;
     adoptions.reserve(kBookingLocks.size());
     for (const NamedMode& lock : kBookingLocks) {
-      adoptions.push_back(&cluster_.request_lock(kEndingNode, adopter, lock, {.adopt_orphan = true}));
+      adoptions.push_back(
+          &cluster_.request_lock(kEndingNode, adopter, lock, {.adopt_orphan = true}));
     }
-    if (!std::ranges::all_of(adoptions, [this](const auto* other) { return wait_for_success(*other); })) {
+    if (!std::ranges::all_of(adoptions,
+                             [this](const auto* other) { return wait_for_success(*other); })) {
       return false;
     }
     end_ = &cluster_.end_transaction(kEndingNode, adopter, /*orphan=*/false);

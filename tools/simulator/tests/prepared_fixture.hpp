@@ -104,8 +104,9 @@ class PreparedCluster : public SimulatedCluster, private ClusterObserver {
  private:
   const Outcome& start_call(NodeId node, const auto& call) {
     Outcome& outcome = outcomes_.emplace_back();
-    const Status status =
-        call_engine(node, [&](Engine& engine) { return call(engine, {&outcome, 1}); });
+    const Status status = call_engine(node, [&](Engine& engine) {
+      return call(engine, {&outcome, 1});
+    });
     if (!status.is_ok()) {
       outcome.status = status.get_code();
     }

@@ -14,7 +14,8 @@ class PreparedTransactionTest : public testing::Test {
                                  std::string_view global_id) {
     return cluster_.wait_for_status(cluster_.prepare_transaction(node, transaction, global_id));
   }
-  void create_orphaned_transaction(std::string_view global_id, const std::vector<NamedMode>& locks) {
+  void create_orphaned_transaction(std::string_view global_id,
+                                   const std::vector<NamedMode>& locks) {
     const TransactionHandle transaction = cluster_.acquire_locks(1, locks);
     ASSERT_EQ(prepare_transaction(1, transaction, global_id), StatusCode::ok);
     ASSERT_EQ(cluster_.wait_for_status(cluster_.end_transaction(1, transaction, /*orphan=*/true)),
@@ -69,10 +70,12 @@ TEST_F(PreparedTransactionTest, OnlyTransactionWithoutLiveHolderEndsByGlobalId) 
 TEST_F(PreparedTransactionTest, BoundAdoptionTakesNoLockOfAnotherTransaction) {
   create_orphaned_transaction("first", {{"table", Mode::PR}});
   create_orphaned_transaction("second", {{"table", Mode::PR}});
-  const TransactionId id = cluster_.query_locks(2, LockQueryType::end_prepared, "first").at(0).transaction;
-  EXPECT_EQ(cluster_.wait_for_status(cluster_.request_lock(
-                2, cluster_.begin_adoption(2, id, "first"), {"table", Mode::PR}, {.adopt_orphan = true})),
-            StatusCode::conflict);
+  const TransactionId id =
+      cluster_.query_locks(2, LockQueryType::end_prepared, "first").at(0).transaction;
+  EXPECT_EQ(
+      cluster_.wait_for_status(cluster_.request_lock(2, cluster_.begin_adoption(2, id, "first"),
+                                                     {"table", Mode::PR}, {.adopt_orphan = true})),
+      StatusCode::conflict);
 }
 
 // Its request and the keeper's replies take several messages.

@@ -116,7 +116,8 @@ TEST_F(RetainedAdoptionTest, OrphanBesideConflictingAdoptionAwaitsItsEnd) {
   ClientLock& lock = adopt_lock(Mode::EX, "@3/row");
   recover_member(member);
   EXPECT_EQ(list_orphans(), std::vector{prepared});
-  const ClientLock& adopted = request_lock(1, "@3/row", Mode::PR, {.persistent = true, .adopt_orphan = true});
+  const ClientLock& adopted =
+      request_lock(1, "@3/row", Mode::PR, {.persistent = true, .adopt_orphan = true});
   cluster_.run_for(500ms);
   EXPECT_TRUE(adopted.is_pending());
   client_.release_lock(lock);
@@ -133,7 +134,8 @@ TEST_F(RetainedAdoptionTest, TakesOverOrphanOfFailedKeeper) {
   cluster_.run_for(1s);
 
   const auto adopt_lock = [this](ClientTransaction* transaction) {
-    return cluster_.wait_for_outcome(*client_.request_lock(1, transaction, kName, Mode::EX, {}, true));
+    return cluster_.wait_for_outcome(
+        *client_.request_lock(1, transaction, kName, Mode::EX, {}, true));
   };
   EXPECT_EQ(adopt_lock(nullptr), StatusCode::retryable);
   EXPECT_EQ(adopt_lock(joined), StatusCode::ok);

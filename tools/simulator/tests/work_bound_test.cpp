@@ -50,13 +50,15 @@ TEST_F(WorkBoundTest, EndOfPersistentLocksAwaitsKeeper) {
   });
   cluster_.get_scheduler().run_for(1s);
 
-  const Outbox& outbox = *cluster_.call_engine(1, [](Engine& engine) { return &engine.get_outbox(); });
+  const Outbox& outbox =
+      *cluster_.call_engine(1, [](Engine& engine) { return &engine.get_outbox(); });
   const std::uint64_t initial_count = outbox.get_sent_message_count(LockChangeRequest::kType);
   cluster_.pause_node(0);
   const auto end = [&](Engine& engine) { return engine.end_transaction(transaction, {}, {}); };
   EXPECT_TRUE(cluster_.call_engine(1, end).is_ok());
   cluster_.get_scheduler().run_for(400ms);
-  const std::uint64_t count = outbox.get_sent_message_count(LockChangeRequest::kType) - initial_count;
+  const std::uint64_t count =
+      outbox.get_sent_message_count(LockChangeRequest::kType) - initial_count;
   EXPECT_GT(count, 0U);
   EXPECT_LE(count * kLocksPerSlice, 10'000U);
   cluster_.resume_node(0);
