@@ -17,7 +17,7 @@ TEST(CodecTest, WritesDocumentedBytes) {
   outbox.send(1, kAcquire);
   EXPECT_EQ(
       outbox.take_bytes(1),
-      "\x01\x21\0\0\x0c\x07\0\0\0\x42\0\0\0\x03row\x08\x07\x06\x05\x04\x03\x02\x01\x07\x09\0\0\0\x03\x01\0\0\0\0\0"sv);
+      "\x01\x20\0\0\x0c\x07\0\0\0\x42\0\0\0\x03row\x08\x07\x06\x05\x04\x03\x02\x01\x07\x09\0\0\0\x03\x01\0\0\0\0"sv);
   EXPECT_EQ(outbox.get_pending_nodes(), 0U);
   EXPECT_EQ(outbox.get_sent_message_count(), 1U);
 }

@@ -88,11 +88,12 @@ void PersistentLockPublisher::erase_publication(PoolIndex lock) {
     erase_publication(lock);
   }
   if (publication.role == PublicationRole::holder) {
-    send_change({LockChangeType::release, publication.id}, std::move(handle_reply));
-  } else if (publication.role == PublicationRole::guard && table_[lock].held_mode) {
+    return send_change({LockChangeType::release, publication.id}, std::move(handle_reply));
+  }
+  if (publication.role == PublicationRole::guard && table_[lock].held_mode) {
     --context_.statistics.orphan_count;
   }
-  if (publication.role == PublicationRole::holder || !handle_reply) {
+  if (!handle_reply) {
     return;
   }
   if (publication.role == PublicationRole::none && link_.has_pending_change()) {

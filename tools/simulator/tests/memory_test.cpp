@@ -67,7 +67,11 @@ class MemoryTest : public testing::Test {
     return get_growth() / peak_growth;
   }
 
-  double get_growth() const { return read_resident_size() - initial_size_; }
+  // Without the simulated disk.
+  double get_growth() {
+    return read_resident_size() - initial_size_ -
+           static_cast<double>(cluster_.get_log_area().get_device().get_memory_size());
+  }
   std::uint64_t get_mastered_lock_count(NodeId node) const {
     return cluster_.get_engine(node).get_statistics().mastered_lock_count;
   }

@@ -123,7 +123,7 @@ TEST_F(ValueBlockTest, IsNotRestoredByOrphanWhoseAdopterMayHaveEndedIt) {
   EXPECT_EQ(read_value(0, name), std::nullopt);
 }
 
-TEST_F(ValueBlockTest, IsNotRestoredByOrphanThatWasInheritedBesideWriter) {
+TEST_F(ValueBlockTest, IsNotRestoredByOrphanThatWasGuardedBesideWriter) {
   keep_value(2, name_);
   ClientLock& reader = acquire_persistent_lock(1, name_, Mode::PR);
   // Only the master gets this release, and both nodes fail.

@@ -29,6 +29,9 @@ class MemoryLogDevice {
   std::string read_bytes(std::uint64_t offset, std::uint64_t size) const;
   void write_bytes(std::uint64_t offset, std::string_view bytes);
 
+  // Returns the heap bytes that hold the written sectors, each in a node of the map.
+  std::size_t get_memory_size() const { return sectors_.size() * (sizeof(Sector) + 48); }
+
  private:
   using Sector = std::array<char, kLogSectorSize>;
 
