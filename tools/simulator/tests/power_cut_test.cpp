@@ -161,10 +161,7 @@ class PowerCutRun {
                     const std::vector<const Outcome*>& competitors, bool must_exist) {
     const std::vector<LockDetails> locks =
         cluster_.query_locks(0, LockQueryType::list_prepared_locks, global_id);
-    const auto is_equal = [](const LockDetails& lock, const NamedMode& expected) {
-      return lock.name == expected.name && lock.held_mode == expected.mode;
-    };
-    if ((must_exist || !locks.empty()) && !std::ranges::equal(locks, expected_locks, is_equal)) {
+    if ((must_exist || !locks.empty()) && !are_equal(locks, expected_locks)) {
       throw Violation("prepared", "{} has {} locks, expected {}", global_id, locks.size(),
                       expected_locks.size());
     }

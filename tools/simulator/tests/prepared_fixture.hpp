@@ -14,6 +14,14 @@ struct NamedMode {
   Mode mode = Mode::EX;
 };
 
+inline bool are_equal(const std::vector<LockDetails>& locks,
+                      const std::vector<NamedMode>& expected_locks) {
+  return std::ranges::equal(locks, expected_locks,
+                            [](const LockDetails& lock, const NamedMode& expected) {
+                              return lock.name == expected.name && lock.held_mode == expected.mode;
+                            });
+}
+
 // Each call returns at once. Its Outcome is filled by its final event.
 class PreparedCluster : public SimulatedCluster, private ClusterObserver {
  public:
