@@ -108,7 +108,8 @@ def test_large_transaction_is_orphaned_and_purged_by_prefix(cluster, name):
     client, other = cluster.connect(0), cluster.connect(1)
     client.run_pipeline([("LOCK", f"{name}/{index}", "EX", "PERSISTENT") for index in range(2500)])
     client.close()
-    wait_until(lambda: cluster.get_info(0)["orphan_count"] == 2500, "every lock is an orphan")
+    wait_until(lambda: sum(cluster.get_info(node_id)["orphan_count"] for node_id in cluster.nodes)
+               == 2500, "every lock is an orphan")
     wait_for_orphans(other, 2500)
     assert len(other.run_command("ORPHAN.PURGE", "PREFIX", f"{name}/1")) == 1111
     assert other.can_lock(f"{name}/1999") and not other.can_lock(f"{name}/2")

@@ -1,11 +1,11 @@
 # case: REC-44
 """A leaving member evicts the only other one, so all persistent locks end.
 
-Node 1 is paused during the grace period of node 0. --control omits the pause.
+Node 1 is paused during the grace period of node 0. Both then start again, and its lock must still
+exist. --control omits the pause.
 """
 
 import sys
-import time
 
 from harness import Cluster, run_reproduction, wait_until
 
@@ -15,7 +15,6 @@ def reproduce():
         owner, reader, probe = map(cluster.connect, (1, 0, 0))
         owner.acquire_lock("prepared", "EX", "PERSISTENT")
         reader.acquire_lock("cached", "PR")
-        time.sleep(1)  # The next renewal of node 1 shows that it has the persistent locks.
         cluster.nodes[0].terminate()
 
         def is_leaving():
@@ -28,8 +27,12 @@ def reproduce():
         cluster.nodes[0].wait()
         events = cluster.run_operator_command("events").stdout
         assert "left" in events, events
-        is_evicted = "members=[]" in events
-        return is_evicted, f"the last member with the persistent lock was evicted: {is_evicted}"
+        cluster.stop_node(1)
+        for node_id in (0, 1):
+            cluster.start_node(node_id)
+        cluster.wait_until_healthy(40)
+        reply = cluster.connect(0).execute("LOCK", "prepared", "EX", "ADOPT")
+        return not isinstance(reply, int), f"expected: the lock is adopted; actual: {reply}"
 
 
 run_reproduction(reproduce)
