@@ -88,12 +88,15 @@ def test_metrics_follow_the_requests_and_hold_no_user_bytes(cluster):
 
 
 def test_disk_metrics_follow_its_commands_and_its_file_system(cluster):
+    cluster.connect(0).run_command("ORPHAN.LIST")  # Waits until the lock log has been read.
+    initial_metrics = read_metrics(cluster, is_disk=True)
     write_bytes(cluster, 0, "sold")
     assert [read_bytes(cluster, node_id) for node_id in range(2)] == [b"sold"] * 2
     run_promtool("check", "metrics", text=send_request(cluster, is_disk=True)[1])
     metrics = read_metrics(cluster, is_disk=True)
     for command, expected_count in (("read", 2), ("write", 1), ("flush", 1)):
-        assert metrics[f"disk_{command}_seconds_count"] == expected_count
+        name = f"disk_{command}_seconds_count"
+        assert metrics[name] - initial_metrics[name] == expected_count
         assert metrics[f"disk_{command}_seconds_sum"] > 0
     assert metrics["disk_metadata_update_seconds_count"] >= 2
     assert metrics["disk_capacity_bytes"] == shutil.disk_usage(cluster.directory).total

@@ -15,3 +15,6 @@ The record names only the latest one, so each member remembers the others.
 the early inheritance, and now expects the wait.
 
 **Cost.** After a recoverer's failure, persistent locks stay retained for one more recovery.
+
+**Since the lock log.** The orphan gets its guard at once, and the log records the member whose handler has adopted a lock beside it.
+Only that member's failure retains the orphan again. See [prepared-locks.md](../prepared-locks.md).

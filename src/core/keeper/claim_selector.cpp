@@ -16,7 +16,7 @@ class ClaimSelector {
   KeeperReply select_lock() {
     const KeeperOutcome outcome = request_.is_by_handler ? select_retained_lock() : select_orphan();
     if (outcome != KeeperOutcome::ok || selected_lock_ == 0) {
-      return {.outcome = outcome};
+      return {.outcome = outcome, .is_beside_orphans = is_beside_orphans_};
     }
     const StoredLock stored = store_.get_lock(selected_lock_);
     MemberId predecessor = MemberId::none;
@@ -134,6 +134,32 @@ class ClaimSelector {
                : MemberId::none;
   }
 
+  // Whether the handler recovers a member whose own handler had adopted a lock beside `lock`.
+  // An earlier attempt of the sender has replaced that member in the log.
+  bool overlaps_retained_lock(PoolIndex lock) const {
+    const MemberId member = store_.get_lock(lock).state.overlapping_member;
+    return member == sender_ || is_recovering(member);
+  }
+
+  // The adoption may be granted beside `conflicting_locks`. If the sender then fails, they must
+  // await its recovery, and must not block the next handler's adoption.
+  void record_overlap(const std::vector<PoolIndex>& conflicting_locks) {
+    const auto blocks_adoption = [this](PoolIndex lock) {
+      return custody_.is_held(store_.get_lock(lock).state) ||
+             (custody_.has_flag(lock, kHasGuard) && !overlaps_retained_lock(lock));
+    };
+    if (std::ranges::any_of(conflicting_locks, blocks_adoption)) {
+      return;
+    }
+    for (const PoolIndex lock : conflicting_locks) {
+      StoredLockState state = store_.get_lock(lock).state;
+      is_beside_orphans_ |= custody_.has_flag(lock, kHasGuard);
+      if (std::exchange(state.overlapping_member, sender_) != sender_) {
+        store_.set_state(lock, state);
+      }
+    }
+  }
+
   // The master refuses an adoption that conflicts with a member's lock or a guard.
   KeeperOutcome check_conflicting_lock(PoolIndex lock) const {
     if (custody_.is_held(store_.get_lock(lock).state)) {
@@ -143,7 +169,8 @@ class ClaimSelector {
       return KeeperOutcome::conflict;
     }
     const Custody custody = custody_.get_custody(lock);
-    if (custody == Custody::retained && find_recovery(lock) == MemberId::none) {
+    if (custody == Custody::retained && find_recovery(lock) == MemberId::none &&
+        !overlaps_retained_lock(lock)) {
       return KeeperOutcome::retained;
     }
     return awaits_guard(lock) ? KeeperOutcome::undecided : KeeperOutcome::ok;
@@ -193,10 +220,12 @@ class ClaimSelector {
 
   KeeperOutcome select_retained_lock() {
     KeeperOutcome outcome = KeeperOutcome::ok;
-    std::size_t conflicting_count = 0;
+    std::vector<PoolIndex> conflicting_locks;
+    std::size_t conflicting_count = 0;  // Of those without a holder.
     visit_modes(get_conflict_mask(request_.mode), [&](Mode mode) {
       visit_locks(mode, [&](PoolIndex lock) {
         outcome = outcome == KeeperOutcome::ok ? check_conflicting_lock(lock) : outcome;
+        conflicting_locks.push_back(lock);
         conflicting_count += custody_.is_held(store_.get_lock(lock).state) ? 0 : 1;
         return outcome == KeeperOutcome::ok;
       });
@@ -205,17 +234,18 @@ class ClaimSelector {
       return outcome;
     }
     request_.is_joined ? select_own_lock() : select_lock_by_name();
-    if (selected_lock_ == 0) {
-      return KeeperOutcome::ok;
-    }
     // Otherwise the handler's failure would leave two incompatible orphans.
-    if (const Mode mode = store_.get_lock(selected_lock_).state.mode;
+    if (const Mode mode =
+            selected_lock_ != 0 ? store_.get_lock(selected_lock_).state.mode : request_.mode;
         mode != request_.mode &&
         conflicting_count > (are_compatible(mode, request_.mode) ? 0 : 1)) {
       selected_lock_ = 0;
-      return KeeperOutcome::ok;
     }
-    return awaits_guard(selected_lock_) ? KeeperOutcome::undecided : KeeperOutcome::ok;
+    if (selected_lock_ != 0 && awaits_guard(selected_lock_)) {
+      return KeeperOutcome::undecided;
+    }
+    record_overlap(conflicting_locks);
+    return KeeperOutcome::ok;
   }
 
   KeeperTables& tables_;
@@ -224,6 +254,7 @@ class ClaimSelector {
   const MemberId sender_;
   const ClaimRequest& request_;
   PoolIndex selected_lock_ = 0;
+  bool is_beside_orphans_ = false;
 };
 
 }  // namespace

@@ -8,7 +8,7 @@ Custody CustodyTable::get_custody(PoolIndex lock) const {
     return state.is_unconfirmed ? Custody::undecided : Custody::held;
   }
   if (is_held_by_departure(state) || is_unrepaired(state.predecessor) ||
-      is_kept_by_departure(lock)) {
+      is_unrepaired(state.overlapping_member) || is_kept_by_departure(lock)) {
     return Custody::retained;
   }
   return has_flag(lock, kHasGuard) ? Custody::orphan : Custody::undecided;

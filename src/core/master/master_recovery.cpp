@@ -240,20 +240,27 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
                                      request.has_flag(kPersistent));
   const Adoption adoption = message.adoption.value_or(Adoption());
   const bool is_guard = adoption.kind == AdoptionKind::guard;
+  const auto is_plain_match = [&](const MasterLock& holder) {
+    return !context_.view.contains(holder.owner) && !holder.is_persistent &&
+           is_at_least(holder.held_mode.value_or(Mode::NL), request.mode);
+  };
+  const bool ignores_guards =
+      adoption.kind == AdoptionKind::beside_orphans &&
+      (resource.is_frozen ||
+       queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
   const auto blocks_adoption = [&](const MasterLock& holder) {
     const bool is_member = context_.view.contains(holder.owner);
     if (!is_member) {
       check_expired(holder.owner);
+    } else if (ignores_guards && holder.is_persistent &&
+               holder.owner == context_.view.get_keeper()) {
+      return false;
     }
     return !is_guard && adoption.predecessor != LockReference{holder.owner, holder.id} &&
            (is_member || request.has_flag(kFailIfRetained));
   };
   // A recovery handler must not replace a persistent lock when it may mean a plain one. Of the
   // retained modes, only CW can be held twice.
-  const auto is_plain_match = [&](const MasterLock& holder) {
-    return !context_.view.contains(holder.owner) && !holder.is_persistent &&
-           is_at_least(holder.held_mode.value_or(Mode::NL), request.mode);
-  };
   const bool is_ambiguous =
       request.has_flag(kPersistent) && !request.has_flag(kFailIfRetained) &&
       adoption.kind == AdoptionKind::by_name &&

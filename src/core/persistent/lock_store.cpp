@@ -48,7 +48,7 @@ struct SetRequestOperation {
 
 constexpr std::uint64_t kMaxStoredNumber = (std::uint64_t{1} << 56) - 1;
 // Upper bounds of the bytes in a checkpoint, without texts. They include a record's size prefix.
-constexpr std::uint64_t kStoredLockSize = 43;
+constexpr std::uint64_t kStoredLockSize = 47;
 constexpr std::uint64_t kStoredGroupSize = 37;
 constexpr std::uint64_t kStoredRequestsSize = kLogRecordOverhead + kMaxNodeCount * 13;
 // A checkpoint's record has the items of so many pool slots, and a slice at most so many records.

@@ -133,8 +133,12 @@ class StoreModel {
   };
 
   StoredLockState make_state() {
-    return {make_member_id(random_() % 8, 1), make_member_id(random_() % 8, 2),
-            static_cast<Mode>(random_() % 6), random_() % 2 == 0, random_() % 2 == 0};
+    return {make_member_id(random_() % 8, 1),
+            make_member_id(random_() % 8, 2),
+            static_cast<Mode>(random_() % 6),
+            random_() % 2 == 0,
+            random_() % 2 == 0,
+            make_member_id(random_() % 8, 3)};
   }
 
   StoredGroup get_group(std::uint64_t number) const {
@@ -280,7 +284,7 @@ TEST_F(LockStoreTest, WritesFormatVersion1) {
   store_.commit_changes();
   running_.run_until_idle();
   const std::string batch = running_.device.read_bytes(kLayout.get_ring_offset(0), kLogBlockSize);
-  EXPECT_EQ(XXH3_64bits(batch.data(), batch.size()), 1393880033735977365U);
+  EXPECT_EQ(XXH3_64bits(batch.data(), batch.size()), 9285147659735681884U);
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ StoredLock StoredLockTable::get_lock(PoolIndex lock) const {
           record.name.get_view(),
           record.group,
           {record.holder, record.predecessor, static_cast<Mode>(record.mode), record.is_orphan != 0,
-           record.is_unconfirmed != 0}};
+           record.is_unconfirmed != 0, record.overlapping_member}};
 }
 
 StoredGroup StoredLockTable::get_group(PoolIndex group) const {
@@ -251,6 +251,7 @@ void StoredLockTable::store_state(PoolIndex lock, const StoredLockState& state) 
   LockRecord& record = locks_[lock];
   record.holder = state.holder;
   record.predecessor = state.predecessor;
+  record.overlapping_member = state.overlapping_member;
   record.mode = static_cast<std::uint64_t>(state.mode);
   record.is_orphan = state.is_orphan ? 1 : 0;
   record.is_unconfirmed = state.is_unconfirmed ? 1 : 0;

@@ -24,6 +24,8 @@ struct StoredLockState {
   Mode mode = Mode::NL;
   bool is_orphan = false;       // Its holder has given it up.
   bool is_unconfirmed = false;  // It is an adoption that the application may not have received.
+  // The last member whose recovery handler has adopted a conflicting lock beside it, if any.
+  MemberId overlapping_member = MemberId::none;
 
   bool operator==(const StoredLockState&) const = default;
 };
@@ -105,6 +107,7 @@ class StoredLockTable {
     MemberId origin;
     MemberId holder;
     MemberId predecessor;
+    MemberId overlapping_member;
     PoolIndex group;
     ListLinks links;      // In its group.
     ListLinks key_links;  // By name and mode.

@@ -101,7 +101,8 @@ struct KeeperReply {
   std::optional<std::uint32_t> next_cursor;
   // The retained locks of KeeperQuery::departed also cover an orphan, so they must stay.
   bool covers_orphan = false;
-  bool is_continued = false;  // The next message has further locks of this reply.
+  bool is_beside_orphans = false;  // See AdoptionKind::beside_orphans.
+  bool is_continued = false;       // The next message has further locks of this reply.
 };
 
 constexpr StatusCode get_status_code(KeeperOutcome outcome) {

@@ -76,6 +76,7 @@ void Adopter::handle_reply(LockId id, const KeeperReply& reply) {
     if (reply.claim) {
       publisher_.record_claim(lock, *reply.claim);
     }
+    table_.get_request(lock).is_beside_orphans = reply.is_beside_orphans;
     send_acquire(lock, reply.claim.has_value());
   }
 }

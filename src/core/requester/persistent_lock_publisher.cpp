@@ -198,7 +198,8 @@ void PersistentLockPublisher::record_guard(PoolIndex lock, StoredId id, const Ad
   }
   const ClaimedLock* const claim = find_claim(lock);
   if (claim == nullptr) {
-    return {};
+    return {table_.get_request(lock).is_beside_orphans ? AdoptionKind::beside_orphans
+                                                       : AdoptionKind::by_name};
   }
   return {claim->transaction == table_.get_transactions().get_transaction_id(lock)
               ? AdoptionKind::by_transaction

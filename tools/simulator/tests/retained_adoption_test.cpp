@@ -124,6 +124,23 @@ TEST_F(RetainedAdoptionTest, OrphanBesideConflictingAdoptionAwaitsItsEnd) {
   EXPECT_EQ(cluster_.wait_for_outcome(adopted), StatusCode::ok);
 }
 
+TEST_F(RetainedAdoptionTest, NextHandlerAdoptsPlainLockBesideOrphan) {
+  const TransactionId prepared = prepare_transaction(3, Mode::EX, "@2/row").started.id;
+  const MemberId member = crash_node();
+  adopt_lock(Mode::PW, "@2/row");
+  recover_member(member);
+  const MemberId recoverer = cluster_.get_member(0);
+  injector_.crash_node(0, true);
+  cluster_.run_for(1s);
+
+  ClientLock& lock = *client_.request_lock(1, nullptr, "@2/row", Mode::PW, {}, true);
+  EXPECT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+  client_.complete_recovery(1, recoverer);
+  client_.release_lock(lock);
+  cluster_.wait_until_stable();
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
 TEST_F(RetainedAdoptionTest, TakesOverOrphanOfFailedKeeper) {
   ClientTransaction& prepared = prepare_transaction(3, Mode::EX);
   ClientTransaction* const joined = client_.begin_transaction(1, &prepared);
