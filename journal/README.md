@@ -84,6 +84,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Arbiter, DataDevice and DataFence](storage-interfaces.md) | In force |
 | [The log area in the image file](log-area.md) | In force |
 | [When a flush must fail](lost-writes.md) | In force |
+| [The latency of a durable write](durable-write-latency.md) | In force |
 | [Telling the current image from its copies](image-identity.md) | In force, apart from the rules for a start |
 | [Who vouches for an image](image-vouching.md) | In force |
 | [Backups and restores](restore.md) | In force |
