@@ -39,6 +39,9 @@ and a member are both silent.
 The first version also held `UnbindMessage`, to keep it behind the held grants. The end of the registrations then overtook it, and the new master thawed the name
 without that lock: seeds 258 and 407. A resource now stays at its master while the gate is closed.
 
+It also covered only the master. The stricter order check then failed in 3 of 20,000 fresh seeds: a cut-off node granted a later request under its delegation.
+Revocable grants now need the view lease too, also on the sessions' fast path. So a node with requests asks the members whenever that lease has expired.
+
 ## Cost
 
-One comparison for each answer.
+One comparison for each answer and each grant without a message.

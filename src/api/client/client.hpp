@@ -87,6 +87,12 @@ class Client : public std::enable_shared_from_this<Client> {
   // The same for the application. A node that terminates this client then waits out the lease.
   Duration promise_remaining_lease();
   LeaseState get_lease_state() const;
+  // Whether a session may use a delegation or an upgrade right now.
+  bool can_grant_locally() const {
+    const MonotonicTime expiry =
+        std::min(page_.lease_expiry.load(), page_.view_lease_expiry.load());
+    return !is_stopped() && posix::read_boot_clock() < convert_to_local_time(expiry);
+  }
   NodeStatus get_status() const;
 
   // These convert between the clocks of this process and of its node, and keep kNever.

@@ -89,7 +89,8 @@ void ClientSession::write_operation(Operation operation, std::string_view payloa
     call_ticket_ = operation.ticket;
   }
   if (operation.is_request()) {
-    operation.size = std::bit_cast<std::uint64_t>(posix::read_boot_clock());
+    operation.size =
+        std::bit_cast<std::uint64_t>(client_.convert_to_node_time(posix::read_boot_clock()));
   }
   operation.payload_size = payload.size();
   writer_.write_operation(operation, payload);
@@ -110,7 +111,7 @@ void ClientSession::submit_operation(const Operation& operation, std::string_vie
 }
 
 bool ClientSession::try_upgrade_lock(Handle lock, Mode mode) {
-  if (!writer_.has_space() || client_.get_lease_state() != LeaseState::valid ||
+  if (!writer_.has_space() || !client_.can_grant_locally() ||
       !block_.completions.header.upgrade_slot.try_upgrade(lock, mode)) {
     return false;
   }

@@ -62,8 +62,7 @@ std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, const Has
   const DelegationTable& delegations = client.get_page().delegations;
   lock.token = delegations.find_token(name, mode);
   const std::optional<FastGrant> grant =
-      lock.token != 0 && client.get_lease_state() == LeaseState::valid ? prepare_slot(session)
-                                                                       : std::nullopt;
+      lock.token != 0 && client.can_grant_locally() ? prepare_slot(session) : std::nullopt;
   if (!grant) {
     return std::nullopt;
   }

@@ -99,6 +99,9 @@ class Dispatcher final : private RequesterObserver {
   void revoke_delegation(LockId delegation) override;
   void revoke_upgrade_right(void* notice_context) override;
   void revoke_all_delegations() override;
+  void extend_view_lease(MonotonicTime expiry) override {
+    context_.page.view_lease_expiry = expiry;
+  }
   bool is_recovery_handler_running() const override {
     return context_.membership_feed.is_handler_running();
   }

@@ -71,6 +71,7 @@ struct NodePage {
   bool is_admission_enabled;
   Duration default_lock_timeout;  // Zero means none.
   std::atomic<MonotonicTime> lease_expiry;
+  std::atomic<MonotonicTime> view_lease_expiry;  // A grant without the engine needs it too.
   std::atomic<SpinLimit> spin_limit;
   // Both are at least as recent as the published completions.
   Capacity lock_capacity;

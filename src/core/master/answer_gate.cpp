@@ -3,8 +3,11 @@
 namespace interlock {
 
 void AnswerGate::confirm_view(MonotonicTime time) {
-  expiry_ = std::max(expiry_, time + kViewLeasePeriod);
-  send_answers_before(expiry_);
+  MonotonicTime& expiry = context_.view_lease_expiry;
+  expiry = std::max(expiry, time + kViewLeasePeriod);
+  confirmed_request_count_ = context_.statistics.request_count;
+  context_.observer->extend_view_lease(expiry);
+  send_answers_before(expiry);
 }
 
 void AnswerGate::start_barrier(MemberBarrier& barrier) {

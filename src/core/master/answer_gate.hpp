@@ -9,7 +9,8 @@ namespace interlock {
 
 // A view is *confirmed* at a time if the disk, or every member, had no later one after that time.
 // An answer leaves only if its decision precedes a confirmation, or follows it by less than this.
-// Two renewals fit by default, so a healthy master never waits. See journal/view-lease.md.
+// Revocable grants are usable for as long.
+// Two renewals fit by default, so a healthy node never waits. See journal/view-lease.md.
 inline constexpr Duration kViewLeasePeriod = std::chrono::milliseconds(100);
 
 // Holds the other answers in their order. If this node has been demoted meanwhile, their receivers
@@ -35,13 +36,17 @@ class AnswerGate {
   }
 
   // No answer is held while it is open.
-  bool is_open() const { return context_.now < expiry_; }
+  bool is_open() const { return context_.is_view_lease_valid(); }
   void confirm_view(MonotonicTime time);
   // The flush markers of the new epoch follow every answer.
   void install_view() { send_answers_before(kNever); }
 
-  // While answers are held, the members are asked too, so that a slow disk delays nothing.
-  bool needs_barrier() const { return !answers_.empty() && !has_barrier_; }
+  // While a closed gate affects requests, the members are asked too, so that a slow disk delays
+  // nothing.
+  bool needs_barrier() const {
+    return !is_open() && !has_barrier_ &&
+           (!answers_.empty() || context_.statistics.request_count != confirmed_request_count_);
+  }
   void start_barrier(MemberBarrier& barrier);
 
  private:
@@ -55,8 +60,8 @@ class AnswerGate {
   void send_answers_before(MonotonicTime time);
 
   NodeContext& context_;
-  MonotonicTime expiry_ = MonotonicTime::min();
-  std::deque<HeldAnswer> answers_;  // Each has a time of at least expiry_.
+  std::deque<HeldAnswer> answers_;             // Each has a time of at least view_lease_expiry.
+  std::uint64_t confirmed_request_count_ = 0;  // This node's, at the latest confirmation.
   bool has_barrier_ = false;
 };
 

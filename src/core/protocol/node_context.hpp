@@ -25,6 +25,7 @@ struct NodeContext {
   MemberId self = MemberId::none;
   MonotonicTime now;
   MonotonicTime lease_expiry;
+  MonotonicTime view_lease_expiry = MonotonicTime::min();  // See AnswerGate, which writes it.
   FencingClock fencing_clock;
   Statistics statistics;
   RequesterObserver* observer = &default_requester_observer;
@@ -33,6 +34,7 @@ struct NodeContext {
   // Notices in one slice. Each makes an application run, so it costs many record visits.
   std::uint32_t get_event_slice_size() const { return std::min(slice_size, kMaxEventSliceSize); }
   bool is_lease_valid() const { return now < lease_expiry; }
+  bool is_view_lease_valid() const { return now < view_lease_expiry; }
 
   // A master ID names one period in which a member serves as master: its node, and the epoch of its
   // join or promotion. It ends with the member's departure or demotion. `node` must be serving.

@@ -4,6 +4,7 @@
 #include <interlock/types.hpp>
 
 #include "base/name.hpp"
+#include "base/time.hpp"
 
 namespace interlock {
 
@@ -39,6 +40,8 @@ class RequesterObserver {
   // The same after Engine::try_share_upgrade_right(), with Engine::add_upgrade(). A lock that ends
   // has only handle_lock_end().
   virtual void revoke_upgrade_right(void* /*notice_context*/) {}
+  // The driver uses no delegation and no upgrade right from `expiry` on.
+  virtual void extend_view_lease(MonotonicTime /*expiry*/) {}
   // Also revokes all upgrade rights.
   virtual void revoke_all_delegations() {}
   // Whether the application awaits recovery_requested, or may still act on an earlier one.

@@ -69,6 +69,7 @@ class RevocableGrants {
   }
   bool is_usable(PoolIndex lock, GrantKind kind) const {
     return (*this)[lock].is(kind, GrantState::open) && context_.is_lease_valid() &&
+           context_.is_view_lease_valid() &&
            context_.is_serving(table_[lock].binding.get_master()) && !context_.is_demoted();
   }
 

@@ -114,6 +114,17 @@ TEST_F(SubmissionOrderTest, UnawareDemotedMasterDoesNotServeItsOwnLaterRequest) 
   expect_grants_in_order();
 }
 
+TEST_F(SubmissionOrderTest, UnawareDemotedNodeDoesNotGrantLaterRequestUnderDelegation) {
+  const std::string name = fmt::format("@{}/table", kFailingNode);
+  obtain_delegation(kFailingNode, name, Mode::CW);
+  demote_node_unnoticed();
+  submit_request(1, name);
+  cluster_.run_for(kMaxHandoverTime);
+  locks_.push_back(&request_lock(kFailingNode, name, Mode::CW));
+  cluster_.run_for(150ms);
+  expect_grants_in_order();
+}
+
 TEST_F(SubmissionOrderTest, MembersConfirmViewOfMasterWithoutDisk) {
   injector_.disconnect_from_disk(0, 200ms);
   cluster_.run_for(kMaxHandoverTime + 10ms);
