@@ -38,6 +38,7 @@ extern "C" {
 /* Values. */
 
 #define INTERLOCK_MAX_NODE_COUNT 64
+#define INTERLOCK_MAX_GLOBAL_ID_SIZE 255
 #define INTERLOCK_MAX_NAME_SIZE 255
 #define INTERLOCK_MAX_VALUE_SIZE 64
 #define INTERLOCK_MAX_LABEL_SIZE 255
@@ -153,6 +154,30 @@ typedef struct interlock_lock_details {
 /* It may call the library. */
 typedef void (*interlock_lock_visitor)(const interlock_lock_details* lock, void* context);
 
+/* Later versions may append fields to these two. Their texts are valid during the visit. */
+typedef struct interlock_prepared_transaction {
+  const char* global_id;
+  size_t global_id_size;
+  const char* label;
+  size_t label_size;
+  interlock_transaction_id transaction;
+  interlock_incarnation owner;
+  bool is_orphan;   /* No session holds it. */
+  bool is_retained; /* `owner` has failed, and is not recovered yet. */
+} interlock_prepared_transaction;
+
+typedef struct interlock_adopted_lock {
+  const char* name;
+  size_t name_size;
+  interlock_lock_id lock;
+  interlock_mode mode;
+} interlock_adopted_lock;
+
+/* These may call the library. */
+typedef void (*interlock_prepared_visitor)(const interlock_prepared_transaction* transaction,
+                                           void* context);
+typedef void (*interlock_adopted_lock_visitor)(const interlock_adopted_lock* lock, void* context);
+
 /* Selects the orphans that match both. A name_size of 0 and a NULL transaction match all. */
 typedef struct interlock_orphan_filter {
   size_t size;
@@ -220,7 +245,8 @@ enum {
   INTERLOCK_EVENT_REBUILD_COMPLETED,  /* This node grants on all its resources again. */
   INTERLOCK_EVENT_RECOVERY_REQUESTED, /* This node must recover `incarnation`. */
   INTERLOCK_EVENT_FENCED,             /* This node is no longer a member. Sent to every queue. */
-  INTERLOCK_EVENT_ADMITTED            /* The transaction may start, unless `status` is FENCED. */
+  INTERLOCK_EVENT_ADMITTED,           /* The transaction may start, unless `status` is FENCED. */
+  INTERLOCK_EVENT_PREPARED            /* A prepare ended with `status`. */
 };
 
 /* Versioned by the event_size argument of interlock_queue_poll(). */
@@ -464,10 +490,12 @@ interlock_status interlock_transaction_roll_back_to(interlock_transaction* trans
                                                     uint64_t savepoint,
                                                     const interlock_release_options* options);
 /* Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
- * `acknowledge`. The handle must still be destroyed. */
+ * `acknowledge`, which the release of a prepared transaction implies. The handle must still be
+ * destroyed. */
 interlock_status interlock_transaction_end(interlock_transaction* transaction,
                                            const interlock_release_options* options);
-/* Ends the transaction first, with invalidate_value, if it has not ended. */
+/* Ends the transaction first, with invalidate_value, if it has not ended. After a call that
+ * prepares or adopts it, that end leaves its persistent locks as orphans. */
 void interlock_transaction_destroy(interlock_transaction* transaction);
 
 interlock_status interlock_transaction_get_id(const interlock_transaction* transaction,
@@ -499,6 +527,43 @@ interlock_status interlock_transaction_attach(interlock_transaction* transaction
                                               interlock_lock_id lock);
 interlock_status interlock_transaction_detach(interlock_transaction* transaction,
                                               interlock_lock_id lock);
+
+/* Prepared transactions. Their locks survive any failure, and any node can find them by the global
+ * ID, which has 1 to INTERLOCK_MAX_GLOBAL_ID_SIZE bytes. */
+
+/* Makes every held lock above NL persistent, except attached ones, in one durable write. Fails with
+ * INVALID_ARGUMENT if a request is pending, there is no such lock or the handle is prepared
+ * already, and with CONFLICT if another prepared transaction has that ID. After those, after
+ * IO_ERROR, and after the retry cause LIMIT for a full lock log, nothing has changed. After any
+ * other failure the transaction may be prepared, entirely or not at all. */
+interlock_status interlock_transaction_prepare(interlock_transaction* transaction,
+                                               const char* global_id, size_t global_id_size);
+/* The asynchronous form. Its outcome, also a refusal, is the event PREPARED. */
+interlock_status interlock_queue_prepare_transaction(interlock_queue* queue,
+                                                     interlock_transaction* transaction,
+                                                     const char* global_id, size_t global_id_size,
+                                                     void* context);
+/* Visits those in the cluster whose global ID starts with `prefix`, by that ID. */
+interlock_status interlock_node_list_prepared_transactions(interlock_node* node, const char* prefix,
+                                                           size_t prefix_size,
+                                                           interlock_prepared_visitor visit,
+                                                           void* context);
+/* Visits the locks of one, by name. */
+interlock_status interlock_node_list_prepared_locks(interlock_node* node, const char* global_id,
+                                                    size_t global_id_size,
+                                                    interlock_lock_visitor visit, void* context);
+/* Takes over all its locks or none, ahead of every waiter, and visits them unless `visit` is NULL.
+ * It stays prepared until interlock_transaction_end(). Fails with CONFLICT if there is no such
+ * transaction or a session holds it, and with RETRYABLE while its failed node awaits recovery. */
+interlock_status interlock_node_adopt_prepared_transaction(
+    interlock_node* node, const char* global_id, size_t global_id_size,
+    const interlock_transaction_options* options, interlock_adopted_lock_visitor visit,
+    void* context, interlock_transaction** transaction);
+/* Releases all its locks in one durable write. Succeeds if there is no such transaction, and
+ * otherwise fails as an adoption does. */
+interlock_status interlock_node_end_prepared_transaction(interlock_node* node,
+                                                         const char* global_id,
+                                                         size_t global_id_size, bool* has_existed);
 
 /* Completion queues. A call that returns an error produces no event. An accepted lock request ends
  * in exactly one GRANTED or FAILED, after at most one QUEUED. Events carry the call's `context`. */

@@ -46,6 +46,7 @@ enum class EventType : std::uint8_t {
   recovery_requested,  // This node must recover `incarnation`, then call complete_recovery().
   fenced,              // Sent to every queue. Node::get_status() tells why membership ended.
   admitted,            // The answer to request_admission(). `status` is `ok` or `fenced`.
+  prepared,            // prepare_transaction() ended with `status`.
 };
 
 struct Event {
@@ -83,7 +84,8 @@ struct LockSpecification {
 };
 
 // This node's part of a transaction. It owns its locks; the destructor releases them as
-// end({.invalidate_value = true}) does.
+// end({.invalidate_value = true}) does. After a call of prepare() or an adoption of a prepared
+// transaction, the destructor adds `orphan`, so that only an explicit end() releases it.
 class INTERLOCK_API Transaction {
  public:
   Transaction();
@@ -123,9 +125,17 @@ class INTERLOCK_API Transaction {
   // savepoint stays, and later ones end. Requests of other threads wait meanwhile.
   Status roll_back_to(Savepoint savepoint, const ReleaseOptions& options = {});
 
+  // Makes every held lock above NL persistent, except attached ones, in one durable write. The
+  // locks then survive any failure, and any node can find them by `global_id`. Fails with
+  // `invalid_argument` if a request is pending, there is no such lock or the handle is prepared
+  // already, and with `conflict` if another prepared transaction has that ID. After those, after
+  // `io_error`, and after RetryCause::limit for a full lock log, nothing has changed. After any
+  // other failure the transaction may be prepared, entirely or not at all.
+  Status prepare(std::string_view global_id);
+
   // Commit or rollback: cancels the pending requests and releases every lock. Blocks only with
-  // options.acknowledge. It follows earlier disk writes as Node::release() does. Afterwards the
-  // handle is empty.
+  // options.acknowledge, which the release of a prepared transaction implies. It follows earlier
+  // disk writes as Node::release() does. Afterwards the handle is empty.
   Status end(const ReleaseOptions& options = {});
 
  private:
@@ -133,6 +143,12 @@ class INTERLOCK_API Transaction {
   friend class Node;
 
   std::unique_ptr<detail::ClientTransaction> state_;
+};
+
+// The result of Node::adopt_prepared_transaction().
+struct AdoptedTransaction {
+  Transaction transaction;
+  std::vector<AdoptedLock> locks;  // By name.
 };
 
 // A lock outside any transaction. The destructor releases it as
@@ -190,6 +206,8 @@ class INTERLOCK_API CompletionQueue {
   // converted down, only after the writes that were submitted to this queue before.
   Status release(LockId lock, const ReleaseOptions& options, void* context);
   Status end_transaction(Transaction& transaction, const ReleaseOptions& options, void* context);
+  // The asynchronous Transaction::prepare(). Its outcome, also a refusal, is the event `prepared`.
+  Status prepare_transaction(Transaction& transaction, std::string_view global_id, void* context);
 
   // For the recovery handler: takes over a lock of a fenced incarnation, ahead of every waiter.
   // Fails with `conflict` if a member holds the name in an incompatible mode. A persistent lock
@@ -329,6 +347,19 @@ class INTERLOCK_API Node {
   // Releases them with `acknowledge` and `invalidate_value`, and returns them. `filter` must not be
   // empty. Fails with `retryable` while the member that kept one awaits its recovery.
   Result<std::vector<LockDetails>> purge_orphans(const OrphanFilter& filter);
+
+  // The prepared transactions in the cluster whose global ID starts with `prefix`, by that ID.
+  Result<std::vector<PreparedTransaction>> list_prepared_transactions(std::string_view prefix = {});
+  // The locks of one, by name. Empty if no prepared transaction has `global_id`.
+  Result<std::vector<LockDetails>> list_prepared_locks(std::string_view global_id);
+  // Takes over all its locks or none, ahead of every waiter. It keeps its IDs, and stays prepared
+  // until Transaction::end(). Fails with `conflict` if there is no such transaction or a session
+  // holds it, and with `retryable` while its failed node awaits recovery.
+  Result<AdoptedTransaction> adopt_prepared_transaction(std::string_view global_id,
+                                                        const TransactionOptions& options = {});
+  // Releases all its locks in one durable write, and flags their value blocks as purge_orphans()
+  // does. Returns whether it existed. Otherwise it fails as an adoption does.
+  Result<bool> end_prepared_transaction(std::string_view global_id);
 
   // The blocking forms of the queue's disk operations.
   Status read_disk(std::uint64_t offset, std::span<std::byte> buffer);

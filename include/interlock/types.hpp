@@ -19,6 +19,7 @@ inline constexpr std::size_t kMaxNodeCount = 64;
 inline constexpr std::size_t kMaxNameSize = 255;
 inline constexpr std::size_t kMaxValueSize = 64;
 inline constexpr std::size_t kMaxLabelSize = 255;
+inline constexpr std::size_t kMaxGlobalIdSize = 255;
 
 // Once the SQLite extension has formatted the shared disk, a write fails with `invalid_argument`
 // unless its offset has this bit set. Such a write can destroy the databases.
@@ -208,6 +209,22 @@ struct OrphanFilter {
   std::string_view name;
   std::optional<TransactionId> transaction;
   bool is_prefix = false;  // `name` matches each name that starts with it.
+};
+
+struct PreparedTransaction {
+  std::string global_id;
+  TransactionId transaction;
+  std::string label;
+  Incarnation owner;
+  bool is_orphan = false;    // No session holds it.
+  bool is_retained = false;  // `owner` has failed and is not recovered yet.
+};
+
+// One lock of an adopted prepared transaction.
+struct AdoptedLock {
+  std::string name;
+  Mode mode = Mode::NL;
+  LockId lock = LockId::none;
 };
 
 // Names a point in the requests of one Transaction.

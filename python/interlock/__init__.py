@@ -7,6 +7,7 @@
 
 from interlock.client import Client, Notice
 from interlock.core.client_calls import Location
+from interlock.core.prepared_calls import PreparedTransaction
 from interlock.core.query_calls import LockDetails
 from interlock.errors import (
     CancelledError,
@@ -43,6 +44,7 @@ __all__ = [
     "LockTimeoutError",
     "Mode",
     "Notice",
+    "PreparedTransaction",
     "Transaction",
     "TryAgainError",
     "UnacknowledgedError",

@@ -4,9 +4,10 @@ import os
 from typing import Self
 
 from interlock.connection import Connection
-from interlock.core import client_calls, lock_calls, query_calls
+from interlock.core import client_calls, lock_calls, prepared_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
+from interlock.core.prepared_calls import PreparedTransaction
 from interlock.core.protocol import NoticeState
 from interlock.core.query_calls import LockDetails
 from interlock.core.state import NO_OWNER
@@ -90,6 +91,22 @@ class Client:
         """Releases the matching orphans, and returns them. Needs one of the two arguments."""
         call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id, is_prefix)
         return self._connection.run_call(call)
+
+    def list_prepared_transactions(self, prefix: str | bytes = "") -> list[PreparedTransaction]:
+        """Returns those in the cluster whose global ID starts with `prefix`, by that ID."""
+        return self._connection.run_call(prepared_calls.list_transactions(prefix))
+
+    def list_prepared_locks(self, global_id: str | bytes) -> list[LockDetails]:
+        return self._connection.run_call(prepared_calls.list_locks(global_id))
+
+    def adopt_prepared_transaction(self, global_id: str | bytes) -> Transaction:
+        """Takes over all its locks, or raises ConflictError. It stays prepared until end()."""
+        call = prepared_calls.adopt_transaction(global_id, self._connection.get_owner())
+        return self._connection.create_handle(call, Transaction)
+
+    def end_prepared_transaction(self, global_id: str | bytes) -> bool:
+        """Releases the locks of one that no session holds. Returns whether it existed."""
+        return self._connection.run_call(prepared_calls.end_by_global_id(global_id))
 
     def query_resource(self, name: str | bytes) -> list[LockDetails]:
         """Returns the holders on all nodes, and then the waiters in queue order."""

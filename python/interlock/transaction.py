@@ -3,7 +3,7 @@
 from typing import Self
 
 from interlock.connection import Connection
-from interlock.core import client_calls, lock_calls
+from interlock.core import client_calls, lock_calls, prepared_calls
 from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
 from interlock.handles import TransactionHandle
@@ -70,6 +70,17 @@ class Transaction(TransactionHandle[Connection]):
         call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state,
                                        awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
+
+    def prepare(self, global_id: str | bytes) -> None:
+        """Makes the held locks persistent in one durable write.
+
+        Only end() then releases them. The exit of the `with` block leaves them in force.
+        """
+        self._connection.run_call(prepared_calls.prepare_transaction(self._state, global_id))
+
+    def get_adopted_locks(self) -> list[Lock]:
+        """Returns those that Client.adopt_prepared_transaction() took over, by name."""
+        return [Lock._get_handle(self._connection, lock) for lock in self._state.adopted_locks]
 
     def create_savepoint(self) -> int:
         return self._connection.run_call(lock_calls.create_savepoint(self._state))

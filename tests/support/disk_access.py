@@ -47,17 +47,19 @@ def verify_refused_rejoins(cluster, node_id, cause):
 class Volume:
     """ext4 on a thinly provisioned loop device, which only `namespace` has mounted."""
 
-    def __init__(self, namespace, directory):
+    def __init__(self, namespace, directory, size_mib=24, has_journal=False):
         self.namespace = namespace
         self.mount_point = directory / "volume"
         self._pool = directory / "pool"
         self._device_file = self._pool / "device"
         self.mount_point.mkdir()
         self._pool.mkdir()
-        namespace.run_command("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", self._pool)
+        namespace.run_command("mount", "-t", "tmpfs", "-o", f"size={size_mib + 8}m", "tmpfs",
+                              self._pool)
         # Without a journal, a failed write leaves the file system writable.
-        namespace.run_command("mkfs.ext4", "-q", "-b", 4096, "-I", 256, "-O", "^has_journal",
-                              self._device_file, "24m")
+        namespace.run_command("mkfs.ext4", "-q", "-b", 4096, "-I", 256, "-O",
+                              "has_journal" if has_journal else "^has_journal", self._device_file,
+                              f"{size_mib}m")
         self._mount_device()
 
     def copy_device(self, path):
@@ -84,11 +86,11 @@ class Volume:
 
 
 @contextlib.contextmanager
-def create_volume(cluster):
+def create_volume(cluster, **options):
     """Yields a Volume that holds the image. Start the disk service in its namespace."""
     if not os.access("/dev/loop-control", os.W_OK):
         pytest.skip("a volume needs a loop device")
     with contextlib.closing(Namespace("mount")) as namespace:
-        volume = Volume(namespace, cluster.directory)
+        volume = Volume(namespace, cluster.directory, **options)
         (cluster.directory / "disk.img").symlink_to(volume.mount_point / "disk.img")
         yield volume

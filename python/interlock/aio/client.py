@@ -9,9 +9,10 @@ from interlock.aio.context import allow_async_with
 from interlock.aio.locks import BlockingNotice, Lock
 from interlock.aio.transaction import Transaction
 from interlock.channel import Channel
-from interlock.core import client_calls, lock_calls, query_calls
+from interlock.core import client_calls, lock_calls, prepared_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
+from interlock.core.prepared_calls import PreparedTransaction
 from interlock.core.query_calls import LockDetails
 from interlock.core.state import NO_OWNER
 from interlock.modes import Mode
@@ -77,6 +78,21 @@ class Client:
                             is_prefix: bool = False) -> list[LockDetails]:
         call = query_calls.query_orphans("ORPHAN.PURGE", name, transaction_id, is_prefix)
         return await self._connection.run_call(call)
+
+    async def list_prepared_transactions(self, prefix: str | bytes = ""
+                                         ) -> list[PreparedTransaction]:
+        return await self._connection.run_call(prepared_calls.list_transactions(prefix))
+
+    async def list_prepared_locks(self, global_id: str | bytes) -> list[LockDetails]:
+        return await self._connection.run_call(prepared_calls.list_locks(global_id))
+
+    @allow_async_with
+    async def adopt_prepared_transaction(self, global_id: str | bytes) -> Transaction:
+        call = prepared_calls.adopt_transaction(global_id, self._connection.get_owner())
+        return Transaction(self._connection, await self._connection.run_call(call))
+
+    async def end_prepared_transaction(self, global_id: str | bytes) -> bool:
+        return await self._connection.run_call(prepared_calls.end_by_global_id(global_id))
 
     async def query_resource(self, name: str | bytes) -> list[LockDetails]:
         return await self._connection.run_call(query_calls.query_resource(name))

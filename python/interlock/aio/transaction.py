@@ -5,7 +5,7 @@ from typing import Self
 from interlock.aio.connection import Connection
 from interlock.aio.context import allow_async_with
 from interlock.aio.locks import Lock
-from interlock.core import client_calls, lock_calls
+from interlock.core import client_calls, lock_calls, prepared_calls
 from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
 from interlock.handles import TransactionHandle
@@ -58,6 +58,12 @@ class Transaction(TransactionHandle[Connection]):
         call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state,
                                        awaits_grant=True)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
+
+    async def prepare(self, global_id: str | bytes) -> None:
+        await self._connection.run_call(prepared_calls.prepare_transaction(self._state, global_id))
+
+    def get_adopted_locks(self) -> list[Lock]:
+        return [Lock._get_handle(self._connection, lock) for lock in self._state.adopted_locks]
 
     async def create_savepoint(self) -> int:
         return await self._connection.run_call(lock_calls.create_savepoint(self._state))

@@ -26,17 +26,17 @@ class LockDetails:
 
 
 def query_resource(name: str | bytes) -> Call[list[LockDetails]]:
-    return run_query(_parse_locks, "LOCK.QUERY", name)
+    return run_query(parse_locks, "LOCK.QUERY", name)
 
 
 def query_orphans(command: str, name: str | bytes | None,
                   transaction_id: str | None, is_prefix: bool) -> Call[list[LockDetails]]:
     arguments: list[Argument] = [] if name is None else ["PREFIX" if is_prefix else "NAME", name]
     arguments += [] if transaction_id is None else ["TXN", transaction_id]
-    return run_query(_parse_locks, command, *arguments)
+    return run_query(parse_locks, command, *arguments)
 
 
-def _parse_locks(reply: list[list[Any]]) -> list[LockDetails]:
+def parse_locks(reply: list[list[Any]]) -> list[LockDetails]:
     locks = (dict(zip(items[::2], items[1::2])) for items in reply)
     return [LockDetails(
         lock[b"name"], lock[b"node"], lock[b"incarnation"], lock[b"transaction"].decode(),

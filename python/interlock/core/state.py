@@ -59,6 +59,9 @@ class TransactionState(BlockState):
     # Includes each adoption that can still be reverted. None stands for a lock without a reply.
     adoptions: dict[Delivery, LockState | None] = field(default_factory=dict)
     is_reverting_adoptions: bool = False  # Later commands then wait among begin_waiters.
+    # Unless it is 0, the transaction may be prepared, and the exit of its block leaves it so.
+    unrefused_prepare_count: int = 0
+    adopted_locks: list[LockState] = field(default_factory=list)  # Of a prepared transaction.
 
     def has_undelivered_adoption(self) -> bool:
         return not all(delivery.is_complete for delivery in self.adoptions)

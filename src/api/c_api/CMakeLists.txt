@@ -1,5 +1,6 @@
 interlock_add_component(c_api
-  SOURCES conversions.cpp lock_queries.cpp node.cpp queue.cpp transaction.cpp values.cpp
+  SOURCES conversions.cpp lock_queries.cpp node.cpp prepared_transactions.cpp queue.cpp
+          transaction.cpp values.cpp
   LIBRARIES interlock_runtime)
 
 if(INTERLOCK_BUILD_TESTS)

@@ -347,6 +347,51 @@ static void test_savepoints_and_orphans(void) {
   EXPECT(purged_count == 1);
 }
 
+static void count_prepared_orphan(const interlock_prepared_transaction* prepared, void* count) {
+  EXPECT(prepared->is_orphan && !prepared->is_retained);
+  EXPECT(prepared->global_id_size == 4 && memcmp(prepared->global_id, "xa/1", 4) == 0);
+  ++*(int*)count;
+}
+
+static void store_adopted_lock(const interlock_adopted_lock* adopted, void* lock) {
+  EXPECT(adopted->mode == INTERLOCK_EX);
+  EXPECT(adopted->name_size == 4 && memcmp(adopted->name, "kept", 4) == 0);
+  *(interlock_lock_id*)lock = adopted->lock;
+}
+
+static void test_prepared_transactions(void) {
+  const interlock_release_options options = {
+      .size = sizeof options, .acknowledge = true, .orphan = true};
+  interlock_transaction* transaction = begin_transaction(0);
+  interlock_lock_id lock = 0;
+  EXPECT_OK(interlock_transaction_acquire(transaction, NAME("kept"), INTERLOCK_EX, NULL, &lock));
+  EXPECT_INVALID(interlock_transaction_prepare(transaction, NULL, 1), "global_id");
+  EXPECT_INVALID(interlock_queue_prepare_transaction(NULL, transaction, NAME("xa/1"), NULL),
+                 "queue");
+  EXPECT_OK(interlock_transaction_prepare(transaction, NAME("xa/1")));
+  EXPECT_OK(interlock_transaction_end(transaction, &options));
+  interlock_transaction_destroy(transaction);
+
+  int count = 0;
+  EXPECT_OK(
+      interlock_node_list_prepared_transactions(nodes[1], NULL, 0, count_prepared_orphan, &count));
+  EXPECT_OK(interlock_node_list_prepared_locks(nodes[1], NAME("xa/1"), count_orphan, &count));
+  EXPECT(count == 2);
+  uint64_t token = 0;
+  lock = 0;
+  EXPECT_OK(interlock_node_adopt_prepared_transaction(nodes[1], NAME("xa/1"), NULL,
+                                                      store_adopted_lock, &lock, &transaction));
+  EXPECT_OK(interlock_node_get_fencing_token(nodes[1], lock, &token));
+  EXPECT_OK(interlock_transaction_end(transaction, &options));
+  interlock_transaction_destroy(transaction);
+  bool has_existed = false;
+  EXPECT_OK(interlock_node_end_prepared_transaction(nodes[0], NAME("xa/1"), &has_existed));
+  EXPECT(has_existed);
+  EXPECT(interlock_node_adopt_prepared_transaction(nodes[1], NAME("xa/1"), NULL, NULL, NULL,
+                                                   &transaction) == INTERLOCK_CONFLICT);
+  EXPECT(transaction == NULL);
+}
+
 static interlock_incarnation recovered_incarnation;
 
 static void release_retained_lock(const interlock_retained_lock* lock, void* count) {
@@ -419,6 +464,7 @@ int main(int argument_count, char** arguments) {
   test_events();
   test_many_events();
   test_savepoints_and_orphans();
+  test_prepared_transactions();
   test_disk();
   test_leave();
   interlock_queue_destroy(queues[1]);

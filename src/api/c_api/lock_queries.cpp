@@ -60,6 +60,14 @@ interlock_status interlock_node_list_orphans(interlock_node* node,
                         [&] { return unwrap(node).list_orphans(convert_filter(filter)); });
 }
 
+interlock_status interlock_node_list_prepared_locks(interlock_node* node, const char* global_id,
+                                                    size_t global_id_size,
+                                                    interlock_lock_visitor visit, void* context) {
+  return run_visit_call(visit, context, [&] {
+    return unwrap(node).list_prepared_locks(make_text(global_id, global_id_size, "global_id"));
+  });
+}
+
 interlock_status interlock_node_purge_orphans(interlock_node* node,
                                               const interlock_orphan_filter* filter,
                                               size_t* purged_count) {

@@ -179,6 +179,25 @@ void ClientTransaction::transfer_fast_locks(ClientSession& session) {
   });
 }
 
+Status ClientTransaction::submit_prepare(ClientSession& session, Operation operation,
+                                         std::string_view global_id) {
+  const std::lock_guard lock(mutex_);
+  INTERLOCK_RETURN_IF_ERROR(check_running());
+  INTERLOCK_RETURN_IF_ERROR(validate_global_id(global_id));
+  announce(session);
+  transfer_fast_locks(session);
+  may_be_prepared_ = true;
+  operation.type = OperationType::prepare_transaction;
+  operation.transaction = handle_;
+  session.submit_operation(operation, global_id);
+  return {};
+}
+
+Status ClientTransaction::bind_global_id(std::string_view global_id) {
+  may_be_prepared_ = true;
+  return submit_operation({.type = OperationType::bind_global_id, .flags = kReplyFlag}, global_id);
+}
+
 Result<bool> ClientTransaction::end(ClientSession& session, Operation operation) {
   const std::lock_guard lock(mutex_);
   if (is_ended_.load(std::memory_order_relaxed)) {

@@ -58,6 +58,12 @@ class ClientTransaction {
   using UndoFunction = std::function<void(SavepointLog& savepoints)>;
   // Calls `undo` after SavepointLog::begin_rollback(). No request is submitted meanwhile.
   Status roll_back_to(Savepoint savepoint, const UndoFunction& undo);
+  // Submits `operation`, which has the port, as a prepare_transaction. It ends with one event.
+  Status submit_prepare(ClientSession& session, Operation operation, std::string_view global_id);
+  // Restricts the later adoptions to the locks of that prepared transaction.
+  Status bind_global_id(std::string_view global_id);
+  // Whether either has been called.
+  bool may_be_prepared() const { return may_be_prepared_; }
   // Ends the transaction with `operation`, which has the options and the port. Returns whether the
   // operation was submitted; otherwise the end is complete.
   Result<bool> end(ClientSession& session, Operation operation);
@@ -89,6 +95,7 @@ class ClientTransaction {
   Handle handle_ = 0;
   std::mutex mutex_;
   std::atomic<bool> is_ended_ = false;
+  std::atomic<bool> may_be_prepared_ = false;
   bool is_announced_ = false;
   bool is_admitted_ = false;
   bool is_joined_ = false;

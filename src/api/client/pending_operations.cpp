@@ -61,6 +61,9 @@ void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
       --client_.get_write_count();
     }
   }
+  if (operation.type == OperationType::prepare_transaction) [[unlikely]] {
+    event.type = EventType::prepared;  // The engine reports it as `released`.
+  }
   if (event.type != EventType::queued) {
     operation.is_answered = true;
     ++answered_count_;

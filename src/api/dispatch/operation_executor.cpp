@@ -89,6 +89,10 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       return engine_.attach_lock(get_transaction(), get_lock());
     case OperationType::detach_lock:
       return engine_.detach_lock(get_transaction(), get_lock());
+    case OperationType::prepare_transaction:
+      return engine_.prepare_transaction(get_transaction(), payload_, get_target());
+    case OperationType::bind_global_id:
+      return engine_.bind_global_id(get_transaction(), payload_);
     case OperationType::end_transaction:
       return end_transaction();
     case OperationType::read_disk:
@@ -511,7 +515,7 @@ Status OperationExecutor::close_queue() {
 }
 
 Status OperationExecutor::query_locks() {
-  if (operation_.argument > static_cast<std::uint64_t>(LockQueryType::purge_orphans)) {
+  if (operation_.argument > static_cast<std::uint64_t>(LockQueryType::end_prepared)) {
     throw SessionError("a lock query has an unknown type");
   }
   LockQuery query{static_cast<LockQueryType>(operation_.argument), {payload_}};

@@ -1,7 +1,7 @@
 interlock_add_component(runtime
   SOURCES attach_listener.cpp completion_queue.cpp engine_loop.cpp io_driver.cpp log_sink.cpp
           leave_sequence.cpp node.cpp node_log.cpp runtime.cpp send_thread.cpp socket_listener.cpp
-          idle_process_monitor.cpp transaction.cpp waker_pool.cpp
+          idle_process_monitor.cpp prepared_transactions.cpp transaction.cpp waker_pool.cpp
   LIBRARIES interlock_admin interlock_client interlock_disk interlock_dispatch interlock_fencing)
 
 interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluster
@@ -9,7 +9,8 @@ interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluste
                            concurrency_test.cpp engine_features_test.cpp
                            fast_path_test.cpp host_process_test.cpp leave_test.cpp
                            node_test.cpp overload_test.cpp send_thread_test.cpp session_test.cpp
-                           recovery_handler_test.cpp wait_bound_test.cpp)
+                           prepared_transactions_test.cpp recovery_handler_test.cpp
+                           wait_bound_test.cpp)
 interlock_add_test(api_model SOURCES api_model_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(fault_model SOURCES fault_model_test.cpp

@@ -259,6 +259,25 @@ Status CompletionQueue::end_transaction(Transaction& transaction, const ReleaseO
                         std::bind_front(&detail::ClientTransaction::end, *state));
 }
 
+Status CompletionQueue::prepare_transaction(Transaction& transaction, std::string_view global_id,
+                                            void* context) {
+  const posix::CancellationGuard cancellation_guard;
+  const auto state = HandleAccess::get_transaction(queue_->get_client(), &transaction);
+  INTERLOCK_RETURN_IF_ERROR(state.get_status());
+  INTERLOCK_RETURN_IF_ERROR(queue_->get_client().check_running());
+  EventQueue::Submission submission(*queue_);
+  INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
+  const detail::Client::FailureGuard failure_guard(queue_->get_client());
+  const PoolIndex index =
+      submission.add_operation({.type = OperationType::prepare_transaction, .context = context});
+  Status status = (*state)->submit_prepare(
+      submission.get_session(), {.port = queue_->get_port(), .context = index}, global_id);
+  if (!status.is_ok()) {
+    submission.get_pending().remove_operation(index);
+  }
+  return status;
+}
+
 Status CompletionQueue::locate(std::string_view name, void* context) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(queue_->get_client().check_running());

@@ -11,6 +11,8 @@ struct HandleAccess {
   static Runtime& get_runtime(Node& node) { return *node.runtime_; }
   static Client& get_client(Node& node) { return *node.client_; }
   static EventQueue& get_queue(CompletionQueue& queue) { return *queue.queue_; }
+  // Needs a handle that is not empty.
+  static ClientTransaction& get_state(Transaction& transaction) { return *transaction.state_; }
   static Result<Node> make_opened_node(Result<std::unique_ptr<Runtime>> runtime);
   static Node make_attached_node(std::shared_ptr<Client> client);
 

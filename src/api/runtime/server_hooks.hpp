@@ -49,6 +49,10 @@ Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::ui
 Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 
+// Restricts the adoptions of `transaction`, a joined one, to the locks of that prepared
+// transaction.
+Status bind_global_id(Transaction& transaction, std::string_view global_id);
+
 // The ticket of a savepoint that is created now.
 std::uint64_t get_next_ticket(CompletionQueue& queue);
 struct LockRollback {

@@ -6,6 +6,7 @@
 #include "client/rollback.hpp"
 #include "posix/cancellation_guard.hpp"
 #include "protocol/validation.hpp"
+#include "runtime/prepared_errors.hpp"
 
 namespace interlock {
 namespace {
@@ -44,7 +45,8 @@ Transaction& Transaction::operator=(Transaction&& other) noexcept {
 
 Transaction::~Transaction() {
   if (state_ && !state_->is_ended()) {
-    state_->get_client().run_cleanup([this] { return end({.invalidate_value = true}); });
+    state_->get_client().run_cleanup(
+        [this] { return end({.invalidate_value = true, .orphan = state_->may_be_prepared()}); });
   }
 }
 
@@ -114,10 +116,22 @@ Status Transaction::roll_back_to(Savepoint savepoint, const ReleaseOptions& opti
   return detail::roll_back_transaction(*state_, savepoint, options);
 }
 
+Status Transaction::prepare(std::string_view global_id) {
+  const posix::CancellationGuard cancellation_guard;
+  INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  ClientSession& session = *state_->get_client().get_session();
+  Operation operation;
+  session.begin_call(operation);
+  INTERLOCK_RETURN_IF_ERROR(state_->submit_prepare(session, operation, global_id));
+  return describe_prepare_outcome(session.wait_for_outcome());
+}
+
 Status Transaction::end(const ReleaseOptions& options) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
-  return detail::run_release(state_->get_client(), options,
+  ReleaseOptions end_options = options;
+  end_options.acknowledge |= state_->may_be_prepared() && !options.orphan;
+  return detail::run_release(state_->get_client(), end_options,
                              std::bind_front(&ClientTransaction::end, state_.get()));
 }
 

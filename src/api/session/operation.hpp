@@ -59,6 +59,8 @@ enum class OperationType : std::uint8_t {
   attach_lock,          // transaction, lock.
   detach_lock,          // transaction, lock.
   cancel_requests,      // transaction -> bool.
+  prepare_transaction,  // transaction, payload (global ID).
+  bind_global_id,       // transaction, payload.
   end_transaction,      // transaction.
   read_disk,            // argument (offset), size, lock (buffer address or descriptor tag),
                         // transaction (the block that is the buffer, or 0).
@@ -98,6 +100,7 @@ constexpr std::optional<EventType> get_failure_event_type(OperationType type) {
     case OperationType::convert:
       return EventType::failed;
     case OperationType::release:
+    case OperationType::prepare_transaction:
     case OperationType::end_transaction:
     case OperationType::query_locks:
       return EventType::released;

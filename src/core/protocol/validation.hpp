@@ -58,7 +58,6 @@ inline Status validate_label(std::string_view label) {
                                       : Status();
 }
 
-inline constexpr std::size_t kMaxGlobalIdSize = 255;
 inline constexpr std::uint32_t kMaxPreparedLockCount = 65536;
 
 inline Status validate_global_id(std::string_view global_id) {

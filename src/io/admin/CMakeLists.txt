@@ -1,8 +1,9 @@
 # The endpoints inside every node.
 interlock_add_component(admin
-  SOURCES activity_task.cpp chunks.cpp holders_task.cpp lock_list_task.cpp messages.cpp
+  SOURCES activity_task.cpp chunks.cpp cluster_query_tasks.cpp holders_task.cpp
+          lock_list_task.cpp messages.cpp
           metrics_endpoint.cpp metrics_text.cpp node_exchange.cpp node_inspector.cpp
-          operator_endpoint.cpp purge_task.cpp query_task.cpp terminate_task.cpp split_check.cpp
+          operator_endpoint.cpp query_task.cpp terminate_task.cpp split_check.cpp
           queue_heads_task.cpp history/blockage_log.cpp history/blocker_lookup.cpp
           history/deadlock_log.cpp history/history_files.cpp history/history_task.cpp
           history/wait_recorder.cpp history/wait_sampling.cpp history/wait_summary.cpp

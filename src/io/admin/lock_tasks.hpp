@@ -10,6 +10,7 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const Wai
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const PurgeQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const TerminateQuery& query);
 // These throw ProtocolError for a query that is out of range.
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const PreparedQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector,
                                        const QueueHeadsQuery& query);
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const HoldersQuery& query);

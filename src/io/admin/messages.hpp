@@ -41,7 +41,8 @@ enum class QueryType : std::uint8_t {
   terminate,
   queue_heads,
   history,
-  purge
+  purge,
+  prepared
 };
 
 // Precedes each query.
@@ -319,6 +320,23 @@ struct PurgeQuery {
   std::string prefix;
   bool is_whole_name = false;
   std::optional<TransactionId> transaction;
+};
+
+struct PreparedReport {
+  StatusCode status = StatusCode::retryable;
+  std::uint64_t match_count = 0;
+  std::vector<LockDetails> entries;  // The first by name.
+};
+
+enum class PreparedAction : std::uint8_t { list_transactions, list_locks, end_transaction };
+
+// Lists or ends prepared transactions of the whole cluster.
+struct PreparedQuery {
+  static constexpr QueryType kType = QueryType::prepared;
+  using Report = PreparedReport;
+  PreparedAction action = PreparedAction::list_transactions;
+  std::string global_id;  // For list_transactions, a prefix.
+  std::uint32_t limit = 0;
 };
 
 // Keeps the `limit` resources with the highest request rates, and the `limit` others with the most

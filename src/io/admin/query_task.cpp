@@ -138,6 +138,8 @@ std::unique_ptr<QueryTask> create_query_task(const NodeInspector& inspector,
       return decode_task<HistoryQuery>(inspector, decoder);
     case QueryType::purge:
       return decode_task<PurgeQuery>(inspector, decoder);
+    case QueryType::prepared:
+      return decode_task<PreparedQuery>(inspector, decoder);
     case QueryType::abort:
       return decode_task<AbortQuery>(inspector, decoder);
   }

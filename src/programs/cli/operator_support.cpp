@@ -17,15 +17,7 @@ CLI::Option* add_name_option(CLI::App& command, std::string& prefix, bool& selec
   const std::string name = is_whole_name ? "--name" : "--prefix";
   const auto set_prefix = [&prefix, &selects_whole_name, name,
                            is_whole_name](const std::string& text) {
-    const std::optional<std::string> bytes = unescape_bytes(text);
-    if (!bytes) {
-      throw CLI::ValidationError(name, "a backslash must precede another, or x and 2 hex digits");
-    }
-    if (bytes->size() > kMaxNameSize || (is_whole_name && bytes->empty())) {
-      throw CLI::ValidationError(
-          name, fmt::format("a name has 1 to {} bytes, not {}", kMaxNameSize, bytes->size()));
-    }
-    prefix = *bytes;
+    prefix = parse_escaped_text(name, text, "a name", /*may_be_empty=*/!is_whole_name);
     selects_whole_name = is_whole_name;
   };
   return command.add_option_function<std::string>(
@@ -109,6 +101,21 @@ CLI::Option* add_transaction_option(CLI::App& command, const std::string& name,
   };
   return command.add_option_function<std::string>(name, parse_transaction, description)
       ->type_name("ID");
+}
+
+std::string parse_escaped_text(const std::string& option_name, const std::string& text,
+                               std::string_view noun, bool may_be_empty) {
+  static_assert(kMaxGlobalIdSize == kMaxNameSize);
+  const std::optional<std::string> bytes = unescape_bytes(text);
+  if (!bytes) {
+    throw CLI::ValidationError(option_name,
+                               "a backslash must precede another, or x and 2 hex digits");
+  }
+  if (bytes->size() > kMaxNameSize || (!may_be_empty && bytes->empty())) {
+    throw CLI::ValidationError(option_name, fmt::format("{} has 1 to {} bytes, not {}", noun,
+                                                        kMaxNameSize, bytes->size()));
+  }
+  return *bytes;
 }
 
 void add_name_options(CLI::App& command, std::string& prefix, bool& is_whole_name) {

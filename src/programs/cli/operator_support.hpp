@@ -38,6 +38,9 @@ CLI::Option* add_node_option(CLI::App& command, const std::string& name,
 CLI::Option* add_transaction_option(CLI::App& command, const std::string& name,
                                     std::optional<TransactionId>& transaction,
                                     const std::string& description);
+// Returns the bytes of a name or a global ID. Throws CLI::ValidationError.
+std::string parse_escaped_text(const std::string& option_name, const std::string& text,
+                               std::string_view noun, bool may_be_empty);
 // Adds --name and --prefix, which exclude each other.
 void add_name_options(CLI::App& command, std::string& prefix, bool& is_whole_name);
 
@@ -56,6 +59,20 @@ int print_node_report(const OperatorOptions& options, const admin::Survey& surve
 std::string format_coverage(const Json& report);
 // Returns kExitFailure if no node answered, or if one that did not may be a member.
 int get_coverage_exit_status(const admin::Survey& survey);
+
+// Surveys the cluster, and asks one member that has answered. Returns nothing if that fails.
+template <typename Query>
+std::optional<typename Query::Report> query_any_member(admin::ClusterClient& client,
+                                                       const Query& query) {
+  client.survey_cluster();
+  for (const auto& [id, node] : client.get_survey().nodes) {
+    if (node.error.empty() && client.get_survey().is_member(id)) {
+      auto reports = client.query_nodes(query, get_node_bit(id));
+      return reports.empty() ? std::nullopt : std::optional(std::move(reports.begin()->second));
+    }
+  }
+  return std::nullopt;
+}
 
 // Returns null for a node that `survey` does not have.
 Json get_node_host(const admin::Survey& survey, NodeId node);

@@ -21,17 +21,7 @@ int purge_orphans(const PurgeOptions& options, ClusterClient& client) {
     return report_status(
         {StatusCode::invalid_argument, "purge needs --name, --prefix or --transaction"});
   }
-  client.survey_cluster();
-  PurgeReport purge{.is_complete = true};
-  const auto& nodes = client.get_survey().nodes;
-  if (const auto member = std::ranges::find_if(nodes,
-                                               [&](const auto& node) {
-                                                 return node.second.error.empty() &&
-                                                        client.get_survey().is_member(node.first);
-                                               });
-      member != nodes.end()) {
-    purge = client.query_nodes(options.query, get_node_bit(member->first))[member->first];
-  }
+  const PurgeReport purge = query_any_member(client, options.query).value_or(PurgeReport());
   const int exit_status = print_node_report(options, client.get_survey(),
                                             {{"purged_count", purge.purged_count}}, format_purge);
   if (!purge.is_complete) {

@@ -208,8 +208,10 @@ void ClientSession::confirm_exchanges(std::optional<std::string_view> name) {
 void ClientSession::close() {
   is_closed_ = true;
   unconfirmed_exchanges_.clear();
-  if (reply_ && reply_->type == ReplyType::lock_list) {
+  if (reply_ && std::exchange(reply_->awaits_query, false)) {
     discard_lock_query_result(get_service().queue, id_);
+  }
+  if (reply_ && reply_->type == ReplyType::adoption) {
     reply_->type = ReplyType::ok;
   }
   if (!is_fenced_ && task_ != Task::release_all) {
@@ -340,6 +342,12 @@ void ClientSession::undo_request(const HoldResult& hold, PendingReply& reply) {
 
 void ClientSession::finish_lock_query(PendingReply& reply, StatusCode status) {
   Result<std::vector<LockDetails>> locks = take_lock_query_result(get_service().queue, id_);
+  reply.awaits_query = false;
+  if (reply.type == ReplyType::adoption) {
+    const Status outcome =
+        locks.is_ok() ? Status(status, {}, reply.retry_cause) : locks.get_status();
+    return outcome.is_ok() ? handle_adoption_listing(*std::move(locks)) : fail_adoption(outcome);
+  }
   if (locks.is_ok()) {
     reply.locks = std::move(*locks);
   }
@@ -391,9 +399,10 @@ void ClientSession::handle_event(const Event& event) {
       }
       [[fallthrough]];
     case EventType::admitted:
+    case EventType::prepared:
     case EventType::disk_completed:
     case EventType::released:
-      if (reply_ && reply_->type == ReplyType::lock_list) [[unlikely]] {
+      if (reply_ && reply_->awaits_query) [[unlikely]] {
         return finish_lock_query(*reply_, event.status);
       }
       count_awaited_event(event.status);
@@ -461,6 +470,9 @@ void ClientSession::handle_request_outcome(Event event) {
     push_lock_event(is_ok ? "granted" : "failed", event.lock,
                     is_ok ? get_mode_name(event.mode) : get_error_code(event.status),
                     event.retry_cause);
+  }
+  if (reply_ && reply_->type == ReplyType::adoption && !is_async) [[unlikely]] {
+    return handle_adoption_outcome(event);
   }
   // Only CANCEL and TXN.ROLLBACK await an ASYNC request, and they have succeeded.
   if (reply_ && (reply_->lock == event.lock || reply_->converting_locks.contains(event.lock))) {

@@ -188,6 +188,13 @@ class ClientSession {
   void run_cancellation_slice();
   void run_fence_report_slice();
 
+  // prepared_commands.cpp
+  void handle_adoption_listing(std::vector<LockDetails> locks);
+  Status join_prepared_transaction(PendingReply& reply);
+  void handle_adoption_outcome(const Event& event);
+  void continue_adoption();
+  void fail_adoption(const Status& status);
+
   void handle_abort_request(const Event& event);
   void handle_queued_event(const Event& event);
   void handle_request_outcome(Event event);

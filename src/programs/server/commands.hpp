@@ -57,6 +57,13 @@ Progress run_lock_query(ClientSession& session, Arguments arguments);
 Progress run_orphan_list(ClientSession& session, Arguments arguments);
 Progress run_orphan_purge(ClientSession& session, Arguments arguments);
 
+// prepared_commands.cpp
+Progress run_transaction_prepare(ClientSession& session, Arguments arguments);
+Progress run_transaction_adopt(ClientSession& session, Arguments arguments);
+Progress run_prepared_list(ClientSession& session, Arguments arguments);
+Progress run_prepared_locks(ClientSession& session, Arguments arguments);
+Progress run_prepared_end(ClientSession& session, Arguments arguments);
+
 // disk_commands.cpp
 Progress run_disk_read(ClientSession& session, Arguments arguments);
 Progress run_disk_write(ClientSession& session, Arguments arguments);

@@ -1,24 +1,52 @@
 #include "server/pending_reply.hpp"
 
+#include "runtime/prepared_errors.hpp"
+
 namespace interlock::server {
 namespace {
 
-void write_lock_details(const LockDetails& lock, RespWriter& writer) {
+// With is_transaction, `lock` stands for a prepared transaction.
+void write_lock_details(const LockDetails& lock, bool is_transaction, RespWriter& writer) {
   const auto write_key = [&writer](std::string_view key) -> RespWriter& {
     writer.write_string(key);
     return writer;
   };
-  writer.begin_map(10);
-  write_key("name").write_string(lock.name);
+  writer.begin_map(is_transaction ? 7 : 10);
+  write_key(is_transaction ? "global_id" : "name").write_string(lock.name);
   write_key("node").write_integer(lock.owner.node);
   write_key("incarnation").write_integer(lock.owner.number);
   write_key("transaction").write_string(format_transaction_id(lock.transaction));
   write_key("label").write_string(lock.label);
-  write_mode(lock.held_mode, write_key("held_mode"));
-  write_mode(lock.requested_mode, write_key("requested_mode"));
-  write_key("is_persistent").write_integer(lock.is_persistent ? 1 : 0);
+  if (!is_transaction) {
+    write_mode(lock.held_mode, write_key("held_mode"));
+    write_mode(lock.requested_mode, write_key("requested_mode"));
+    write_key("is_persistent").write_integer(lock.is_persistent ? 1 : 0);
+  }
   write_key("is_orphan").write_integer(lock.is_orphan ? 1 : 0);
   write_key("is_retained").write_integer(lock.is_retained ? 1 : 0);
+}
+
+void write_adoption(const PendingReply& reply, RespWriter& writer) {
+  writer.begin_array(2);
+  writer.write_string(format_transaction_id(reply.locks.front().transaction));
+  writer.begin_array(std::ssize(reply.locks));
+  for (std::size_t index = 0; index < reply.locks.size(); ++index) {
+    writer.begin_array(3);
+    writer.write_lock_id(reply.adopted_locks[index]);
+    writer.write_string(reply.locks[index].name);
+    write_mode(reply.locks[index].held_mode, writer);
+  }
+}
+
+void write_failure(const PendingReply& reply, RespWriter& writer) {
+  Status failure(reply.status, reply.error_message, reply.retry_cause);
+  if (reply.type == ReplyType::prepare) {
+    failure = describe_prepare_outcome(failure);
+  } else if (reply.type == ReplyType::prepared_end) {
+    failure = describe_takeover_outcome(failure);
+  }
+  failure.get_message().empty() ? writer.write_error(reply.status, reply.retry_cause)
+                                : writer.write_error(failure);
 }
 
 }  // namespace
@@ -34,12 +62,13 @@ void write_reply(const PendingReply& reply, RespWriter& writer) {
     return;
   }
   if (reply.status != StatusCode::ok) {
-    writer.write_error(reply.status, reply.retry_cause);
+    write_failure(reply, writer);
     return;
   }
   switch (reply.type) {
     case ReplyType::ok:
     case ReplyType::disk_write:
+    case ReplyType::prepare:
       writer.write_ok();
       break;
     case ReplyType::lock_id:
@@ -57,10 +86,17 @@ void write_reply(const PendingReply& reply, RespWriter& writer) {
     case ReplyType::bytes:
       writer.write_string({reply.bytes.data(), reply.bytes.size()});
       break;
+    case ReplyType::prepared_end:
+      writer.write_integer(std::ssize(reply.locks));
+      break;
+    case ReplyType::adoption:
+      write_adoption(reply, writer);
+      break;
     case ReplyType::lock_list:
+    case ReplyType::prepared_list:
       writer.begin_array(std::ssize(reply.locks));
       for (const LockDetails& lock : reply.locks) {
-        write_lock_details(lock, writer);
+        write_lock_details(lock, reply.type == ReplyType::prepared_list, writer);
       }
       break;
     case ReplyType::rollback:

@@ -4,6 +4,7 @@
 #include <interlock/types.hpp>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "server/resp_writer.hpp"
@@ -19,7 +20,11 @@ enum class ReplyType : std::uint8_t {
   disk_write,
   location,
   lock_list,
-  rollback
+  rollback,
+  prepare,
+  prepared_list,
+  prepared_end,
+  adoption  // `integer` counts its granted locks.
 };
 
 // The reply to a command, which may await events of the library.
@@ -30,6 +35,7 @@ struct PendingReply {
   std::uint32_t awaited_event_count = 1;
   LockId lock = LockId::none;  // The lock whose request it awaits, if any.
   bool is_queued = false;
+  bool awaits_query = false;  // Its result becomes `locks`.
   std::optional<Mode> prior_mode;
   Mode granted_mode = Mode::NL;
   std::int64_t integer = 0;
@@ -39,6 +45,11 @@ struct PendingReply {
   std::vector<std::pair<LockId, std::optional<Mode>>> changed_locks;
   std::set<LockId> converting_locks;  // Those whose requests a rollback awaits.
   std::vector<char> bytes;            // The buffer of a disk operation. A move keeps its address.
+  std::string error_message;          // Replaces that of `status`, unless it is empty.
+  // Of an adoption.
+  std::string global_id;
+  std::vector<LockId> adopted_locks;  // The first of `locks`, as far as they are requested.
+  bool has_joined = false;
 };
 
 void write_mode(std::optional<Mode> mode, RespWriter& writer);

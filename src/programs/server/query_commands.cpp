@@ -39,7 +39,7 @@ Progress submit_query(ClientSession& session, LockQueryType type,
                                  ? submit_lock_query(session.get_service().queue, {type, *filter},
                                                      session.get_id(), session.get_context())
                                  : filter.get_status(),
-                             {.type = ReplyType::lock_list});
+                             {.type = ReplyType::lock_list, .awaits_query = true});
 }
 
 }  // namespace

@@ -1,0 +1,72 @@
+// The calls of Node that find a prepared transaction by its global ID.
+#include "client/lock_queries.hpp"
+#include "posix/cancellation_guard.hpp"
+#include "runtime/handle_access.hpp"
+#include "runtime/prepared_errors.hpp"
+#include "runtime/server_hooks.hpp"
+
+namespace interlock {
+
+Status bind_global_id(Transaction& transaction, std::string_view global_id) {
+  return detail::HandleAccess::get_state(transaction).bind_global_id(global_id);
+}
+
+Result<std::vector<PreparedTransaction>> Node::list_prepared_transactions(std::string_view prefix) {
+  const posix::CancellationGuard cancellation_guard;
+  auto entries = detail::run_lock_query(
+      *client_, {LockQueryType::list_prepared, {.name = prefix, .is_prefix = true}});
+  INTERLOCK_RETURN_IF_ERROR(entries.get_status());
+  std::vector<PreparedTransaction> transactions;
+  transactions.reserve(entries->size());
+  for (LockDetails& entry : *entries) {
+    transactions.push_back({std::move(entry.name), entry.transaction, std::move(entry.label),
+                            entry.owner, entry.is_orphan, entry.is_retained});
+  }
+  return transactions;
+}
+
+Result<std::vector<LockDetails>> Node::list_prepared_locks(std::string_view global_id) {
+  const posix::CancellationGuard cancellation_guard;
+  return detail::run_lock_query(*client_, {LockQueryType::list_prepared_locks, {global_id}});
+}
+
+// After a failure, the destructor of the handle returns the locks.
+Result<AdoptedTransaction> Node::adopt_prepared_transaction(std::string_view global_id,
+                                                            const TransactionOptions& options) {
+  const posix::CancellationGuard cancellation_guard;
+  auto orphans = list_prepared_locks(global_id);
+  INTERLOCK_RETURN_IF_ERROR(orphans.get_status());
+  INTERLOCK_RETURN_IF_ERROR(check_adoptable(*orphans));
+  TransactionOptions joined_options = options;
+  joined_options.label = options.label.empty() ? orphans->front().label : options.label;
+  Result<Transaction> transaction = join_transaction(orphans->front().transaction, joined_options);
+  INTERLOCK_RETURN_IF_ERROR(transaction.get_status());
+  INTERLOCK_RETURN_IF_ERROR(bind_global_id(*transaction, global_id));
+
+  std::vector<LockSpecification> specifications;
+  for (const LockDetails& orphan : *orphans) {
+    specifications.push_back({orphan.name, orphan.held_mode.value_or(Mode::NL)});
+  }
+  std::vector<LockId> locks(specifications.size());
+  INTERLOCK_RETURN_IF_ERROR(describe_takeover_outcome(
+      transaction->acquire_all(specifications, locks, {.adopt_orphan = true})));
+  const auto held_locks = list_prepared_locks(global_id);
+  INTERLOCK_RETURN_IF_ERROR(held_locks.get_status());
+  INTERLOCK_RETURN_IF_ERROR(check_adopted_whole(*orphans, *held_locks));
+
+  AdoptedTransaction adopted{*std::move(transaction), {}};
+  for (std::size_t index = 0; index < locks.size(); ++index) {
+    adopted.locks.push_back(
+        {std::move((*orphans)[index].name), specifications[index].mode, locks[index]});
+  }
+  return adopted;
+}
+
+Result<bool> Node::end_prepared_transaction(std::string_view global_id) {
+  const posix::CancellationGuard cancellation_guard;
+  const auto locks = detail::run_lock_query(*client_, {LockQueryType::end_prepared, {global_id}});
+  INTERLOCK_RETURN_IF_ERROR(describe_takeover_outcome(locks.get_status()));
+  return !locks->empty();
+}
+
+}  // namespace interlock
