@@ -84,3 +84,12 @@ def test_tables_of_the_manual_show_the_median_and_the_worst_run():
     text = tables.replace_tables("<!-- table: sessions -->\n| old |\n\nText\n",
                                  {cell.case: runs for cell in cells})
     assert text.endswith("| `socket` | 0.5 | 9 |\n\nText\n") and "old" not in text
+
+
+@pytest.mark.parametrize("options", [[], ["--orphans"]])
+def test_benchmark_of_prepared_transactions_runs_every_phase(options):
+    report = json.loads(subprocess.check_output(
+        [BINARY.with_name("prepared_benchmark"), "--nodes", "3", "--locks", "3000", "--rate", "300",
+         "--duration", "0.3", "--settle", "0", *options]))
+    assert report["lock_count"] == 3000
+    assert report["prepare"]["p99_ms"] > 0 and report["cold_start"]["every_node_grants_ms"] > 0

@@ -1,0 +1,9 @@
+if(NOT INTERLOCK_BUILD_TESTS)
+  return()
+endif()
+
+add_executable(prepared_benchmark controller.cpp main.cpp worker.cpp)
+target_include_directories(prepared_benchmark PRIVATE ..)
+target_link_libraries(prepared_benchmark PRIVATE interlock_bench CLI11::CLI11)
+add_dependencies(prepared_benchmark interlock_cli)
+interlock_optimize_at_link_time(prepared_benchmark)
