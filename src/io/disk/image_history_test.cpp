@@ -48,9 +48,10 @@ TEST(ImageHistoryTest, ContainsPositionOfRunThatItNoLongerLists) {
     image.restart_service();
     ASSERT_TRUE(image.contains_position(first_position));
   }
-  const ImageMetadata largest{.cluster_id = std::string(300, 'c'),
-                              .record = {1, std::string(kMaxRecordSize, 'r')},
-                              .history = image.history};
+  ImageMetadata largest;
+  largest.cluster_id.assign(300, 'c');
+  largest.record.bytes.assign(kMaxRecordSize, 'r');
+  largest.history = image.history;
   EXPECT_LE(encode_metadata(largest).size(), kMaxMetadataSize);
 }
 
