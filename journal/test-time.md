@@ -60,12 +60,13 @@ They were measured four at a time on four CPUs, so the peaks of load tests are t
 
 A job is one pytest process for up to 15 s of one module's tests, so the module's cluster still starts once for many. All builds share one queue, which removes the
 idle tail of each of seven stages. A test that saturates its group gets two, since pytest's load tests used to be unpinned. The audit still runs alone.
+In a first version, jobs that need two groups left the fifth of five idle. Shared jobs now take such a group.
 
-The first measurement ignored all reservations, which overloaded the CPUs. Two of 1,745 tests failed, and both now have CPUs of their own:
+The first measurement ignored all reservations, which overloaded the CPUs. Two of 1,745 tests failed:
 
 - `test_trace_measures_waits_deadlocks_and_its_window` had [a race](bugs/test-2-intermittent-tests.md).
-- `test_other_calls_end_and_the_node_is_fenced_after_a_long_hang` got `ok` instead of `fenced` from a call to a paused node. The cause is unknown,
-  and 140 further runs passed.
+- `test_other_calls_end_and_the_node_is_fenced_after_a_long_hang` got `ok` instead of `fenced` from a call to a paused node. I suspected a stale completion.
+  In fact the shell that had started the run exited at that moment, and the kernel sends `SIGCONT` to an orphaned process group with a stopped member.
 
 **Wrong guess: that sleeps were the cost.** The scripts' literal sleeps of 1 s or more sum to under 400 s of 3,975, and a sleeping test now occupies one CPU instead of four.
 Nearly all are a fault's duration, or the time in which an eviction must not happen. Of four that await an eviction, only one could become a condition: with

@@ -43,6 +43,11 @@ def test_idle_jobs_share_a_group_longest_first():
     assert [job.duration_s for job, _ in iter(pool.allocate_job, None)] == [5, 4, 3, 2]
 
 
+def test_shared_jobs_use_the_group_that_large_jobs_leave():
+    pool = CpuPool(list(range(12)), [Job("unit", [], demand, 10) for demand in (8, 8, 8, 1)])
+    assert [job.cpu_demand for job, _ in iter(pool.allocate_job, None)] == [8, 1]
+
+
 def test_only_a_test_that_was_measured_as_idle_shares_its_cpus():
     profile = {("integration", "idle"): Usage(1, 0.1, 0.5), ("integration", "load"): Usage(1, 1, 3)}
     assert create_job("integration", "idle", profile).is_shared()

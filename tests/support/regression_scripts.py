@@ -15,11 +15,11 @@ from support.namespaces import Namespace
 
 REGRESSION_DIRECTORY = REPOSITORY / "tests/regression"
 MODULE_PATH = ":".join(str(REPOSITORY / name) for name in
-                       ("tests/regression/fixtures", "tests/regression", "tests", "python"))
+                       ("tests/regression/fixtures", "tests", "python"))
 CPUS_PER_WORKER = 4
 TIMEOUT_S = 300
 MANUAL_TIMEOUT_S = 1200
-TAGS = {"@race", "@manual", "@slow", "@loop", "@exclusive"}
+TAGS = {"@race", "@manual", "@loop", "@exclusive"}
 
 
 @dataclasses.dataclass

@@ -53,7 +53,7 @@ class CpuPool:
         job = self._exclusive_jobs[0]
         group_count = min(int(job.cpu_demand) // GROUP_SIZE, len(self._groups))
         candidates = self._groups[self._shared_group_count if self._shared_jobs else 0:]
-        groups = [group for group in candidates if not group.jobs][:group_count]
+        groups = [group for group in reversed(candidates) if not group.jobs][:group_count]
         if len(groups) < group_count:
             return None
         for group in groups:
@@ -64,7 +64,13 @@ class CpuPool:
         if not self._shared_jobs:
             return None
         job = self._shared_jobs[0]
-        candidates = self._groups[:self._shared_group_count if self._exclusive_jobs else None]
+        group_count = len(self._groups)
+        if self._exclusive_jobs:
+            # Jobs that need two groups would leave an odd one idle.
+            groups_per_job = min(int(self._exclusive_jobs[0].cpu_demand) // GROUP_SIZE, group_count)
+            group_count = (self._shared_group_count +
+                           (group_count - self._shared_group_count) % groups_per_job)
+        candidates = self._groups[:group_count]
         groups = [group for group in candidates if group.has_capacity(job)]
         if not groups:
             return None

@@ -1,4 +1,4 @@
-# case: NODE-3 @race @slow
+# case: NODE-3 @race
 """After a crash of the whole cluster, the first node cannot start if its host failed first.
 
 Node 1 is killed. Node 0 starts the fence agent, and is killed while that runs. No process of either

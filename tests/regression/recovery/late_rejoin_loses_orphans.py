@@ -1,7 +1,7 @@
-# case: REC-41 @slow
+# case: REC-41
 # case: REC-41 --evict
 # case: REC-49 --restart
-# case: REC-45 --leave @race @slow
+# case: REC-45 --leave @race
 """All persistent locks end if another node stops waiting for a self-fenced member.
 
 With fence agents, node 0 rejoins only after its clients have exited. One exits 13 s after node 2
