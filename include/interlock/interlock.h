@@ -500,6 +500,7 @@ void interlock_transaction_destroy(interlock_transaction* transaction);
 
 interlock_status interlock_transaction_get_id(const interlock_transaction* transaction,
                                               interlock_transaction_id* id);
+/* If the transaction has a persistent lock, blocks until the label is durable. */
 interlock_status interlock_transaction_set_label(interlock_transaction* transaction,
                                                  const char* label, size_t label_size);
 interlock_status interlock_transaction_set_victim_cost(interlock_transaction* transaction,

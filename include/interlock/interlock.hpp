@@ -94,6 +94,8 @@ class INTERLOCK_API Transaction {
   ~Transaction();
 
   TransactionId get_id() const;
+  // If the transaction has a persistent lock, blocks until the label is durable. After `retryable`
+  // the label is set, but a failure may still leave the old one.
   Status set_label(std::string_view label);
   Status set_victim_cost(std::uint32_t cost);
 

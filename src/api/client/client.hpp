@@ -113,6 +113,13 @@ class Client : public std::enable_shared_from_this<Client> {
   CancelLog& get_cancels() { return cancels_; }
   SpareSequences& get_spare_sequences() { return spare_sequences_; }
   ValueCache& get_values() { return values_; }
+  // Precedes each request that may make a lock persistent.
+  void record_persistence() {
+    if (!uses_persistence()) {
+      uses_persistence_ = true;
+    }
+  }
+  bool uses_persistence() const { return uses_persistence_; }
   bool is_attached() const { return socket_.is_open(); }
   // Hangs up when the node's process dies. -1 in the embedding process.
   int get_socket() const { return socket_.get(); }
@@ -206,6 +213,7 @@ class Client : public std::enable_shared_from_this<Client> {
   ClientHeader& header_ = channel_->header;
   mutable std::atomic<NodeState> local_state_ = NodeState::member;
   mutable std::atomic<MonotonicTime> silence_detection_time_ = MonotonicTime::min();
+  std::atomic<bool> uses_persistence_ = false;
   HandleTable handles_;
   LockStateTable lock_states_;
   CancelLog cancels_;

@@ -64,6 +64,9 @@ class ClientTransaction {
   Status bind_global_id(std::string_view global_id);
   // Whether either has been called.
   bool may_be_prepared() const { return may_be_prepared_; }
+  bool may_have_persistent_lock() const {
+    return may_be_prepared_ || get_client().uses_persistence();
+  }
   // Ends the transaction with `operation`, which has the options and the port. Returns whether the
   // operation was submitted; otherwise the end is complete.
   Result<bool> end(ClientSession& session, Operation operation);

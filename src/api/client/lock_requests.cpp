@@ -160,6 +160,9 @@ Status begin_conversion(ClientSession& session, LockRequestRecord& request,
   if (options.adopt_orphan) {
     return make_adoption_error();
   }
+  if (options.persistent) [[unlikely]] {
+    session.get_client().record_persistence();
+  }
   ConversionCheck check = try_begin_conversion(session.get_client(), request, options);
   if (check == ConversionCheck::accepted) [[likely]] {
     return {};

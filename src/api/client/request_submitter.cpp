@@ -34,6 +34,9 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
   limit_.add_default_timeout(session_.get_client(), operation_);
   allows_fast_path_ =
       !options.persistent && !options.adopt_orphan && !operation_.has_flag(kAdoptionFlag);
+  if (!allows_fast_path_) [[unlikely]] {
+    session_.get_client().record_persistence();
+  }
   // One handle remains, so that a transaction can still begin while the node hangs.
   INTERLOCK_RETURN_IF_ERROR(session_.reserve_handles(specifications.size() + 1, limit_));
   return operation_.has_flag(kHoldFlag)

@@ -82,7 +82,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::request_admission:
       return engine_.request_admission(get_transaction(), get_target());
     case OperationType::set_label:
-      return engine_.set_label(get_transaction(), payload_);
+      return set_label();
     case OperationType::set_victim_cost:
       return engine_.set_victim_cost(get_transaction(), operation_.size);
     case OperationType::attach_lock:
@@ -512,6 +512,13 @@ Status OperationExecutor::close_queue() {
   }
   context_.remove_port(port);
   return {};
+}
+
+Status OperationExecutor::set_label() {
+  INTERLOCK_RETURN_IF_ERROR(engine_.set_label(get_transaction(), payload_));
+  return operation_.has_flag(kAcknowledgeFlag) && engine_.has_stored_group(get_transaction())
+             ? engine_.await_lock_log(get_target())
+             : acknowledge_release();
 }
 
 Status OperationExecutor::query_locks() {

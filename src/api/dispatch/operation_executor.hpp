@@ -54,6 +54,7 @@ class OperationExecutor {
   Status transfer_fast_lock();
   Status open_queue();
   Status close_queue();
+  Status set_label();
   Status query_locks();
   QueryResultReply take_query_result();
   Status complete_recovery();

@@ -366,6 +366,21 @@ Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::ui
                         });
 }
 
+Result<bool> submit_label(CompletionQueue& queue, Transaction& transaction, std::string_view label,
+                          void* context) {
+  INTERLOCK_RETURN_IF_ERROR(validate_label(label));
+  detail::ClientTransaction& state = HandleAccess::get_state(transaction);
+  const bool has_event = state.may_have_persistent_lock();
+  INTERLOCK_RETURN_IF_ERROR(
+      submit_release(HandleAccess::get_queue(queue), LockId::none, {.acknowledge = has_event},
+                     context, [&](ClientSession& /*session*/, Operation operation) -> Result<bool> {
+                       operation.type = OperationType::set_label;
+                       INTERLOCK_RETURN_IF_ERROR(state.submit_operation(operation, label));
+                       return true;
+                     }));
+  return has_event;
+}
+
 Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key) {
   EventQueue& events = HandleAccess::get_queue(queue);
   return detail::take_query_result(*events.get_client().get_session(), events.get_port(), key);

@@ -1,4 +1,8 @@
 // Prepared transactions, in an embedding and an attached process.
+#include <sys/wait.h>
+
+#include <csignal>
+
 #include "runtime/testing/attachment.hpp"
 
 namespace interlock {
@@ -189,6 +193,24 @@ TEST_P(PreparedTransactionTest, ExactlyOneOfConcurrentAdoptionsAndEndSucceeds) {
     }
     ASSERT_THAT(list_global_ids(), ElementsAre());
   }
+}
+
+TEST_P(PreparedTransactionTest, NewLabelAwaitsDiskOnlyWithPersistentLock) {
+  Transaction plain = get_value(get_node().begin_transaction());
+  Transaction persistent = get_value(get_node().begin_transaction());
+  EXPECT_OK(persistent.acquire("row", Mode::EX, {.persistent = true}));
+  Transaction prepared = prepare_transaction("xa");
+  for (Transaction* transaction : {&persistent, &prepared}) {
+    disk_->send_signal(SIGSTOP);
+    siginfo_t information{};
+    waitid(P_PID, disk_->get_pid(), &information, WSTOPPED | WNOWAIT);
+    auto outcome = std::async(std::launch::async, [&] { return transaction->set_label("new"); });
+    EXPECT_EQ(outcome.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+    EXPECT_OK(plain.set_label("new"));
+    disk_->send_signal(SIGCONT);
+    EXPECT_OK(outcome.get());
+  }
+  EXPECT_EQ(get_value(nodes_[2].list_prepared_transactions()).at(0).label, "new");
 }
 
 TEST_P(PreparedTransactionTest, SurvivesStopOfAllNodes) {

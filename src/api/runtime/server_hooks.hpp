@@ -49,6 +49,9 @@ Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::ui
 Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 
+// The asynchronous Transaction::set_label(). Returns whether the event `released` follows.
+Result<bool> submit_label(CompletionQueue& queue, Transaction& transaction, std::string_view label,
+                          void* context);
 // Restricts the adoptions of `transaction`, a joined one, to the locks of that prepared
 // transaction.
 Status bind_global_id(Transaction& transaction, std::string_view global_id);

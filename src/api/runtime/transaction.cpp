@@ -56,7 +56,16 @@ Status Transaction::set_label(std::string_view label) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   INTERLOCK_RETURN_IF_ERROR(validate_label(label));
-  return state_->submit_operation({.type = OperationType::set_label}, label);
+  Operation operation{.type = OperationType::set_label};
+  if (!state_->may_have_persistent_lock()) {
+    return state_->submit_operation(operation, label);
+  }
+  ClientSession& session = *state_->get_client().get_session();
+  operation.set_flag(detail::kAcknowledgeFlag);
+  session.begin_call(operation);
+  INTERLOCK_RETURN_IF_ERROR(state_->submit_operation(operation, label));
+  constexpr detail::RequestLimit kNoTimeout;
+  return session.wait_for_outcome(&kNoTimeout);
 }
 
 Status Transaction::set_victim_cost(std::uint32_t cost) {

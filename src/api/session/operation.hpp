@@ -54,7 +54,7 @@ enum class OperationType : std::uint8_t {
   begin_transaction,    // transaction, argument (sequence), lock (joined origin), size (victim
                         // cost), notice_*, payload (label).
   request_admission,    // transaction.
-  set_label,            // transaction, payload.
+  set_label,            // transaction, payload. With kAcknowledgeFlag it has an event.
   set_victim_cost,      // transaction, size.
   attach_lock,          // transaction, lock.
   detach_lock,          // transaction, lock.
@@ -100,6 +100,7 @@ constexpr std::optional<EventType> get_failure_event_type(OperationType type) {
     case OperationType::convert:
       return EventType::failed;
     case OperationType::release:
+    case OperationType::set_label:
     case OperationType::prepare_transaction:
     case OperationType::end_transaction:
     case OperationType::query_locks:

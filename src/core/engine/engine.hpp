@@ -81,6 +81,8 @@ class Engine {
   // The transaction's adoptions then take only locks of the prepared transaction `global_id`, and
   // its persistent locks end in one record of the log.
   Status bind_global_id(TransactionHandle transaction, std::string_view global_id);
+  // Whether it has had a persistent lock, so that the lock log gets its label.
+  bool has_stored_group(TransactionHandle transaction) const;
   // Ends with the event `released` once this node's changes of persistent locks are durable.
   Status await_lock_log(EventTarget target);
   // Starts to load the cache lines that a request for `name` reads first. Accepts any values.

@@ -42,13 +42,16 @@ Status ClientSession::set_client_name(std::string_view name) {
   return {};
 }
 
-Status ClientSession::set_transaction_label(std::string_view label) {
+Progress ClientSession::set_transaction_label(std::string_view label) {
   const Result<Transaction*> transaction = get_transaction();
-  Status status = transaction.is_ok() ? (*transaction)->set_label(label) : transaction.get_status();
-  if (status.is_ok()) {
-    transaction_label_ = label;
+  const Result<bool> has_event =
+      transaction.is_ok() ? submit_label(get_service().queue, **transaction, label, get_context())
+                          : transaction.get_status();
+  if (!has_event.is_ok()) {
+    return reply_with_status(has_event.get_status());
   }
-  return status;
+  transaction_label_ = label;
+  return *has_event ? await_event({}, {}) : reply_with_status({});
 }
 
 std::optional<TransactionId> ClientSession::get_transaction_id() const {
@@ -129,15 +132,17 @@ Result<Transaction*> ClientSession::get_implicit_transaction() {
   return &*transaction_;
 }
 
-Status ClientSession::join_transaction(TransactionId id) {
+Status ClientSession::join_transaction(TransactionId id, std::optional<std::string_view> label) {
   if (locks_.get_transaction_lock_count() != 0) {
     return {StatusCode::invalid_argument,
             "the connection's transaction already has locks; send TXN.JOIN before LOCK"};
   }
-  Result<Transaction> transaction =
-      get_service().node.join_transaction(id, make_transaction_options());
+  TransactionOptions options = make_transaction_options();
+  options.label = label.value_or(options.label);
+  Result<Transaction> transaction = get_service().node.join_transaction(id, options);
   if (transaction.is_ok()) {
     reset_transaction();
+    transaction_label_ = label;
     transaction_ = std::move(*transaction);
     ++transaction_count_;
     is_transaction_explicit_ = true;

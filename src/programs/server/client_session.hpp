@@ -81,7 +81,8 @@ class ClientSession {
   std::uint32_t get_process_id() const { return process_id_; }
   const std::string& get_client_name() const { return client_name_; }
   Status set_client_name(std::string_view name);
-  Status set_transaction_label(std::string_view label);
+  // Replies once the lock log has the label, if the transaction has a persistent lock.
+  Progress set_transaction_label(std::string_view label);
   // Returns the transaction's label, else the client's name, else its process ID.
   std::string_view get_label() const {
     return transaction_label_ ? *transaction_label_ : default_label_;
@@ -137,7 +138,7 @@ class ClientSession {
   Result<Transaction*> get_transaction();
   // The same for a lock request, after which the client knows nothing of the transaction but that.
   Result<Transaction*> get_implicit_transaction();
-  Status join_transaction(TransactionId id);
+  Status join_transaction(TransactionId id, std::optional<std::string_view> label = std::nullopt);
   // These reply once the releases are acknowledged.
   void release_lock(ClientLock& record, ReleaseOptions options);
   void end_transaction(bool includes_notxn_locks, ReleaseOptions options);

@@ -79,9 +79,9 @@ Status ClientSession::join_prepared_transaction(PendingReply& reply) {
     return {RetryCause::limit,
             fmt::format("the connection has a limit of {} locks", kMaxLocksPerConnection)};
   }
-  INTERLOCK_RETURN_IF_ERROR(join_transaction(reply.locks.front().transaction));
+  INTERLOCK_RETURN_IF_ERROR(
+      join_transaction(reply.locks.front().transaction, reply.locks.front().label));
   reply.has_joined = true;
-  INTERLOCK_RETURN_IF_ERROR(set_transaction_label(reply.locks.front().label));
   return bind_global_id(*transaction_, reply.global_id);
 }
 

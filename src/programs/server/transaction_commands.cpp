@@ -101,7 +101,7 @@ Progress run_transaction_join(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_transaction_label(ClientSession& session, Arguments arguments) {
-  return session.reply_with_status(session.set_transaction_label(arguments[0]));
+  return session.set_transaction_label(arguments[0]);
 }
 
 Progress run_transaction_cost(ClientSession& session, Arguments arguments) {
