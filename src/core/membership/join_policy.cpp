@@ -130,8 +130,8 @@ JoinDecision JoinPolicy::decide_version_change(MonotonicTime now,
   if (running_nodes != 0) {
     return {JoinAction::fail,
             fmt::format("this node supports protocol versions {} to {}, and the running nodes {} "
-                        "support none of them; the cluster uses version {}. Stop those nodes "
-                        "before you start this one",
+                        "use version {}. Finalize their upgrade, or stop them before you start "
+                        "this one",
                         config_.protocol_range.minimum, config_.protocol_range.maximum,
                         format_node_list(running_nodes), record.protocol_version)};
   }

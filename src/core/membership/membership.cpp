@@ -394,6 +394,7 @@ void MembershipAgent::apply_record(MonotonicTime now) {
 
 void MembershipAgent::install_view(MonotonicTime now) {
   const View previous_view = std::exchange(view_, get_record().make_view());
+  outbox_.set_protocol_version(view_.protocol_version);
   visit_nodes(previous_view.nodes | view_.nodes, [&](NodeId node) {
     if (view_.members[node] != previous_view.members[node]) {
       outbox_.discard_bytes(node);

@@ -154,7 +154,7 @@ struct MembershipEvent {
 struct MembershipRecord {
   std::string cluster_id;
   std::uint32_t epoch = 0;
-  std::uint32_t protocol_version = 0;  // The highest that every member supports.
+  std::uint32_t protocol_version = 0;  // The active version. Every member supports it.
   MembershipTiming timing;             // The highest values of the members.
   std::vector<MemberEntry> members;    // In ascending node order.
   std::vector<Departure> departures;   // Oldest first.

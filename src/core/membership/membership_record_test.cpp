@@ -60,16 +60,22 @@ TEST(MembershipRecordTest, ReadsStoredDepartureWithoutIsRepaired) {
   EXPECT_FALSE(decode<Departure>(bytes).is_repaired);
 }
 
-TEST(MembershipRecordTest, UsesHighestCommonProtocolVersion) {
+TEST(MembershipRecordTest, RaisesActiveVersionOnlyOnRequestOrAfterFullStop) {
   MembershipRecord record;
-  add_member(record, {.node = 0, .protocol_range = {1, 3}}, {}, {});
-  EXPECT_EQ(record.protocol_version, 3);
   add_member(record, {.node = 1, .protocol_range = {1, 2}}, {}, {});
+  add_member(record, {.node = 0, .protocol_range = {2, 3}}, {}, {});
   EXPECT_EQ(record.protocol_version, 2);
-  EXPECT_EQ(find_incompatible_nodes(record, {3, 4}), get_node_bit(1));
-  EXPECT_EQ(find_incompatible_nodes(record, {2, 4}), 0);
+  EXPECT_EQ(find_incompatible_nodes(record, {3, 4}), 0x03);
+  EXPECT_EQ(find_incompatible_nodes(record, {2, 3}), 0);
+  EXPECT_FALSE(raise_protocol_version(record, 3));
   evict_node(record, 1, {});
-  EXPECT_EQ(record.protocol_version, 3);
+  EXPECT_EQ(record.protocol_version, 2);
+  EXPECT_TRUE(raise_protocol_version(record, 3));
+  EXPECT_EQ(std::pair(record.protocol_version, record.epoch), std::pair(3U, 4U));
+  EXPECT_FALSE(raise_protocol_version(record, 3));
+  add_member(record, {.node = 1, .protocol_range = {4, 5}}, {}, {});
+  EXPECT_EQ(record.protocol_version, 4);
+  EXPECT_EQ(record.get_member_nodes(), 0x02);
 }
 
 TEST(MembershipRecordTest, KeepsEpochWhenMembersDoNotChange) {

@@ -38,10 +38,8 @@ void update_shared_settings(MembershipRecord& record) {
   if (record.members.empty()) {
     return;
   }
-  record.protocol_version = record.members[0].protocol_range.maximum;
   record.timing = record.members[0].timing;
   for (const MemberEntry& member : record.members) {
-    record.protocol_version = std::min(record.protocol_version, member.protocol_range.maximum);
     record.timing = get_highest_timing(record.timing, member.timing);
   }
 }
@@ -165,6 +163,12 @@ std::optional<std::string> find_join_conflict(const MembershipRecord& record,
     return fmt::format("the cluster ID or the address '{}' is longer than {} bytes",
                        escape_bytes(config.address), kMaxRecordTextSize);
   }
+  if (record.protocol_version > config.protocol_range.maximum) {
+    return fmt::format(
+        "this node supports protocol versions {} to {}, and the cluster's active version is {}; "
+        "install a later release",
+        config.protocol_range.minimum, config.protocol_range.maximum, record.protocol_version);
+  }
   if (!has_spare_epoch(record)) {
     return fmt::format("epoch {} is too close to the limit of {}", record.epoch, kMaxEpoch);
   }
@@ -172,14 +176,27 @@ std::optional<std::string> find_join_conflict(const MembershipRecord& record,
 }
 
 NodeMask find_incompatible_nodes(const MembershipRecord& record, ProtocolRange range) {
+  return range.minimum <= record.protocol_version && record.protocol_version <= range.maximum
+             ? 0
+             : record.get_member_nodes();
+}
+
+NodeMask find_nodes_without_version(const MembershipRecord& record, std::uint32_t version) {
   NodeMask nodes = 0;
   for (const MemberEntry& member : record.members) {
-    if (member.protocol_range.minimum > range.maximum ||
-        member.protocol_range.maximum < range.minimum) {
-      nodes |= get_node_bit(get_node(member.id));
-    }
+    nodes |= member.protocol_range.maximum < version ? get_node_bit(get_node(member.id)) : 0;
   }
   return nodes;
+}
+
+bool raise_protocol_version(MembershipRecord& record, std::uint32_t version) {
+  if (record.protocol_version >= version || find_nodes_without_version(record, version) != 0 ||
+      !has_spare_epoch(record)) {
+    return false;
+  }
+  record.protocol_version = version;
+  start_epoch(record);
+  return true;
 }
 
 void add_member(MembershipRecord& record, const MembershipConfig& config,
@@ -203,6 +220,10 @@ void add_member(MembershipRecord& record, const MembershipConfig& config,
     }
   }
   remove_evicted_members(record, evictions, time);
+  if (record.protocol_version == 0) {
+    record.protocol_version = std::min(config.protocol_range.maximum, kMaxProtocolVersion);
+  }
+  record.protocol_version = std::max(record.protocol_version, config.protocol_range.minimum);
   const MemberId id = make_member_id(config.node, ++record.epoch);
   log_evictions(record, evictions, id, time);
   const auto position =

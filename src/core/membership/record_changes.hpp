@@ -23,11 +23,14 @@ struct Demotion {
 // Returns why the node of `config` can never join `record`, or nothing if it can.
 std::optional<std::string> find_join_conflict(const MembershipRecord& record,
                                               const MembershipConfig& config);
-// The members that have no protocol version in common with `range`.
+// Every member, unless `range` includes the active protocol version.
 NodeMask find_incompatible_nodes(const MembershipRecord& record, ProtocolRange range);
+// The members whose highest protocol version is below `version`.
+NodeMask find_nodes_without_version(const MembershipRecord& record, std::uint32_t version);
 
 // Requires no join conflict. Evicts the incompatible members, and the node's listed incarnation, if
-// it has one, whose disk heartbeat had the age `previous_heartbeat_age`.
+// it has one, whose disk heartbeat had the age `previous_heartbeat_age`. A new cluster's
+// active version is this release's. Otherwise it rises only if it is below the node's lowest.
 void add_member(MembershipRecord& record, const MembershipConfig& config,
                 Duration previous_heartbeat_age, WallTime time);
 // Both require current members, and start one new epoch.
@@ -59,6 +62,9 @@ bool drain_node(MembershipRecord& record, NodeId node, WallTime time);
 // Undoes drain_node(), and promotes `node` whatever the cause of its demotion. Returns whether the
 // record changed.
 bool undrain_node(MembershipRecord& record, NodeId node, WallTime time);
+// Makes `version` active in a new epoch, if it is higher and every member supports it. Returns
+// whether the record changed.
+bool raise_protocol_version(MembershipRecord& record, std::uint32_t version);
 
 // Whether one more member may cease to be provisional without exceeding kMaxDepartureCount.
 bool has_room_for_departure(const MembershipRecord& record);

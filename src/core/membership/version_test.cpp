@@ -31,11 +31,35 @@ TEST_P(VersionTest, UpgradesAndRollsBackOneNodeAtATime) {
     EXPECT_EQ(get_agent(0).get_view().protocol_version, kMaxProtocolVersion);
     restart_node(node, kLaterProtocolRange);
   }
-  EXPECT_EQ(get_agent(0).get_view().protocol_version, kLaterProtocolRange.maximum);
+  EXPECT_EQ(get_agent(0).get_view().protocol_version, kMaxProtocolVersion);
   for (NodeId node = 0; node < 3; ++node) {
     restart_node(node, {});
     EXPECT_EQ(get_agent(2).get_view().protocol_version, kMaxProtocolVersion);
   }
+}
+
+TEST_P(VersionTest, FinalizationNeedsEveryMemberAndEndsRollback) {
+  form_cluster(0x07);
+  const auto finalize_upgrade = [this] {
+    cluster_.change_record([](MembershipRecord& record) {
+      raise_protocol_version(record, kLaterProtocolRange.maximum);
+    });
+    expect_stable_members(0x07, 0);
+  };
+  for (NodeId node = 0; node < 3; ++node) {
+    finalize_upgrade();
+    EXPECT_EQ(get_agent(node).get_view().protocol_version, kMaxProtocolVersion);
+    restart_node(node, kLaterProtocolRange);
+  }
+  finalize_upgrade();
+  for (NodeId node = 0; node < 3; ++node) {
+    EXPECT_EQ(get_agent(node).get_view().protocol_version, kLaterProtocolRange.maximum);
+  }
+  cluster_.leave_nodes(0x04);
+  expect_state(2, MemberState::left, "left the cluster");
+  cluster_.start_process(cluster_.make_config(2));
+  expect_state(2, MemberState::failed, "install a later release");
+  expect_stable_members(0x03, 0);
 }
 
 TEST_P(VersionTest, EarlierVersionPreservesUnknownFieldsAndEvents) {

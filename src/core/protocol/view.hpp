@@ -31,7 +31,7 @@ struct View {
   // Rises by one with each change of `members` or `demoted_nodes`. `departures` also shrinks,
   // or is repaired, within an epoch. A node may skip epochs.
   std::uint32_t epoch = 0;
-  // The highest that every member supports. No message type of a later version may be sent.
+  // The active version. It changes only with the epoch, and nothing of a later one may be sent.
   std::uint32_t protocol_version = 0;
   NodeMask nodes = 0;
   // Members that are no directory node, master or witness. Never all of `nodes`.
