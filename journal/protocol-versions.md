@@ -27,3 +27,21 @@ The same codec writes the membership record and the image's metadata, whose nest
 readable. So the size belongs to the context, not the type: everything inside a message has one. Exempting `TransactionId`
 and `LockReference` would save a byte each, for one more rule; it was not done. An acquire grows from 31 to 33 bytes. A fixed
 structure's size is a constant, so the encoder's second pass folds away.
+
+## The active version
+
+The record's version was the highest that all members supported. So it rose when the last old member left, or merely
+crashed, and that member could not return once new messages or stored formats were in use. It now rises only on request.
+
+- A new cluster starts at its first node's version. Starting at the lowest would make every installation finalize.
+- `finalize` also needs every configured node to be a member or kept out. A stopped node's release is unknown, and it
+  would be locked out.
+- A node whose lowest version is above the active one needs a full stop, even if the members support both. Otherwise
+  installing the release after the next would finalize the upgrade implicitly.
+
+The operator protocol has the same numbers, since two series bought nothing. An attach request still names no layout
+version: a request without one can mean layout 5 for every later node, so the first release with two layouts adds it.
+
+## Not done
+
+No release has two versions yet, so only the membership tests mix them. The disk protocol has one version and no range.

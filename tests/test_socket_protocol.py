@@ -201,3 +201,11 @@ def test_info_reports_membership_and_statistics(cluster, name):
 
 def test_socket_is_owner_only(cluster):
     assert stat.S_IMODE(os.stat(cluster.get_socket_file(0)).st_mode) == 0o600
+
+
+def test_capabilities_list_each_command_with_its_options(cluster):
+    client = cluster.connect(0)
+    reply = client.run_command("CAPABILITIES")
+    usages = dict(zip(reply[::2], reply[1::2]))
+    assert usages[b"LOCK"].startswith(b"name mode [NOWAIT]") and usages[b"QUIT"] == b""
+    assert b"LOCK.DEPEND" not in usages

@@ -19,8 +19,8 @@
 
 namespace interlock::detail {
 
-// Rises with each change of a struct or an enumeration in this directory.
-inline constexpr std::uint32_t kLayoutVersion = 4;
+// Rises with each release that changes the shared memory. test_session_layout.py enforces that.
+inline constexpr std::uint32_t kLayoutVersion = 5;
 
 // An attaching process sends kAttachRequest to the node's socket. kAttachReply carries three
 // descriptors: the NodePage, the Segment and the doorbell.

@@ -13,12 +13,14 @@
 #include "deadlock/deadlock_report.hpp"
 #include "disk/image_position.hpp"
 #include "membership/membership.hpp"
+#include "protocol/protocol_version.hpp"
 #include "protocol/session_description.hpp"
 #include "recovery/rebuild_progress.hpp"
 
 namespace interlock::admin {
 
-inline constexpr std::uint32_t kOperatorProtocolVersion = 5;
+// A node accepts the versions of its own release and of both adjacent ones.
+inline constexpr std::uint32_t kOperatorProtocolVersion = kMaxProtocolVersion;
 // Every version of a node refuses another one with this text.
 inline constexpr std::string_view kVersionRefusal = "the node has operator protocol version";
 // The most locks, resources or cycle participants in one list of one node's report.

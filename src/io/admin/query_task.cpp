@@ -90,7 +90,7 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const His
 }
 
 void check_header(const NodeInspector& inspector, const QueryHeader& header) {
-  if (header.version != kOperatorProtocolVersion) {
+  if (header.version < kMinProtocolVersion || header.version > kOperatorProtocolVersion + 1) {
     throw ProtocolError(
         fmt::format("{} {}, not {}", kVersionRefusal, kOperatorProtocolVersion, header.version));
   }

@@ -32,6 +32,8 @@ struct Command {
 
 constexpr std::size_t kAny = kMaxArgumentCount;
 
+Progress run_capabilities(ClientSession& session, Arguments arguments);
+
 // The most frequent commands come first. This many of them are those of is_lock_command().
 constexpr std::size_t kLockCommandCount = 8;
 constexpr auto kCommands = std::to_array<Command>({
@@ -92,9 +94,20 @@ constexpr auto kCommands = std::to_array<Command>({
     {"SELECT", " 0", 1, 1, run_select, Requirement::none},
     {"CONFIG", " GET parameter", 2, 2, run_config, Requirement::none},
     {"COMMAND", " [subcommand]...", 0, kAny, run_command_documentation, Requirement::none},
+    {"CAPABILITIES", "", 0, 0, run_capabilities, Requirement::none},
     {"ATTACH", "", 0, 0, run_attach},
     {"QUIT", "", 0, 0, run_quit, Requirement::none},
 });
+
+Progress run_capabilities(ClientSession& session, Arguments /*arguments*/) {
+  RespWriter& writer = session.get_writer();
+  writer.begin_map(kCommands.size());
+  for (const Command& command : kCommands) {
+    writer.write_string(command.name);
+    writer.write_string(command.usage.substr(command.usage.empty() ? 0 : 1));
+  }
+  return Progress::done;
+}
 
 // Returns null for an unknown name.
 const Command* find_command(std::string_view name) {
